@@ -1,0 +1,1 @@
+//! Control API types, client and configuration files.

@@ -1,0 +1,1 @@
+//! Block protocols that clients speak to a controller.

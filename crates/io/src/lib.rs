@@ -1,0 +1,1 @@
+//! Event loop, sockets, disks and fault injection.

@@ -1,0 +1,1 @@
+//! Placement and repair rules, metadata store and HTTP API.

@@ -1,0 +1,1 @@
+//! Model check of the eviction, join, lease and takeover protocol.

@@ -1,0 +1,3 @@
+//! Replicated network block store.
+
+fn main() {}

@@ -1,0 +1,32 @@
+//! Replication state that a store persists and does not interpret.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockIndex, Epoch, OwnerId, Position};
+
+/// The highest epoch that a replica has accepted, and the only owner that may use it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub epoch: Epoch,
+    pub owner: OwnerId,
+}
+
+/// Describes which mutations a store's contents derive from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The last included position of each recent epoch before the store's own, oldest first.
+    pub epoch_ends: Vec<Position>,
+    /// Present from the start of a rebuild to its end. The store's own position then says nothing
+    /// about its contents.
+    pub rebuild: Option<RebuildMarker>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebuildMarker {
+    /// The store's position when it was last complete.
+    pub last_complete: Position,
+    /// Blocks below this index are identical to the source's at the store's position.
+    pub cursor: BlockIndex,
+    /// Progress of interrupted attempts: blocks below each index were identical at that position.
+    pub earlier_cursors: Vec<(BlockIndex, Position)>,
+}

@@ -1,0 +1,21 @@
+//! Ids, data-path frames and replicated records of pipevol.
+
+mod block;
+mod catalog;
+mod codec;
+mod ids;
+mod label;
+mod message;
+mod operation;
+mod status;
+mod volume;
+
+pub use block::*;
+pub use catalog::*;
+pub use codec::*;
+pub use ids::*;
+pub use label::*;
+pub use message::*;
+pub use operation::*;
+pub use status::*;
+pub use volume::*;

@@ -1,0 +1,253 @@
+//! Messages between a controller and a replica. One link serves one shard of one replica.
+//!
+//! Requests take effect in the order that they were sent; responses come in any order.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    BlockData, BlockIndex, BlockRange, Catalog, CatalogChange, Checksum, DiskId, Epoch, Fence,
+    Generation, Lineage, OwnerId, Position, Sequence, ShardKey, SnapshotId, Tag, View, VolumeId,
+};
+
+/// The most data blocks in one write mutation or one read.
+pub const MAX_TRANSFER_BLOCKS: u64 = 256;
+/// The most data blocks in one frame.
+pub const MAX_FRAME_BLOCKS: u64 = 2048;
+/// The most entries or ranges that a listing may ask for.
+pub const MAX_LIST_LENGTH: u32 = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// The first request on a link. It fences lower epochs, and creates the store if it is absent.
+    Open(OpenRequest),
+    /// Answered without disk I/O.
+    Ping {
+        tag: Tag,
+        requests_lease: bool,
+    },
+    /// The controller has checked that this store holds every write that it has acknowledged.
+    Confirm,
+    /// The controller has stopped serving, and returns its lease.
+    ReleaseLease,
+    Store(StoreRequest),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    Opened(Box<OpenedShard>),
+    Pong {
+        tag: Tag,
+    },
+    /// The last response on a link.
+    Refused(Refusal),
+    Store(StoreResponse),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenRequest {
+    pub disk: DiskId,
+    pub key: ShardKey,
+    pub owner: OwnerId,
+    /// Replace the store with an empty one if its metadata is damaged.
+    pub discards_damaged: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenedShard {
+    /// The store's state, all of it on stable storage.
+    pub state: ShardState,
+    pub continuity: Continuity,
+    /// How long a lease that was granted to another epoch may still be in use.
+    pub foreign_lease_ms: u32,
+    pub space: SpaceReport,
+}
+
+/// The persistent state of a store, apart from its blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardState {
+    pub position: Position,
+    pub catalog: Catalog,
+    pub lineage: Lineage,
+}
+
+/// The evidence that a store still holds every write that it acknowledged since its last `Confirm`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Continuity {
+    /// Power loss, a failed sync, an old image or an empty disk cannot be excluded.
+    Unproven,
+    /// The process restarted, and the store reached the position kept in volatile memory.
+    ProcessCrash,
+    Uninterrupted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the replica is fenced at epoch {0}")]
+    Fenced(Epoch),
+    #[error("the node at this address does not have the replica's disk")]
+    UnknownDisk,
+    #[error("protocol violation: {0}")]
+    InvalidRequest(String),
+    #[error(transparent)]
+    Store(StoreError),
+}
+
+/// A store accepts nothing after an error, and must be opened again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum StoreError {
+    #[error("disk I/O failed: {0}")]
+    Io(String),
+    #[error("store metadata is damaged: {0}")]
+    Damaged(String),
+    #[error("store format version {0} is not supported by this release")]
+    UnknownFormat(u32),
+    #[error("invalid store request: {0}")]
+    InvalidRequest(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mutation {
+    Write {
+        first_block: BlockIndex,
+        data: BlockData,
+    },
+    /// The range reads as zeros afterwards.
+    Trim(BlockRange),
+    ChangeCatalog(CatalogChange),
+}
+
+/// Requests that a store executes. A crash keeps a prefix of the requests that change the store,
+/// and keeps or loses each mutation and each other request as a whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreRequest {
+    /// Mutations with consecutive sequences. Answered by `Progress`.
+    Mutate { first_sequence: Sequence, mutations: Vec<Mutation> },
+    /// Answered by a `Progress` whose `durable` reaches `through`. Later requests pass it.
+    Sync { through: Sequence },
+    /// Answered by `Done` when every earlier request is on stable storage. Later requests pass it.
+    SyncAll { tag: Tag },
+    /// Answered by `Blocks`. Each block reflects every mutation that was held when the request
+    /// arrived, and no mutation that arrived after it. An absent snapshot gives `Absent` blocks.
+    Read { tag: Tag, view: View, range: BlockRange },
+    /// Answered by `Ranges`: the blocks that may be non-zero in `view`.
+    ListAllocated { tag: Tag, view: View, range: BlockRange },
+    /// Answered by `Ranges` that cover every block with a change stamped above `since`, including
+    /// blocks that are now empty. A mutation is stamped with its sequence.
+    ListChanged { tag: Tag, since: Sequence, range: BlockRange },
+    /// Answered by `Entries`: the canonical versions in `ranges` (ascending and disjoint), exactly
+    /// as of this request. The answer stops at the first block boundary after `limit` entries.
+    ///
+    /// A version is canonical if a view sees it, except that a `Zero` version is canonical only
+    /// if it also has a canonical ancestor that is not `Zero`. Stores with the same mutations list
+    /// the same entries, whenever their garbage collection ran.
+    Scan { tag: Tag, ranges: Vec<BlockRange>, limit: u32, verifies_data: bool },
+    /// Answered by `Blocks`, one block for each key.
+    ReadVersions { tag: Tag, keys: Vec<VersionKey> },
+    /// Sets or removes versions, and stamps `ranges` with the store's current sequence.
+    /// Answered by `Done` when it is held.
+    Repair { tag: Tag, ranges: Vec<BlockRange>, versions: Vec<(VersionKey, BlockRun)> },
+    /// Replaces the position, catalog and lineage, and keeps the blocks. Not answered.
+    Reset(Box<ShardState>),
+    /// Not answered.
+    SetLineage(Lineage),
+    /// Sent by the replica to its own store, never over a link. Not answered.
+    SetFence(Fence),
+    /// Creates the store of `volume` on the same disk, sharing the data of `snapshot`, unless that
+    /// store exists. Its position is this store's sequence in epoch 0, and its catalog is
+    /// [`Catalog::derive_clone`]. Answered by `Done` when it is on stable storage.
+    Clone { tag: Tag, snapshot: SnapshotId, volume: VolumeId },
+    /// Answered by `Usage`.
+    GetUsage { tag: Tag },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreResponse {
+    /// Cumulative acknowledgement, sent whenever one of its values changes.
+    Progress(Progress),
+    Reply {
+        tag: Tag,
+        reply: StoreReply,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreReply {
+    Done,
+    /// The data is as read from the disk, with its stored checksums. The receiver verifies them.
+    Blocks(SmallVec<[BlockRun; 1]>),
+    /// At most [`MAX_LIST_LENGTH`] ascending, disjoint ranges. They describe the requested range
+    /// below `end`, which is above its start.
+    Ranges {
+        ranges: Vec<BlockRange>,
+        end: BlockIndex,
+    },
+    /// In ascending key order. They describe the requested ranges below `end`.
+    Entries {
+        entries: Vec<ScanEntry>,
+        end: BlockIndex,
+    },
+    /// For each snapshot, the bytes that deleting it would release.
+    Usage(Vec<(SnapshotId, u64)>),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Mutations up to here survive SIGKILL of the replica process.
+    pub held: Position,
+    /// Mutations up to here survive power loss.
+    pub durable: Position,
+    pub space: SpaceReport,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceReport {
+    /// Host space that the store's files occupy.
+    pub used_bytes: u64,
+    /// The store can finish the writes that are in flight, and should be sent no more.
+    pub is_full: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VersionKey {
+    pub block: BlockIndex,
+    pub generation: Generation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Data(Checksum),
+    /// Trimmed. It hides the versions in ancestor generations.
+    Zero,
+    /// No good copy exists. Reads fail until the block is written or trimmed.
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanEntry {
+    pub key: VersionKey,
+    pub content: Content,
+    /// The scan verified data, and this version's bytes are unreadable or fail their checksum.
+    pub is_corrupt: bool,
+}
+
+/// Consecutive blocks of one kind. Each variant but `Data` holds its block count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlockRun {
+    Data(BlockData),
+    Zero(u32),
+    /// See [`Content::Lost`].
+    Lost(u32),
+    /// In a reply: the version or view does not exist, or the disk could not read it.
+    /// In a repair: remove the version.
+    Absent(u32),
+}
+
+impl BlockRun {
+    pub fn block_count(&self) -> u64 {
+        match self {
+            Self::Data(data) => data.block_count(),
+            Self::Zero(count) | Self::Lost(count) | Self::Absent(count) => u64::from(*count),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The two records of a volume in the metadata store: the specification, which only managers
+//! change, and the membership, which only the volume's controller changes.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CatalogChange, DiskId, Epoch, IntentId, OwnerId, Position, Revision, Sequence, SnapshotId,
+    VolumeId,
+};
+
+pub const MAX_VOLUME_BYTES: u64 = 4 << 40;
+pub const MAX_SHARD_COUNT: u16 = 32;
+pub const MAX_REPLICA_COUNT: u8 = 5;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeSpec {
+    pub id: VolumeId,
+    /// A multiple of the block size. Stores are sparse and have no size, so growth changes only
+    /// this field.
+    pub size_bytes: u64,
+    /// Fixed at creation.
+    pub shard_count: u16,
+    pub io_timeout_ms: u64,
+    /// The number of healthy replicas that the volume should have.
+    pub replica_count: u8,
+    /// Every placed replica. The controller rebuilds those that are outside the healthy set.
+    /// A manager removes a replica from this list only while it is outside the healthy set.
+    pub replicas: Vec<ReplicaSpec>,
+    /// The oldest intent that is not complete.
+    pub intent: Option<Intent>,
+    /// While this exceeds [`Membership::salvage_count`], a takeover accepts data loss and starts
+    /// from the best replicas that it can reach.
+    pub salvage_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSpec {
+    pub disk: DiskId,
+    /// The node's name, for messages.
+    pub node: String,
+    pub address: SocketAddr,
+    pub directive: ReplicaDirective,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaDirective {
+    /// Keep the replica in the healthy set, and rebuild it when it is outside.
+    Active,
+    /// As `Active`, but no rebuild may start yet, because the manager limits concurrent rebuilds.
+    RebuildDeferred,
+    /// Remove the replica from the healthy set once `replica_count` others are in it.
+    Retiring,
+    /// The disk was found empty or its node was removed, so a takeover does not wait for it.
+    Lost,
+}
+
+/// An operation that spans shards. It is complete once [`Membership::completed_intent`] reaches
+/// its id; until then each new owner executes it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intent {
+    pub id: IntentId,
+    pub action: IntentAction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IntentAction {
+    /// No export of the head may exist while a revert is incomplete.
+    ChangeCatalog(CatalogChange),
+    /// Creates the stores of `volume` on the disks of the healthy set that completes the intent.
+    Clone { snapshot: SnapshotId, volume: VolumeId },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub revision: Revision,
+    pub epoch: Epoch,
+    pub owner: OwnerId,
+    /// Never empty.
+    pub healthy_set: Vec<DiskId>,
+    /// For each shard, a position that every member has had on stable storage. Empty until the
+    /// first takeover of a new volume completes.
+    pub watermarks: Vec<Position>,
+    pub eviction_count: u64,
+    pub completed_intent: IntentId,
+    pub salvage_count: u64,
+}
+
+impl Membership {
+    pub fn for_new_volume(healthy_set: Vec<DiskId>) -> Self {
+        Self { healthy_set, ..Self::default() }
+    }
+
+    /// The watermarks exclude an empty store from being the source of a clone's first takeover.
+    pub fn for_clone(healthy_set: Vec<DiskId>, shard_count: u16) -> Self {
+        let watermark = Position { epoch: Epoch(0), sequence: Sequence(1) };
+        Self { healthy_set, watermarks: vec![watermark; shard_count.into()], ..Self::default() }
+    }
+}
+
+/// Compare-and-swap on a volume's membership. It is safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitRequest {
+    pub volume: VolumeId,
+    pub expected_revision: Revision,
+    /// Its revision is above `expected_revision`.
+    pub membership: Membership,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CommitOutcome {
+    /// The stored membership after the compare-and-swap, whether or not it swapped.
+    Current(Membership),
+    /// The volume does not exist or is assigned to another controller node. Nothing was swapped.
+    NotAssigned,
+}

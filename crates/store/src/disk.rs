@@ -1,0 +1,132 @@
+//! The disk interface of a store. Each store has its own directory.
+//!
+//! Requests run concurrently and complete in any order. A completed change survives a process
+//! crash. It survives power loss only once a sync that started after its completion has completed:
+//! `Sync` for file contents and length, `SyncDirectory` for names.
+
+use bytes::Bytes;
+use pipevol_protocol::{VolumeId, define_counter};
+use smallvec::SmallVec;
+
+define_counter! {
+    /// Matches a completion to its request, within one open store.
+    DiskRequestId(u64);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FileKind {
+    Manifest,
+    Log,
+    Index,
+    /// Block data. Offsets and lengths in a segment are multiples of the block size.
+    Segment,
+}
+
+impl FileKind {
+    const ALL: [Self; 4] = [Self::Manifest, Self::Log, Self::Index, Self::Segment];
+
+    fn as_str(self) -> &'static str {
+        match self {
+            Self::Manifest => "manifest",
+            Self::Log => "log",
+            Self::Index => "index",
+            Self::Segment => "segment",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FileId {
+    pub kind: FileKind,
+    pub number: u64,
+}
+
+impl FileId {
+    pub fn to_file_name(self) -> String {
+        format!("{}.{}", self.number, self.kind.as_str())
+    }
+
+    pub fn from_file_name(name: &str) -> Option<Self> {
+        let (number, extension) = name.split_once('.')?;
+        let kind = FileKind::ALL.into_iter().find(|kind| kind.as_str() == extension)?;
+        Some(Self { kind, number: number.parse().ok()? })
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct DiskRequest {
+    pub id: DiskRequestId,
+    /// Selects the directory: that of the same shard of this volume, on the same disk. It differs
+    /// from the store's own volume only while a clone is created.
+    pub volume: VolumeId,
+    pub operation: DiskOperation,
+}
+
+#[derive(Clone, Debug)]
+pub enum DiskOperation {
+    /// Durably creates the directory if it is absent, and lists it.
+    List,
+    /// Returns fewer bytes than `length` only at the end of the file.
+    Read {
+        file: FileId,
+        offset: u64,
+        length: usize,
+    },
+    /// Writes all of `buffers`, and creates the file if it is absent.
+    Write {
+        file: FileId,
+        offset: u64,
+        buffers: SmallVec<[Bytes; 1]>,
+    },
+    /// `fdatasync`.
+    Sync {
+        file: FileId,
+    },
+    SyncDirectory,
+    /// Releases the range to the host. It reads as zeros, and the file keeps its length.
+    PunchHole {
+        file: FileId,
+        offset: u64,
+        length: u64,
+    },
+    /// Succeeds if the file is absent.
+    Remove {
+        file: FileId,
+    },
+    /// Hard-links the file of the same name from the directory of `source`.
+    Link {
+        file: FileId,
+        source: VolumeId,
+    },
+    /// Evicts the file from the page cache, so that reads return what the device holds.
+    DropCache {
+        file: FileId,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum DiskOutput {
+    Done,
+    Data(Bytes),
+    Files(Vec<FileInfo>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileInfo {
+    pub file: FileId,
+    pub size_bytes: u64,
+    pub allocated_bytes: u64,
+    pub link_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    #[error("file not found")]
+    NotFound,
+    #[error("no space left on device")]
+    NoSpace,
+    #[error("{0}")]
+    Other(String),
+}
+
+pub type DiskResult = Result<DiskOutput, DiskError>;
