@@ -1,1 +1,3 @@
 //! Block protocols that clients speak to a controller.
+
+pub mod nbd;

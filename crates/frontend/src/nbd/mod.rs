@@ -1,0 +1,3 @@
+//! The Network Block Device (NBD) protocol.
+
+pub mod wire;
