@@ -1,1 +1,23 @@
 //! Control API types, client and configuration files.
+
+mod agent;
+mod client;
+mod cluster;
+mod config;
+mod credentials;
+mod error;
+mod node_protocol;
+mod statistics;
+mod transport;
+mod volume;
+
+pub use agent::*;
+pub use client::*;
+pub use cluster::*;
+pub use config::*;
+pub use credentials::*;
+pub use error::*;
+pub use node_protocol::*;
+pub use statistics::*;
+pub use transport::{MAX_SERVER_WAIT, REQUEST_ID_HEADER, describe_root_cause};
+pub use volume::*;

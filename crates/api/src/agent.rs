@@ -1,0 +1,224 @@
+//! A daemon's connection to the managers: registration, heartbeats, assignments and commits.
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use pipevol_protocol::{ClusterId, CommitOutcome, CommitRequest};
+use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::transport::{RESPONSE_TIMEOUT, Transport};
+use crate::*;
+
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a manager holds a poll for assignments that have not changed.
+pub const ASSIGNMENTS_POLL_WAIT: Duration = Duration::from_secs(20);
+/// Changes within this interval share a heartbeat.
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+/// While no manager answers, the oldest events beyond this count are dropped.
+const MAX_QUEUED_EVENTS: usize = 4096;
+
+/// Keeps a node registered and its report current until the last clone is dropped. The methods
+/// that are not `async` never wait for I/O, and work on any thread.
+#[derive(Clone)]
+pub struct NodeAgent {
+    shared: Arc<Shared>,
+    _task: Arc<JoinSet<()>>,
+}
+
+struct Shared {
+    transport: Transport,
+    registration: Registration,
+    outbox: Mutex<Outbox>,
+    outbox_changed: Notify,
+    assignments: watch::Sender<Option<Arc<Assignments>>>,
+}
+
+#[derive(Default)]
+struct Outbox {
+    report: NodeReport,
+    sequence: u64,
+    first_event_index: u64,
+    events: VecDeque<NodeEvent>,
+}
+
+impl Registration {
+    pub fn for_current_process(cluster_id: ClusterId, node: &NodeConfig, data_dir: &Path) -> Self {
+        Self {
+            cluster_id,
+            incarnation: rand::random(),
+            host: node.host.clone(),
+            rack: node.rack.clone(),
+            address: node.get_advertised_address(),
+            pid: std::process::id(),
+            data_dir: data_dir.into(),
+            core_count: std::thread::available_parallelism().map_or(1, usize::from),
+        }
+    }
+}
+
+impl NodeAgent {
+    /// Spawns the agent on the current Tokio runtime, and does not wait for a manager.
+    pub fn start(
+        node: &NodeConfig,
+        cluster: &ClusterConfig,
+        data_dir: &Path,
+        report: NodeReport,
+    ) -> Result<Self, ApiError> {
+        node.validate()?;
+        let config =
+            ClientConfig { managers: cluster.managers.clone(), token: cluster.token.clone() };
+        let registration = Registration::for_current_process(cluster.id, node, data_dir);
+        Self::start_with_registration(&config, registration, report)
+    }
+
+    pub fn start_with_registration(
+        config: &ClientConfig,
+        registration: Registration,
+        report: NodeReport,
+    ) -> Result<Self, ApiError> {
+        let shared = Arc::new(Shared {
+            transport: Transport::new(&config.managers, &config.token)?,
+            registration,
+            outbox: Mutex::new(Outbox { report, ..Outbox::default() }),
+            outbox_changed: Notify::new(),
+            assignments: watch::Sender::new(None),
+        });
+        let mut task = JoinSet::new();
+        task.spawn(shared.clone().run_sessions());
+        Ok(Self { shared, _task: Arc::new(task) })
+    }
+
+    /// The latest assignments, or `None` until a manager has answered. After applying them, set
+    /// [`NodeReport::applied_version`].
+    pub fn subscribe_assignments(&self) -> watch::Receiver<Option<Arc<Assignments>>> {
+        let mut receiver = self.shared.assignments.subscribe();
+        if receiver.borrow().is_some() {
+            receiver.mark_changed();
+        }
+        receiver
+    }
+
+    /// Changes the report and sends it at once.
+    pub fn update_report(&self, update: impl FnOnce(&mut NodeReport)) {
+        self.update_report_lazily(update);
+        self.shared.outbox_changed.notify_one();
+    }
+
+    /// Changes the report that the next heartbeat carries. This suits counters and free space.
+    pub fn update_report_lazily(&self, update: impl FnOnce(&mut NodeReport)) {
+        update(&mut self.shared.lock_outbox().report);
+    }
+
+    pub fn push_event(&self, event: NodeEvent) {
+        let mut outbox = self.shared.lock_outbox();
+        if outbox.events.len() == MAX_QUEUED_EVENTS {
+            outbox.events.pop_front();
+            outbox.first_event_index += 1;
+        }
+        outbox.events.push_back(event);
+        self.shared.outbox_changed.notify_one();
+    }
+
+    /// Tries each manager once. `None` means that the commit may or may not take effect.
+    pub async fn commit_membership(&self, request: &CommitRequest) -> Option<CommitOutcome> {
+        let result = self.shared.post_json("agent/commit", request, RESPONSE_TIMEOUT).await;
+        result.inspect_err(|error| tracing::debug!(%error, "membership commit failed")).ok()
+    }
+}
+
+impl Shared {
+    fn lock_outbox(&self) -> MutexGuard<'_, Outbox> {
+        self.outbox.lock().expect("a report update panicked")
+    }
+
+    async fn run_sessions(self: Arc<Self>) {
+        let mut delay = MIN_RECONNECT_DELAY;
+        let mut logged_code = None;
+        loop {
+            let registered = self.post_json("agent/register", &self.registration, RESPONSE_TIMEOUT);
+            let error = match registered.await {
+                Ok(()) => {
+                    tracing::info!("registered with the manager");
+                    (delay, logged_code) = (MIN_RECONNECT_DELAY, None);
+                    tokio::select! {
+                        error = self.send_heartbeats() => error,
+                        error = self.poll_assignments() => error,
+                    }
+                }
+                Err(error) => error,
+            };
+            if logged_code.replace(error.code) != Some(error.code) {
+                tracing::warn!(%error, "not registered with a manager; retrying");
+            }
+            sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            delay = MAX_RECONNECT_DELAY.min(delay * 2);
+        }
+    }
+
+    async fn send_heartbeats(&self) -> ApiError {
+        let mut acknowledged_report = None;
+        loop {
+            let heartbeat = self.build_heartbeat(acknowledged_report.as_ref());
+            let sent = self.post_json::<()>("agent/heartbeat", &heartbeat, RESPONSE_TIMEOUT);
+            if let Err(error) = sent.await {
+                return error;
+            }
+            self.discard_events(heartbeat.first_event_index + heartbeat.events.len() as u64);
+            acknowledged_report = heartbeat.report.or(acknowledged_report);
+            sleep(MIN_HEARTBEAT_INTERVAL).await;
+            let _ = timeout(HEARTBEAT_INTERVAL, self.outbox_changed.notified()).await;
+        }
+    }
+
+    fn build_heartbeat(&self, acknowledged_report: Option<&NodeReport>) -> Heartbeat {
+        let mut outbox = self.lock_outbox();
+        outbox.sequence += 1;
+        Heartbeat {
+            incarnation: self.registration.incarnation,
+            sequence: outbox.sequence,
+            report: (acknowledged_report != Some(&outbox.report)).then(|| outbox.report.clone()),
+            first_event_index: outbox.first_event_index,
+            events: outbox.events.iter().take(MAX_HEARTBEAT_EVENTS).cloned().collect(),
+        }
+    }
+
+    fn discard_events(&self, end_index: u64) {
+        let mut outbox = self.lock_outbox();
+        while outbox.first_event_index < end_index {
+            outbox.events.pop_front();
+            outbox.first_event_index += 1;
+        }
+    }
+
+    async fn poll_assignments(&self) -> ApiError {
+        let poll_timeout = ASSIGNMENTS_POLL_WAIT + RESPONSE_TIMEOUT;
+        loop {
+            let version = self.assignments.borrow().as_ref().map(|current| current.version);
+            let version = version.unwrap_or_default();
+            match self.post_json("agent/assignments", &version, poll_timeout).await {
+                Ok(assignments) => drop(self.assignments.send_replace(Some(Arc::new(assignments)))),
+                Err(ApiError { code: ErrorCode::Pending, .. }) => {}
+                Err(error) => return error,
+            }
+        }
+    }
+
+    async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        response_timeout: Duration,
+    ) -> Result<T, ApiError> {
+        let configure = |request: RequestBuilder| request.json(body).timeout(response_timeout);
+        Ok(self.transport.send_request(Method::POST, path, Duration::ZERO, configure).await?.body)
+    }
+}

@@ -1,0 +1,266 @@
+//! The administrator's client.
+
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::VerifyReport;
+use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::transport::{RESPONSE_TIMEOUT, Reply, Transport};
+use crate::*;
+
+const DEFAULT_COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
+/// Covers the election of another leader.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(15);
+/// Covers the restart of a cluster's only manager.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Each call fails over between managers under one request id, so it takes effect at most once,
+/// and returns when its effect is complete.
+#[derive(Clone, Debug)]
+pub struct Client {
+    transport: Transport,
+    completion_timeout: Duration,
+}
+
+impl Client {
+    pub fn new(config: &ClientConfig) -> Result<Self, ApiError> {
+        let transport = Transport::new(&config.managers, &config.token)?;
+        Ok(Self { transport, completion_timeout: DEFAULT_COMPLETION_TIMEOUT })
+    }
+
+    /// Sets how long a call waits for an accepted request before it fails with
+    /// [`ErrorCode::Pending`]. The request then continues in the cluster.
+    #[must_use]
+    pub fn with_completion_timeout(self, completion_timeout: Duration) -> Self {
+        Self { completion_timeout, ..self }
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus, ApiError> {
+        self.send_empty(Method::GET, "status").await
+    }
+
+    /// In ascending order of id.
+    pub async fn list_events(&self, query: &EventQuery) -> Result<Vec<Event>, ApiError> {
+        Ok(self.send_request(Method::GET, "events", |request| request.query(query)).await?.body)
+    }
+
+    pub async fn create_volume(
+        &self,
+        request: &CreateVolumeRequest,
+    ) -> Result<VolumeInfo, ApiError> {
+        self.send_json(Method::POST, "volumes", request).await
+    }
+
+    pub async fn list_volumes(&self) -> Result<Vec<VolumeInfo>, ApiError> {
+        self.list_pages("volumes").await
+    }
+
+    pub async fn get_volume(&self, volume: &str) -> Result<VolumeInfo, ApiError> {
+        self.send_empty(Method::GET, &format_volume_path(volume, "")?).await
+    }
+
+    pub async fn get_volume_statistics(&self, volume: &str) -> Result<VolumeStatistics, ApiError> {
+        self.send_empty(Method::GET, &format_volume_path(volume, "/stats")?).await
+    }
+
+    pub async fn list_volume_statistics(&self) -> Result<Vec<VolumeStatistics>, ApiError> {
+        self.list_pages("stats").await
+    }
+
+    /// Resizes a volume or changes its settings.
+    pub async fn update_volume(
+        &self,
+        volume: &str,
+        request: &UpdateVolumeRequest,
+    ) -> Result<VolumeInfo, ApiError> {
+        self.send_json(Method::PATCH, &format_volume_path(volume, "")?, request).await
+    }
+
+    /// Deletes a detached volume and its snapshots.
+    pub async fn delete_volume(&self, volume: &str) -> Result<(), ApiError> {
+        self.send_empty(Method::DELETE, &format_volume_path(volume, "")?).await
+    }
+
+    pub async fn attach_volume(
+        &self,
+        volume: &str,
+        request: &AttachRequest,
+    ) -> Result<Attachment, ApiError> {
+        self.send_json(Method::POST, &format_volume_path(volume, "/attach")?, request).await
+    }
+
+    pub async fn detach_volume(&self, volume: &str) -> Result<(), ApiError> {
+        self.send_empty(Method::POST, &format_volume_path(volume, "/detach")?).await
+    }
+
+    /// Waits for as long as the volume's controller works on the comparison.
+    pub async fn verify_volume(&self, volume: &str) -> Result<VerifyReport, ApiError> {
+        let client = self.clone().with_completion_timeout(Duration::MAX);
+        client.send_empty(Method::POST, &format_volume_path(volume, "/verify")?).await
+    }
+
+    pub async fn salvage_volume(&self, volume: &str) -> Result<VolumeInfo, ApiError> {
+        self.send_empty(Method::POST, &format_volume_path(volume, "/salvage")?).await
+    }
+
+    pub async fn create_snapshot(
+        &self,
+        volume: &str,
+        snapshot: &str,
+    ) -> Result<SnapshotInfo, ApiError> {
+        let request = NameRequest { name: snapshot.into() };
+        self.send_json(Method::POST, &format_volume_path(volume, "/snapshots")?, &request).await
+    }
+
+    /// Oldest first.
+    pub async fn list_snapshots(&self, volume: &str) -> Result<Vec<SnapshotInfo>, ApiError> {
+        self.send_empty(Method::GET, &format_volume_path(volume, "/snapshots")?).await
+    }
+
+    pub async fn delete_snapshot(&self, volume: &str, snapshot: &str) -> Result<(), ApiError> {
+        self.send_empty(Method::DELETE, &format_snapshot_path(volume, snapshot, "")?).await
+    }
+
+    pub async fn revert_snapshot(&self, volume: &str, snapshot: &str) -> Result<(), ApiError> {
+        self.send_empty(Method::POST, &format_snapshot_path(volume, snapshot, "/revert")?).await
+    }
+
+    pub async fn attach_snapshot(
+        &self,
+        volume: &str,
+        snapshot: &str,
+        request: &AttachRequest,
+    ) -> Result<Attachment, ApiError> {
+        let path = format_snapshot_path(volume, snapshot, "/attach")?;
+        self.send_json(Method::POST, &path, request).await
+    }
+
+    pub async fn detach_snapshot(&self, volume: &str, snapshot: &str) -> Result<(), ApiError> {
+        self.send_empty(Method::POST, &format_snapshot_path(volume, snapshot, "/detach")?).await
+    }
+
+    pub async fn clone_snapshot(
+        &self,
+        volume: &str,
+        snapshot: &str,
+        clone_name: &str,
+    ) -> Result<VolumeInfo, ApiError> {
+        let path = format_snapshot_path(volume, snapshot, "/clone")?;
+        self.send_json(Method::POST, &path, &NameRequest { name: clone_name.into() }).await
+    }
+
+    pub async fn list_nodes(&self) -> Result<Vec<NodeInfo>, ApiError> {
+        self.list_pages("nodes").await
+    }
+
+    pub async fn get_node(&self, node: &str) -> Result<NodeInfo, ApiError> {
+        self.send_empty(Method::GET, &format_node_path(node, "")?).await
+    }
+
+    pub async fn cordon_node(&self, node: &str) -> Result<NodeInfo, ApiError> {
+        self.send_empty(Method::POST, &format_node_path(node, "/cordon")?).await
+    }
+
+    /// Also ends a drain.
+    pub async fn uncordon_node(&self, node: &str) -> Result<NodeInfo, ApiError> {
+        self.send_empty(Method::POST, &format_node_path(node, "/uncordon")?).await
+    }
+
+    /// Starts a drain. Follow it with [`Self::get_drain_progress`].
+    pub async fn drain_node(&self, node: &str) -> Result<DrainProgress, ApiError> {
+        self.send_empty(Method::POST, &format_node_path(node, "/drain")?).await
+    }
+
+    pub async fn get_drain_progress(&self, node: &str) -> Result<DrainProgress, ApiError> {
+        self.send_empty(Method::GET, &format_node_path(node, "/drain")?).await
+    }
+
+    pub async fn remove_node(&self, node: &str) -> Result<(), ApiError> {
+        self.send_empty(Method::DELETE, &format_node_path(node, "")?).await
+    }
+
+    /// Orders the deletion of the stores in [`DiskInfo::orphans`].
+    pub async fn delete_orphans(&self, node: &str) -> Result<(), ApiError> {
+        self.send_empty(Method::DELETE, &format_node_path(node, "/orphans")?).await
+    }
+
+    /// Returns once the node has applied `faults`. The default settings clear all faults.
+    pub async fn set_faults(&self, node: &str, faults: &FaultSettings) -> Result<(), ApiError> {
+        self.send_json(Method::PUT, &format_node_path(node, "/faults")?, faults).await
+    }
+
+    pub async fn create_backup(&self) -> Result<MetadataBackup, ApiError> {
+        self.send_empty(Method::GET, "backup").await
+    }
+
+    async fn list_pages<T: DeserializeOwned>(&self, path: &str) -> Result<Vec<T>, ApiError> {
+        let mut items = Vec::new();
+        let mut query = PageQuery::default();
+        loop {
+            let page: Reply<Vec<T>> =
+                self.send_request(Method::GET, path, |request| request.query(&query)).await?;
+            items.extend(page.body);
+            query.after = page.next_after;
+            if query.after.is_none() {
+                return Ok(items);
+            }
+        }
+    }
+
+    async fn send_empty<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+    ) -> Result<T, ApiError> {
+        Ok(self.send_request(method, path, |request| request).await?.body)
+    }
+
+    async fn send_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ApiError> {
+        Ok(self.send_request(method, path, |request| request.json(body)).await?.body)
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        configure: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Reply<T>, ApiError> {
+        let request_id = format!("{:032x}", rand::random::<u128>());
+        let configure = |request| {
+            let request = configure(request).header(REQUEST_ID_HEADER, &request_id);
+            request.timeout(MAX_SERVER_WAIT + RESPONSE_TIMEOUT)
+        };
+        let has_standby = self.transport.get_manager_count() > 1;
+        let timeout = if has_standby { FAILOVER_TIMEOUT } else { RESTART_TIMEOUT };
+        let started_at = Instant::now();
+        loop {
+            match self.transport.send_request(method.clone(), path, timeout, &configure).await {
+                Err(ApiError { code: ErrorCode::Pending, .. })
+                    if started_at.elapsed() < self.completion_timeout => {}
+                result => return result,
+            }
+        }
+    }
+}
+
+fn format_volume_path(volume: &str, suffix: &str) -> Result<String, ApiError> {
+    validate_name("volume", volume)?;
+    Ok(format!("volumes/{volume}{suffix}"))
+}
+
+fn format_snapshot_path(volume: &str, snapshot: &str, suffix: &str) -> Result<String, ApiError> {
+    validate_name("snapshot", snapshot)?;
+    format_volume_path(volume, &format!("/snapshots/{snapshot}{suffix}"))
+}
+
+fn format_node_path(node: &str, suffix: &str) -> Result<String, ApiError> {
+    validate_name("node", node)?;
+    Ok(format!("nodes/{node}{suffix}"))
+}

@@ -1,0 +1,216 @@
+//! Requests and responses about nodes, events and the whole cluster.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use pipevol_protocol::{ClusterId, DiskId, VolumeEventKind, VolumeId};
+use serde::{Deserialize, Serialize};
+
+pub const MAX_PAGE_LENGTH: usize = 1000;
+/// A response header. It is present when a list continues, and holds the next [`PageQuery::after`].
+pub const NEXT_PAGE_HEADER: &str = "pipevol-next-after";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PageQuery {
+    /// Lists the items whose name sorts after this one.
+    pub after: Option<String>,
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    Manager,
+    Controller,
+    Replica,
+}
+
+impl NodeRole {
+    pub const ALL: [Self; 3] = [Self::Manager, Self::Controller, Self::Replica];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Manager => "manager",
+            Self::Controller => "controller",
+            Self::Replica => "replica",
+        }
+    }
+}
+
+impl fmt::Display for NodeRole {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+/// Every state but `Down` means that the node sends heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    Down,
+    Cordoned,
+    Draining,
+    Drained,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub name: String,
+    pub role: NodeRole,
+    pub state: NodeState,
+    pub address: SocketAddr,
+    /// As last registered, also while the node is down.
+    pub pid: u32,
+    /// For a replica node, the directory of its first disk.
+    pub data_dir: PathBuf,
+    pub host: String,
+    pub rack: Option<String>,
+    /// The volumes that have their controller or a replica on this node.
+    pub volume_count: usize,
+    pub disks: Vec<DiskInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskInfo {
+    pub id: DiskId,
+    pub path: PathBuf,
+    pub capacity_bytes: u64,
+    pub available_bytes: u64,
+    /// The sum of the sizes of the volumes that are placed on the disk.
+    pub provisioned_bytes: u64,
+    pub replica_count: usize,
+    /// Stores on the disk that the metadata does not account for. They are kept until an operator
+    /// deletes them, because the metadata may be older than they are.
+    pub orphans: Vec<VolumeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainProgress {
+    /// The volumes that still use the node. The drain is complete at 0.
+    pub remaining_count: usize,
+    /// Why some volume cannot move now, and what to do.
+    pub blocked_reason: Option<String>,
+}
+
+/// The default injects no fault.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FaultSettings {
+    pub latency_us: u64,
+    pub stall: Option<StallSettings>,
+    /// The probability, from 0 to 1, that a disk operation fails.
+    pub io_error_rate: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StallSettings {
+    pub kind: StallKind,
+    pub duration_us: u64,
+    /// The time from the start of one stall to the start of the next. Never 0.
+    pub period_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StallKind {
+    /// Holds every sync.
+    Flush,
+    /// Holds every disk operation.
+    Disk,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub cluster_id: ClusterId,
+    /// The manager that answered.
+    pub leader: String,
+    pub managers: NodeCounts,
+    pub controllers: NodeCounts,
+    pub replicas: NodeCounts,
+    pub volumes: VolumeCounts,
+    /// Sums over the disks of the replica nodes that are up.
+    pub capacity_bytes: u64,
+    pub available_bytes: u64,
+    /// The sum of the sizes of all placed replicas.
+    pub provisioned_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounts {
+    pub up: usize,
+    pub down: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeCounts {
+    pub healthy: usize,
+    pub degraded: usize,
+    pub unavailable: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    /// An administrator's request was accepted.
+    Audit,
+    LeaderElected,
+    NodeUp,
+    NodeDown,
+    DiskLost,
+    DiskReturned,
+    /// A disk or a store on it reported an error.
+    DiskError,
+    ControllerMoved,
+    ReplicaPlaced,
+    ReplicaRemoved,
+    PlacementRefused,
+    #[serde(untagged)]
+    Volume(VolumeEventKind),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// Increases with each event of the cluster.
+    pub id: u64,
+    /// Unix time.
+    pub time_ms: u64,
+    pub kind: EventKind,
+    pub volume: Option<String>,
+    pub node: Option<String>,
+    pub message: String,
+    /// For an audit event, the credential and the address that sent the request.
+    pub actor: Option<String>,
+    /// For an audit event, the request's idempotency key.
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EventQuery {
+    /// Selects the oldest events above this id. The default selects the newest events.
+    pub after: Option<u64>,
+    /// At most [`MAX_PAGE_LENGTH`], which is the default.
+    pub limit: Option<usize>,
+    pub volume: Option<String>,
+    pub node: Option<String>,
+}
+
+/// A consistent copy of the metadata, independent of the kind of store. It holds no credential.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetadataBackup {
+    pub cluster_id: ClusterId,
+    pub records: BTreeMap<String, String>,
+}
+
+/// The JSON name of a unit variant such as [`NodeState::Up`], for tables and metric labels.
+pub fn get_variant_name(variant: &impl Serialize) -> String {
+    match serde_json::to_value(variant) {
+        Ok(serde_json::Value::String(name)) => name,
+        _ => panic!("expected a unit variant"),
+    }
+}

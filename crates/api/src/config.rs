@@ -1,0 +1,271 @@
+//! The TOML files of the client and the three daemons.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use pipevol_protocol::ClusterId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{ApiError, ManagerCredentials, Secret, require_loopback, validate_name};
+
+pub const DEFAULT_INDEX_CACHE_BYTES: u64 = 1 << 30;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot access config file {path}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("invalid config file {path}, line {line}: {message}")]
+    Parse { path: PathBuf, line: usize, message: String },
+    #[error("cannot encode the config as TOML: {0}")]
+    Encode(#[from] toml::ser::Error),
+}
+
+pub fn load_config<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text =
+        fs::read_to_string(path).map_err(|cause| ConfigError::Io { path: path.into(), cause })?;
+    // The parser's own rendering quotes the line, which may hold a secret.
+    toml::from_str(&text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+        ConfigError::Parse { path: path.into(), line, message: error.message().into() }
+    })
+}
+
+/// Atomically replaces `path` with a file that only its owner can read.
+pub fn save_config<T: Serialize>(path: &Path, config: &T) -> Result<(), ConfigError> {
+    let text = toml::to_string(config)?;
+    let write_file = || -> io::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        Ok(())
+    };
+    write_file().map_err(|cause| ConfigError::Io { path: path.into(), cause })
+}
+
+/// `client.toml`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The URL of every manager, such as `http://127.0.0.1:7400`.
+    pub managers: Vec<String>,
+    pub token: Secret,
+}
+
+/// The `[node]` table of every daemon.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: String,
+    /// Failure domain label of the server.
+    pub host: String,
+    /// Failure domain label of the rack. A node without one shares a rack with no other host.
+    pub rack: Option<String>,
+    pub listen: SocketAddr,
+    /// The address that other nodes connect to, if it differs from `listen`.
+    pub advertise_address: Option<SocketAddr>,
+}
+
+impl NodeConfig {
+    /// A node that is its own failure domain.
+    pub fn new(name: &str, listen: SocketAddr) -> Self {
+        Self { name: name.into(), host: name.into(), rack: None, listen, advertise_address: None }
+    }
+
+    pub fn get_advertised_address(&self) -> SocketAddr {
+        self.advertise_address.unwrap_or(self.listen)
+    }
+
+    /// A daemon calls this before it binds `listen`.
+    pub fn validate(&self) -> Result<(), ApiError> {
+        validate_name("node", &self.name)?;
+        validate_name("host", &self.host)?;
+        self.rack.iter().try_for_each(|rack| validate_name("rack", rack))?;
+        require_loopback(self.listen)?;
+        require_loopback(self.get_advertised_address())
+    }
+}
+
+/// The `[cluster]` table of a controller or replica daemon.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub id: ClusterId,
+    pub managers: Vec<String>,
+    /// This node's API credential, from [`ManagerCredentials::issue_node_token`].
+    pub token: Secret,
+    /// Authenticates data links. It is the same on every controller and replica node.
+    pub link_secret: Secret,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ControllerConfig {
+    pub data_dir: PathBuf,
+    /// Holds the Unix sockets of exports.
+    pub socket_dir: PathBuf,
+    /// The default depends on the core count.
+    pub event_loop_count: Option<usize>,
+    /// Time between background scrubs of a volume.
+    pub scrub_interval_ms: Option<u64>,
+    pub node: NodeConfig,
+    pub cluster: ClusterConfig,
+}
+
+impl ControllerConfig {
+    pub fn new(node: NodeConfig, cluster: ClusterConfig, data_dir: PathBuf) -> Self {
+        let socket_dir = data_dir.join("sockets");
+        Self {
+            data_dir,
+            socket_dir,
+            event_loop_count: None,
+            scrub_interval_ms: None,
+            node,
+            cluster,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaConfig {
+    /// One directory for each disk.
+    pub data_dirs: Vec<PathBuf>,
+    /// The most space to use on each disk. The default is its whole file system.
+    pub capacity_bytes: Option<u64>,
+    /// The default depends on the core count.
+    pub event_loop_count: Option<usize>,
+    /// Memory budget for the cached index pages of all stores.
+    #[serde(default = "get_default_index_cache_bytes")]
+    pub index_cache_bytes: u64,
+    /// Allows `pipevol fault set` on this node.
+    #[serde(default)]
+    pub fault_injection: bool,
+    pub node: NodeConfig,
+    pub cluster: ClusterConfig,
+}
+
+fn get_default_index_cache_bytes() -> u64 {
+    DEFAULT_INDEX_CACHE_BYTES
+}
+
+impl ReplicaConfig {
+    pub fn new(node: NodeConfig, cluster: ClusterConfig, data_dirs: Vec<PathBuf>) -> Self {
+        Self {
+            data_dirs,
+            capacity_bytes: None,
+            event_loop_count: None,
+            index_cache_bytes: DEFAULT_INDEX_CACHE_BYTES,
+            fault_injection: false,
+            node,
+            cluster,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ManagerConfig {
+    pub cluster_id: ClusterId,
+    /// Holds the embedded metadata store.
+    pub data_dir: PathBuf,
+    pub node: NodeConfig,
+    /// The same on every manager.
+    pub credentials: ManagerCredentials,
+    /// Replaces the embedded store, and is required for several managers.
+    pub etcd: Option<EtcdConfig>,
+    #[serde(default)]
+    pub policy: ManagerPolicy,
+}
+
+impl ManagerConfig {
+    pub fn new(
+        node: NodeConfig,
+        cluster_id: ClusterId,
+        credentials: ManagerCredentials,
+        data_dir: PathBuf,
+    ) -> Self {
+        Self { cluster_id, data_dir, node, credentials, etcd: None, policy: Default::default() }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdConfig {
+    pub endpoints: Vec<String>,
+    pub user: Option<EtcdUser>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdUser {
+    pub name: String,
+    pub password: Secret,
+}
+
+/// Parameters of placement and repair.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ManagerPolicy {
+    /// A node is down after this long without a heartbeat.
+    pub node_timeout_ms: u64,
+    /// A replica that is unreachable or cannot rebuild for this long gets a replacement.
+    pub replacement_grace_ms: u64,
+    /// The most rebuilds that one node is the target of, and the most that it is the source of.
+    pub max_rebuilds_per_node: usize,
+    /// A disk with less free space receives no new replica.
+    pub min_available_bytes: u64,
+    /// Whether replicas move from the most loaded nodes to the least loaded ones.
+    pub rebalancing: bool,
+}
+
+impl Default for ManagerPolicy {
+    fn default() -> Self {
+        Self {
+            node_timeout_ms: 5_000,
+            replacement_grace_ms: 60_000,
+            max_rebuilds_per_node: 4,
+            min_available_bytes: 16 << 20,
+            rebalancing: true,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn unknown_key_is_rejected_by_name_and_line_without_its_value() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "managers = []\n\ntokne = \"hunter2\"\n").unwrap();
+        let message = load_config::<ClientConfig>(file.path()).unwrap_err().to_string();
+        assert!(message.contains("line 3") && message.contains("`tokne`"), "{message}");
+        assert!(!message.contains("hunter2"), "{message}");
+    }
+
+    #[test]
+    fn saved_config_is_private_and_loads() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("manager.toml");
+        let node = NodeConfig::new("manager-1", "127.0.0.1:7400".parse().unwrap());
+        let config =
+            ManagerConfig::new(node, ClusterId(7), ManagerCredentials::generate(), "data".into());
+        save_config(&path, &config).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        let loaded: ManagerConfig = load_config(&path).unwrap();
+        assert!(loaded.credentials.admin_token.matches(config.credentials.admin_token.expose()));
+    }
+
+    #[test]
+    fn non_loopback_listen_address_is_refused() {
+        let node = NodeConfig::new("replica-1", "0.0.0.0:7400".parse().unwrap());
+        assert!(node.validate().unwrap_err().message.contains("loopback"));
+    }
+}

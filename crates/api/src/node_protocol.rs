@@ -1,0 +1,180 @@
+//! Messages between a node and the managers. Both directions carry complete state, never changes,
+//! so a lost or repeated message is harmless.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use pipevol_protocol::{
+    ClusterId, DiskId, Membership, SnapshotId, VerifyReport, View, VolumeId, VolumeSpec,
+    VolumeStatus,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{EventKind, FaultSettings, Frontend, IoCounters, VolumeLimits};
+
+/// The most events in one heartbeat.
+pub const MAX_HEARTBEAT_EVENTS: usize = 256;
+
+/// The node's name and role come from its credential.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub cluster_id: ClusterId,
+    /// Random for each run of the process.
+    pub incarnation: u64,
+    pub host: String,
+    pub rack: Option<String>,
+    pub address: SocketAddr,
+    pub pid: u32,
+    pub data_dir: PathBuf,
+    pub core_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub incarnation: u64,
+    /// Increases with each heartbeat, so that the manager can ignore a delayed one.
+    pub sequence: u64,
+    /// Absent if it equals the last report that the manager acknowledged since the registration.
+    pub report: Option<NodeReport>,
+    /// The number of events of this incarnation that precede `events`.
+    pub first_event_index: u64,
+    pub events: Vec<NodeEvent>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEvent {
+    pub kind: EventKind,
+    pub volume: Option<VolumeId>,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeReport {
+    /// The latest assignments that are in effect. On a replica node, the faults are active and the
+    /// deletions have ended. On a controller node, sizes, limits and specifications have reached
+    /// the volumes, and removed exports are closed.
+    pub applied_version: AssignmentsVersion,
+    /// Replica nodes only.
+    pub allows_fault_injection: bool,
+    /// Replica nodes only.
+    pub disks: Vec<DiskReport>,
+    /// Controller nodes only.
+    pub volumes: BTreeMap<VolumeId, VolumeReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub id: DiskId,
+    /// A new id at a known path means that the disk was wiped.
+    pub path: PathBuf,
+    pub capacity_bytes: u64,
+    pub available_bytes: u64,
+    /// The volumes that have a directory on the disk.
+    pub volumes: BTreeSet<VolumeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeReport {
+    pub status: VolumeStatus,
+    pub counters: IoCounters,
+    pub exports: Vec<ExportReport>,
+    /// The result of each finished query, for as long as the assignment lists that query.
+    pub query_results: Vec<(u64, QueryResult)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportReport {
+    /// See [`ExportSpec::id`].
+    pub id: u64,
+    pub state: ExportState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExportState {
+    /// The socket accepts connections. The volume's status says whether it serves I/O.
+    Listening {
+        uri: String,
+    },
+    Failed {
+        reason: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryResult {
+    Verified(VerifyReport),
+    /// For each snapshot, the bytes that deleting it would release.
+    Usage(Vec<(SnapshotId, u64)>),
+    Failed(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssignmentsVersion {
+    /// Names one manager's period of leadership.
+    pub term: u64,
+    pub counter: u64,
+}
+
+/// Everything that one node must do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Assignments {
+    pub version: AssignmentsVersion,
+    /// For a controller node: the volumes to control. It stops all others.
+    pub volumes: Vec<VolumeAssignment>,
+    /// For a replica node: the stores to close and delete. An order is listed for as long as the
+    /// node reports that store.
+    pub deletions: Vec<ReplicaDeletion>,
+    /// For a replica node.
+    pub faults: FaultSettings,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReplicaDeletion {
+    pub disk: DiskId,
+    pub volume: VolumeId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeAssignment {
+    pub name: String,
+    /// Close the removed exports before applying this, because its intent may be a revert.
+    pub spec: VolumeSpec,
+    pub membership: Membership,
+    pub limits: VolumeLimits,
+    /// At most one for each view.
+    pub exports: Vec<ExportSpec>,
+    pub queries: Vec<Query>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportSpec {
+    /// New for each attachment of the volume. The other fields never change under one id.
+    pub id: u64,
+    /// The NBD export name: `VOLUME` or `VOLUME@SNAPSHOT`.
+    pub name: String,
+    /// A snapshot is read-only.
+    pub view: View,
+    /// The size of a snapshot. The head has the size in the volume's specification.
+    pub snapshot_size_bytes: Option<u64>,
+    pub frontend: Frontend,
+    /// Absent for a Unix socket.
+    pub listen: Option<SocketAddr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    pub id: u64,
+    pub kind: QueryKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryKind {
+    Verify,
+    Usage,
+}

@@ -1,0 +1,156 @@
+//! Requests and responses about volumes and snapshots.
+
+use std::net::SocketAddr;
+
+use pipevol_protocol::{DiskId, ReplicaState, ReplicaStatistics, VolumeId, VolumeState};
+use serde::{Deserialize, Serialize};
+
+use crate::{IoCounters, IoRates};
+
+pub const DEFAULT_REPLICA_COUNT: u8 = 3;
+pub const DEFAULT_IO_TIMEOUT_MS: u64 = 30_000;
+
+/// The kind of failure domain that holds at most one replica of a volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureDomain {
+    #[default]
+    Rack,
+    Host,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateVolumeRequest {
+    pub name: String,
+    /// Rounded up to a multiple of 4 KiB.
+    pub size_bytes: u64,
+    pub replica_count: Option<u8>,
+    /// The default depends on the core counts of the chosen nodes.
+    pub shard_count: Option<u16>,
+    pub io_timeout_ms: Option<u64>,
+    pub failure_domain: Option<FailureDomain>,
+}
+
+/// An absent field keeps its value. A limit of 0 removes that limit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UpdateVolumeRequest {
+    /// Rounded up to a multiple of 4 KiB. A volume cannot shrink.
+    pub size_bytes: Option<u64>,
+    pub replica_count: Option<u8>,
+    pub io_timeout_ms: Option<u64>,
+    pub max_iops: Option<u64>,
+    /// Bytes per second.
+    pub max_bandwidth_bytes: Option<u64>,
+    pub max_inflight: Option<u32>,
+}
+
+/// An absent limit means unlimited. A present one is never 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeLimits {
+    pub max_iops: Option<u64>,
+    /// Bytes per second.
+    pub max_bandwidth_bytes: Option<u64>,
+    pub max_inflight: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Frontend {
+    #[default]
+    Nbd,
+    VhostUserBlk,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AttachRequest {
+    /// The controller node. The default is the volume's current one.
+    pub node: Option<String>,
+    /// The default is the existing export's frontend, or NBD.
+    pub frontend: Option<Frontend>,
+    /// A TCP address for NBD. The default is the existing export's address, or a Unix socket.
+    pub listen: Option<SocketAddr>,
+    /// Takes the volume from another controller node, or replaces an export that differs.
+    pub force: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// The socket path for vhost-user-blk.
+    pub uri: String,
+    pub controller: String,
+}
+
+/// Names a new snapshot or clone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NameRequest {
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeInfo {
+    pub name: String,
+    pub size_bytes: u64,
+    pub state: VolumeState,
+    /// Why the volume is not healthy, and what to do.
+    pub reason: Option<String>,
+    pub eviction_count: u64,
+    /// Present while the volume is attached.
+    pub uri: Option<String>,
+    /// The controller node. A detached volume has one too.
+    pub controller: String,
+    pub replicas: Vec<ReplicaInfo>,
+    pub id: VolumeId,
+    /// Host space that the largest replica occupies.
+    pub used_bytes: u64,
+    pub replica_count: u8,
+    pub shard_count: u16,
+    pub snapshot_count: usize,
+    pub io_timeout_ms: u64,
+    pub failure_domain: FailureDomain,
+    pub limits: VolumeLimits,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaInfo {
+    pub node: String,
+    pub state: ReplicaState,
+    pub rebuild_percent: Option<u8>,
+    pub disk: DiskId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeStatistics {
+    pub name: String,
+    pub state: VolumeState,
+    /// Totals since the volume's controller started.
+    pub counters: IoCounters,
+    /// Over about the last second.
+    pub rates: IoRates,
+    pub replicas: Vec<NodeReplicaStatistics>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReplicaStatistics {
+    pub node: String,
+    pub state: ReplicaState,
+    #[serde(flatten)]
+    pub statistics: ReplicaStatistics,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    pub name: String,
+    /// Unix time.
+    pub created_at_ms: u64,
+    /// The space on each replica that deleting the snapshot would release. Only a listing has it,
+    /// and only while the volume's controller answers.
+    pub used_bytes: Option<u64>,
+    /// The size of the volume when the snapshot was created.
+    pub size_bytes: u64,
+    /// Present while the snapshot is attached.
+    pub uri: Option<String>,
+}
