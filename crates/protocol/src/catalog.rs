@@ -22,6 +22,9 @@ pub enum CatalogChange {
     CreateSnapshot(SnapshotId),
     DeleteSnapshot(SnapshotId),
     Revert(SnapshotId),
+    /// Raises the head to a generation that a stale replica has used, so that a rebuild sees that
+    /// replica's versions and removes them. Never part of an intent.
+    AdvanceHead(Generation),
 }
 
 /// A run of consecutive generations that a revert started.
@@ -84,6 +87,7 @@ impl Catalog {
                 self.head = self.head.successor();
             }
             CatalogChange::DeleteSnapshot(id) => self.snapshots.retain(|snapshot| snapshot.0 != id),
+            CatalogChange::AdvanceHead(head) => self.head = self.head.max(head),
             CatalogChange::Revert(id) => {
                 if let Some(parent) = self.get_generation(View::Snapshot(id)) {
                     self.head = self.head.successor();
