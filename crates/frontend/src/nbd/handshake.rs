@@ -1,0 +1,293 @@
+//! Fixed newstyle negotiation.
+
+use pipevol_protocol::{BLOCK_SIZE, MAX_PAYLOAD_BYTES};
+use zerocopy::big_endian::{U16, U32};
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::transmission::ALLOCATION_CONTEXT_ID;
+use super::wire::*;
+use super::{ProtocolError, Transmission, compute_message_length};
+
+const MAX_OPTION_BYTES: u32 = 64 << 10;
+const MAX_OPTION_COUNT: usize = 256;
+const EXPORT_NAME_PADDING_BYTES: usize = 124;
+
+/// The one export that a listening socket offers. It is also the default export.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Export {
+    pub name: String,
+    pub size_bytes: u64,
+    pub is_read_only: bool,
+}
+
+/// What the caller does after it has sent the output of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HandshakeStep {
+    Continue,
+    Transmit(Transmission),
+    Close,
+}
+
+/// An error reply to an option. The negotiation continues after it.
+struct OptionError {
+    reply_type: u32,
+    message: &'static str,
+}
+
+const MALFORMED_OPTION: OptionError = OptionError {
+    reply_type: REP_ERR_INVALID,
+    message: "the option length does not match its contents",
+};
+
+#[derive(Debug)]
+pub struct Handshake {
+    export: Export,
+    client_flags: Option<u32>,
+    option_count: usize,
+    transmission: Transmission,
+}
+
+impl Handshake {
+    /// Appends the server's greeting to `output`.
+    pub fn new(export: Export, output: &mut Vec<u8>) -> Self {
+        let greeting = Greeting {
+            init_magic: INIT_MAGIC.into(),
+            option_magic: OPTION_MAGIC.into(),
+            flags: (FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES).into(),
+        };
+        output.extend_from_slice(greeting.as_bytes());
+        Self { export, client_flags: None, option_count: 0, transmission: Transmission::default() }
+    }
+
+    /// Returns the length of the message that starts `input`, or of its header until that is whole.
+    pub fn parse_message_length(&self, input: &[u8]) -> Result<usize, ProtocolError> {
+        if self.client_flags.is_none() {
+            return Ok(size_of::<U32>());
+        }
+        let Ok((header, _)) = OptionHeader::ref_from_prefix(input) else {
+            return Ok(size_of::<OptionHeader>());
+        };
+        if header.magic != OPTION_MAGIC {
+            return Err(ProtocolError::Magic(header.magic.get()));
+        }
+        compute_message_length::<OptionHeader>(header.length.get(), MAX_OPTION_BYTES)
+    }
+
+    /// Handles exactly one message, and appends its replies to `output`.
+    pub fn handle_message(
+        &mut self,
+        message: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<HandshakeStep, ProtocolError> {
+        if self.client_flags.is_none() {
+            let flags = U32::read_from_bytes(message).expect("message is the client flags").get();
+            if flags & !(FLAG_C_FIXED_NEWSTYLE | FLAG_C_NO_ZEROES) != 0 {
+                return Err(ProtocolError::ClientFlags(flags));
+            }
+            self.client_flags = Some(flags);
+            return Ok(HandshakeStep::Continue);
+        }
+        self.option_count += 1;
+        if self.option_count > MAX_OPTION_COUNT {
+            return Err(ProtocolError::TooManyOptions(MAX_OPTION_COUNT));
+        }
+        let (header, data) = OptionHeader::ref_from_prefix(message).expect("message has a header");
+        if header.option == OPT_EXPORT_NAME {
+            return self.handle_export_name(data, output);
+        }
+        let mut replies = OptionReplies { option: header.option.get(), output };
+        match self.handle_option(OptionData(data), &mut replies) {
+            Ok(step) => {
+                replies.append_reply(REP_ACK, &[]);
+                Ok(step)
+            }
+            Err(error) => {
+                replies.append_reply(error.reply_type, &[error.message.as_bytes()]);
+                Ok(HandshakeStep::Continue)
+            }
+        }
+    }
+
+    fn handle_export_name(
+        &self,
+        name: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<HandshakeStep, ProtocolError> {
+        self.check_export_name(name).map_err(|_| ProtocolError::UnknownExport)?;
+        output.extend_from_slice(self.build_export_info().as_bytes());
+        if self.client_flags.is_some_and(|flags| flags & FLAG_C_NO_ZEROES == 0) {
+            output.extend_from_slice(&[0; EXPORT_NAME_PADDING_BYTES]);
+        }
+        Ok(HandshakeStep::Transmit(self.transmission))
+    }
+
+    /// Appends every reply but the final one.
+    fn handle_option(
+        &mut self,
+        data: OptionData,
+        replies: &mut OptionReplies,
+    ) -> Result<HandshakeStep, OptionError> {
+        match replies.option {
+            OPT_ABORT => return Ok(HandshakeStep::Close),
+            OPT_LIST => {
+                data.check_end()?;
+                let name = self.export.name.as_bytes();
+                replies.append_reply(REP_SERVER, &[&(name.len() as u32).to_be_bytes(), name]);
+            }
+            OPT_INFO => self.describe_export(data, replies)?,
+            OPT_GO => {
+                self.describe_export(data, replies)?;
+                return Ok(HandshakeStep::Transmit(self.transmission));
+            }
+            OPT_STRUCTURED_REPLY => {
+                data.check_end()?;
+                self.transmission.has_structured_replies = true;
+            }
+            OPT_LIST_META_CONTEXT => self.list_contexts(data, replies)?,
+            OPT_SET_META_CONTEXT => self.select_contexts(data, replies)?,
+            _ => {
+                let message = "the option is not supported";
+                return Err(OptionError { reply_type: REP_ERR_UNSUP, message });
+            }
+        }
+        Ok(HandshakeStep::Continue)
+    }
+
+    fn describe_export(
+        &self,
+        mut data: OptionData,
+        replies: &mut OptionReplies,
+    ) -> Result<(), OptionError> {
+        let name = data.take_string()?;
+        let request_count = data.take_value::<U16>()?.get();
+        let requests = <[U16]>::ref_from_bytes_with_elems(data.0, request_count.into())
+            .map_err(|_| MALFORMED_OPTION)?;
+        self.check_export_name(name)?;
+
+        let mut append_info = |info_type: u16, info: &[u8]| {
+            if info_type == INFO_EXPORT || requests.contains(&info_type.into()) {
+                replies.append_reply(REP_INFO, &[&info_type.to_be_bytes(), info]);
+            }
+        };
+        let block_sizes = BlockSizeInfo {
+            minimum_bytes: 1.into(),
+            preferred_bytes: (BLOCK_SIZE as u32).into(),
+            max_payload_bytes: (MAX_PAYLOAD_BYTES as u32).into(),
+        };
+        append_info(INFO_EXPORT, self.build_export_info().as_bytes());
+        append_info(INFO_NAME, self.export.name.as_bytes());
+        append_info(INFO_BLOCK_SIZE, block_sizes.as_bytes());
+        Ok(())
+    }
+
+    fn list_contexts(
+        &self,
+        data: OptionData,
+        replies: &mut OptionReplies,
+    ) -> Result<(), OptionError> {
+        let queries = self.parse_context_queries(data)?;
+        let is_match = |query: &&[u8]| *query == b"base:" || *query == BASE_ALLOCATION.as_bytes();
+        if queries.is_empty() || queries.iter().any(is_match) {
+            replies.append_allocation_context(0);
+        }
+        Ok(())
+    }
+
+    fn select_contexts(
+        &mut self,
+        data: OptionData,
+        replies: &mut OptionReplies,
+    ) -> Result<(), OptionError> {
+        // The option replaces the earlier selection even when it fails.
+        self.transmission.has_allocation_context = false;
+        if !self.transmission.has_structured_replies {
+            let message = "metadata contexts require structured replies";
+            return Err(OptionError { reply_type: REP_ERR_INVALID, message });
+        }
+        if self.parse_context_queries(data)?.contains(&BASE_ALLOCATION.as_bytes()) {
+            self.transmission.has_allocation_context = true;
+            replies.append_allocation_context(ALLOCATION_CONTEXT_ID);
+        }
+        Ok(())
+    }
+
+    fn parse_context_queries<'a>(
+        &self,
+        mut data: OptionData<'a>,
+    ) -> Result<Vec<&'a [u8]>, OptionError> {
+        let name = data.take_string()?;
+        let query_count = data.take_value::<U32>()?.get();
+        let queries = (0..query_count).map(|_| data.take_string()).collect::<Result<_, _>>()?;
+        data.check_end()?;
+        self.check_export_name(name)?;
+        Ok(queries)
+    }
+
+    fn check_export_name(&self, name: &[u8]) -> Result<(), OptionError> {
+        if name.is_empty() || name == self.export.name.as_bytes() {
+            return Ok(());
+        }
+        Err(OptionError { reply_type: REP_ERR_UNKNOWN, message: "no export has this name" })
+    }
+
+    fn build_export_info(&self) -> ExportInfo {
+        let mut flags = FLAG_HAS_FLAGS | FLAG_SEND_FLUSH | FLAG_CAN_MULTI_CONN;
+        flags |= if self.export.is_read_only {
+            FLAG_READ_ONLY
+        } else {
+            FLAG_SEND_FUA | FLAG_SEND_TRIM | FLAG_SEND_WRITE_ZEROES | FLAG_SEND_FAST_ZERO
+        };
+        if self.transmission.has_structured_replies {
+            flags |= FLAG_SEND_DF;
+        }
+        ExportInfo { size_bytes: self.export.size_bytes.into(), flags: flags.into() }
+    }
+}
+
+/// The part of an option's data that is not parsed yet.
+struct OptionData<'a>(&'a [u8]);
+
+impl<'a> OptionData<'a> {
+    fn take_value<T: FromBytes>(&mut self) -> Result<T, OptionError> {
+        let (value, remainder) = T::read_from_prefix(self.0).map_err(|_| MALFORMED_OPTION)?;
+        self.0 = remainder;
+        Ok(value)
+    }
+
+    fn take_string(&mut self) -> Result<&'a [u8], OptionError> {
+        let length = self.take_value::<U32>()?.get() as usize;
+        let string = self.0.split_off(..length).ok_or(MALFORMED_OPTION)?;
+        if length > MAX_STRING_BYTES {
+            let message = "a string exceeds the limit of 4096 bytes";
+            return Err(OptionError { reply_type: REP_ERR_TOO_BIG, message });
+        }
+        Ok(string)
+    }
+
+    fn check_end(&self) -> Result<(), OptionError> {
+        if self.0.is_empty() { Ok(()) } else { Err(MALFORMED_OPTION) }
+    }
+}
+
+struct OptionReplies<'a> {
+    option: u32,
+    output: &'a mut Vec<u8>,
+}
+
+impl OptionReplies<'_> {
+    fn append_reply(&mut self, reply_type: u32, fields: &[&[u8]]) {
+        let data = fields.concat();
+        let header = OptionReplyHeader {
+            magic: OPTION_REPLY_MAGIC.into(),
+            option: self.option.into(),
+            reply_type: reply_type.into(),
+            length: (data.len() as u32).into(),
+        };
+        self.output.extend_from_slice(header.as_bytes());
+        self.output.extend_from_slice(&data);
+    }
+
+    fn append_allocation_context(&mut self, id: u32) {
+        self.append_reply(REP_META_CONTEXT, &[&id.to_be_bytes(), BASE_ALLOCATION.as_bytes()]);
+    }
+}

@@ -1,0 +1,222 @@
+//! The transmission phase: requests become operations, and results become replies.
+
+use bytes::{Buf, Bytes};
+use pipevol_protocol::{
+    Extent, MAX_PAYLOAD_BYTES, Operation, OperationError, OperationResult, Output,
+};
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::wire::*;
+use super::{ProtocolError, compute_message_length};
+
+pub(super) const ALLOCATION_CONTEXT_ID: u32 = 1;
+
+/// The send queue of a connection.
+pub trait ReplyWriter {
+    fn append_slice(&mut self, bytes: &[u8]);
+    /// Appends read data, which the queue need not copy.
+    fn append_buffer(&mut self, buffer: Bytes);
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum ClientMessage {
+    /// Execute the operation, then call [`Transmission::encode_reply`] once.
+    Request(ReplyContext, Operation),
+    /// The request was invalid or empty, and its reply is already written.
+    Answered,
+    /// Receive nothing more, send the outstanding replies, and close the connection.
+    Disconnect,
+}
+
+/// What a reply needs from its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplyContext(RequestHeader);
+
+/// The negotiated features of a connection. It keeps no state per request, so replies may be
+/// encoded in any order, and duplicate cookies affect only the client that sent them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Transmission {
+    pub(super) has_structured_replies: bool,
+    pub(super) has_allocation_context: bool,
+}
+
+impl Transmission {
+    /// Returns the length of the message that starts `input`, or of its header until that is whole.
+    #[inline]
+    pub fn parse_message_length(input: &[u8]) -> Result<usize, ProtocolError> {
+        let Ok((header, _)) = RequestHeader::ref_from_prefix(input) else {
+            return Ok(size_of::<RequestHeader>());
+        };
+        if header.magic != REQUEST_MAGIC {
+            return Err(ProtocolError::Magic(header.magic.get().into()));
+        }
+        let payload_bytes = if header.command == CMD_WRITE { header.length.get() } else { 0 };
+        compute_message_length::<RequestHeader>(payload_bytes, MAX_PAYLOAD_BYTES as u32)
+    }
+
+    /// Decodes exactly one message. The data of a write shares the buffer of `message`.
+    pub fn decode_message(
+        self,
+        mut message: Bytes,
+        output: &mut impl ReplyWriter,
+    ) -> ClientMessage {
+        let (request, _) = RequestHeader::read_from_prefix(&message).expect("message has a header");
+        if request.command == CMD_DISC {
+            return ClientMessage::Disconnect;
+        }
+        if let Err((error, text)) = self.validate_request(&request) {
+            self.encode_error(&request, error, text, output);
+            return ClientMessage::Answered;
+        }
+        message.advance(size_of::<RequestHeader>());
+        let (offset, length) = (request.offset.get(), u64::from(request.length.get()));
+        let is_durable = request.flags.get() & CMD_FLAG_FUA != 0;
+        let operation = match request.command.get() {
+            CMD_FLUSH => Operation::Flush,
+            _ if length == 0 => {
+                self.encode_success(&request, output);
+                return ClientMessage::Answered;
+            }
+            CMD_READ => Operation::Read { offset, length },
+            CMD_WRITE => Operation::Write { offset, data: message, is_durable },
+            // NO_HOLE has no effect: every write takes a new slot, so stored zeros reserve nothing.
+            CMD_TRIM | CMD_WRITE_ZEROES => Operation::Zero { offset, length, is_durable },
+            CMD_BLOCK_STATUS => Operation::BlockStatus { offset, length },
+            command => unreachable!("validate_request accepted unknown command {command}"),
+        };
+        ClientMessage::Request(ReplyContext(request), operation)
+    }
+
+    /// On failure, returns the NBD error value and its message.
+    #[inline]
+    fn validate_request(self, request: &RequestHeader) -> Result<(), (u32, &'static str)> {
+        let command_flags = match request.command.get() {
+            CMD_READ if u64::from(request.length.get()) > MAX_PAYLOAD_BYTES => {
+                let error = if self.has_structured_replies { EOVERFLOW } else { EINVAL };
+                return Err((error, "the read length exceeds the maximum payload size"));
+            }
+            CMD_FLUSH if request.offset != 0 || request.length != 0 => {
+                return Err((EINVAL, "the offset and length of a flush must be zero"));
+            }
+            CMD_BLOCK_STATUS if !self.has_allocation_context => {
+                return Err((EINVAL, "no metadata context was negotiated"));
+            }
+            CMD_BLOCK_STATUS if request.length == 0 => {
+                return Err((EINVAL, "the length of a block status request must not be zero"));
+            }
+            CMD_READ if self.has_structured_replies => CMD_FLAG_DF,
+            CMD_READ | CMD_WRITE | CMD_FLUSH | CMD_TRIM => 0,
+            CMD_WRITE_ZEROES => CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO,
+            CMD_BLOCK_STATUS => CMD_FLAG_REQ_ONE,
+            _ => return Err((EINVAL, "unknown command")),
+        };
+        if request.flags.get() & !(command_flags | CMD_FLAG_FUA) != 0 {
+            return Err((EINVAL, "a flag does not apply to the command"));
+        }
+        Ok(())
+    }
+
+    pub fn encode_reply(
+        self,
+        ReplyContext(request): &ReplyContext,
+        result: OperationResult,
+        output: &mut impl ReplyWriter,
+    ) {
+        match result {
+            Ok(Output::Done) => self.encode_success(request, output),
+            Ok(Output::Data(buffers)) => {
+                self.encode_read_header(request, output);
+                buffers.into_iter().for_each(|buffer| output.append_buffer(buffer));
+            }
+            Ok(Output::Extents(extents)) => encode_extents(request, &extents, output),
+            Err(error) => {
+                self.encode_error(request, map_error(request, error), &error.to_string(), output);
+            }
+        }
+    }
+
+    fn encode_success(self, request: &RequestHeader, output: &mut impl ReplyWriter) {
+        if self.has_structured_replies && request.command == CMD_READ {
+            encode_chunk_header(request, REPLY_TYPE_NONE, 0, output);
+        } else {
+            encode_simple_header(request, 0, output);
+        }
+    }
+
+    fn encode_read_header(self, request: &RequestHeader, output: &mut impl ReplyWriter) {
+        if !self.has_structured_replies {
+            return encode_simple_header(request, 0, output);
+        }
+        let length = size_of_val(&request.offset) + request.length.get() as usize;
+        encode_chunk_header(request, REPLY_TYPE_OFFSET_DATA, length, output);
+        output.append_slice(request.offset.as_bytes());
+    }
+
+    fn encode_error(
+        self,
+        request: &RequestHeader,
+        error: u32,
+        message: &str,
+        output: &mut impl ReplyWriter,
+    ) {
+        if !self.has_structured_replies {
+            return encode_simple_header(request, error, output);
+        }
+        let message_length = (message.len() as u16).to_be_bytes();
+        let payload = [&error.to_be_bytes()[..], &message_length, message.as_bytes()].concat();
+        encode_chunk_header(request, REPLY_TYPE_ERROR, payload.len(), output);
+        output.append_slice(&payload);
+    }
+}
+
+fn map_error(request: &RequestHeader, error: OperationError) -> u32 {
+    let is_write = matches!(request.command.get(), CMD_WRITE | CMD_WRITE_ZEROES);
+    match error {
+        OperationError::OutOfRange if is_write => ENOSPC,
+        OperationError::OutOfRange => EINVAL,
+        OperationError::ReadOnly => EPERM,
+        OperationError::NoSpace => ENOSPC,
+        OperationError::TimedOut | OperationError::DataLost => EIO,
+    }
+}
+
+fn encode_extents(request: &RequestHeader, extents: &[Extent], output: &mut impl ReplyWriter) {
+    let extents = if request.flags.get() & CMD_FLAG_REQ_ONE == 0 { extents } else { &extents[..1] };
+    let length = size_of_val(&ALLOCATION_CONTEXT_ID) + extents.len() * size_of::<BlockDescriptor>();
+    encode_chunk_header(request, REPLY_TYPE_BLOCK_STATUS, length, output);
+    output.append_slice(&ALLOCATION_CONTEXT_ID.to_be_bytes());
+    for extent in extents {
+        let flags = if extent.is_allocated { 0 } else { STATE_HOLE | STATE_ZERO };
+        // An extent lies within its request, whose length has 32 bits.
+        let length = extent.length as u32;
+        output.append_slice(
+            BlockDescriptor { length: length.into(), flags: flags.into() }.as_bytes(),
+        );
+    }
+}
+
+fn encode_simple_header(request: &RequestHeader, error: u32, output: &mut impl ReplyWriter) {
+    let header = SimpleReplyHeader {
+        magic: SIMPLE_REPLY_MAGIC.into(),
+        error: error.into(),
+        cookie: request.cookie,
+    };
+    output.append_slice(header.as_bytes());
+}
+
+/// Every structured reply is a single chunk, which also satisfies `CMD_FLAG_DF`.
+fn encode_chunk_header(
+    request: &RequestHeader,
+    reply_type: u16,
+    length: usize,
+    output: &mut impl ReplyWriter,
+) {
+    let header = ChunkHeader {
+        magic: STRUCTURED_REPLY_MAGIC.into(),
+        flags: REPLY_FLAG_DONE.into(),
+        reply_type: reply_type.into(),
+        cookie: request.cookie,
+        length: (length as u32).into(),
+    };
+    output.append_slice(header.as_bytes());
+}
