@@ -1,0 +1,81 @@
+//! The options that every command accepts.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use pipevol::cluster::{CLIENT_CONFIG_FILE_NAME, LocalCluster};
+use pipevol_api::{Client, load_config};
+use serde::Serialize;
+
+use crate::terminal::print_json;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Global options")]
+pub struct Context {
+    /// The cluster's client.toml [default: ~/.pipevol/client.toml]
+    #[arg(long, global = true, env = "PIPEVOL_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Print the result as one JSON document
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Context {
+    pub fn run_with_client<A>(
+        &self,
+        run_command: impl AsyncFnOnce(A, &Client, &Self) -> Result<()>,
+        arguments: A,
+    ) -> Result<()> {
+        let path = self.get_client_config_path()?;
+        ensure!(
+            path.try_exists().unwrap_or(true),
+            "{} does not exist; start a local cluster with `pipevol up`, or select a cluster with \
+             --config FILE or PIPEVOL_CONFIG",
+            path.display()
+        );
+        pipevol::block_on(run_command(arguments, &Client::new(&load_config(&path)?)?, self))
+    }
+
+    pub fn get_client_config_path(&self) -> Result<PathBuf> {
+        match &self.config {
+            Some(path) => Ok(path.clone()),
+            None => Ok(get_default_data_dir()?.join(CLIENT_CONFIG_FILE_NAME)),
+        }
+    }
+
+    /// Without `--data-dir`, `up` and `down` act on the local cluster that other commands use.
+    pub fn select_data_dir(&self, data_dir: Option<&Path>) -> Result<PathBuf> {
+        let config_path = self.config.as_ref().map(std::path::absolute).transpose()?;
+        let config_directory = config_path.as_deref().and_then(Path::parent);
+        let selected = data_dir.or(config_directory.filter(|path| LocalCluster::exists(path)));
+        selected.map_or_else(get_default_data_dir, |path| Ok(path.into()))
+    }
+
+    /// Prints `value` as JSON or with `print_text`.
+    pub fn print_result<T: Serialize + ?Sized>(
+        &self,
+        value: &T,
+        print_text: impl FnOnce(&T),
+    ) -> Result<()> {
+        if self.json {
+            return print_json(&value);
+        }
+        print_text(value);
+        Ok(())
+    }
+
+    /// Prints the outcome of a change: `value` as JSON, or `message`.
+    pub fn print_change(&self, value: &impl Serialize, message: &str) -> Result<()> {
+        self.print_result(value, |_| println!("{message}"))
+    }
+
+    /// Prints the outcome of a change that leaves no object to describe.
+    pub fn print_message(&self, message: &str) -> Result<()> {
+        self.print_change(&serde_json::json!({ "message": message }), message)
+    }
+}
+
+fn get_default_data_dir() -> Result<PathBuf> {
+    let home = std::env::home_dir().context("HOME is not set; pass --data-dir or --config")?;
+    Ok(home.join(".pipevol"))
+}

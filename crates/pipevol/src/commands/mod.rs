@@ -1,0 +1,81 @@
+//! The command line. Each module defines the arguments of one command and runs it.
+
+mod context;
+mod events;
+mod fault;
+mod local_cluster;
+mod node;
+mod snapshot;
+mod status;
+mod top;
+mod volume;
+mod volume_report;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use self::context::Context;
+
+/// Replicated network block store
+#[derive(Parser)]
+#[command(
+    name = "pipevol",
+    version,
+    after_help = "\
+Examples:
+  pipevol up --detach                    start a cluster on this machine
+  pipevol volume create db --size 50G    create a volume with three replicas
+  pipevol volume attach db               export it over NBD and print its URI
+  pipevol down                           stop the cluster and keep its data"
+)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    context: Context,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Up(local_cluster::UpArguments),
+    Down(local_cluster::DownArguments),
+    /// Summarize the cluster and list what needs attention
+    Status,
+    Events(events::Arguments),
+    Top(top::Arguments),
+    #[command(subcommand)]
+    Volume(volume::Command),
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
+    #[command(subcommand)]
+    Node(node::Command),
+    #[command(subcommand)]
+    Fault(fault::Command),
+    /// Print a shell completion script
+    #[command(after_help = "Example:\n  source <(pipevol completions bash)")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
+}
+
+pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
+    match command {
+        Command::Up(arguments) => local_cluster::run_up(arguments, &context),
+        Command::Down(arguments) => local_cluster::run_down(arguments, &context),
+        Command::Status => context.run_with_client(status::run, ()),
+        Command::Events(arguments) => context.run_with_client(events::run, arguments),
+        Command::Top(arguments) => context.run_with_client(top::run, arguments),
+        Command::Volume(command) => context.run_with_client(volume::run, command),
+        Command::Snapshot(command) => context.run_with_client(snapshot::run, command),
+        Command::Node(command) => context.run_with_client(node::run, command),
+        Command::Fault(command) => context.run_with_client(fault::run, command),
+        Command::Completions { shell } => print_completions(shell),
+    }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "pipevol", &mut script);
+    print!("{}", String::from_utf8(script)?);
+    Ok(())
+}

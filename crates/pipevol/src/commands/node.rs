@@ -1,0 +1,159 @@
+//! `pipevol node`.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use pipevol::units::format_size;
+use pipevol_api::{Client, DiskInfo, NodeInfo, get_variant_name};
+
+use super::Context;
+use crate::terminal::{
+    Confirmation, Table, format_count, format_optional, report_progress, start_spinner,
+};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// List, drain and remove nodes
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Example, to retire a server:
+  pipevol node drain replica-4
+  pipevol node remove replica-4")]
+pub enum Command {
+    /// List the nodes
+    List,
+    /// Show a node and its disks
+    Show { node: String },
+    /// Place nothing new on a node
+    Cordon { node: String },
+    /// Allow placement on a node again, and end its drain
+    Uncordon { node: String },
+    /// Move everything off a node; each new replica is healthy before the old one is dropped
+    Drain {
+        node: String,
+        /// Return once the drain has started
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Declare a node and its replicas lost, and revoke its credential
+    Remove {
+        node: String,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Delete the replicas on a node that belong to no known volume
+    DeleteOrphans {
+        node: String,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+}
+
+pub async fn run(command: Command, client: &Client, context: &Context) -> Result<()> {
+    match command {
+        Command::List => context.print_result(client.list_nodes().await?.as_slice(), print_nodes),
+        Command::Show { node } => context.print_result(&client.get_node(&node).await?, print_node),
+        Command::Cordon { node } => {
+            context.print_change(&client.cordon_node(&node).await?, &format!("Cordoned {node}"))
+        }
+        Command::Uncordon { node } => {
+            context.print_change(&client.uncordon_node(&node).await?, &format!("Uncordoned {node}"))
+        }
+        Command::Drain { node, no_wait: true } => {
+            context.print_change(&client.drain_node(&node).await?, &format!("Draining {node}"))
+        }
+        Command::Drain { node, no_wait: false } => drain_node(&node, client, context).await,
+        Command::Remove { node, confirmation } => {
+            let NodeInfo { role, volume_count, .. } = client.get_node(&node).await?;
+            confirmation.confirm(&format!(
+                "Remove {node}? Its credential is revoked, and the cluster loses the {} on it.",
+                format_count(volume_count, &format!("volume {role}"))
+            ))?;
+            client.remove_node(&node).await?;
+            context.print_message(&format!("Removed {node}"))
+        }
+        Command::DeleteOrphans { node, confirmation } => {
+            let disks = client.get_node(&node).await?.disks;
+            let orphan_count = disks.iter().map(|disk| disk.orphans.len()).sum();
+            let orphans = format_count(orphan_count, "orphaned replica");
+            confirmation.confirm(&format!(
+                "Delete {orphans} on {node}? If the metadata was lost or restored from a backup, \
+                 they may be the only copies of their volumes."
+            ))?;
+            client.delete_orphans(&node).await?;
+            context.print_message(&format!("Ordered the deletion of {orphans} on {node}"))
+        }
+    }
+}
+
+async fn drain_node(node: &str, client: &Client, context: &Context) -> Result<()> {
+    let spinner = start_spinner(format!("Draining {node}"));
+    let mut progress = client.drain_node(node).await?;
+    while progress.remaining_count > 0 {
+        if let Some(reason) = progress.blocked_reason {
+            bail!(
+                "the drain of {node} is blocked: {reason}\nIt continues by itself once that is \
+                 resolved; `pipevol node uncordon {node}` ends it."
+            );
+        }
+        let remaining = format_count(progress.remaining_count, "volume");
+        report_progress(&spinner, format!("Draining {node}: {remaining} left"));
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        progress = client.get_drain_progress(node).await?;
+    }
+    drop(spinner);
+    context.print_change(&progress, &format!("Drained {node}"))
+}
+
+fn print_nodes(nodes: &[NodeInfo]) {
+    let mut table =
+        Table::new(&["NAME", "ROLE", "STATE", "ADDRESS", "PID", "RACK", "VOLUMES", "FREE"]);
+    for node in nodes {
+        let available_bytes = node.disks.iter().map(|disk| disk.available_bytes).sum();
+        table.add_row([
+            node.name.clone(),
+            node.role.to_string(),
+            get_variant_name(&node.state),
+            node.address.to_string(),
+            node.pid.to_string(),
+            format_optional(node.rack.as_ref()),
+            node.volume_count.to_string(),
+            format_optional((!node.disks.is_empty()).then(|| format_size(available_bytes))),
+        ]);
+    }
+    table.print();
+}
+
+fn print_node(node: &NodeInfo) {
+    Table::from_fields([
+        ("Name", node.name.clone()),
+        ("Role", node.role.to_string()),
+        ("State", get_variant_name(&node.state)),
+        ("Address", node.address.to_string()),
+        ("Pid", node.pid.to_string()),
+        ("Host", node.host.clone()),
+        ("Rack", format_optional(node.rack.as_ref())),
+        ("Data directory", node.data_dir.display().to_string()),
+        ("Volumes", node.volume_count.to_string()),
+    ])
+    .print();
+    if !node.disks.is_empty() {
+        println!();
+        print_disks(&node.disks);
+    }
+}
+
+fn print_disks(disks: &[DiskInfo]) {
+    let mut table = Table::new(&["DISK", "CAPACITY", "FREE", "PROVISIONED", "REPLICAS", "ORPHANS"]);
+    for disk in disks {
+        table.add_row([
+            disk.path.display().to_string(),
+            format_size(disk.capacity_bytes),
+            format_size(disk.available_bytes),
+            format_size(disk.provisioned_bytes),
+            disk.replica_count.to_string(),
+            disk.orphans.len().to_string(),
+        ]);
+    }
+    table.print();
+}

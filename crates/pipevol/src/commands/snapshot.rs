@@ -1,0 +1,149 @@
+//! `pipevol snapshot`.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context as _, Result};
+use pipevol::units::format_size;
+use pipevol_api::{Client, SnapshotInfo, validate_name};
+
+use super::Context;
+use super::volume::ExportArguments;
+use crate::terminal::{Confirmation, Table, format_optional, format_time, show_progress};
+
+/// Create, export, revert to and delete snapshots
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Example, to back up a volume while it is in use:
+  pipevol snapshot create db@nightly
+  nbdcopy \"$(pipevol snapshot attach db@nightly)\" db.img
+  pipevol snapshot detach db@nightly")]
+pub enum Command {
+    /// Create a crash-consistent snapshot, without copying data
+    Create {
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: SnapshotName,
+    },
+    /// List the snapshots of a volume, and the space that deleting each would release
+    List { volume: String },
+    /// Export a snapshot read-only and print its URI
+    Attach {
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: SnapshotName,
+        #[command(flatten)]
+        export: ExportArguments,
+    },
+    /// Close the export of a snapshot
+    Detach {
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: SnapshotName,
+    },
+    /// Return a detached volume to a snapshot; all snapshots are kept
+    Revert {
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: SnapshotName,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Delete a snapshot and release its space
+    Delete {
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: SnapshotName,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+}
+
+#[derive(Clone)]
+pub struct SnapshotName {
+    pub volume: String,
+    pub snapshot: String,
+}
+
+impl FromStr for SnapshotName {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (volume, snapshot) =
+            text.split_once('@').context("expected VOLUME@SNAPSHOT, such as db@nightly")?;
+        validate_name("volume", volume)?;
+        validate_name("snapshot", snapshot)?;
+        Ok(Self { volume: volume.into(), snapshot: snapshot.into() })
+    }
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}@{}", self.volume, self.snapshot)
+    }
+}
+
+pub async fn run(command: Command, client: &Client, context: &Context) -> Result<()> {
+    match command {
+        Command::Create { name } => {
+            let creation = client.create_snapshot(&name.volume, &name.snapshot);
+            let snapshot = show_progress(format!("Creating snapshot {name}"), creation).await?;
+            context.print_change(&snapshot, &format!("Created snapshot {name}"))
+        }
+        Command::List { volume } => {
+            let listing = client.list_snapshots(&volume);
+            let snapshots = show_progress("Measuring the snapshots".into(), listing).await?;
+            context.print_result(snapshots.as_slice(), print_snapshots)
+        }
+        Command::Attach { name, export } => {
+            let request = export.build_request();
+            let attachment = client.attach_snapshot(&name.volume, &name.snapshot, &request);
+            let attachment = show_progress(format!("Attaching {name}"), attachment).await?;
+            context.print_change(&attachment, &attachment.uri)
+        }
+        Command::Detach { name } => {
+            let detachment = client.detach_snapshot(&name.volume, &name.snapshot);
+            show_progress(format!("Detaching {name}"), detachment).await?;
+            context.print_message(&format!("Detached snapshot {name}"))
+        }
+        Command::Revert { name, confirmation } => {
+            if !confirmation.yes {
+                let created_at = format_time(find_snapshot(client, &name).await?.created_at_ms);
+                confirmation.confirm(&format!(
+                    "Revert to {name}? The writes since {created_at} are lost, except those that \
+                     a later snapshot holds."
+                ))?;
+            }
+            let revert = client.revert_snapshot(&name.volume, &name.snapshot);
+            show_progress(format!("Reverting to {name}"), revert).await?;
+            context.print_message(&format!("Reverted to snapshot {name}"))
+        }
+        Command::Delete { name, confirmation } => {
+            if !confirmation.yes {
+                let created_at = format_time(find_snapshot(client, &name).await?.created_at_ms);
+                confirmation.confirm(&format!(
+                    "Delete snapshot {name}? The volume's contents as of {created_at} are lost."
+                ))?;
+            }
+            let deletion = client.delete_snapshot(&name.volume, &name.snapshot);
+            show_progress(format!("Deleting snapshot {name}"), deletion).await?;
+            context.print_message(&format!("Deleted snapshot {name}"))
+        }
+    }
+}
+
+async fn find_snapshot(client: &Client, name: &SnapshotName) -> Result<SnapshotInfo> {
+    let snapshots = client.list_snapshots(&name.volume).await?;
+    snapshots.into_iter().find(|snapshot| snapshot.name == name.snapshot).with_context(|| {
+        format!("snapshot {name} does not exist; see `pipevol snapshot list {}`", name.volume)
+    })
+}
+
+fn print_snapshots(snapshots: &[SnapshotInfo]) {
+    let mut table = Table::new(&["NAME", "CREATED", "SIZE", "USED", "URI"]);
+    for snapshot in snapshots {
+        table.add_row([
+            snapshot.name.clone(),
+            format_time(snapshot.created_at_ms),
+            format_size(snapshot.size_bytes),
+            format_optional(snapshot.used_bytes.map(format_size)),
+            format_optional(snapshot.uri.as_ref()),
+        ]);
+    }
+    table.print();
+}

@@ -1,0 +1,72 @@
+//! `pipevol status`.
+
+use anyhow::Result;
+use pipevol::units::format_size;
+use pipevol_api::{Client, ClusterStatus, NodeCounts, NodeState, VolumeCounts, get_variant_name};
+use pipevol_protocol::VolumeState;
+
+use super::Context;
+use crate::terminal::{Table, format_optional};
+
+const MAX_PROBLEM_COUNT: usize = 20;
+
+pub async fn run((): (), client: &Client, context: &Context) -> Result<()> {
+    let status = client.get_status().await?;
+    context.print_result(&status, print_status)?;
+    if !context.json {
+        print_problems(&list_problems(client, &status).await?);
+    }
+    Ok(())
+}
+
+fn print_status(status: &ClusterStatus) {
+    let format_counts = |NodeCounts { up, down }| format!("{up} up, {down} down");
+    let VolumeCounts { healthy, degraded, unavailable } = status.volumes;
+    let [available, capacity, provisioned] =
+        [status.available_bytes, status.capacity_bytes, status.provisioned_bytes].map(format_size);
+    Table::from_fields([
+        ("Cluster", status.cluster_id.to_string()),
+        ("Managers", format!("{}; leader {}", format_counts(status.managers), status.leader)),
+        ("Controller nodes", format_counts(status.controllers)),
+        ("Replica nodes", format_counts(status.replicas)),
+        ("Volumes", format!("{healthy} healthy, {degraded} degraded, {unavailable} unavailable")),
+        ("Disks", format!("{available} free of {capacity}; {provisioned} provisioned")),
+    ])
+    .print();
+}
+
+/// The most urgent come first.
+async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[String; 3]>> {
+    let mut problems = Vec::new();
+    if status.managers.down + status.controllers.down + status.replicas.down > 0 {
+        let nodes = client.list_nodes().await?;
+        problems.extend(nodes.iter().filter(|node| node.state == NodeState::Down).map(|node| {
+            let reason = format!("no heartbeat; check its process on host {}", node.host);
+            [format!("node {}", node.name), get_variant_name(&node.state), reason]
+        }));
+    }
+    if status.volumes.degraded + status.volumes.unavailable > 0 {
+        let mut volumes = client.list_volumes().await?;
+        volumes.retain(|volume| volume.state != VolumeState::Healthy);
+        volumes.sort_by_key(|volume| volume.state != VolumeState::Unavailable);
+        problems.extend(volumes.into_iter().map(|volume| {
+            let state = get_variant_name(&volume.state);
+            [format!("volume {}", volume.name), state, format_optional(volume.reason)]
+        }));
+    }
+    Ok(problems)
+}
+
+fn print_problems(problems: &[[String; 3]]) {
+    if problems.is_empty() {
+        return;
+    }
+    println!();
+    let mut table = Table::new(&["NEEDS ATTENTION", "STATE", "REASON"]);
+    problems.iter().take(MAX_PROBLEM_COUNT).for_each(|problem| table.add_row(problem));
+    table.print();
+    if problems.len() > MAX_PROBLEM_COUNT {
+        let omitted_count = problems.len() - MAX_PROBLEM_COUNT;
+        println!("and {omitted_count} more; see `pipevol node list` and `pipevol volume list`");
+    }
+}

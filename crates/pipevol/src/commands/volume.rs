@@ -1,0 +1,350 @@
+//! `pipevol volume`.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use pipevol::units::{format_size, parse_duration, parse_size};
+use pipevol_api::{
+    AttachRequest, Client, CreateVolumeRequest, DEFAULT_REPLICA_COUNT, FailureDomain, Frontend,
+    UpdateVolumeRequest,
+};
+use pipevol_protocol::VolumeState;
+use serde::de::DeserializeOwned;
+
+use super::Context;
+use super::snapshot::SnapshotName;
+use super::volume_report::{describe_state, print_statistics, print_volume, print_volumes};
+use crate::terminal::{Confirmation, format_count, report_progress, show_progress, start_spinner};
+
+const WAIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Create, export, inspect and delete volumes
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  pipevol volume create db --size 50G
+  qemu-io -f raw -c 'write 0 4k' \"$(pipevol volume attach db)\"
+  pipevol volume show db")]
+pub enum Command {
+    Create(CreateArguments),
+    /// List the volumes
+    List,
+    /// Show a volume's state, settings and replicas
+    Show {
+        name: String,
+    },
+    /// Show a volume's request rates and latencies, and the counters of its replicas
+    Stats {
+        name: String,
+    },
+    /// Export a volume, and print its URI once it serves I/O
+    #[command(after_help = "\
+Examples:
+  pipevol volume attach db
+  pipevol volume attach db --listen 127.0.0.1:10809
+  pipevol volume attach db --node controller-2 --force")]
+    Attach {
+        name: String,
+        /// Controller node that serves the volume [default: its current one]
+        #[arg(long)]
+        node: Option<String>,
+        #[command(flatten)]
+        export: ExportArguments,
+        /// Take the volume from another controller node, reachable or not, or replace its export
+        #[arg(long)]
+        force: bool,
+    },
+    /// Close the export of a volume
+    Detach {
+        name: String,
+    },
+    /// Grow a volume, attached or not
+    #[command(after_help = "Example:\n  pipevol volume resize db --size 100G")]
+    Resize {
+        name: String,
+        /// New size, rounded up to 4 KiB
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+    },
+    /// Change the replica count or the limits of a volume
+    #[command(
+        after_help = "Example:\n  pipevol volume set db --max-iops 20000 --max-bandwidth 200M"
+    )]
+    Set {
+        name: String,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Create an independent volume from a snapshot, without copying data
+    #[command(after_help = "Example:\n  pipevol volume clone db@nightly staging")]
+    Clone {
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        source: SnapshotName,
+        name: String,
+    },
+    /// Compare the stored bytes of the healthy replicas, snapshots included
+    Verify {
+        name: String,
+    },
+    /// Wait until a volume is healthy, and show the progress of its rebuilds
+    Wait {
+        name: String,
+        /// Fail after this long [default: no limit]
+        #[arg(long, value_name = "D", value_parser = parse_duration)]
+        timeout: Option<Duration>,
+    },
+    /// Restart an unavailable volume from its best reachable replica, accepting data loss
+    Salvage {
+        name: String,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Delete a detached volume and its snapshots
+    Delete {
+        name: String,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+}
+
+/// Create a thin volume
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  pipevol volume create db --size 50G
+  pipevol volume create scratch --size 500GB --replicas 2 --io-timeout 10s")]
+pub struct CreateArguments {
+    name: String,
+    /// Size, such as 50G, 50GiB (both binary) or 50GB (decimal); rounded up to 4 KiB
+    #[arg(long, value_parser = parse_size)]
+    size: u64,
+    /// Number of copies
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_REPLICA_COUNT)]
+    replicas: u8,
+    /// Number of shards, each of which can use a core [default: from the nodes' core counts]
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
+    /// How long a request may stall before it fails [default: 30s]
+    #[arg(long, value_name = "D", value_parser = parse_milliseconds)]
+    io_timeout: Option<u64>,
+    /// Kind of failure domain that holds at most one copy [default: rack]
+    #[arg(long, value_name = "KIND")]
+    #[arg(value_parser = build_variant_parser::<FailureDomain>(&["rack", "host"]))]
+    failure_domain: Option<FailureDomain>,
+}
+
+#[derive(clap::Args)]
+pub struct ExportArguments {
+    /// Protocol of the export [default: nbd]
+    #[arg(long, value_parser = build_variant_parser::<Frontend>(&["nbd"]))]
+    frontend: Option<Frontend>,
+    /// Serve NBD on this loopback TCP address [default: an owner-only Unix socket]
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
+    listen: Option<SocketAddr>,
+}
+
+impl ExportArguments {
+    pub fn build_request(&self) -> AttachRequest {
+        AttachRequest { frontend: self.frontend, listen: self.listen, ..AttachRequest::default() }
+    }
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct Settings {
+    /// Number of copies
+    #[arg(long, value_name = "N")]
+    replicas: Option<u8>,
+    /// Requests per second; 0 removes the limit
+    #[arg(long, value_name = "N")]
+    max_iops: Option<u64>,
+    /// Bytes per second; 0 removes the limit
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    max_bandwidth: Option<u64>,
+    /// Requests in flight; 0 removes the limit
+    #[arg(long, value_name = "N")]
+    max_inflight: Option<u32>,
+    /// How long a request may stall before it fails
+    #[arg(long, value_name = "D", value_parser = parse_milliseconds)]
+    io_timeout: Option<u64>,
+}
+
+pub async fn run(command: Command, client: &Client, context: &Context) -> Result<()> {
+    match command {
+        Command::Create(arguments) => create_volume(arguments, client, context).await,
+        Command::List => {
+            context.print_result(client.list_volumes().await?.as_slice(), print_volumes)
+        }
+        Command::Show { name } => {
+            context.print_result(&client.get_volume(&name).await?, print_volume)
+        }
+        Command::Stats { name } => {
+            context.print_result(&client.get_volume_statistics(&name).await?, print_statistics)
+        }
+        Command::Attach { name, node, export, force } => {
+            let request = AttachRequest { node, force, ..export.build_request() };
+            let attachment = client.attach_volume(&name, &request);
+            let attachment = show_progress(format!("Attaching {name}"), attachment).await?;
+            context.print_change(&attachment, &attachment.uri)
+        }
+        Command::Detach { name } => {
+            show_progress(format!("Detaching {name}"), client.detach_volume(&name)).await?;
+            context.print_message(&format!("Detached volume {name}"))
+        }
+        Command::Resize { name, size } => resize_volume(&name, size, client, context).await,
+        Command::Set { name, settings } => update_settings(&name, settings, client, context).await,
+        Command::Clone { source, name } => {
+            let cloning = client.clone_snapshot(&source.volume, &source.snapshot, &name);
+            let volume = show_progress(format!("Cloning {source}"), cloning).await?;
+            context.print_change(&volume, &format!("Created volume {name} from {source}"))
+        }
+        Command::Verify { name } => verify_volume(&name, client, context).await,
+        Command::Wait { name, timeout } => {
+            wait_until_healthy(&name, timeout, client, context).await
+        }
+        Command::Salvage { name, confirmation } => {
+            salvage_volume(&name, confirmation, client, context).await
+        }
+        Command::Delete { name, confirmation } => {
+            delete_volume(&name, confirmation, client, context).await
+        }
+    }
+}
+
+async fn create_volume(
+    arguments: CreateArguments,
+    client: &Client,
+    context: &Context,
+) -> Result<()> {
+    let name = arguments.name;
+    let request = CreateVolumeRequest {
+        name: name.clone(),
+        size_bytes: arguments.size,
+        replica_count: Some(arguments.replicas),
+        shard_count: arguments.shards,
+        io_timeout_ms: arguments.io_timeout,
+        failure_domain: arguments.failure_domain,
+    };
+    let volume = show_progress(format!("Creating {name}"), client.create_volume(&request)).await?;
+    let size = format_size(volume.size_bytes);
+    let replicas = format_count(volume.replica_count.into(), "replica");
+    context.print_change(&volume, &format!("Created volume {name} ({size}, {replicas})"))
+}
+
+async fn resize_volume(
+    name: &str,
+    size_bytes: u64,
+    client: &Client,
+    context: &Context,
+) -> Result<()> {
+    let request = UpdateVolumeRequest { size_bytes: Some(size_bytes), ..Default::default() };
+    let volume =
+        show_progress(format!("Resizing {name}"), client.update_volume(name, &request)).await?;
+    let size = format_size(volume.size_bytes);
+    let note = if volume.uri.is_some() { "; NBD clients see it when they reconnect" } else { "" };
+    context.print_change(&volume, &format!("Resized volume {name} to {size}{note}"))
+}
+
+async fn update_settings(
+    name: &str,
+    settings: Settings,
+    client: &Client,
+    context: &Context,
+) -> Result<()> {
+    let request = UpdateVolumeRequest {
+        size_bytes: None,
+        replica_count: settings.replicas,
+        io_timeout_ms: settings.io_timeout,
+        max_iops: settings.max_iops,
+        max_bandwidth_bytes: settings.max_bandwidth,
+        max_inflight: settings.max_inflight,
+    };
+    let volume =
+        show_progress(format!("Updating {name}"), client.update_volume(name, &request)).await?;
+    context.print_change(&volume, &format!("Updated volume {name}"))
+}
+
+async fn verify_volume(name: &str, client: &Client, context: &Context) -> Result<()> {
+    let report = show_progress(format!("Verifying {name}"), client.verify_volume(name)).await?;
+    let replicas = format_count(report.replica_count, "healthy replica");
+    let blocks = format_count(report.block_count as usize, "block");
+    let outcome = if report.mismatch_count == 0 { "identical" } else { "different" };
+    context.print_change(&report, &format!("Compared {blocks} on {replicas}: {outcome}"))?;
+    ensure!(
+        report.mismatch_count == 0,
+        "volume {name} has {} with a mismatch or a checksum error, first at byte offsets {:?}; see \
+         `pipevol events --volume {name}` for repairs, then verify again",
+        format_count(report.mismatch_count as usize, "block"),
+        report.mismatch_offsets
+    );
+    Ok(())
+}
+
+async fn wait_until_healthy(
+    name: &str,
+    timeout: Option<Duration>,
+    client: &Client,
+    context: &Context,
+) -> Result<()> {
+    let (started_at, timeout) = (Instant::now(), timeout.unwrap_or(Duration::MAX));
+    let spinner = start_spinner(format!("Waiting for {name}"));
+    let mut volume = client.get_volume(name).await?;
+    while volume.state != VolumeState::Healthy {
+        let state = describe_state(&volume);
+        ensure!(started_at.elapsed() < timeout, "after {timeout:?}, volume {name} is {state}");
+        report_progress(&spinner, format!("Volume {name} is {state}"));
+        tokio::time::sleep(WAIT_POLL_INTERVAL).await;
+        volume = client.get_volume(name).await?;
+    }
+    drop(spinner);
+    context.print_change(&volume, &format!("Volume {name} is healthy"))
+}
+
+async fn salvage_volume(
+    name: &str,
+    confirmation: Confirmation,
+    client: &Client,
+    context: &Context,
+) -> Result<()> {
+    confirmation.confirm(&format!(
+        "Volume {name} is {}\nSalvage it? The writes that only the unreachable replicas hold are \
+         lost for good, flushed ones included.",
+        describe_state(&client.get_volume(name).await?)
+    ))?;
+    let volume = show_progress(format!("Salvaging {name}"), client.salvage_volume(name)).await?;
+    context.print_change(&volume, &format!("Salvaged volume {name}; check the file system on it"))
+}
+
+async fn delete_volume(
+    name: &str,
+    confirmation: Confirmation,
+    client: &Client,
+    context: &Context,
+) -> Result<()> {
+    let volume = client.get_volume(name).await?;
+    confirmation.confirm(&format!(
+        "Delete volume {name}? Its data ({} used) and its {} are lost.",
+        format_size(volume.used_bytes),
+        format_count(volume.snapshot_count, "snapshot")
+    ))?;
+    show_progress(format!("Deleting {name}"), client.delete_volume(name)).await?;
+    context.print_message(&format!("Deleted volume {name}"))
+}
+
+/// Parses a unit variant from its JSON name, which must be one of `names`.
+fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+    names: &'static [&'static str],
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
+}
+
+fn parse_milliseconds(text: &str) -> Result<u64> {
+    Ok(parse_duration(text)?.as_micros().div_ceil(1000).try_into()?)
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr> {
+    let address = text.to_socket_addrs().ok().and_then(|addresses| addresses.min());
+    address.context("expected HOST:PORT with a known host, such as 127.0.0.1:10809")
+}

@@ -1,0 +1,126 @@
+//! The text output of `pipevol volume`.
+
+use std::time::Duration;
+
+use pipevol::units::format_size;
+use pipevol_api::{OperationRates, VolumeInfo, VolumeLimits, VolumeStatistics, get_variant_name};
+use pipevol_protocol::ReplicaState;
+
+use crate::terminal::{Table, format_optional};
+
+pub fn print_volumes(volumes: &[VolumeInfo]) {
+    let mut table = Table::new(&["NAME", "SIZE", "USED", "STATE", "REPLICAS", "CONTROLLER", "URI"]);
+    for volume in volumes {
+        table.add_row([
+            volume.name.clone(),
+            format_size(volume.size_bytes),
+            format_size(volume.used_bytes),
+            get_variant_name(&volume.state),
+            format_replica_counts(volume),
+            volume.controller.clone(),
+            format_optional(volume.uri.as_ref()),
+        ]);
+    }
+    table.print();
+}
+
+pub fn print_volume(volume: &VolumeInfo) {
+    let failure_domain = get_variant_name(&volume.failure_domain);
+    Table::from_fields([
+        ("Name", volume.name.clone()),
+        ("State", describe_state(volume)),
+        ("Size", format!("{} ({} bytes)", format_size(volume.size_bytes), volume.size_bytes)),
+        ("Used", format!("{} on each replica", format_size(volume.used_bytes))),
+        ("URI", volume.uri.clone().unwrap_or_else(|| "none (detached)".into())),
+        ("Controller", volume.controller.clone()),
+        ("Replicas", format!("{}, one per {failure_domain}", format_replica_counts(volume))),
+        ("Evictions", volume.eviction_count.to_string()),
+        ("Snapshots", volume.snapshot_count.to_string()),
+        ("Shards", volume.shard_count.to_string()),
+        ("I/O timeout", format!("{:?}", Duration::from_millis(volume.io_timeout_ms))),
+        ("Limits", format_limits(&volume.limits)),
+    ])
+    .print();
+    println!();
+    let mut table = Table::new(&["NODE", "STATE", "REBUILD"]);
+    for replica in &volume.replicas {
+        let progress = format_optional(replica.rebuild_percent.map(|value| format!("{value}%")));
+        table.add_row([replica.node.clone(), get_variant_name(&replica.state), progress]);
+    }
+    table.print();
+}
+
+pub fn print_statistics(VolumeStatistics { counters, rates, replicas, .. }: &VolumeStatistics) {
+    let mut table = Table::new(&[
+        "OPERATION",
+        "REQUESTS/S",
+        "BYTES/S",
+        "MEAN",
+        "P99",
+        "REQUESTS",
+        "BYTES",
+        "ERRORS",
+    ]);
+    for (operation, counters, rates) in [
+        ("read", &counters.read, &rates.read),
+        ("write", &counters.write, &rates.write),
+        ("flush", &counters.flush, &rates.flush),
+        ("trim", &counters.trim, &rates.trim),
+    ] {
+        table.add_row([
+            operation.to_owned(),
+            rates.requests_per_second.to_string(),
+            format_size(rates.bytes_per_second),
+            format_latency("", rates.mean_latency_us),
+            format_p99_latency(rates),
+            counters.request_count.to_string(),
+            format_size(counters.total_bytes),
+            counters.error_count.to_string(),
+        ]);
+    }
+    table.print();
+    println!("\nRequests in flight: {}\n", counters.inflight_count);
+    let mut table = Table::new(&["NODE", "STATE", "USED", "LAG", "COPIED", "CHECKSUM ERRORS"]);
+    for replica in replicas {
+        table.add_row([
+            replica.node.clone(),
+            get_variant_name(&replica.state),
+            format_size(replica.statistics.used_bytes),
+            replica.statistics.lag_count.to_string(),
+            format_size(replica.statistics.copied_bytes),
+            replica.statistics.checksum_error_count.to_string(),
+        ]);
+    }
+    table.print();
+}
+
+/// The state, the progress of the slowest rebuild, and the reason.
+pub fn describe_state(volume: &VolumeInfo) -> String {
+    let percent = volume.replicas.iter().filter_map(|replica| replica.rebuild_percent).min();
+    let progress = percent.map(|percent| format!(" ({percent}% rebuilt)")).unwrap_or_default();
+    let reason = volume.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+    format!("{}{progress}{reason}", get_variant_name(&volume.state))
+}
+
+pub fn format_p99_latency(rates: &OperationRates) -> String {
+    format_latency("<", rates.p99_latency_bound_us)
+}
+
+fn format_latency(prefix: &str, latency_us: u64) -> String {
+    format_optional((latency_us > 0).then(|| format!("{prefix}{:.2} ms", latency_us as f64 / 1e3)))
+}
+
+fn format_replica_counts(volume: &VolumeInfo) -> String {
+    let healthy = volume.replicas.iter().filter(|replica| replica.state == ReplicaState::Healthy);
+    format!("{}/{}", healthy.count(), volume.replica_count)
+}
+
+fn format_limits(limits: &VolumeLimits) -> String {
+    let limits = [
+        limits.max_iops.map(|limit| format!("{limit} IOPS")),
+        limits.max_bandwidth_bytes.map(|limit| format!("{}/s", format_size(limit))),
+        limits.max_inflight.map(|limit| format!("{limit} in flight")),
+    ];
+    let limits: Vec<String> = limits.into_iter().flatten().collect();
+    if limits.is_empty() { "none".into() } else { limits.join(", ") }
+}
