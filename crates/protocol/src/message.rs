@@ -21,9 +21,8 @@ pub const MAX_LIST_LENGTH: u32 = 4096;
 pub enum Request {
     /// The first request on a link. It fences lower epochs, and creates the store if it is absent.
     Open(OpenRequest),
-    /// Answered without disk I/O.
+    /// Answered without disk I/O. A link has at most one outstanding.
     Ping {
-        tag: Tag,
         requests_lease: bool,
     },
     /// The controller has checked that this store holds every write that it has acknowledged.
@@ -36,9 +35,7 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
     Opened(Box<OpenedShard>),
-    Pong {
-        tag: Tag,
-    },
+    Pong,
     /// The last response on a link.
     Refused(Refusal),
     Store(StoreResponse),
@@ -250,6 +247,28 @@ impl BlockRun {
         match self {
             Self::Data(data) => data.block_count(),
             Self::Zero(count) | Self::Lost(count) | Self::Absent(count) => u64::from(*count),
+        }
+    }
+}
+
+impl StoreRequest {
+    /// The tag of a request that is answered by a [`StoreResponse::Reply`].
+    pub fn get_tag_mut(&mut self) -> Option<&mut Tag> {
+        match self {
+            Self::SyncAll { tag }
+            | Self::Read { tag, .. }
+            | Self::ListAllocated { tag, .. }
+            | Self::ListChanged { tag, .. }
+            | Self::Scan { tag, .. }
+            | Self::ReadVersions { tag, .. }
+            | Self::Repair { tag, .. }
+            | Self::Clone { tag, .. }
+            | Self::GetUsage { tag } => Some(tag),
+            Self::Mutate { .. }
+            | Self::Sync { .. }
+            | Self::Reset(_)
+            | Self::SetLineage(_)
+            | Self::SetFence(_) => None,
         }
     }
 }

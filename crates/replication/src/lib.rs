@@ -1,1 +1,24 @@
 //! Controller and replica state machines, without I/O.
+//!
+//! A write passes through a [`RequestRouter`], a [`ShardController`] and one [`ReplicaShard`] for
+//! each replica. A [`VolumeController`] owns the healthy set, and is off the data path.
+//!
+//! Each machine takes inputs and the time through `handle_*`, and returns outputs through
+//! `poll_action`. A driver passes a batch of inputs, drains `poll_action`, and calls
+//! `handle_timeout` at the instant that `poll_timeout` returns.
+
+mod exchange;
+mod lineage;
+mod replica;
+mod router;
+mod shard;
+mod striping;
+pub mod timing;
+mod volume;
+
+pub use exchange::{ClientId, LinkId, ShardCommand, ShardReply, ShardReport, ShardRequest};
+pub use replica::{ReplicaAction, ReplicaShard, ReplicaShardConfig};
+pub use router::{RequestRouter, RouterAction, RouterConfig};
+pub use shard::{ShardAction, ShardController, ShardLimits};
+pub use striping::STRIPE_BYTES;
+pub use volume::{VerifyError, VolumeAction, VolumeController};

@@ -31,7 +31,6 @@ pub struct StoreOptions {
     pub key: ShardKey,
     pub tuning: StoreTuning,
     pub cache: IndexCache,
-    pub bypasses_page_cache: bool,
     pub discards_damaged: bool,
     pub random_seed: u64,
 }

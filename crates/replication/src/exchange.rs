@@ -1,0 +1,247 @@
+//! Messages between the state machines of one controller. Drivers only carry them.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use pipevol_protocol::{
+    BlockIndex, BlockRange, Continuity, DiskId, Epoch, Fence, IntentAction, Mutation,
+    OperationError, Position, Refusal, ReplicaStatistics, SnapshotId, View, define_counter,
+};
+use smallvec::SmallVec;
+
+use crate::striping::STRIPE_BYTES;
+
+define_counter! {
+    /// Names one connection within one state machine, and is never reused there.
+    LinkId(u64);
+    /// Names a [`crate::RequestRouter`]. The driver chooses it, and never reuses it.
+    ClientId(u64);
+    /// Distinguishes successive attempts to open one replica.
+    AttemptId(u64);
+}
+
+slotmap::new_key_type! {
+    /// Carries a generation, so that a late reply matches nothing.
+    pub(crate) struct RequestKey;
+}
+
+/// Returns `length` zero bytes, at most one stripe.
+pub(crate) fn get_zeros(length: usize) -> Bytes {
+    static ZEROS: std::sync::LazyLock<Vec<u8>> =
+        std::sync::LazyLock::new(|| vec![0; STRIPE_BYTES as usize]);
+    Bytes::from_static(&ZEROS[..length])
+}
+
+/// Identifies one part of a client request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Requester {
+    pub client: ClientId,
+    pub request: RequestKey,
+    pub part_index: u32,
+    /// After this instant the router has answered, so a shard drops the part unless it is sequenced.
+    pub deadline: Instant,
+}
+
+impl Requester {
+    pub fn into_reply(self, result: Result<ShardOutput, OperationError>) -> ShardReply {
+        ShardReply {
+            client: self.client,
+            request: self.request,
+            part_index: self.part_index,
+            result,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct ShardRequest {
+    pub(crate) requester: Requester,
+    pub(crate) operation: ShardOperation,
+}
+
+#[derive(Debug)]
+pub(crate) enum ShardOperation {
+    Change { change: Change, is_durable: bool },
+    Read { kind: ReadKind, view: View, range: BlockRange },
+    Flush,
+}
+
+#[derive(Debug)]
+pub(crate) enum Change {
+    Whole(Mutation),
+    /// Replaces part of one block.
+    Partial {
+        block: BlockIndex,
+        offset: usize,
+        bytes: Bytes,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReadKind {
+    Data,
+    Allocation,
+}
+
+#[derive(Debug)]
+pub struct ShardReply {
+    pub client: ClientId,
+    pub(crate) request: RequestKey,
+    pub(crate) part_index: u32,
+    pub(crate) result: Result<ShardOutput, OperationError>,
+}
+
+#[derive(Debug)]
+pub(crate) enum ShardOutput {
+    Done,
+    Data(SmallVec<[Bytes; 1]>),
+    Allocation { ranges: Vec<BlockRange>, end: BlockIndex },
+}
+
+/// From a [`crate::VolumeController`] to one of its shards.
+#[derive(Clone, Debug)]
+pub struct ShardCommand(pub(crate) Command);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Command {
+    /// Stop serving, release the leases and close every link.
+    Suspend,
+    BeginEpoch(Fence),
+    /// Answered by `Opened`, or at any later time by `AttemptFailed`.
+    Open {
+        disk: DiskId,
+        address: SocketAddr,
+        attempt: AttemptId,
+        discards_damaged: bool,
+    },
+    SetAddress {
+        disk: DiskId,
+        address: SocketAddr,
+    },
+    /// Only for a replica that is neither in the healthy set nor proposed for it.
+    Close(DiskId),
+    /// Make these opened replicas identical and durable. Answered by `Reconciled`.
+    Reconcile(Vec<DiskId>),
+    Serve {
+        scrub_start: BlockIndex,
+        shard_count: u16,
+    },
+    /// The committed healthy set.
+    SetMembers(Vec<DiskId>),
+    /// Answered by `Rebuilt`.
+    Rebuild(DiskId),
+    /// Require the rebuilt replica for every acknowledgement and lease. Answered by `Promoted`.
+    Promote(DiskId),
+    /// Answered by `IntentDurable`. A catalog change is first answered by `CutSequenced`, and no
+    /// later mutation is acknowledged until `ReleaseCut`.
+    ExecuteIntent(IntentAction),
+    ReleaseCut,
+    Verify(u64),
+    QueryUsage(u64),
+    /// Sync, then suspend. Answered by `Stopped`.
+    Stop,
+}
+
+/// From a shard to its [`crate::VolumeController`].
+#[derive(Debug)]
+pub struct ShardReport {
+    pub(crate) epoch: Epoch,
+    pub(crate) report: Box<Report>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Report {
+    Attempt {
+        disk: DiskId,
+        attempt: AttemptId,
+        step: AttemptStep,
+    },
+    /// Repeated while the failure lasts. `responsive` lists the other members that have answered
+    /// since it began.
+    MemberFailed {
+        disk: DiskId,
+        failure: Failure,
+        responsive: Vec<DiskId>,
+    },
+    Reconciled {
+        lost_write_count: usize,
+    },
+    CutSequenced,
+    IntentDurable,
+    Verified {
+        id: u64,
+        summary: CheckSummary,
+    },
+    /// A scrub or a read found damaged blocks.
+    DamageFound(CheckSummary),
+    Usage {
+        id: u64,
+        snapshots: Vec<(SnapshotId, u64)>,
+    },
+    Status(ShardStatus),
+    Stopped,
+}
+
+#[derive(Debug)]
+pub(crate) enum AttemptStep {
+    Opened(OpenedSummary),
+    Rebuilt,
+    Promoted,
+    Failed(Failure),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OpenedSummary {
+    /// See [`crate::lineage::get_rank`].
+    pub rank: Position,
+    pub is_complete: bool,
+    pub is_full: bool,
+    /// The store lacks writes that this controller has seen on stable storage.
+    pub lacks_durable_writes: bool,
+    pub continuity: Continuity,
+    pub foreign_lease: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("it is unreachable")]
+    Disconnected,
+    #[error("it made no progress for {} s", crate::timing::DEAD_TIMEOUT.as_secs())]
+    Unresponsive,
+    #[error("it is too slow")]
+    Slow,
+    #[error("its disk is full")]
+    Full,
+    #[error("it restarted without writes that it had acknowledged")]
+    Regressed,
+    #[error("it sent an invalid response")]
+    InvalidResponse,
+    #[error(transparent)]
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct CheckSummary {
+    pub min_replica_count: Option<usize>,
+    pub version_count: u64,
+    pub mismatch_count: u64,
+    pub repaired_count: u64,
+    /// The first few mismatches.
+    pub mismatch_blocks: Vec<BlockIndex>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ShardStatus {
+    /// On stable storage on every member.
+    pub durable: Position,
+    pub peers: Vec<PeerStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct PeerStatus {
+    pub disk: DiskId,
+    pub failure: Option<Failure>,
+    pub rebuild_cursor: BlockIndex,
+    pub statistics: ReplicaStatistics,
+}

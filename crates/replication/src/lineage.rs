@@ -1,0 +1,122 @@
+//! Finds the point from which two stores may differ.
+
+use pipevol_protocol::{
+    BLOCK_SIZE, BlockIndex, Lineage, MAX_VOLUME_BYTES, Position, RebuildMarker, Sequence,
+    ShardState,
+};
+
+/// Above the last block of any shard.
+pub(crate) const BLOCK_LIMIT: BlockIndex = MAX_VOLUME_BYTES / BLOCK_SIZE as u64;
+/// A replica that is older than this many epochs is compared in full.
+const MAX_EPOCH_COUNT: usize = 32;
+const MAX_CURSOR_COUNT: usize = 16;
+
+/// The position through which a store is known to have every mutation.
+pub(crate) fn get_rank(state: &ShardState) -> Position {
+    state.lineage.rebuild.as_ref().map_or(state.position, |marker| marker.last_complete)
+}
+
+/// For each listed position, the store equals that epoch's log up to there, apart from blocks
+/// with a higher stamp.
+fn list_history(state: &ShardState) -> Vec<Position> {
+    let own_position = state.lineage.rebuild.is_none().then_some(state.position);
+    state.lineage.epoch_ends.iter().copied().chain(own_position).collect()
+}
+
+/// The lineage of an epoch that starts from the contents of `source`.
+pub(crate) fn derive_lineage(source: &ShardState) -> Lineage {
+    let mut epoch_ends = list_history(source);
+    epoch_ends.drain(..epoch_ends.len().saturating_sub(MAX_EPOCH_COUNT));
+    Lineage { epoch_ends, rebuild: None }
+}
+
+/// The lineage that `target` carries while it is rebuilt from `source`: its own, cut back to what
+/// the two share.
+pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage {
+    let source_history = list_history(source);
+    let find_shared = |position: Position| {
+        source_history.iter().find(|end| end.epoch == position.epoch).map(|end| position.min(*end))
+    };
+    let mut epoch_ends = list_history(target);
+    let base = epoch_ends.iter().rev().find_map(|end| find_shared(*end));
+    epoch_ends.retain(|end| base.is_some_and(|base| end.epoch < base.epoch));
+    epoch_ends.extend(base);
+
+    let mut earlier_cursors = Vec::new();
+    if let Some(marker) = &target.lineage.rebuild {
+        let unsurpassed = marker.earlier_cursors.iter().filter(|(end, _)| *end > marker.cursor);
+        for (end, position) in [&(marker.cursor, target.position)].into_iter().chain(unsurpassed) {
+            earlier_cursors.extend(find_shared(*position).map(|shared| (*end, shared)));
+        }
+        earlier_cursors.drain(..earlier_cursors.len().saturating_sub(MAX_CURSOR_COUNT));
+    }
+
+    // A catalog change that the source never had may have released versions without a stamp.
+    let shared = find_shared(target.position).or(base).unwrap_or_default();
+    if target.catalog.changed_at > shared.sequence {
+        tracing::debug!("rebuild compares every block after an uncommitted catalog change");
+        epoch_ends.clear();
+        earlier_cursors.clear();
+    }
+    let marker = RebuildMarker { last_complete: get_rank(target), cursor: 0, earlier_cursors };
+    Lineage { epoch_ends, rebuild: Some(marker) }
+}
+
+/// Returns `(since, end)`: from `block` to `end`, only blocks stamped above `since` can differ.
+pub(crate) fn find_rebuild_base(plan: &Lineage, block: BlockIndex) -> (Sequence, BlockIndex) {
+    let mut cursors = plan.rebuild.iter().flat_map(|marker| &marker.earlier_cursors);
+    match cursors.find(|(end, _)| block < *end) {
+        Some((end, position)) => (position.sequence, *end),
+        None => (plan.epoch_ends.last().map_or(Sequence(0), |end| end.sequence), BLOCK_LIMIT),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pipevol_protocol::Epoch;
+
+    use super::*;
+
+    fn build_state(history: &[(u64, u64)]) -> ShardState {
+        let mut epoch_ends: Vec<_> = history
+            .iter()
+            .map(|&(epoch, sequence)| Position {
+                epoch: Epoch(epoch),
+                sequence: Sequence(sequence),
+            })
+            .collect();
+        let position = epoch_ends.pop().unwrap();
+        ShardState {
+            position,
+            lineage: Lineage { epoch_ends, rebuild: None },
+            ..Default::default()
+        }
+    }
+
+    #[test]
+    fn base_excludes_a_tail_that_the_source_never_had() {
+        let plan = plan_rebuild(&build_state(&[(1, 90), (2, 500)]), &build_state(&[(1, 100)]));
+        assert_eq!(find_rebuild_base(&plan, 0), (Sequence(90), BLOCK_LIMIT));
+    }
+
+    #[test]
+    fn uncommitted_catalog_change_forces_a_full_comparison() {
+        let mut target = build_state(&[(1, 100)]);
+        target.catalog.changed_at = Sequence(95);
+        let plan = plan_rebuild(&build_state(&[(1, 90), (2, 500)]), &target);
+        assert_eq!(find_rebuild_base(&plan, 0), (Sequence(0), BLOCK_LIMIT));
+    }
+
+    #[test]
+    fn interrupted_rebuild_resumes_and_keeps_its_old_rank() {
+        let original = build_state(&[(1, 10)]);
+        let mut target = build_state(&[(1, 300)]);
+        target.lineage = plan_rebuild(&build_state(&[(1, 200)]), &original);
+        target.lineage.rebuild.as_mut().unwrap().cursor = 64;
+        assert_eq!(get_rank(&target), original.position);
+
+        let plan = plan_rebuild(&build_state(&[(1, 400)]), &target);
+        assert_eq!(find_rebuild_base(&plan, 0), (Sequence(300), 64));
+        assert_eq!(find_rebuild_base(&plan, 64), (Sequence(10), BLOCK_LIMIT));
+    }
+}

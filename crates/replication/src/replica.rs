@@ -1,0 +1,464 @@
+//! The replica side of one shard: fencing, leases, ordering and continuity in front of a store.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use pipevol_protocol::{
+    Continuity, Epoch, Fence, Frame, Message, Mutation, OpenRequest, OpenedShard, Position,
+    Refusal, Request, Response, Sequence, ShardKey, StoreError, StoreRequest, StoreResponse, Tag,
+};
+use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
+use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
+
+use crate::exchange::LinkId;
+use crate::timing::GRANTED_LEASE_DURATION;
+
+/// Bounds the mutation frames that wait for an earlier one.
+const MAX_REORDERED_FRAME_COUNT: usize = 16;
+/// Bounds the requests that wait for the store's reply.
+const MAX_PENDING_REPLY_COUNT: usize = 1 << 16;
+
+pub struct ReplicaShardConfig {
+    pub key: ShardKey,
+    pub tuning: StoreTuning,
+    pub cache: IndexCache,
+    pub random_seed: u64,
+    /// The last value of [`ReplicaAction::RecordWitness`], unless the host has rebooted since.
+    pub witness: Option<Position>,
+    pub process_started_at: Instant,
+}
+
+#[derive(Debug)]
+pub enum ReplicaAction {
+    Send {
+        link: LinkId,
+        frame: Frame<Response>,
+    },
+    /// Close the link after sending what is queued on it.
+    Close {
+        link: LinkId,
+    },
+    Disk(DiskRequest),
+    /// Before the next action, store this outside the data directory, in memory that survives a
+    /// process crash and not a reboot.
+    RecordWitness(Option<Position>),
+}
+
+/// The link that most recently sent an acceptable `Open`.
+struct Session {
+    link: LinkId,
+    fence: Fence,
+    is_open: bool,
+    next_sequence: Sequence,
+    reordered: BTreeMap<Sequence, Vec<Mutation>>,
+}
+
+/// The recipient of a store reply. Tags are translated because each link chooses its own.
+enum Recipient {
+    Controller { link: LinkId, tag: Tag },
+    Open { link: LinkId },
+    Stop,
+}
+
+#[derive(PartialEq, Eq)]
+enum Lifecycle {
+    Running,
+    Stopping,
+    Stopped,
+}
+
+/// Keep one for each store until the process exits or the volume is deleted, even without a link:
+/// it remembers the leases that it has granted.
+pub struct ReplicaShard {
+    config: ReplicaShardConfig,
+    store: Option<Store>,
+    is_recovered: bool,
+    /// A failed store is opened again only once these have completed.
+    disk_request_count: usize,
+    available_bytes: Option<u64>,
+    session: Option<Session>,
+    recipients: foldhash::HashMap<Tag, Recipient>,
+    last_tag: Tag,
+    continuity: Continuity,
+    lease_expiry: Option<Instant>,
+    foreign_lease_expiry: Option<Instant>,
+    lifecycle: Lifecycle,
+    actions: VecDeque<ReplicaAction>,
+}
+
+impl ReplicaShard {
+    pub fn new(config: ReplicaShardConfig) -> Self {
+        Self {
+            config,
+            store: None,
+            is_recovered: false,
+            disk_request_count: 0,
+            available_bytes: None,
+            session: None,
+            recipients: Default::default(),
+            last_tag: Tag(0),
+            continuity: Continuity::Unproven,
+            lease_expiry: None,
+            foreign_lease_expiry: None,
+            lifecycle: Lifecycle::Running,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn handle_request(&mut self, now: Instant, link: LinkId, frame: Frame<Request>) {
+        let epoch = frame.epoch;
+        let result = match (frame.message, &self.session) {
+            _ if self.lifecycle != Lifecycle::Running => {
+                return self.actions.push_back(ReplicaAction::Close { link });
+            }
+            (request, Some(session)) if session.link == link => {
+                if session.is_open && session.fence.epoch == epoch {
+                    self.execute_request(now, link, request)
+                } else {
+                    Err(Refusal::InvalidRequest(format!("epoch {epoch} is not open on this link")))
+                }
+            }
+            (Request::Open(request), _) => self.start_session(now, link, epoch, &request),
+            // The link was refused or replaced, and is closing.
+            _ => Ok(()),
+        };
+        if let Err(refusal) = result {
+            self.refuse_link(link, epoch, refusal);
+        }
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId) {
+        self.session.take_if(|session| session.link == link);
+    }
+
+    pub fn handle_disk_completion(&mut self, now: Instant, id: DiskRequestId, result: DiskResult) {
+        self.disk_request_count -= 1;
+        if let Some(store) = &mut self.store {
+            store.handle_disk_completion(now, id, result);
+        }
+    }
+
+    /// Reports the free space of the host file system.
+    pub fn set_available_bytes(&mut self, now: Instant, available_bytes: u64) {
+        self.available_bytes = Some(available_bytes);
+        if let Some(store) = &mut self.store {
+            store.set_available_bytes(now, available_bytes);
+        }
+    }
+
+    /// Closes the link and syncs the store.
+    pub fn stop(&mut self, now: Instant) {
+        if self.lifecycle != Lifecycle::Running {
+            return;
+        }
+        if let Some(Session { link, .. }) = self.session.take() {
+            self.actions.push_back(ReplicaAction::Close { link });
+        }
+        self.lifecycle = Lifecycle::Stopping;
+        if self.is_recovered {
+            self.request_sync(now, Recipient::Stop);
+        } else {
+            self.close_store();
+        }
+    }
+
+    /// Whether [`Self::stop`] has finished and no disk request is outstanding.
+    pub fn is_stopped(&self) -> bool {
+        self.lifecycle == Lifecycle::Stopped && self.disk_request_count == 0
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if let Some(store) = &mut self.store {
+            store.handle_timeout(now);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.store.as_ref()?.poll_timeout()
+    }
+
+    pub fn poll_action(&mut self, now: Instant) -> Option<ReplicaAction> {
+        loop {
+            if let Some(action) = self.actions.pop_front() {
+                return Some(action);
+            }
+            let store = self.store.as_mut()?;
+            if let Some(request) = store.poll_disk_request(now) {
+                self.disk_request_count += 1;
+                return Some(ReplicaAction::Disk(request));
+            }
+            match store.poll_event()? {
+                StoreEvent::Opened => self.finish_recovery(now),
+                StoreEvent::Response(response) => self.forward_response(now, response),
+                StoreEvent::Failed(error) => self.fail_store(error),
+            }
+        }
+    }
+
+    fn get_store(&mut self) -> &mut Store {
+        self.store.as_mut().expect("a session or a store event implies a store")
+    }
+
+    fn start_session(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        epoch: Epoch,
+        request: &OpenRequest,
+    ) -> Result<(), Refusal> {
+        let fence = Fence { epoch, owner: request.owner };
+        if self.is_recovered {
+            check_fence(self.get_store().get_fence(), fence)?;
+        } else if let Some(session) = &self.session {
+            check_fence(session.fence, fence)?;
+        } else if self.store.is_none() {
+            self.open_store(now, request.discards_damaged)?;
+        }
+        match self.session.take() {
+            Some(old) if old.fence != fence => {
+                self.refuse_link(old.link, old.fence.epoch, Refusal::Fenced(epoch));
+            }
+            Some(old) => self.actions.push_back(ReplicaAction::Close { link: old.link }),
+            None => {}
+        }
+        let (next_sequence, reordered) = Default::default();
+        self.session = Some(Session { link, fence, is_open: false, next_sequence, reordered });
+        if self.is_recovered {
+            self.persist_fence(now, link, fence);
+        }
+        Ok(())
+    }
+
+    fn open_store(&mut self, now: Instant, discards_damaged: bool) -> Result<(), Refusal> {
+        if self.disk_request_count > 0 {
+            let cause = "disk requests from before an earlier failure have not completed";
+            return Err(Refusal::Store(StoreError::Io(cause.to_owned())));
+        }
+        self.config.random_seed = self.config.random_seed.wrapping_add(1);
+        let options = StoreOptions {
+            key: self.config.key,
+            tuning: self.config.tuning.clone(),
+            cache: self.config.cache.clone(),
+            discards_damaged,
+            random_seed: self.config.random_seed,
+        };
+        self.store = Some(Store::open(options, now));
+        if let Some(available_bytes) = self.available_bytes {
+            self.set_available_bytes(now, available_bytes);
+        }
+        Ok(())
+    }
+
+    fn finish_recovery(&mut self, now: Instant) {
+        self.is_recovered = true;
+        let position = self.get_store().get_progress().held;
+        if self.config.witness.is_some_and(|witness| position >= witness) {
+            self.continuity = Continuity::ProcessCrash;
+        } else {
+            self.record_witness(None);
+        }
+        let stored_fence = self.get_store().get_fence();
+        if stored_fence != Fence::default() {
+            // The previous process may have granted a lease just before it ended.
+            let expiry = self.config.process_started_at + GRANTED_LEASE_DURATION;
+            self.foreign_lease_expiry = self.foreign_lease_expiry.max(Some(expiry));
+        }
+        if let Some(Session { link, fence, .. }) = self.session {
+            match check_fence(stored_fence, fence) {
+                Ok(()) => self.persist_fence(now, link, fence),
+                Err(refusal) => self.refuse_link(link, fence.epoch, refusal),
+            }
+        }
+    }
+
+    fn persist_fence(&mut self, now: Instant, link: LinkId, fence: Fence) {
+        if self.get_store().get_fence() != fence {
+            self.foreign_lease_expiry = self.foreign_lease_expiry.max(self.lease_expiry.take());
+            self.get_store().handle_request(now, StoreRequest::SetFence(fence));
+        }
+        self.request_sync(now, Recipient::Open { link });
+    }
+
+    fn finish_open(&mut self, now: Instant) {
+        let state = self.get_store().get_state();
+        let foreign_lease =
+            self.foreign_lease_expiry.map(|expiry| expiry - now).unwrap_or_default();
+        if let Some(session) = &mut self.session {
+            session.is_open = true;
+            session.next_sequence = state.position.sequence.successor();
+        }
+        self.advance_witness(state.position);
+        let opened = OpenedShard {
+            state,
+            continuity: self.continuity,
+            foreign_lease_ms: foreign_lease.as_micros().div_ceil(1000) as u32,
+            space: self.get_store().get_progress().space,
+        };
+        self.send_response(Response::Opened(Box::new(opened)));
+    }
+
+    fn execute_request(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        mut request: Request,
+    ) -> Result<(), Refusal> {
+        let mut is_intact = true;
+        request.visit_data(|data| is_intact &= data.is_intact());
+        let refuse = |cause: &str| Err(Refusal::InvalidRequest(cause.to_owned()));
+        match request {
+            _ if !is_intact => return refuse("block data does not match its checksum"),
+            Request::Open(_) | Request::Store(StoreRequest::SetFence(_)) => {
+                return refuse("the fence cannot change on an open link");
+            }
+            Request::Ping { requests_lease } => {
+                if requests_lease {
+                    self.lease_expiry = Some(now + GRANTED_LEASE_DURATION);
+                }
+                self.send_response(Response::Pong);
+            }
+            Request::ReleaseLease => self.lease_expiry = None,
+            Request::Confirm => {
+                self.continuity = Continuity::Uninterrupted;
+                let position = self.get_store().get_progress().held;
+                self.advance_witness(position);
+            }
+            Request::Store(StoreRequest::Mutate { first_sequence, mutations }) => {
+                return self.apply_in_order(now, first_sequence, mutations);
+            }
+            Request::Store(_) if self.recipients.len() >= MAX_PENDING_REPLY_COUNT => {
+                return refuse("too many requests are outstanding");
+            }
+            Request::Store(mut request) => {
+                if let (StoreRequest::Reset(state), Some(session)) = (&request, &mut self.session) {
+                    session.next_sequence = state.position.sequence.successor();
+                }
+                if let Some(tag) = request.get_tag_mut() {
+                    *tag = self.register_recipient(Recipient::Controller { link, tag: *tag });
+                }
+                self.get_store().handle_request(now, request);
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes mutations to the store in sequence order, whatever their order of arrival.
+    fn apply_in_order(
+        &mut self,
+        now: Instant,
+        first_sequence: Sequence,
+        mutations: Vec<Mutation>,
+    ) -> Result<(), Refusal> {
+        let (Some(session), Some(store)) = (&mut self.session, &mut self.store) else {
+            return Ok(());
+        };
+        let expected = session.next_sequence;
+        if first_sequence != expected {
+            if first_sequence < expected || session.reordered.len() >= MAX_REORDERED_FRAME_COUNT {
+                let cause = format!("received sequence {first_sequence}, expected {expected}");
+                return Err(Refusal::InvalidRequest(cause));
+            }
+            tracing::debug!("mutations arrived before their predecessors");
+            session.reordered.insert(first_sequence, mutations);
+            return Ok(());
+        }
+        let mut ready = Some(mutations);
+        while let Some(mutations) = ready {
+            let first_sequence = session.next_sequence;
+            session.next_sequence.0 += mutations.len() as u64;
+            store.handle_request(now, StoreRequest::Mutate { first_sequence, mutations });
+            ready = session.reordered.remove(&session.next_sequence);
+        }
+        Ok(())
+    }
+
+    fn forward_response(&mut self, now: Instant, mut response: StoreResponse) {
+        let current_link = self.session.as_ref().map(|session| session.link);
+        match &mut response {
+            StoreResponse::Progress(progress) => {
+                if !self.session.as_ref().is_some_and(|session| session.is_open) {
+                    return;
+                }
+                self.advance_witness(progress.held);
+            }
+            StoreResponse::Reply { tag, .. } => match self.recipients.remove(tag) {
+                Some(Recipient::Controller { link, tag: link_tag })
+                    if Some(link) == current_link =>
+                {
+                    *tag = link_tag;
+                }
+                Some(Recipient::Open { link }) if Some(link) == current_link => {
+                    return self.finish_open(now);
+                }
+                Some(Recipient::Stop) => return self.close_store(),
+                _ => return,
+            },
+        }
+        self.send_response(Response::Store(response));
+    }
+
+    fn fail_store(&mut self, error: StoreError) {
+        let ShardKey { volume, shard } = self.config.key;
+        tracing::warn!(%volume, %shard, %error, "store failed");
+        self.continuity = Continuity::Unproven;
+        self.record_witness(None);
+        self.close_store();
+        if let Some(Session { link, fence, .. }) = self.session {
+            self.refuse_link(link, fence.epoch, Refusal::Store(error));
+        }
+    }
+
+    fn close_store(&mut self) {
+        self.store = None;
+        self.is_recovered = false;
+        self.recipients.clear();
+        if self.lifecycle == Lifecycle::Stopping {
+            self.lifecycle = Lifecycle::Stopped;
+        }
+    }
+
+    fn register_recipient(&mut self, recipient: Recipient) -> Tag {
+        self.last_tag = self.last_tag.successor();
+        self.recipients.insert(self.last_tag, recipient);
+        self.last_tag
+    }
+
+    fn request_sync(&mut self, now: Instant, recipient: Recipient) {
+        let tag = self.register_recipient(recipient);
+        self.get_store().handle_request(now, StoreRequest::SyncAll { tag });
+    }
+
+    /// An unproven store keeps no witness, so that a further restart cannot make it look proven.
+    fn advance_witness(&mut self, position: Position) {
+        if self.continuity != Continuity::Unproven {
+            self.record_witness(Some(position));
+        }
+    }
+
+    fn record_witness(&mut self, witness: Option<Position>) {
+        if std::mem::replace(&mut self.config.witness, witness) != witness {
+            self.actions.push_back(ReplicaAction::RecordWitness(witness));
+        }
+    }
+
+    fn send_response(&mut self, message: Response) {
+        if let Some(Session { link, fence, .. }) = self.session {
+            let frame = Frame { epoch: fence.epoch, message };
+            self.actions.push_back(ReplicaAction::Send { link, frame });
+        }
+    }
+
+    fn refuse_link(&mut self, link: LinkId, epoch: Epoch, refusal: Refusal) {
+        self.handle_link_closed(link);
+        let frame = Frame { epoch, message: Response::Refused(refusal) };
+        self.actions.extend([ReplicaAction::Send { link, frame }, ReplicaAction::Close { link }]);
+    }
+}
+
+fn check_fence(current: Fence, offered: Fence) -> Result<(), Refusal> {
+    if offered == current || offered.epoch > current.epoch {
+        return Ok(());
+    }
+    tracing::debug!("replica refused a fenced controller");
+    Err(Refusal::Fenced(current.epoch))
+}

@@ -1,0 +1,347 @@
+//! The request table of one client connection: splits each operation over the shards, and
+//! completes it exactly once.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use pipevol_protocol::{
+    BlockData, BlockRange, Extent, MAX_PAYLOAD_BYTES, Mutation, Operation, OperationError,
+    OperationResult, Output, ShardIndex, View,
+};
+use slotmap::SlotMap;
+use smallvec::SmallVec;
+
+use crate::exchange::{
+    Change, ClientId, ReadKind, RequestKey, Requester, ShardOperation, ShardOutput, ShardReply,
+    ShardRequest, get_zeros,
+};
+use crate::striping::{BLOCK_BYTES, STRIPE_BYTES, Striping};
+
+/// Bounds the work of one block status reply.
+const MAX_BLOCK_STATUS_BYTES: u64 = 4 << 30;
+
+#[derive(Clone, Copy, Debug)]
+pub struct RouterConfig {
+    pub client: ClientId,
+    /// A snapshot is read-only.
+    pub view: View,
+    pub size_bytes: u64,
+    pub shard_count: u16,
+    pub io_timeout: Duration,
+}
+
+#[derive(Debug)]
+pub enum RouterAction {
+    Submit { shard: ShardIndex, request: ShardRequest },
+    Complete { handle: u64, result: OperationResult },
+}
+
+struct PendingRequest {
+    handle: u64,
+    deadline: Instant,
+    range: Range<u64>,
+    read_kind: Option<ReadKind>,
+    payload_bytes: u64,
+    remaining_part_count: u32,
+    outputs: SmallVec<[(u32, ShardOutput); 1]>,
+    error: Option<OperationError>,
+}
+
+pub struct RequestRouter {
+    config: RouterConfig,
+    striping: Striping,
+    requests: SlotMap<RequestKey, PendingRequest>,
+    outstanding_bytes: u64,
+    /// No deadline is earlier.
+    next_expiry: Option<Instant>,
+    actions: VecDeque<RouterAction>,
+}
+
+impl RequestRouter {
+    pub fn new(config: RouterConfig) -> Self {
+        Self {
+            config,
+            striping: Striping { shard_count: config.shard_count },
+            requests: SlotMap::default(),
+            outstanding_bytes: 0,
+            next_expiry: None,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn set_size(&mut self, size_bytes: u64) {
+        self.config.size_bytes = size_bytes;
+    }
+
+    pub fn outstanding_count(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// The payload of the outstanding reads and writes.
+    pub fn outstanding_bytes(&self) -> u64 {
+        self.outstanding_bytes
+    }
+
+    /// Exactly one `Complete` with `handle` follows, within the I/O timeout.
+    pub fn submit(&mut self, now: Instant, handle: u64, operation: Operation) {
+        let request = match self.validate(now, handle, &operation) {
+            Ok(request) => request,
+            Err(error) => {
+                return self
+                    .actions
+                    .push_back(RouterAction::Complete { handle, result: Err(error) });
+            }
+        };
+        let range = request.range.clone();
+        self.outstanding_bytes += request.payload_bytes;
+        self.next_expiry.get_or_insert(request.deadline);
+        let key = self.requests.insert(request);
+        match operation {
+            Operation::Flush => {
+                for shard in self.striping.iter_shards() {
+                    self.submit_part(key, shard, ShardOperation::Flush);
+                }
+            }
+            _ if range.is_empty() => self.complete_request(key),
+            Operation::Write { data, is_durable, .. } => {
+                self.split_write(key, range.start, data, is_durable);
+            }
+            Operation::Zero { is_durable, .. } => self.split_zero(key, range, is_durable),
+            Operation::Read { .. } => self.split_read(key, range),
+            Operation::BlockStatus { .. } => {
+                let (kind, view) = (ReadKind::Allocation, self.config.view);
+                for (shard, range) in split_by_shard(self.striping, round_outward(&range)) {
+                    self.submit_part(key, shard, ShardOperation::Read { kind, view, range });
+                }
+            }
+        }
+    }
+
+    pub fn handle_reply(&mut self, reply: ShardReply) {
+        let Some(request) = self.requests.get_mut(reply.request) else { return };
+        match reply.result {
+            Ok(ShardOutput::Done) => {}
+            Ok(output) => request.outputs.push((reply.part_index, output)),
+            Err(error) => request.error = Some(error),
+        }
+        request.remaining_part_count -= 1;
+        if request.remaining_part_count == 0 {
+            self.complete_request(reply.request);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.next_expiry.is_none_or(|expiry| now < expiry) {
+            return;
+        }
+        let is_expired =
+            |(key, request): (_, &PendingRequest)| (request.deadline <= now).then_some(key);
+        for key in self.requests.iter().filter_map(is_expired).collect::<Vec<_>>() {
+            self.requests[key].error = Some(OperationError::TimedOut);
+            self.complete_request(key);
+        }
+        self.next_expiry = self.requests.values().map(|request| request.deadline).min();
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.next_expiry
+    }
+
+    pub fn poll_action(&mut self) -> Option<RouterAction> {
+        self.actions.pop_front()
+    }
+
+    fn validate(
+        &self,
+        now: Instant,
+        handle: u64,
+        operation: &Operation,
+    ) -> Result<PendingRequest, OperationError> {
+        let (offset, length, payload_bytes, read_kind) = match *operation {
+            Operation::Write { .. } | Operation::Zero { .. } if self.config.view != View::Head => {
+                return Err(OperationError::ReadOnly);
+            }
+            Operation::Write { offset, ref data, .. } => {
+                (offset, data.len() as u64, data.len() as u64, None)
+            }
+            Operation::Zero { offset, length, .. } => (offset, length, 0, None),
+            Operation::Read { offset, length } => (offset, length, length, Some(ReadKind::Data)),
+            Operation::BlockStatus { offset, length } => {
+                (offset, length, 0, Some(ReadKind::Allocation))
+            }
+            Operation::Flush => (0, 0, 0, None),
+        };
+        let mut end = offset
+            .checked_add(length)
+            .filter(|end| *end <= self.config.size_bytes && payload_bytes <= MAX_PAYLOAD_BYTES)
+            .ok_or(OperationError::OutOfRange)?;
+        if read_kind == Some(ReadKind::Allocation) {
+            end = end.min(offset + MAX_BLOCK_STATUS_BYTES);
+        }
+        Ok(PendingRequest {
+            handle,
+            deadline: now + self.config.io_timeout,
+            range: offset..end,
+            read_kind,
+            payload_bytes,
+            remaining_part_count: 0,
+            outputs: SmallVec::new(),
+            error: None,
+        })
+    }
+
+    fn split_write(&mut self, key: RequestKey, mut offset: u64, mut data: Bytes, is_durable: bool) {
+        while !data.is_empty() {
+            let shard = self.striping.find_shard(offset);
+            let block = self.striping.to_shard_offset(shard, offset) / BLOCK_BYTES;
+            let (remaining, in_block) = (data.len() as u64, offset % BLOCK_BYTES);
+            let change = if in_block > 0 || remaining < BLOCK_BYTES {
+                let bytes = data.split_to(remaining.min(BLOCK_BYTES - in_block) as usize);
+                Change::Partial { block, offset: in_block as usize, bytes }
+            } else {
+                let length = round_down(remaining).min(STRIPE_BYTES - offset % STRIPE_BYTES);
+                let data = BlockData::new(data.split_to(length as usize));
+                Change::Whole(Mutation::Write { first_block: block, data })
+            };
+            offset += remaining - data.len() as u64;
+            self.submit_part(key, shard, ShardOperation::Change { change, is_durable });
+        }
+    }
+
+    fn split_zero(&mut self, key: RequestKey, range: Range<u64>, is_durable: bool) {
+        let start = range.start.next_multiple_of(BLOCK_BYTES).min(range.end);
+        let end = round_down(range.end).max(start);
+        self.split_write(key, range.start, get_zeros((start - range.start) as usize), is_durable);
+        self.split_write(key, end, get_zeros((range.end - end) as usize), is_durable);
+        for (shard, blocks) in split_by_shard(self.striping, start..end) {
+            let change = Change::Whole(Mutation::Trim(blocks));
+            self.submit_part(key, shard, ShardOperation::Change { change, is_durable });
+        }
+    }
+
+    fn split_read(&mut self, key: RequestKey, range: Range<u64>) {
+        let Range { mut start, end } = round_outward(&range);
+        while start < end {
+            let shard = self.striping.find_shard(start);
+            let block = self.striping.to_shard_offset(shard, start) / BLOCK_BYTES;
+            let length = (end - start).min(STRIPE_BYTES - start % STRIPE_BYTES);
+            let (view, range) = (self.config.view, block..block + length / BLOCK_BYTES);
+            self.submit_part(
+                key,
+                shard,
+                ShardOperation::Read { kind: ReadKind::Data, view, range },
+            );
+            start += length;
+        }
+    }
+
+    fn submit_part(&mut self, key: RequestKey, shard: ShardIndex, operation: ShardOperation) {
+        let request = &mut self.requests[key];
+        let requester = Requester {
+            client: self.config.client,
+            request: key,
+            part_index: request.remaining_part_count,
+            deadline: request.deadline,
+        };
+        request.remaining_part_count += 1;
+        let request = ShardRequest { requester, operation };
+        self.actions.push_back(RouterAction::Submit { shard, request });
+    }
+
+    fn complete_request(&mut self, key: RequestKey) {
+        let Some(mut request) = self.requests.remove(key) else { return };
+        self.outstanding_bytes -= request.payload_bytes;
+        let result = match (request.error, request.read_kind) {
+            (Some(error), _) => Err(error),
+            (None, None) => Ok(Output::Done),
+            (None, Some(kind)) => {
+                request.outputs.sort_unstable_by_key(|(part_index, _)| *part_index);
+                let outputs = request.outputs.into_iter().map(|(_, output)| output);
+                Ok(match kind {
+                    ReadKind::Data => join_data(request.range, outputs),
+                    ReadKind::Allocation => join_extents(self.striping, request.range, outputs),
+                })
+            }
+        };
+        self.actions.push_back(RouterAction::Complete { handle: request.handle, result });
+    }
+}
+
+fn round_down(offset: u64) -> u64 {
+    offset - offset % BLOCK_BYTES
+}
+
+fn round_outward(range: &Range<u64>) -> Range<u64> {
+    round_down(range.start)..range.end.next_multiple_of(BLOCK_BYTES)
+}
+
+/// The non-empty part of the block-aligned byte `range` in each shard.
+fn split_by_shard(
+    striping: Striping,
+    range: Range<u64>,
+) -> impl Iterator<Item = (ShardIndex, BlockRange)> {
+    let to_block = move |shard, offset| striping.to_shard_offset(shard, offset) / BLOCK_BYTES;
+    striping
+        .iter_shards()
+        .map(move |shard| (shard, to_block(shard, range.start)..to_block(shard, range.end)))
+        .filter(|(_, blocks)| !blocks.is_empty())
+}
+
+/// Cuts the whole blocks in `outputs` to the byte `range`.
+fn join_data(range: Range<u64>, outputs: impl Iterator<Item = ShardOutput>) -> Output {
+    let mut skipped_bytes = (range.start % BLOCK_BYTES) as usize;
+    let mut remaining_bytes = (range.end - range.start) as usize;
+    let mut joined = SmallVec::new();
+    for output in outputs {
+        let ShardOutput::Data(buffers) = output else { continue };
+        for mut buffer in buffers {
+            buffer.advance(std::mem::take(&mut skipped_bytes));
+            buffer.truncate(remaining_bytes);
+            remaining_bytes -= buffer.len();
+            joined.push(buffer);
+        }
+    }
+    Output::Data(joined)
+}
+
+fn join_extents(
+    striping: Striping,
+    range: Range<u64>,
+    outputs: impl Iterator<Item = ShardOutput>,
+) -> Output {
+    let mut known_end = range.end;
+    let mut allocated = Vec::new();
+    for ((shard, _), output) in split_by_shard(striping, round_outward(&range)).zip(outputs) {
+        let ShardOutput::Allocation { ranges, end } = output else { continue };
+        known_end = known_end.min(striping.to_volume_offset(shard, end * BLOCK_BYTES));
+        for blocks in ranges {
+            let (mut offset, end) = (blocks.start * BLOCK_BYTES, blocks.end * BLOCK_BYTES);
+            while offset < end {
+                let length = (end - offset).min(STRIPE_BYTES - offset % STRIPE_BYTES);
+                allocated.push((striping.to_volume_offset(shard, offset), length));
+                offset += length;
+            }
+        }
+    }
+    allocated.sort_unstable();
+
+    let mut extents: Vec<Extent> = Vec::new();
+    let mut cursor = range.start;
+    let mut extend_to = |end: u64, is_allocated| {
+        let length = end.min(known_end).saturating_sub(cursor);
+        cursor += length;
+        match extents.last_mut() {
+            Some(last) if last.is_allocated == is_allocated => last.length += length,
+            _ if length > 0 => extents.push(Extent { length, is_allocated }),
+            _ => {}
+        }
+    };
+    for (offset, length) in allocated {
+        extend_to(offset, false);
+        extend_to(offset + length, true);
+    }
+    extend_to(known_end, false);
+    Output::Extents(extents)
+}

@@ -1,0 +1,446 @@
+//! Makes a few block ranges identical across replicas while writes continue.
+//!
+//! Each round scans the ranges on the replicas at one point of the sequence, and copies the
+//! versions that differ from one source to one target. A version that a live mutation has changed
+//! since the scan is skipped, because the mutation reaches both. The chunk ends only when a scan
+//! finds nothing to copy, so every copy is verified. Identical ranges then stay identical.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::{
+    BLOCK_SIZE, BlockIndex, BlockRange, BlockRun, Catalog, Content, Generation, Mutation,
+    ScanEntry, StoreReply, StoreRequest, VersionKey,
+};
+
+use super::comparison::{Differences, find_damage, find_differences};
+use super::jobs::JobId;
+use super::log::get_range;
+use super::reads::split_runs;
+use super::replica_set::{QueryKey, QueryOutcome, QueryOwner, ReplicaSet};
+use crate::exchange::{CheckSummary, LinkId};
+
+/// Enough to repair each member from each other member.
+const MAX_REPAIR_ROUND_COUNT: usize = 20;
+const MAX_LISTED_MISMATCH_COUNT: usize = 16;
+/// A rebuild retries unreadable versions for this long before it marks them lost on the target.
+const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
+const UNREADABLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Mode {
+    /// Copy from the members to this target.
+    Rebuild(LinkId),
+    /// Compare the stored bytes of the members.
+    Verify,
+    /// As `Verify`, and replace damaged copies.
+    Repair,
+}
+
+/// What a chunk shares with the other chunks of its traversal.
+pub(super) struct Context<'a> {
+    pub now: Instant,
+    pub job: JobId,
+    pub replicas: &'a mut ReplicaSet,
+    pub catalog: &'a Catalog,
+    pub scan_entry_count: u32,
+    pub copy_version_count: usize,
+    /// The copies that each chunk may have in flight, and the chunks of each traversal.
+    pub concurrency: usize,
+}
+
+/// What the chunks of a traversal have found.
+#[derive(Default)]
+pub(super) struct Findings {
+    pub summary: CheckSummary,
+    first_unreadable_at: Option<Instant>,
+}
+
+struct LiveMutation {
+    range: BlockRange,
+    generation: Generation,
+    is_trim: bool,
+}
+
+enum Transfer {
+    /// `data_keys` are the keys from `first` to `last` that need data.
+    Reading {
+        query: QueryKey,
+        first: VersionKey,
+        last: VersionKey,
+        data_keys: Vec<VersionKey>,
+    },
+    Writing {
+        query: QueryKey,
+    },
+}
+
+struct Copying {
+    source: LinkId,
+    target: LinkId,
+    differences: Differences,
+    /// The differences after this bound are in no transfer yet.
+    cursor: Bound<VersionKey>,
+    transfers: Vec<Transfer>,
+    has_unreadable: bool,
+}
+
+enum State {
+    Waiting { until: Instant },
+    Scanning { links: Vec<LinkId>, queries: Vec<QueryKey>, live_mutations: Vec<LiveMutation> },
+    Copying(Copying),
+    Finished,
+}
+
+pub(super) struct Chunk {
+    mode: Mode,
+    /// Ascending, disjoint and not empty.
+    ranges: Vec<BlockRange>,
+    /// The ranges beyond the entry limit of a scan, for the traversal to take back.
+    pub excess_ranges: Vec<BlockRange>,
+    state: State,
+    scan_count: usize,
+    /// The rounds in which the source could not read some version.
+    unreadable_round_count: usize,
+    /// Versions that no member could read, and that the target now marks as lost.
+    abandoned: BTreeSet<VersionKey>,
+    unrepaired_count: u64,
+}
+
+impl Chunk {
+    pub fn new(now: Instant, mode: Mode, ranges: Vec<BlockRange>) -> Self {
+        Self {
+            mode,
+            ranges,
+            excess_ranges: Vec::new(),
+            state: State::Waiting { until: now },
+            scan_count: 0,
+            unreadable_round_count: 0,
+            abandoned: BTreeSet::new(),
+            unrepaired_count: 0,
+        }
+    }
+
+    pub fn first_block(&self) -> BlockIndex {
+        self.ranges[0].start
+    }
+
+    /// Whether a scan has fixed the end of the chunk.
+    pub fn is_delimited(&self) -> bool {
+        self.scan_count > 0
+    }
+
+    pub fn is_finished(&self) -> bool {
+        matches!(self.state, State::Finished)
+    }
+
+    pub fn get_wake_time(&self) -> Option<Instant> {
+        if let State::Waiting { until } = self.state { Some(until) } else { None }
+    }
+
+    pub fn observe_mutation(&mut self, mutation: &Mutation, generation: Generation) {
+        let range = get_range(mutation);
+        if range.end <= self.first_block() || self.ranges[self.ranges.len() - 1].end <= range.start
+        {
+            return;
+        }
+        let live =
+            LiveMutation { range, generation, is_trim: matches!(mutation, Mutation::Trim(_)) };
+        match &mut self.state {
+            State::Scanning { live_mutations, .. } => live_mutations.push(live),
+            State::Copying(copying) => live.exclude_from(&mut copying.differences),
+            State::Waiting { .. } | State::Finished => {}
+        }
+    }
+
+    /// Every sequenced mutation must have been transmitted.
+    pub fn advance(&mut self, context: &mut Context, findings: &mut Findings) {
+        self.state = match std::mem::replace(&mut self.state, State::Finished) {
+            State::Scanning { links, queries, live_mutations } => {
+                match context.replicas.poll_queries(&queries) {
+                    QueryOutcome::Pending => State::Scanning { links, queries, live_mutations },
+                    QueryOutcome::Interrupted => State::Waiting { until: context.now },
+                    QueryOutcome::Answered(replies) => {
+                        self.compare_scans(context, findings, &links, replies, &live_mutations)
+                    }
+                }
+            }
+            State::Copying(copying) => self.advance_copy(context, findings, copying),
+            state => state,
+        };
+        if self.get_wake_time().is_some_and(|until| until <= context.now) {
+            self.start_scan(context);
+        }
+    }
+
+    fn start_scan(&mut self, context: &mut Context) {
+        let Some(mut links) = context.replicas.list_member_links() else { return };
+        let (mut limit, mut verifies_data) = (context.scan_entry_count.div_ceil(8), true);
+        if let Mode::Rebuild(target) = self.mode {
+            links = vec![links[self.unreadable_round_count % links.len()], target];
+            (limit, verifies_data) = (context.scan_entry_count, false);
+        }
+        if self.is_delimited() {
+            // Copies and live writes add versions, and should seldom split the chunk again.
+            limit *= 2;
+        }
+        let queries = context.replicas.broadcast_query(context.now, &links, context.job, |tag| {
+            StoreRequest::Scan { tag, ranges: self.ranges.clone(), limit, verifies_data }
+        });
+        self.state = State::Scanning { links, queries, live_mutations: Vec::new() };
+    }
+
+    /// Cuts the chunk and the scans to the part that every reply covers.
+    fn delimit_scans(&mut self, replies: Vec<StoreReply>) -> Option<Vec<Vec<ScanEntry>>> {
+        let (mut scans, mut common_end) = (Vec::new(), BlockIndex::MAX);
+        for reply in replies {
+            match reply {
+                StoreReply::Entries { entries, end } if end > self.first_block() => {
+                    scans.push(entries);
+                    common_end = common_end.min(end);
+                }
+                _ => return None,
+            }
+        }
+        for scan in &mut scans {
+            scan.truncate(scan.partition_point(|entry| entry.key.block < common_end));
+        }
+        let excess = self.ranges.iter().filter(|range| range.end > common_end);
+        self.excess_ranges.extend(excess.map(|range| range.start.max(common_end)..range.end));
+        self.ranges.retain_mut(|range| {
+            range.end = range.end.min(common_end);
+            range.start < range.end
+        });
+        Some(scans)
+    }
+
+    fn compare_scans(
+        &mut self,
+        context: &mut Context,
+        findings: &mut Findings,
+        links: &[LinkId],
+        replies: Vec<StoreReply>,
+        live_mutations: &[LiveMutation],
+    ) -> State {
+        let Some(scans) = self.delimit_scans(replies) else {
+            return State::Waiting { until: context.now + UNREADABLE_RETRY_INTERVAL };
+        };
+        self.scan_count += 1;
+        let plan = match self.mode {
+            Mode::Rebuild(target) => self.plan_rebuild(context, target, &scans),
+            Mode::Verify | Mode::Repair => {
+                self.plan_repair(context, &mut findings.summary, links, &scans)
+            }
+        };
+        let Some(((source, target), mut differences)) = plan else { return State::Finished };
+        live_mutations.iter().for_each(|live| live.exclude_from(&mut differences));
+        let copying = Copying {
+            source: links[source],
+            target: links[target],
+            differences,
+            cursor: Bound::Unbounded,
+            transfers: Vec::new(),
+            has_unreadable: false,
+        };
+        self.advance_copy(context, findings, copying)
+    }
+
+    fn plan_rebuild(
+        &self,
+        context: &mut Context,
+        target: LinkId,
+        scans: &[Vec<ScanEntry>],
+    ) -> Option<((usize, usize), Differences)> {
+        if self.scan_count == 1 {
+            // Equal ranges are stamped too: a block that changed and changed back still differs
+            // on a third replica that left in between, and this target may become its source.
+            let query = send_repair(context, target, self.ranges.clone(), Vec::new());
+            context.replicas.queries.remove(query);
+        }
+        let mut differences = find_differences(scans, context.catalog);
+        differences.retain(|key, _| !self.abandoned.contains(key));
+        (!differences.is_empty()).then_some(((0, 1), differences))
+    }
+
+    fn plan_repair(
+        &mut self,
+        context: &mut Context,
+        summary: &mut CheckSummary,
+        links: &[LinkId],
+        scans: &[Vec<ScanEntry>],
+    ) -> Option<((usize, usize), Differences)> {
+        let damage = find_damage(scans);
+        let mismatch_count = damage.mismatches.len() as u64;
+        if self.scan_count == 1 {
+            let replica_count = summary.min_replica_count.unwrap_or(usize::MAX).min(links.len());
+            summary.min_replica_count = Some(replica_count);
+            summary.version_count += damage.version_count;
+            summary.mismatch_count += mismatch_count;
+            summary.mismatch_blocks.extend(damage.mismatches.iter().map(|key| key.block));
+            summary.mismatch_blocks.truncate(MAX_LISTED_MISMATCH_COUNT);
+            for (link, scan) in links.iter().zip(scans) {
+                let corrupt_count = scan.iter().filter(|entry| entry.is_corrupt).count() as u64;
+                context.replicas.update_statistics(*link, |statistics| {
+                    statistics.checksum_error_count += corrupt_count;
+                });
+            }
+        }
+        summary.repaired_count += self.unrepaired_count.saturating_sub(mismatch_count);
+        self.unrepaired_count = mismatch_count;
+        let may_repair = self.mode == Mode::Repair && self.scan_count <= MAX_REPAIR_ROUND_COUNT;
+        damage.repair_pair.filter(|_| may_repair).map(|pair| (pair, damage.repairs))
+    }
+
+    fn advance_copy(
+        &mut self,
+        context: &mut Context,
+        findings: &mut Findings,
+        mut copying: Copying,
+    ) -> State {
+        let member_count = context.replicas.iter_required().count();
+        let is_timed_out = findings
+            .first_unreadable_at
+            .is_some_and(|since| since + UNREADABLE_TIMEOUT <= context.now);
+        let abandons_unreadable = is_timed_out && self.unreadable_round_count >= 3 * member_count;
+        for transfer in std::mem::take(&mut copying.transfers) {
+            let (Transfer::Reading { query, .. } | Transfer::Writing { query }) = transfer;
+            match (context.replicas.poll_queries(&[query]), transfer) {
+                (QueryOutcome::Pending, transfer) => copying.transfers.push(transfer),
+                (
+                    QueryOutcome::Answered(replies),
+                    Transfer::Reading { first, last, data_keys, .. },
+                ) => {
+                    let [StoreReply::Blocks(runs)] = &replies[..] else { continue };
+                    let blocks: Vec<_> = data_keys.into_iter().zip(split_runs(runs)).collect();
+                    let abandoned = abandons_unreadable.then_some(&mut self.abandoned);
+                    copying.write_versions(context, first, last, &blocks, abandoned);
+                }
+                // The next scan finds what an interrupted transfer has left.
+                _ => {}
+            }
+        }
+        while copying.transfers.len() < context.concurrency && copying.start_transfer(context) {}
+        if !copying.transfers.is_empty() {
+            return State::Copying(copying);
+        }
+
+        let mut until = context.now;
+        if copying.has_unreadable && matches!(self.mode, Mode::Rebuild(_)) {
+            tracing::debug!("rebuild source could not read a version");
+            self.unreadable_round_count += 1;
+            if self.unreadable_round_count >= 3 * member_count && !is_timed_out {
+                findings.first_unreadable_at.get_or_insert(context.now);
+                until += UNREADABLE_RETRY_INTERVAL;
+            }
+        } else if self.unreadable_round_count >= 3 * member_count && self.abandoned.is_empty() {
+            findings.first_unreadable_at = None;
+        }
+        State::Waiting { until }
+    }
+}
+
+impl Copying {
+    /// Returns false if no transfer can start.
+    fn start_transfer(&mut self, context: &mut Context) -> bool {
+        if [self.source, self.target]
+            .iter()
+            .any(|link| context.replicas.find_by_link(*link).is_none())
+        {
+            return false;
+        }
+        let mut remaining = self.differences.range((self.cursor, Bound::Unbounded)).peekable();
+        let Some(&(&first, _)) = remaining.peek() else { return false };
+        let (mut last, mut data_keys) = (first, Vec::new());
+        for (index, (key, content)) in remaining.enumerate() {
+            // The versions of a block change in one repair, so a crash leaves the block whole.
+            if index >= context.copy_version_count && key.block != last.block {
+                break;
+            }
+            last = *key;
+            data_keys.extend(matches!(content, Some(Content::Data(_))).then_some(*key));
+        }
+        self.cursor = Bound::Excluded(last);
+        if data_keys.is_empty() {
+            self.write_versions(context, first, last, &[], None);
+        } else {
+            let (owner, keys) = (QueryOwner::Job(context.job), data_keys.clone());
+            let query = context.replicas.send_query(context.now, self.source, owner, |tag| {
+                StoreRequest::ReadVersions { tag, keys }
+            });
+            self.transfers.push(Transfer::Reading { query, first, last, data_keys });
+        }
+        true
+    }
+
+    /// Sends the target the remaining differences from `first` to `last`. A version that is not
+    /// intact in `blocks` is marked as lost if `abandoned` is given; otherwise its block is skipped.
+    fn write_versions(
+        &mut self,
+        context: &mut Context,
+        first: VersionKey,
+        last: VersionKey,
+        blocks: &[(VersionKey, BlockRun)],
+        mut abandoned: Option<&mut BTreeSet<VersionKey>>,
+    ) {
+        let (mut versions, mut skipped_blocks, mut copied_bytes) = (Vec::new(), Vec::new(), 0);
+        for (key, content) in self.differences.range(first..=last) {
+            let block =
+                blocks.binary_search_by_key(key, |block| block.0).map(|index| &blocks[index].1);
+            let run = match (content, block, &mut abandoned) {
+                (None, ..) => BlockRun::Absent(1),
+                (Some(Content::Zero), ..) => BlockRun::Zero(1),
+                (Some(Content::Lost), ..) => BlockRun::Lost(1),
+                (Some(Content::Data(checksum)), Ok(BlockRun::Data(data)), _)
+                    if data.checksums[0] == *checksum && data.is_intact() =>
+                {
+                    copied_bytes += BLOCK_SIZE as u64;
+                    BlockRun::Data(data.clone())
+                }
+                (Some(Content::Data(_)), _, Some(abandoned)) => {
+                    tracing::debug!("rebuild marked an unreadable version as lost");
+                    abandoned.insert(*key);
+                    BlockRun::Lost(1)
+                }
+                (Some(Content::Data(_)), _, None) => {
+                    skipped_blocks.push(key.block);
+                    continue;
+                }
+            };
+            versions.push((*key, run));
+        }
+        self.has_unreadable |= !skipped_blocks.is_empty();
+        versions.retain(|(key, _)| !skipped_blocks.contains(&key.block));
+        context
+            .replicas
+            .update_statistics(self.target, |statistics| statistics.copied_bytes += copied_bytes);
+        let query = send_repair(context, self.target, Vec::new(), versions);
+        if context.replicas.queries.contains_key(query) {
+            self.transfers.push(Transfer::Writing { query });
+        }
+    }
+}
+
+impl LiveMutation {
+    /// A trim excludes the older versions of its blocks too. The target lacks them, so it may
+    /// discard the `Zero` that must hide them; the next round copies both together.
+    fn exclude_from(&self, differences: &mut Differences) {
+        let to_key = |block| VersionKey { block, generation: Generation(0) };
+        let keys = to_key(self.range.start)..to_key(self.range.end);
+        let is_excluded =
+            |key: &VersionKey, _: &mut _| self.is_trim || key.generation == self.generation;
+        if differences.extract_if(keys, is_excluded).count() > 0 {
+            tracing::debug!("live mutation superseded a pending copy");
+        }
+    }
+}
+
+fn send_repair(
+    context: &mut Context,
+    target: LinkId,
+    ranges: Vec<BlockRange>,
+    versions: Vec<(VersionKey, BlockRun)>,
+) -> QueryKey {
+    let build_request = |tag| StoreRequest::Repair { tag, ranges, versions };
+    context.replicas.send_query(context.now, target, QueryOwner::Job(context.job), build_request)
+}

@@ -1,0 +1,140 @@
+//! Flushes, and the acknowledged mutations that are not yet on stable storage on every member.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use pipevol_protocol::{BlockRange, Mutation, OperationError, Position, Sequence};
+
+use super::log::get_range;
+use super::outbox::Outbox;
+use crate::exchange::{Requester, ShardOutput};
+
+/// Admission stops at this many unsynced mutations, and a sync is requested at a quarter of it.
+const MAX_UNSYNCED_COUNT: usize = 1 << 20;
+
+struct UnsyncedMutation {
+    range: BlockRange,
+    is_trim: bool,
+}
+
+struct Waiter {
+    through: Sequence,
+    requester: Requester,
+    /// Otherwise it is a FUA write, which covers only itself.
+    is_flush: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Durability {
+    /// On stable storage on every member. `unsynced` follows it without a gap.
+    durable: Position,
+    unsynced: VecDeque<UnsyncedMutation>,
+    /// In ascending order of sequence.
+    waiters: VecDeque<Waiter>,
+    sync_target: Sequence,
+    fails_next_flush: bool,
+}
+
+impl Durability {
+    pub fn durable(&self) -> Position {
+        self.durable
+    }
+
+    pub fn sync_target(&self) -> Sequence {
+        self.sync_target
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.unsynced.len() < MAX_UNSYNCED_COUNT
+    }
+
+    pub fn has_pending_sync(&self) -> bool {
+        self.sync_target > self.durable.sequence
+    }
+
+    pub fn require_sync(&mut self, through: Sequence) {
+        self.sync_target = self.sync_target.max(through);
+    }
+
+    pub fn add_waiter(&mut self, through: Sequence, requester: Requester, is_flush: bool) {
+        self.require_sync(through);
+        self.waiters.push_back(Waiter { through, requester, is_flush });
+    }
+
+    pub fn record_commit(&mut self, sequence: Sequence, mutation: &Mutation) {
+        let is_trim = matches!(mutation, Mutation::Trim(_));
+        self.unsynced.push_back(UnsyncedMutation { range: get_range(mutation), is_trim });
+        if self.unsynced.len() >= MAX_UNSYNCED_COUNT / 4 && !self.has_pending_sync() {
+            self.require_sync(sequence);
+        }
+    }
+
+    /// `durable` is committed, and on stable storage on every required replica.
+    pub fn advance(&mut self, durable: Sequence, outbox: &mut Outbox) {
+        if durable > self.durable.sequence {
+            self.unsynced.drain(..(durable.0 - self.durable.sequence.0) as usize);
+            self.durable.sequence = durable;
+        }
+        let fails_flush = self.fails_next_flush;
+        while let Some(waiter) = self.waiters.pop_front_if(|waiter| waiter.through <= durable) {
+            self.fails_next_flush &= !waiter.is_flush;
+            let is_failed = fails_flush && waiter.is_flush;
+            let result =
+                if is_failed { Err(OperationError::DataLost) } else { Ok(ShardOutput::Done) };
+            outbox.send_reply(waiter.requester, result);
+        }
+    }
+
+    pub fn drop_expired(&mut self, now: Instant) {
+        self.waiters.retain(|waiter| now < waiter.requester.deadline);
+        if self.unsynced.is_empty() {
+            self.unsynced.shrink_to_fit();
+        }
+    }
+
+    /// Forgets the acknowledged mutations above `surviving`, which no member holds. Returns the
+    /// mutations that replace them: a lost trim is repeated, and a lost write is marked.
+    pub fn take_lost(&mut self, surviving: Position, outbox: &mut Outbox) -> Vec<Mutation> {
+        let Position { epoch, sequence: durable } = self.durable;
+        let is_lost = |sequence| Position { epoch, sequence } > surviving;
+        self.waiters.retain(|waiter| {
+            let is_failed = !waiter.is_flush && is_lost(waiter.through);
+            if is_failed {
+                outbox.send_reply(waiter.requester, Err(OperationError::DataLost));
+            }
+            !is_failed
+        });
+        let sequences = (1..=self.unsynced.len() as u64).map(|count| Sequence(durable.0 + count));
+        let kept_count = sequences.take_while(|sequence| !is_lost(*sequence)).count();
+        let lost = self.unsynced.drain(kept_count..).filter(|lost| !lost.range.is_empty());
+        let replacements: Vec<_> = lost
+            .map(|lost| {
+                if lost.is_trim {
+                    Mutation::Trim(lost.range)
+                } else {
+                    Mutation::MarkLost(lost.range)
+                }
+            })
+            .collect();
+        self.fails_next_flush |= is_lost(durable) || !replacements.is_empty();
+        replacements
+    }
+
+    /// Starts an epoch whose members are identical and durable at `start`.
+    pub fn restart(&mut self, start: Position) {
+        self.unsynced.clear();
+        (self.durable, self.sync_target) = (start, start.sequence);
+        self.defer_waiters(start.sequence);
+    }
+
+    /// Makes the current waiters cover every mutation up to `through`.
+    pub fn defer_waiters(&mut self, through: Sequence) {
+        self.require_sync(through);
+        self.waiters.iter_mut().for_each(|waiter| waiter.through = through);
+    }
+
+    /// The flush that reports lost writes also waits for their marks.
+    pub fn get_flush_target(&self, committed: Sequence) -> Sequence {
+        if self.fails_next_flush { committed.max(self.sync_target) } else { committed }
+    }
+}

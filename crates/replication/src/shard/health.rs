@@ -1,0 +1,304 @@
+//! Pings, leases and failure detection for the replicas of one shard.
+//!
+//! The shard drops a failed replica by itself only while that replica cannot be in the healthy
+//! set. Otherwise it keeps requiring the replica, redials it, and reports it until the volume
+//! controller commits an eviction.
+
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::{OpenedShard, Progress, ReplicaStatistics, Request};
+
+use super::peer::{Peer, Ping, Role, Suspicion};
+use super::{Phase, ShardController};
+use crate::exchange::{AttemptStep, Failure, OpenedSummary, PeerStatus, Report, ShardStatus};
+use crate::lineage::get_rank;
+use crate::timing::{
+    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, DEAD_TIMEOUT, IDLE_EVICTION_DELAY,
+    IDLE_PING_INTERVAL, LEASE_DURATION, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT,
+    STATUS_INTERVAL,
+};
+
+pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
+    instant.is_some_and(|instant| now < instant + period)
+}
+
+impl ShardController {
+    pub(super) fn handle_opened(
+        &mut self,
+        now: Instant,
+        index: usize,
+        opened: OpenedShard,
+    ) -> Result<(), Failure> {
+        let OpenedShard { state, continuity, foreign_lease_ms, space } = opened;
+        let (position, rank) = (state.position, get_rank(&state));
+        let is_complete = state.lineage.rebuild.is_none();
+        let peer = &mut self.replicas.peers[index];
+        let Some(link) = &mut peer.link else { return Ok(()) };
+        link.is_open = true;
+        if peer.role == Role::Candidate {
+            (peer.opened_state, peer.used_bytes) = (Some(state), space.used_bytes);
+            let summary = OpenedSummary {
+                rank,
+                is_complete,
+                is_full: space.is_full,
+                lacks_durable_writes: rank < self.durability.durable(),
+                continuity,
+                foreign_lease: Duration::from_millis(foreign_lease_ms.into()),
+            };
+            self.report_step(index, AttemptStep::Opened(summary));
+            return Ok(());
+        }
+
+        let resumable = self.log.committed()..=self.log.last_sequence();
+        let is_current = is_complete && position.epoch == self.replicas.outbox.fence.epoch;
+        if !is_current || !resumable.contains(&position.sequence) {
+            tracing::debug!("member returned without acknowledged writes");
+            return Err(Failure::Regressed);
+        }
+        tracing::debug!("member resumed after a reconnect");
+        link.sent = position.sequence;
+        self.replicas.outbox.send_request(link.id, Request::Confirm);
+        (peer.suspicion, peer.redial_interval) = (None, MIN_REDIAL_INTERVAL);
+        peer.record_progress(now, Progress { held: position, durable: position, space });
+        self.has_link_change = true;
+        self.report_status(now);
+        Ok(())
+    }
+
+    pub(super) fn handle_pong(&mut self, index: usize) -> Result<(), Failure> {
+        let peer = &mut self.replicas.peers[index];
+        let link = peer.link.as_mut().ok_or(Failure::InvalidResponse)?;
+        let ping = link.pending_ping.take().ok_or(Failure::InvalidResponse)?;
+        let previous_ping_at = std::mem::replace(&mut link.answered_ping_at, ping.sent_at);
+        if ping.requests_lease {
+            peer.lease_expiry = Some(ping.sent_at + LEASE_DURATION);
+        }
+        // One more responsive member may be what an eviction needs.
+        let suspicions = self.replicas.peers.iter_mut().filter_map(|peer| peer.suspicion.as_mut());
+        for suspicion in suspicions.filter(|suspicion| previous_ping_at < suspicion.since) {
+            suspicion.reported_at = None;
+        }
+        Ok(())
+    }
+
+    pub(super) fn fail_link(&mut self, now: Instant, index: usize, failure: Failure) {
+        if !self.is_retained(&self.replicas.peers[index]) {
+            self.report_step(index, AttemptStep::Failed(failure));
+            return self.remove_peer(index);
+        }
+        self.close_link(index);
+        let peer = &mut self.replicas.peers[index];
+        // A replica that failed for a cause of its own is evicted, if it can be, before the redial.
+        let is_link_failure = matches!(failure, Failure::Disconnected | Failure::Unresponsive);
+        peer.redial_at =
+            now + if is_link_failure { peer.redial_interval } else { MAX_REDIAL_INTERVAL };
+        peer.redial_interval = (peer.redial_interval * 2).min(MAX_REDIAL_INTERVAL);
+        peer.record_failure(now, failure);
+    }
+
+    pub(super) fn remove_peer(&mut self, index: usize) {
+        self.close_link(index);
+        self.replicas.peers.remove(index);
+    }
+
+    pub(super) fn report_step(&mut self, index: usize, step: AttemptStep) {
+        let Peer { disk, attempt, .. } = self.replicas.peers[index];
+        self.replicas.outbox.send_report(Report::Attempt { disk, attempt, step });
+    }
+
+    /// Runs after each batch of inputs.
+    pub(super) fn monitor_peers(&mut self, now: Instant) {
+        let suspicions = self.replicas.peers.iter().filter_map(|peer| peer.suspicion.as_ref());
+        let suspected_at = suspicions.map(|suspicion| suspicion.since).max();
+        let is_active = is_recent(self.last_request_at, now, STATUS_INTERVAL)
+            || self.has_waiting_request()
+            || suspected_at.is_some()
+            || self.replicas.peers.iter().any(|peer| peer.role != Role::Member);
+        self.send_pings(now, is_active, suspected_at);
+        if suspected_at.is_some() {
+            self.report_failures(now);
+        }
+        let check_at = now + if is_active { ACTIVE_CHECK_INTERVAL } else { IDLE_PING_INTERVAL };
+        self.next_check_at = Some(self.next_check_at.map_or(check_at, |next| next.min(check_at)));
+    }
+
+    /// Runs at each check interval.
+    pub(super) fn check_peers(&mut self, now: Instant) {
+        let most_held = self.replicas.iter_required().map(|peer| peer.held).max();
+        for index in (0..self.replicas.peers.len()).rev() {
+            let peer = &mut self.replicas.peers[index];
+            let lacked = most_held.filter(|held| peer.is_required() && peer.held < *held);
+            match &mut peer.link {
+                Some(link) => link.lag = link.lag.or(lacked.map(|sequence| (sequence, now))),
+                None if peer.redial_at <= now => self.replicas.dial_peer(now, index, false),
+                None => {}
+            }
+            let peer = &self.replicas.peers[index];
+            let is_open = peer.get_open_link().is_some();
+            // A silent link is kept for a while, because this process may be the one that paused.
+            let is_link_dead = !is_open || self.is_unresponsive(now, peer, DEAD_TIMEOUT);
+            match self.diagnose_peer(now, peer) {
+                Some(failure) if is_link_dead || !self.is_retained(peer) => {
+                    self.fail_link(now, index, failure);
+                }
+                Some(failure) => self.replicas.peers[index].record_failure(now, failure),
+                None if is_open => self.replicas.peers[index].suspicion = None,
+                None => {}
+            }
+        }
+    }
+
+    pub(super) fn report_status(&mut self, now: Instant) {
+        let peers = self.replicas.peers.iter().map(|peer| PeerStatus {
+            disk: peer.disk,
+            failure: peer.suspicion.as_ref().map(|suspicion| suspicion.failure.clone()),
+            rebuild_cursor: peer.rebuild_cursor,
+            statistics: ReplicaStatistics {
+                used_bytes: peer.used_bytes,
+                lag_count: match &peer.link {
+                    Some(link) if !link.unheld_frames.is_empty() => link.sent.0 - peer.held.0,
+                    _ => 0,
+                },
+                ..self.replicas.statistics.get(&peer.disk).copied().unwrap_or_default()
+            },
+        });
+        let status = ShardStatus { durable: self.durability.durable(), peers: peers.collect() };
+        if status != self.reported_status {
+            self.reported_status = status.clone();
+            self.replicas.outbox.send_report(Report::Status(status));
+            self.next_status_at = Some(now + STATUS_INTERVAL);
+        }
+    }
+
+    fn close_link(&mut self, index: usize) {
+        self.replicas.close_link(index);
+        (self.has_link_change, self.has_input) = (true, true);
+    }
+
+    /// Whether `peer` may be in the committed healthy set of a serving volume.
+    fn is_retained(&self, peer: &Peer) -> bool {
+        self.phase >= Phase::Reconciled && peer.role >= Role::Joining
+    }
+
+    fn has_waiting_request(&self) -> bool {
+        self.log.entry_count() > 0
+            || !self.reads.is_empty()
+            || !self.queued_changes.is_empty()
+            || self.durability.has_pending_sync()
+    }
+
+    /// Whether `peer` has left a request unanswered for `margin` beyond its timeout.
+    fn is_unresponsive(&self, now: Instant, peer: &Peer, margin: Duration) -> bool {
+        let Some(link) = &peer.link else { return false };
+        let waits = [
+            (!link.is_open).then_some(link.dialed_at),
+            (!link.unheld_frames.is_empty()).then_some(link.write_progress_at),
+            (link.sync_requested > peer.durable).then_some(link.sync_progress_at),
+            link.pending_ping.map(|ping| ping.sent_at),
+        ];
+        let queries = self.replicas.queries.values();
+        let unanswered = queries.filter(|query| query.link == link.id && query.reply.is_none());
+        let deadlines = waits.into_iter().flatten().map(|since| since + DEAD_TIMEOUT);
+        deadlines
+            .chain(unanswered.map(|query| query.deadline))
+            .any(|deadline| deadline + margin <= now)
+    }
+
+    fn diagnose_peer(&self, now: Instant, peer: &Peer) -> Option<Failure> {
+        if self.is_unresponsive(now, peer, Duration::ZERO) {
+            return Some(Failure::Unresponsive);
+        }
+        let link = peer.get_open_link().filter(|_| self.phase == Phase::Serving)?;
+        let is_late =
+            |since: Option<Instant>| since.is_some_and(|since| since + SLOW_TIMEOUT <= now);
+        let has_late_ping = is_late(link.pending_ping.map(|ping| ping.sent_at));
+        let is_slow = match peer.role {
+            Role::Candidate => has_late_ping,
+            Role::Target => link.unheld_block_count > self.limits.max_target_lag_block_count,
+            _ => {
+                is_late(link.lag.map(|lag| lag.1)) || (has_late_ping && self.has_waiting_request())
+            }
+        };
+        if is_slow { Some(Failure::Slow) } else { peer.is_full.then_some(Failure::Full) }
+    }
+
+    fn send_pings(&mut self, now: Instant, is_active: bool, suspected_at: Option<Instant>) {
+        let interval = if is_active { ACTIVE_PING_INTERVAL } else { IDLE_PING_INTERVAL };
+        let needs_lease = self.phase == Phase::Serving
+            && (!self.reads.is_empty() || is_recent(self.last_read_at, now, LEASE_DURATION));
+        for peer in &mut self.replicas.peers {
+            let requests_lease = needs_lease && peer.is_required();
+            let link = peer.link.as_mut();
+            let Some(link) = link.filter(|link| link.is_open && link.pending_ping.is_none()) else {
+                continue;
+            };
+            if link.answered_ping_at + interval <= now
+                || Some(link.answered_ping_at) < suspected_at
+                || (requests_lease && peer.lease_expiry < Some(now + LEASE_DURATION / 2))
+            {
+                link.pending_ping = Some(Ping { sent_at: now, requests_lease });
+                let ping = Request::Ping { requests_lease };
+                self.replicas.outbox.send_request(link.id, ping);
+            }
+        }
+    }
+
+    fn report_failures(&mut self, now: Instant) {
+        for index in 0..self.replicas.peers.len() {
+            let peer = &self.replicas.peers[index];
+            let Some(suspicion) = &peer.suspicion else { continue };
+            if is_recent(suspicion.reported_at, now, STATUS_INTERVAL) {
+                continue;
+            }
+            if peer.get_open_link().is_some() && self.diagnose_peer(now, peer).is_none() {
+                self.replicas.peers[index].suspicion = None;
+            } else if let Some(report) = self.build_failure_report(now, peer, suspicion) {
+                self.report_status(now);
+                self.replicas.outbox.send_report(report);
+                if let Some(suspicion) = &mut self.replicas.peers[index].suspicion {
+                    suspicion.reported_at = Some(now);
+                }
+            }
+        }
+    }
+
+    fn build_failure_report(
+        &self,
+        now: Instant,
+        peer: &Peer,
+        suspicion: &Suspicion,
+    ) -> Option<Report> {
+        let failure = suspicion.failure.clone();
+        let delay = match failure {
+            Failure::Disconnected if !self.has_waiting_request() => IDLE_EVICTION_DELAY,
+            // Replicas that share a file system fill up together, and report it at different times.
+            Failure::Full => SLOW_TIMEOUT,
+            // After a pause of this process, the overdue responses are already in the socket.
+            Failure::Slow | Failure::Unresponsive => ACTIVE_CHECK_INTERVAL,
+            _ => Duration::ZERO,
+        };
+        if now < suspicion.since + delay {
+            return None;
+        }
+        // When every node loses power, links close one by one. Requiring a later answer from the
+        // survivors keeps all of them in the healthy set.
+        let mut has_survivor = false;
+        let mut responsive = Vec::new();
+        for other in self.replicas.peers.iter().filter(|other| other.disk != peer.disk) {
+            let Some(link) = other.get_member_link() else { continue };
+            has_survivor = true;
+            let is_usable = match &other.suspicion {
+                Some(suspicion) if suspicion.failure != Failure::Full => false,
+                _ => !other.is_full || failure != Failure::Full,
+            };
+            if is_usable && link.answered_ping_at >= suspicion.since {
+                responsive.push(other.disk);
+            }
+        }
+        (!has_survivor || !responsive.is_empty()).then_some(Report::MemberFailed {
+            disk: peer.disk,
+            failure,
+            responsive,
+        })
+    }
+}

@@ -1,0 +1,289 @@
+//! The controller side of one shard.
+//!
+//! Inputs only record what happened. `poll_action` then advances the whole shard once, so that a
+//! batch of requests leaves as a few frames, and one acknowledgement completes many writes.
+
+mod chunk;
+mod commands;
+mod comparison;
+mod durability;
+mod health;
+mod jobs;
+mod log;
+mod outbox;
+mod peer;
+mod reads;
+mod replica_set;
+mod traversal;
+mod writes;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+pub use outbox::ShardAction;
+use pipevol_protocol::{
+    BlockIndex, Catalog, Frame, Lineage, OperationError, Position, Progress, Response, Sequence,
+    ShardKey, StoreReply, StoreResponse, Tag,
+};
+use slotmap::KeyData;
+
+use self::durability::Durability;
+use self::jobs::JobTable;
+use self::log::{LogEntry, MutationLog};
+use self::reads::{FinishedRead, ReadTable, Reader};
+use self::replica_set::{QueryKey, QueryOwner, ReplicaSet};
+use self::writes::{PendingMerge, QueuedChange};
+use crate::exchange::{Failure, LinkId, ShardOperation, ShardOutput, ShardRequest, ShardStatus};
+
+#[derive(Clone, Copy, Debug)]
+pub struct ShardLimits {
+    /// The most mutations, and the most data blocks, between sequencing and commit.
+    pub max_mutation_count: usize,
+    pub max_block_count: u64,
+    /// A frame of mutations ends once it has this many blocks.
+    pub frame_block_count: u64,
+    /// A rebuild fails when its target lags this many blocks behind the live writes.
+    pub max_target_lag_block_count: u64,
+    /// The versions in one index scan of a rebuild. A scan that reads data has an eighth as many.
+    pub scan_entry_count: u32,
+    /// The versions in one copy of a rebuild or repair.
+    pub copy_version_count: usize,
+    /// The time between two scans of a volume's background scrub.
+    pub scrub_interval: Duration,
+}
+
+impl Default for ShardLimits {
+    fn default() -> Self {
+        Self {
+            max_mutation_count: 4096,
+            max_block_count: 8192,
+            frame_block_count: 32,
+            max_target_lag_block_count: 16384,
+            scan_entry_count: 2048,
+            copy_version_count: 64,
+            // 512 KiB/s covers a full 500 GB volume in 11 days.
+            scrub_interval: Duration::from_secs(2),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    Suspended,
+    Reconciling,
+    Reconciled,
+    Serving,
+}
+
+pub struct ShardController {
+    limits: ShardLimits,
+    phase: Phase,
+    replicas: ReplicaSet,
+    /// As of the last sequenced mutation.
+    catalog: Catalog,
+    lineage: Lineage,
+    queued_changes: VecDeque<QueuedChange>,
+    merges: BTreeMap<BlockIndex, PendingMerge>,
+    log: MutationLog,
+    /// Mutations of an ended epoch, which the next one sequences first.
+    replayed_entries: VecDeque<LogEntry>,
+    durability: Durability,
+    reads: ReadTable,
+    jobs: JobTable,
+    /// No later mutation is acknowledged until every shard has sequenced this catalog change.
+    unreleased_cut: Option<Sequence>,
+    /// The catalog change of the current intent, until it is durable.
+    unsynced_cut: Option<Sequence>,
+    is_stopping: bool,
+    last_request_at: Option<Instant>,
+    last_read_at: Option<Instant>,
+    next_check_at: Option<Instant>,
+    next_status_at: Option<Instant>,
+    reported_status: ShardStatus,
+    has_link_change: bool,
+    has_input: bool,
+}
+
+impl ShardController {
+    pub fn new(key: ShardKey, limits: ShardLimits) -> Self {
+        Self {
+            limits,
+            phase: Phase::Suspended,
+            replicas: ReplicaSet::new(key),
+            catalog: Catalog::default(),
+            lineage: Lineage::default(),
+            queued_changes: VecDeque::new(),
+            merges: BTreeMap::new(),
+            log: MutationLog::default(),
+            replayed_entries: VecDeque::new(),
+            durability: Durability::default(),
+            reads: ReadTable::default(),
+            jobs: JobTable::default(),
+            unreleased_cut: None,
+            unsynced_cut: None,
+            is_stopping: false,
+            last_request_at: None,
+            last_read_at: None,
+            next_check_at: None,
+            next_status_at: None,
+            reported_status: ShardStatus::default(),
+            has_link_change: false,
+            has_input: false,
+        }
+    }
+
+    pub fn handle_request(&mut self, now: Instant, request: ShardRequest) {
+        let ShardRequest { requester, operation } = request;
+        (self.has_input, self.last_request_at) = (true, Some(now));
+        match operation {
+            ShardOperation::Change { change, is_durable } => {
+                self.queued_changes.push_back(QueuedChange { requester, change, is_durable });
+            }
+            ShardOperation::Read { kind, view, range } => {
+                self.last_read_at = Some(now);
+                self.reads.insert(Reader::Client(requester), kind, view, range);
+            }
+            ShardOperation::Flush => {
+                let through = self.durability.get_flush_target(self.log.committed());
+                self.durability.add_waiter(through, requester, true);
+            }
+        }
+    }
+
+    pub fn handle_response(&mut self, now: Instant, link: LinkId, frame: Frame<Response>) {
+        let Some(index) = self.replicas.find_by_link(link) else { return };
+        self.has_input = true;
+        let is_open = self.replicas.peers[index].get_open_link().is_some();
+        let result = match frame.message {
+            Response::Refused(refusal) => Err(Failure::Refused(refusal)),
+            _ if frame.epoch != self.replicas.outbox.fence.epoch => Err(Failure::InvalidResponse),
+            Response::Opened(opened) if !is_open => self.handle_opened(now, index, *opened),
+            Response::Pong if is_open => self.handle_pong(index),
+            Response::Store(StoreResponse::Progress(progress)) if is_open => {
+                self.record_progress(now, index, progress);
+                Ok(())
+            }
+            Response::Store(StoreResponse::Reply { tag, reply }) if is_open => {
+                self.handle_query_reply(now, link, tag, reply)
+            }
+            _ => Err(Failure::InvalidResponse),
+        };
+        if let Err(failure) = result {
+            self.fail_link(now, index, failure);
+        }
+    }
+
+    pub fn handle_link_closed(&mut self, now: Instant, link: LinkId) {
+        if let Some(index) = self.replicas.find_by_link(link) {
+            self.fail_link(now, index, Failure::Disconnected);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.has_input = true;
+        self.reads.hedge_late_reads(now, &mut self.replicas);
+        self.jobs.handle_timeout(now);
+        if self.next_check_at.take_if(|check_at| *check_at <= now).is_some() {
+            self.queued_changes.retain(|queued| now < queued.requester.deadline);
+            self.merges.values_mut().for_each(|merge| merge.drop_expired(now));
+            self.reads.drop_expired(now);
+            self.durability.drop_expired(now);
+            self.check_peers(now);
+            if self.next_status_at.is_none_or(|status_at| status_at <= now) {
+                self.report_status(now);
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        [self.next_check_at, self.reads.poll_timeout(), self.jobs.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// `now` decides whether the lease is valid, so read the clock after receiving the responses.
+    pub fn poll_action(&mut self, now: Instant) -> Option<ShardAction> {
+        while std::mem::take(&mut self.has_input) {
+            self.advance(now);
+        }
+        self.replicas.outbox.actions.pop_front()
+    }
+
+    fn advance(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_link_change) {
+            self.reads.requeue_orphans(&self.replicas);
+            self.jobs.wake();
+        }
+        if self.phase == Phase::Serving {
+            self.commit_mutations();
+            self.finish_reads(now);
+            self.admit_changes(now);
+            self.transmit_mutations(now);
+            self.replicas.request_syncs(now, self.durability.sync_target());
+            self.reads.dispatch(now, &mut self.replicas, &self.log);
+            self.report_synced_commands(now);
+        }
+        self.advance_jobs(now);
+        self.monitor_peers(now);
+    }
+
+    fn transmit_mutations(&mut self, now: Instant) {
+        self.replicas.transmit_mutations(now, &self.log, self.limits.frame_block_count);
+    }
+
+    fn record_progress(&mut self, now: Instant, index: usize, mut progress: Progress) {
+        for position in [&mut progress.held, &mut progress.durable] {
+            if position.epoch != self.replicas.outbox.fence.epoch {
+                *position = Position::default();
+            }
+        }
+        self.replicas.peers[index].record_progress(now, progress);
+    }
+
+    fn handle_query_reply(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        tag: Tag,
+        reply: StoreReply,
+    ) -> Result<(), Failure> {
+        let key = QueryKey::from(KeyData::from_ffi(tag.0));
+        let Some(query) = self.replicas.queries.get_mut(key).filter(|query| query.link == link)
+        else {
+            return Ok(());
+        };
+        let QueryOwner::Read(read) = query.owner else {
+            query.reply = Some(Box::new(reply));
+            self.jobs.wake();
+            return Ok(());
+        };
+        self.replicas.queries.remove(key);
+        if let Some(link) = self.replicas.get_link_mut(link) {
+            (link.read_count, link.has_late_read) = (link.read_count - 1, false);
+        }
+        if let Some(damaged_range) = self.reads.handle_reply(now, read, link, reply)? {
+            self.jobs.start_read_repair(now, damaged_range);
+        }
+        Ok(())
+    }
+
+    fn finish_reads(&mut self, now: Instant) {
+        let has_lease = self.replicas.has_lease(now);
+        for _ in 0..self.reads.answered_count() {
+            match self.reads.poll_answered(self.log.committed(), has_lease) {
+                Some(FinishedRead { reader: Reader::Client(requester), result, .. }) => {
+                    self.replicas.outbox.send_reply(requester, result);
+                }
+                Some(FinishedRead { reader: Reader::Merge, range, result }) => {
+                    let contents = match result {
+                        Ok(ShardOutput::Data(mut buffers)) => buffers.pop(),
+                        _ => None,
+                    };
+                    self.finish_merge(now, range.start, contents.ok_or(OperationError::DataLost));
+                }
+                None => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! What a shard knows about one replica.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::{BlockIndex, DiskId, Progress, Sequence, ShardState};
+
+use crate::exchange::{AttemptId, Failure, LinkId};
+use crate::timing::MIN_REDIAL_INTERVAL;
+
+/// A replica passes through these roles in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Role {
+    /// Opened, and sent no mutations.
+    Candidate,
+    /// Receives mutations during its rebuild, and counts for nothing.
+    Target,
+    /// Required for acknowledgements and leases, and not yet flushed.
+    Promoting,
+    /// Its join may have been committed, so only the volume controller can drop it.
+    Joining,
+    /// In the committed healthy set. Only members serve reads.
+    Member,
+}
+
+pub(super) struct Peer {
+    pub disk: DiskId,
+    pub address: SocketAddr,
+    pub attempt: AttemptId,
+    pub role: Role,
+    pub link: Option<Link>,
+    /// The state that a candidate opened with.
+    pub opened_state: Option<ShardState>,
+    pub held: Sequence,
+    pub durable: Sequence,
+    pub is_full: bool,
+    pub used_bytes: u64,
+    /// A lease outlives its link, because the replica honours it by time alone.
+    pub lease_expiry: Option<Instant>,
+    pub rebuild_cursor: BlockIndex,
+    pub suspicion: Option<Suspicion>,
+    pub redial_at: Instant,
+    pub redial_interval: Duration,
+}
+
+/// A failure of a replica that the shard cannot drop by itself.
+pub(super) struct Suspicion {
+    pub failure: Failure,
+    pub since: Instant,
+    pub reported_at: Option<Instant>,
+}
+
+/// The state of one connection.
+pub(super) struct Link {
+    pub id: LinkId,
+    pub dialed_at: Instant,
+    pub is_open: bool,
+    pub sent: Sequence,
+    pub sync_requested: Sequence,
+    /// The last sequence and the block count of each frame that the replica does not hold yet.
+    pub unheld_frames: VecDeque<(Sequence, u64)>,
+    pub unheld_block_count: u64,
+    /// When the pending writes, and the pending sync, began or last made progress.
+    pub write_progress_at: Instant,
+    pub sync_progress_at: Instant,
+    /// A sequence that another member held at that instant, and that this replica still lacks.
+    pub lag: Option<(Sequence, Instant)>,
+    pub pending_ping: Option<Ping>,
+    /// When the latest answered ping was sent.
+    pub answered_ping_at: Instant,
+    pub read_count: usize,
+    /// A read is overdue, and none has been answered since.
+    pub has_late_read: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Ping {
+    pub sent_at: Instant,
+    pub requests_lease: bool,
+}
+
+impl Link {
+    pub fn new(id: LinkId, now: Instant) -> Self {
+        Self {
+            id,
+            dialed_at: now,
+            is_open: false,
+            sent: Sequence(0),
+            sync_requested: Sequence(0),
+            unheld_frames: VecDeque::new(),
+            unheld_block_count: 0,
+            write_progress_at: now,
+            sync_progress_at: now,
+            lag: None,
+            pending_ping: None,
+            answered_ping_at: now,
+            read_count: 0,
+            has_late_read: false,
+        }
+    }
+}
+
+impl Peer {
+    pub fn new(disk: DiskId, address: SocketAddr, attempt: AttemptId, now: Instant) -> Self {
+        Self {
+            disk,
+            address,
+            attempt,
+            role: Role::Candidate,
+            link: None,
+            opened_state: None,
+            held: Sequence(0),
+            durable: Sequence(0),
+            is_full: false,
+            used_bytes: 0,
+            lease_expiry: None,
+            rebuild_cursor: 0,
+            suspicion: None,
+            redial_at: now,
+            redial_interval: MIN_REDIAL_INTERVAL,
+        }
+    }
+
+    /// Whether writes, flushes and leases need this replica.
+    pub fn is_required(&self) -> bool {
+        self.role >= Role::Promoting
+    }
+
+    pub fn get_open_link(&self) -> Option<&Link> {
+        self.link.as_ref().filter(|link| link.is_open)
+    }
+
+    /// The link of a replica that may serve reads.
+    pub fn get_member_link(&self) -> Option<&Link> {
+        self.get_open_link().filter(|_| self.role == Role::Member)
+    }
+
+    /// `progress` must hold only positions of the current epoch, or zero sequences.
+    pub fn record_progress(&mut self, now: Instant, progress: Progress) {
+        let Some(link) = &mut self.link else { return };
+        if progress.held.sequence > self.held {
+            link.write_progress_at = now;
+        }
+        if progress.durable.sequence > self.durable {
+            link.sync_progress_at = now;
+        }
+        (self.held, self.durable) = (progress.held.sequence, progress.durable.sequence);
+        (self.is_full, self.used_bytes) = (progress.space.is_full, progress.space.used_bytes);
+        link.lag.take_if(|(sequence, _)| *sequence <= self.held);
+        while let Some((_, count)) = link.unheld_frames.pop_front_if(|(last, _)| *last <= self.held)
+        {
+            link.unheld_block_count -= count;
+        }
+    }
+
+    pub fn record_failure(&mut self, now: Instant, failure: Failure) {
+        match &mut self.suspicion {
+            Some(suspicion) => suspicion.failure = failure,
+            None => self.suspicion = Some(Suspicion { failure, since: now, reported_at: None }),
+        }
+    }
+}

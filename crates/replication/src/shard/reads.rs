@@ -1,0 +1,309 @@
+//! The read path of a shard: choice of replica, hedging, checksum verification and the lease check.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use pipevol_protocol::{
+    BLOCK_SIZE, BlockRange, BlockRun, OperationError, Sequence, StoreReply, StoreRequest, View,
+};
+use slotmap::SlotMap;
+use smallvec::SmallVec;
+
+use super::log::MutationLog;
+use super::peer::Peer;
+use super::replica_set::{QueryOwner, ReplicaSet};
+use crate::exchange::{Failure, LinkId, ReadKind, Requester, ShardOutput, get_zeros};
+
+/// A read is hedged after this time plus three times the recent mean latency.
+const MIN_HEDGE_DELAY: Duration = Duration::from_micros(500);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// Reads that arrive together go to one replica, up to this many blocks, to share system calls.
+const BATCH_BLOCK_COUNT: u64 = 32;
+
+slotmap::new_key_type! { pub(super) struct ReadKey; }
+
+pub(super) enum Reader {
+    Client(Requester),
+    /// A partial write. It needs no lease, because the resulting write is fenced.
+    Merge,
+}
+
+struct Read {
+    reader: Reader,
+    kind: ReadKind,
+    view: View,
+    range: BlockRange,
+    /// The result may include mutations up to here, and is withheld until they are committed.
+    barrier: Sequence,
+    /// The links that were asked, and when.
+    attempts: SmallVec<[(LinkId, Instant); 1]>,
+    /// The links that answered with damaged blocks, and the intact blocks of those answers.
+    damaged_links: Vec<LinkId>,
+    intact_blocks: Vec<Option<Bytes>>,
+    result: Option<Result<ShardOutput, OperationError>>,
+}
+
+pub(super) struct FinishedRead {
+    pub reader: Reader,
+    pub range: BlockRange,
+    pub result: Result<ShardOutput, OperationError>,
+}
+
+#[derive(Default)]
+pub(super) struct ReadTable {
+    reads: SlotMap<ReadKey, Read>,
+    unsent: Vec<ReadKey>,
+    hedge_timers: VecDeque<(Instant, ReadKey)>,
+    /// Reads with a result, which wait for their barrier or for the lease.
+    answered: VecDeque<ReadKey>,
+    mean_latency: Duration,
+}
+
+impl ReadTable {
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
+    pub fn answered_count(&self) -> usize {
+        self.answered.len()
+    }
+
+    pub fn insert(
+        &mut self,
+        reader: Reader,
+        kind: ReadKind,
+        view: View,
+        range: BlockRange,
+    ) -> ReadKey {
+        let (barrier, attempts, damaged_links, intact_blocks, result) = Default::default();
+        let read = Read {
+            reader,
+            kind,
+            view,
+            range,
+            barrier,
+            attempts,
+            damaged_links,
+            intact_blocks,
+            result,
+        };
+        let key = self.reads.insert(read);
+        self.unsent.push(key);
+        key
+    }
+
+    pub fn cancel(&mut self, key: ReadKey) {
+        self.reads.remove(key);
+    }
+
+    pub fn drop_expired(&mut self, now: Instant) {
+        self.reads.retain(|_, read| match read.reader {
+            Reader::Client(requester) => now < requester.deadline,
+            Reader::Merge => true,
+        });
+        self.unsent.retain(|key| self.reads.contains_key(*key));
+    }
+
+    /// Discards every result and attempt, which belong to an epoch that has ended.
+    pub fn restart(&mut self) {
+        for (_, read) in std::mem::take(self).reads {
+            self.insert(read.reader, read.kind, read.view, read.range);
+        }
+    }
+
+    /// Queues the reads that a change of links or members has left without an outstanding query.
+    pub fn requeue_orphans(&mut self, replicas: &ReplicaSet) {
+        self.unsent.clear();
+        for (key, read) in self.reads.iter_mut().filter(|(_, read)| read.result.is_none()) {
+            read.attempts.retain(|(link, _)| replicas.find_by_link(*link).is_some());
+            if read.attempts.iter().all(|(link, _)| read.damaged_links.contains(link)) {
+                self.unsent.push(key);
+            }
+        }
+    }
+
+    /// Sends each queued read to the least loaded member that it has not asked yet.
+    pub fn dispatch(&mut self, now: Instant, replicas: &mut ReplicaSet, log: &MutationLog) {
+        if self.unsent.is_empty() {
+            return;
+        }
+        let hedge_at = now + (MIN_HEDGE_DELAY + 3 * self.mean_latency).min(MAX_HEDGE_DELAY);
+        let (mut batch_link, mut batch_block_count) = (None, 0);
+        for key in self.unsent.drain(..) {
+            let Some(read) = self.reads.get_mut(key).filter(|read| read.result.is_none()) else {
+                continue;
+            };
+            if batch_link.is_none()
+                || batch_block_count >= BATCH_BLOCK_COUNT
+                || !read.attempts.is_empty()
+            {
+                (batch_link, batch_block_count) = (read.choose_link(replicas), 0);
+            }
+            if let Some(link) = batch_link {
+                batch_block_count += read.range.end - read.range.start;
+                read.send_attempt(now, key, link, replicas, log);
+                self.hedge_timers.push_back((hedge_at, key));
+            } else if let Some(links) = replicas.list_member_links()
+                && links.iter().all(|link| read.damaged_links.contains(link))
+            {
+                tracing::debug!("read found no intact copy");
+                read.result = Some(Err(OperationError::DataLost));
+                self.answered.push_back(key);
+            }
+        }
+    }
+
+    /// Returns the range of the read if the reply has blocks that need repair.
+    pub fn handle_reply(
+        &mut self,
+        now: Instant,
+        key: ReadKey,
+        link: LinkId,
+        reply: StoreReply,
+    ) -> Result<Option<BlockRange>, Failure> {
+        let Some(read) = self.reads.get_mut(key).filter(|read| read.result.is_none()) else {
+            return Ok(None);
+        };
+        let mut damaged_range = None;
+        let block_count = read.range.end - read.range.start;
+        let output = match (read.kind, reply) {
+            (ReadKind::Allocation, StoreReply::Ranges { ranges, end })
+                if end > read.range.start =>
+            {
+                Some(ShardOutput::Allocation { ranges, end: end.min(read.range.end) })
+            }
+            (ReadKind::Data, StoreReply::Blocks(runs))
+                if runs.iter().map(BlockRun::block_count).sum::<u64>() == block_count =>
+            {
+                if runs.iter().all(is_intact) {
+                    Some(ShardOutput::Data(runs.into_iter().map(into_bytes).collect()))
+                } else {
+                    tracing::debug!("read received a damaged or lost block");
+                    damaged_range = Some(read.range.clone());
+                    read.damaged_links.push(link);
+                    read.collect_intact_blocks(&runs).map(ShardOutput::Data)
+                }
+            }
+            _ => return Err(Failure::InvalidResponse),
+        };
+        if let Some((_, sent_at)) = read.attempts.iter().find(|attempt| attempt.0 == link) {
+            // The cap keeps one stall from delaying the hedges of the next.
+            let latency = (now - *sent_at).min(MIN_HEDGE_DELAY + 4 * self.mean_latency);
+            self.mean_latency = (self.mean_latency * 63 + latency) / 64;
+        }
+        read.result = output.map(Ok);
+        if read.result.is_some() {
+            self.answered.push_back(key);
+        } else {
+            self.unsent.push(key);
+        }
+        let is_answered = |key| self.reads.get(key).is_none_or(|read| read.result.is_some());
+        while self.hedge_timers.pop_front_if(|(_, key)| is_answered(*key)).is_some() {}
+        Ok(damaged_range)
+    }
+
+    /// Examines the oldest answered read: returns it if its result may be revealed, and otherwise
+    /// moves it to the back.
+    pub fn poll_answered(&mut self, committed: Sequence, has_lease: bool) -> Option<FinishedRead> {
+        let key = self.answered.pop_front()?;
+        let read = self.reads.get(key)?;
+        if read.barrier > committed || (!has_lease && matches!(read.reader, Reader::Client(_))) {
+            self.answered.push_back(key);
+            return None;
+        }
+        let Read { reader, range, result, .. } = self.reads.remove(key)?;
+        Some(FinishedRead { reader, range, result: result? })
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.hedge_timers.front().map(|(hedge_at, _)| *hedge_at)
+    }
+
+    pub fn hedge_late_reads(&mut self, now: Instant, replicas: &mut ReplicaSet) {
+        while let Some((_, key)) = self.hedge_timers.pop_front_if(|(hedge_at, _)| *hedge_at <= now)
+        {
+            let Some(read) = self.reads.get(key).filter(|read| read.result.is_none()) else {
+                continue;
+            };
+            if let Some(link) = read.attempts.last().and_then(|(id, _)| replicas.get_link_mut(*id))
+            {
+                link.has_late_read = link.read_count > 0;
+            }
+            tracing::debug!("read hedged");
+            self.unsent.push(key);
+        }
+    }
+}
+
+impl Read {
+    fn choose_link(&self, replicas: &ReplicaSet) -> Option<LinkId> {
+        let links = replicas.peers.iter().filter_map(Peer::get_member_link);
+        let unasked = links.filter(|link| self.attempts.iter().all(|(id, _)| *id != link.id));
+        unasked.min_by_key(|link| (link.has_late_read, link.read_count)).map(|link| link.id)
+    }
+
+    fn send_attempt(
+        &mut self,
+        now: Instant,
+        key: ReadKey,
+        link: LinkId,
+        replicas: &mut ReplicaSet,
+        log: &MutationLog,
+    ) {
+        let (kind, view, range) = (self.kind, self.view, self.range.clone());
+        let barrier = match (view, kind) {
+            (View::Snapshot(_), _) => None,
+            (View::Head, ReadKind::Data) => log.find_latest(&range).map(|(sequence, _)| sequence),
+            (View::Head, ReadKind::Allocation) => Some(log.last_sequence()),
+        };
+        self.barrier = self.barrier.max(barrier.unwrap_or_default());
+        self.attempts.push((link, now));
+        if let Some(link) = replicas.get_link_mut(link) {
+            link.read_count += 1;
+        }
+        replicas.send_query(now, link, QueryOwner::Read(key), |tag| match kind {
+            ReadKind::Data => StoreRequest::Read { tag, view, range },
+            ReadKind::Allocation => StoreRequest::ListAllocated { tag, view, range },
+        });
+    }
+
+    /// Returns the data once each block has been intact in some reply.
+    fn collect_intact_blocks(&mut self, runs: &[BlockRun]) -> Option<SmallVec<[Bytes; 1]>> {
+        self.intact_blocks.resize((self.range.end - self.range.start) as usize, None);
+        for (intact_block, block) in self.intact_blocks.iter_mut().zip(split_runs(runs)) {
+            if intact_block.is_none() && is_intact(&block) {
+                *intact_block = Some(into_bytes(block));
+            }
+        }
+        self.intact_blocks.iter().cloned().collect()
+    }
+}
+
+/// Splits `runs` into runs of one block.
+pub(super) fn split_runs(runs: &[BlockRun]) -> impl Iterator<Item = BlockRun> {
+    runs.iter().flat_map(|run| {
+        (0..run.block_count() as usize).map(move |index| match run {
+            BlockRun::Data(data) => BlockRun::Data(data.slice_block(index)),
+            BlockRun::Zero(_) => BlockRun::Zero(1),
+            BlockRun::Lost(_) => BlockRun::Lost(1),
+            BlockRun::Absent(_) => BlockRun::Absent(1),
+        })
+    })
+}
+
+fn is_intact(run: &BlockRun) -> bool {
+    match run {
+        BlockRun::Data(data) => data.is_intact(),
+        BlockRun::Zero(_) => true,
+        BlockRun::Lost(_) | BlockRun::Absent(_) => false,
+    }
+}
+
+/// `run` must be intact.
+fn into_bytes(run: BlockRun) -> Bytes {
+    match run {
+        BlockRun::Data(data) => data.bytes,
+        zeros => get_zeros(zeros.block_count() as usize * BLOCK_SIZE),
+    }
+}

@@ -1,0 +1,204 @@
+//! The replicas of one shard: fan-out of mutations and syncs, and the table of tagged queries.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use pipevol_protocol::{
+    DiskId, OpenRequest, ReplicaStatistics, Request, Sequence, ShardKey, StoreReply, StoreRequest,
+    Tag,
+};
+use slotmap::{Key, SlotMap};
+
+use super::jobs::JobId;
+use super::log::{MutationLog, count_data_blocks};
+use super::outbox::{Outbox, ShardAction};
+use super::peer::{Link, Peer, Role};
+use super::reads::ReadKey;
+use crate::exchange::LinkId;
+use crate::timing::{BULK_REQUEST_TIMEOUT, DEAD_TIMEOUT};
+
+slotmap::new_key_type! {
+    /// Sent as the tag. It carries a generation, so a late or duplicate reply matches nothing.
+    pub(super) struct QueryKey;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum QueryOwner {
+    Read(ReadKey),
+    Job(JobId),
+}
+
+/// A tagged request to one replica.
+pub(super) struct Query {
+    pub link: LinkId,
+    pub owner: QueryOwner,
+    /// The replica is dead if it has not replied by then.
+    pub deadline: Instant,
+    /// Kept here until the owning job polls for it.
+    pub reply: Option<Box<StoreReply>>,
+}
+
+pub(super) enum QueryOutcome {
+    Pending,
+    /// A link closed before its reply was polled.
+    Interrupted,
+    Answered(Vec<StoreReply>),
+}
+
+pub(super) struct ReplicaSet {
+    key: ShardKey,
+    pub peers: Vec<Peer>,
+    pub queries: SlotMap<QueryKey, Query>,
+    /// Counters that outlive a peer's eviction.
+    pub statistics: BTreeMap<DiskId, ReplicaStatistics>,
+    pub outbox: Outbox,
+    last_link: LinkId,
+}
+
+impl ReplicaSet {
+    pub fn new(key: ShardKey) -> Self {
+        let (peers, queries, statistics, outbox, last_link) = Default::default();
+        Self { key, peers, queries, statistics, outbox, last_link }
+    }
+
+    pub fn find_by_disk(&self, disk: DiskId) -> Option<usize> {
+        self.peers.iter().position(|peer| peer.disk == disk)
+    }
+
+    pub fn find_by_link(&self, id: LinkId) -> Option<usize> {
+        self.peers.iter().position(|peer| peer.link.as_ref().is_some_and(|link| link.id == id))
+    }
+
+    pub fn get_link_mut(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.peers.iter_mut().filter_map(|peer| peer.link.as_mut()).find(|link| link.id == id)
+    }
+
+    pub fn update_statistics(&mut self, link: LinkId, update: impl FnOnce(&mut ReplicaStatistics)) {
+        if let Some(index) = self.find_by_link(link) {
+            update(self.statistics.entry(self.peers[index].disk).or_default());
+        }
+    }
+
+    pub fn iter_required(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| peer.is_required())
+    }
+
+    /// The links of all members, or `None` while one of them is disconnected.
+    pub fn list_member_links(&self) -> Option<Vec<LinkId>> {
+        let members = self.peers.iter().filter(|peer| peer.role == Role::Member);
+        let links: Option<Vec<_>> = members.map(|peer| Some(peer.get_open_link()?.id)).collect();
+        links.filter(|links| !links.is_empty())
+    }
+
+    pub fn has_lease(&self, now: Instant) -> bool {
+        self.iter_required().all(|peer| peer.lease_expiry.is_some_and(|expiry| now < expiry))
+    }
+
+    pub fn dial_peer(&mut self, now: Instant, index: usize, discards_damaged: bool) {
+        self.last_link = self.last_link.successor();
+        let (link, peer) = (self.last_link, &mut self.peers[index]);
+        peer.link = Some(Link::new(link, now));
+        let (disk, owner) = (peer.disk, self.outbox.fence.owner);
+        self.outbox.actions.push_back(ShardAction::Connect { link, disk, address: peer.address });
+        let request = OpenRequest { disk, key: self.key, owner, discards_damaged };
+        self.outbox.send_request(link, Request::Open(request));
+    }
+
+    pub fn close_link(&mut self, index: usize) {
+        if let Some(link) = self.peers[index].link.take() {
+            self.queries.retain(|_, query| query.link != link.id);
+            self.outbox.actions.push_back(ShardAction::Close { link: link.id });
+        }
+    }
+
+    /// Sends each replica the mutations that it has not been sent, in frames of about
+    /// `frame_block_count` blocks, so that it can store one frame while the next is in transit.
+    pub fn transmit_mutations(&mut self, now: Instant, log: &MutationLog, frame_block_count: u64) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.role >= Role::Target) {
+            let Some(link) = peer.link.as_mut().filter(|link| link.is_open) else { continue };
+            while link.sent < log.last_sequence() {
+                let unsent_count = log.last_sequence().0 - link.sent.0;
+                let mut mutations =
+                    Vec::with_capacity(unsent_count.min(frame_block_count) as usize);
+                let mut block_count = 0;
+                for mutation in log.iter_after(link.sent) {
+                    mutations.push(mutation.clone());
+                    block_count += count_data_blocks(mutation).max(1);
+                    if block_count >= frame_block_count {
+                        break;
+                    }
+                }
+                if link.unheld_frames.is_empty() {
+                    link.write_progress_at = now;
+                }
+                let first_sequence = link.sent.successor();
+                link.sent.0 += mutations.len() as u64;
+                link.unheld_frames.push_back((link.sent, block_count));
+                link.unheld_block_count += block_count;
+                self.outbox.send_store_request(
+                    link.id,
+                    StoreRequest::Mutate { first_sequence, mutations },
+                );
+            }
+        }
+    }
+
+    /// Asks each required replica to sync through `through`, which it must have been sent.
+    pub fn request_syncs(&mut self, now: Instant, through: Sequence) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_required()) {
+            let Some(link) = peer.link.as_mut().filter(|link| link.is_open) else { continue };
+            if through > link.sync_requested.max(peer.durable) {
+                if link.sync_requested <= peer.durable {
+                    link.sync_progress_at = now;
+                }
+                link.sync_requested = through;
+                self.outbox.send_store_request(link.id, StoreRequest::Sync { through });
+            }
+        }
+    }
+
+    /// A query on a link that has closed is interrupted at once.
+    pub fn send_query(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        owner: QueryOwner,
+        build_request: impl FnOnce(Tag) -> StoreRequest,
+    ) -> QueryKey {
+        if self.find_by_link(link).is_none() {
+            return QueryKey::null();
+        }
+        self.queries.insert_with_key(|key| {
+            let request = build_request(Tag(key.data().as_ffi()));
+            let timeout = match request {
+                StoreRequest::Clone { .. } | StoreRequest::GetUsage { .. } => BULK_REQUEST_TIMEOUT,
+                _ => DEAD_TIMEOUT,
+            };
+            self.outbox.send_store_request(link, request);
+            Query { link, owner, deadline: now + timeout, reply: None }
+        })
+    }
+
+    /// Sends the same query on each of `links`, at the same point of the sequence.
+    pub fn broadcast_query(
+        &mut self,
+        now: Instant,
+        links: &[LinkId],
+        job: JobId,
+        build_request: impl Fn(Tag) -> StoreRequest,
+    ) -> Vec<QueryKey> {
+        let owner = QueryOwner::Job(job);
+        links.iter().map(|link| self.send_query(now, *link, owner, &build_request)).collect()
+    }
+
+    /// Removes the queries from the table, unless the outcome is `Pending`.
+    pub fn poll_queries(&mut self, keys: &[QueryKey]) -> QueryOutcome {
+        let is_interrupted = keys.iter().any(|key| !self.queries.contains_key(*key));
+        if !is_interrupted && keys.iter().any(|key| self.queries[*key].reply.is_none()) {
+            return QueryOutcome::Pending;
+        }
+        let replies =
+            keys.iter().filter_map(|key| Some(*self.queries.remove(*key)?.reply?)).collect();
+        if is_interrupted { QueryOutcome::Interrupted } else { QueryOutcome::Answered(replies) }
+    }
+}

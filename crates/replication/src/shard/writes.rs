@@ -1,0 +1,175 @@
+//! The write path of a shard: admission, merging of partial blocks, sequencing and commit.
+
+use std::time::Instant;
+
+use bytes::{Bytes, BytesMut};
+use pipevol_protocol::{
+    BLOCK_SIZE, BlockData, BlockIndex, BlockRange, Mutation, OperationError, Sequence, View,
+};
+
+use super::ShardController;
+use super::log::{LogEntry, get_range};
+use super::reads::{ReadKey, Reader};
+use crate::exchange::{Change, ReadKind, Requester, ShardOutput, get_zeros};
+
+/// A change that has no sequence yet.
+pub(super) struct QueuedChange {
+    pub requester: Requester,
+    pub change: Change,
+    pub is_durable: bool,
+}
+
+/// Partial writes that wait for the current contents of their block.
+pub(super) struct PendingMerge {
+    read: ReadKey,
+    changes: Vec<QueuedChange>,
+}
+
+impl PendingMerge {
+    pub fn drop_expired(&mut self, now: Instant) {
+        self.changes.retain(|queued| now < queued.requester.deadline);
+    }
+}
+
+impl ShardController {
+    /// Sequences queued changes, as far as the limits and the replicas' space allow.
+    pub(super) fn admit_changes(&mut self, now: Instant) {
+        let is_full = self.replicas.iter_required().any(|peer| peer.is_full);
+        while self.log.entry_count() < self.limits.max_mutation_count
+            && self.log.data_block_count() < self.limits.max_block_count
+            && self.durability.has_capacity()
+            && let Some(queued) = self.queued_changes.pop_front()
+        {
+            if now >= queued.requester.deadline {
+                continue;
+            }
+            if is_full && !matches!(queued.change, Change::Whole(Mutation::Trim(_))) {
+                let peers = self.replicas.peers.iter();
+                if peers.filter(|peer| peer.get_member_link().is_some() && !peer.is_full).count()
+                    >= 2
+                {
+                    // The full replica is about to be evicted.
+                    return self.queued_changes.push_front(queued);
+                }
+                tracing::debug!("write refused for lack of space");
+                self.replicas.outbox.send_reply(queued.requester, Err(OperationError::NoSpace));
+                continue;
+            }
+            match queued.change {
+                Change::Whole(mutation) => {
+                    let (requester, is_durable) = (Some(queued.requester), queued.is_durable);
+                    self.sequence_mutation(LogEntry { mutation, requester, is_durable });
+                }
+                Change::Partial { block, .. } => self.start_merge(block, queued),
+            }
+        }
+    }
+
+    pub(super) fn sequence_mutation(&mut self, entry: LogEntry) -> Sequence {
+        let sequence = self.log.last_sequence().successor();
+        if let Mutation::ChangeCatalog(change) = entry.mutation {
+            self.catalog.apply_change(change, sequence);
+        }
+        if !self.merges.is_empty() {
+            self.requeue_merges(get_range(&entry.mutation));
+        }
+        self.jobs.observe_mutation(&entry.mutation, self.catalog.head);
+        if entry.is_durable {
+            self.durability.require_sync(sequence);
+        }
+        self.log.append(entry)
+    }
+
+    /// Acknowledges the mutations that every required replica holds, and the finished flushes.
+    pub(super) fn commit_mutations(&mut self) {
+        let held = self.replicas.iter_required().map(|peer| peer.held).min().unwrap_or_default();
+        let limit = self.unreleased_cut.map_or(held, |cut| held.min(cut));
+        while let Some(entry) = self.log.commit_next(limit) {
+            let sequence = self.log.committed();
+            self.durability.record_commit(sequence, &entry.mutation);
+            match entry.requester {
+                Some(requester) if entry.is_durable => {
+                    self.durability.add_waiter(sequence, requester, false);
+                }
+                Some(requester) => {
+                    self.replicas.outbox.send_reply(requester, Ok(ShardOutput::Done))
+                }
+                None => {}
+            }
+        }
+        let durable = self.replicas.iter_required().map(|peer| peer.durable).min();
+        let durable = durable.unwrap_or_default().min(self.log.committed());
+        self.durability.advance(durable, &mut self.replicas.outbox);
+    }
+
+    fn start_merge(&mut self, block: BlockIndex, queued: QueuedChange) {
+        let range = block..block + 1;
+        let contents = match self.log.find_latest(&range) {
+            Some((_, Mutation::Write { first_block, data })) => {
+                Ok(data.slice_block((block - first_block) as usize).bytes)
+            }
+            Some((_, Mutation::Trim(_))) => Ok(get_zeros(BLOCK_SIZE)),
+            Some(_) => Err(OperationError::DataLost),
+            None => {
+                let merge = self.merges.entry(block).or_insert_with(|| PendingMerge {
+                    read: self.reads.insert(Reader::Merge, ReadKind::Data, View::Head, range),
+                    changes: Vec::new(),
+                });
+                return merge.changes.push(queued);
+            }
+        };
+        self.apply_partial_changes(contents, [queued]);
+    }
+
+    /// `contents` are current: a mutation of `block` would have cancelled their read.
+    pub(super) fn finish_merge(
+        &mut self,
+        now: Instant,
+        block: BlockIndex,
+        contents: Result<Bytes, OperationError>,
+    ) {
+        let changes = self.merges.remove(&block).into_iter().flat_map(|merge| merge.changes);
+        self.apply_partial_changes(
+            contents,
+            changes.filter(|queued| now < queued.requester.deadline),
+        );
+    }
+
+    fn apply_partial_changes(
+        &mut self,
+        mut contents: Result<Bytes, OperationError>,
+        changes: impl IntoIterator<Item = QueuedChange>,
+    ) {
+        for QueuedChange { requester, change, is_durable } in changes {
+            let Change::Partial { block, offset, bytes } = change else { continue };
+            match &mut contents {
+                Ok(contents) => {
+                    let mut merged = BytesMut::from(&contents[..]);
+                    merged[offset..offset + bytes.len()].copy_from_slice(&bytes);
+                    *contents = merged.freeze();
+                    let data = BlockData::new(contents.clone());
+                    let mutation = Mutation::Write { first_block: block, data };
+                    self.sequence_mutation(LogEntry {
+                        mutation,
+                        requester: Some(requester),
+                        is_durable,
+                    });
+                }
+                Err(error) => self.replicas.outbox.send_reply(requester, Err(*error)),
+            }
+        }
+    }
+
+    /// Cancels the merge reads in `range`, and returns their changes to the admission queue.
+    pub(super) fn requeue_merges(&mut self, range: BlockRange) {
+        for (_, merge) in self.merges.extract_if(range, |_, _| true) {
+            tracing::debug!("partial write lost the read of its block");
+            self.reads.cancel(merge.read);
+            merge
+                .changes
+                .into_iter()
+                .rev()
+                .for_each(|queued| self.queued_changes.push_front(queued));
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Timeouts of the replication protocol. Only the two lease durations affect safety.
+
+use std::time::Duration;
+
+/// How long a controller uses a lease, from the time that it sent the request.
+pub const LEASE_DURATION: Duration = Duration::from_secs(1);
+/// How long a replica honours a lease. The margin covers clock rates that differ by up to 25%.
+pub const GRANTED_LEASE_DURATION: Duration = Duration::from_millis(1250);
+
+/// A member is slow when it has delayed a request for this long.
+pub const SLOW_TIMEOUT: Duration = Duration::from_millis(400);
+/// A replica is dead when its pending I/O has made no progress for this long.
+pub const DEAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// Replaces [`DEAD_TIMEOUT`] for requests whose cost grows with the store.
+pub(crate) const BULK_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a disconnected member may take to return, if no request waits for it.
+pub(crate) const IDLE_EVICTION_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) const ACTIVE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const ACTIVE_PING_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const IDLE_PING_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const MAX_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long a takeover waits for an unreached member before it may evict that member.
+pub(crate) const TAKEOVER_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a takeover waits for the first answer of a replica outside the healthy set.
+pub(crate) const TAKEOVER_STALE_TIMEOUT: Duration = Duration::from_millis(500);

@@ -1,0 +1,126 @@
+//! Commits one membership change at a time, and settles it.
+//!
+//! A commit that timed out may still arrive. Only a later successful compare-and-swap excludes
+//! that, so a proposal is never abandoned.
+
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::{CommitOutcome, CommitRequest, DiskId, Membership, OwnerId, VolumeId};
+
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) enum Settlement {
+    /// This owner's record has advanced from `previous`: to the proposal or, if the manager refused
+    /// that, to a copy of `previous`.
+    Advanced {
+        previous: Membership,
+    },
+    /// Another owner has changed the record.
+    Conflict,
+    NotAssigned,
+}
+
+struct Proposal {
+    request: CommitRequest,
+    /// Absent while the request is in flight.
+    send_at: Option<Instant>,
+    failure_count: u32,
+    proposed_set: Vec<DiskId>,
+}
+
+pub(super) struct Committer {
+    volume: VolumeId,
+    pub owner: OwnerId,
+    /// The latest record known to be committed.
+    pub membership: Membership,
+    proposal: Option<Proposal>,
+}
+
+impl Committer {
+    pub fn new(volume: VolumeId, owner: OwnerId, membership: Membership) -> Self {
+        Self { volume, owner, membership, proposal: None }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.proposal.is_none()
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.proposal.as_ref().is_some_and(|proposal| proposal.failure_count > 0)
+    }
+
+    pub fn is_member(&self, disk: DiskId) -> bool {
+        self.membership.healthy_set.contains(&disk)
+    }
+
+    /// Whether `disk` is in the union of the committed and the proposed set.
+    pub fn may_be_member(&self, disk: DiskId) -> bool {
+        let is_proposed = |proposal: &Proposal| proposal.proposed_set.contains(&disk);
+        self.is_member(disk) || self.proposal.as_ref().is_some_and(is_proposed)
+    }
+
+    pub fn propose(&mut self, now: Instant, update: impl FnOnce(&mut Membership)) {
+        assert!(self.is_idle(), "the previous proposal is not settled");
+        let mut membership = self.membership.clone();
+        update(&mut membership);
+        let proposed_set = membership.healthy_set.clone();
+        let request = self.build_request(membership);
+        self.proposal =
+            Some(Proposal { request, send_at: Some(now), failure_count: 0, proposed_set });
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.proposal.as_ref()?.send_at
+    }
+
+    pub fn poll_request(&mut self, now: Instant) -> Option<CommitRequest> {
+        let proposal = self.proposal.as_mut()?;
+        proposal.send_at.take_if(|send_at| *send_at <= now)?;
+        Some(proposal.request.clone())
+    }
+
+    pub fn handle_result(
+        &mut self,
+        now: Instant,
+        result: Option<CommitOutcome>,
+    ) -> Option<Settlement> {
+        let mut proposal = self.proposal.take()?;
+        let is_owner = self.membership.owner == self.owner;
+        match result {
+            None => tracing::debug!("commit outcome is unknown"),
+            Some(CommitOutcome::NotAssigned) => return Some(Settlement::NotAssigned),
+            Some(CommitOutcome::Current(stored)) => {
+                if stored.owner == self.owner && stored.revision > self.membership.revision {
+                    let previous = std::mem::replace(&mut self.membership, stored);
+                    return Some(Settlement::Advanced { previous });
+                } else if is_owner && stored == self.membership {
+                    tracing::debug!("manager refused a proposal");
+                    proposal.request = self.build_request(stored);
+                } else if is_owner
+                    && (stored.owner == self.owner || stored.epoch < self.membership.epoch)
+                {
+                    tracing::debug!("metadata store has an old membership");
+                    let request = &mut proposal.request;
+                    request.expected_revision = stored.revision;
+                    request.membership.revision =
+                        request.membership.revision.max(stored.revision.successor());
+                } else {
+                    self.membership = stored;
+                    return Some(Settlement::Conflict);
+                }
+            }
+        }
+        let interval = MIN_RETRY_INTERVAL * (1 << proposal.failure_count.min(8));
+        proposal.send_at = Some(now + interval.min(MAX_RETRY_INTERVAL));
+        proposal.failure_count = proposal.failure_count.saturating_add(1);
+        self.proposal = Some(proposal);
+        None
+    }
+
+    fn build_request(&self, mut membership: Membership) -> CommitRequest {
+        let expected_revision = self.membership.revision;
+        membership.revision = expected_revision.successor();
+        CommitRequest { volume: self.volume, expected_revision, membership }
+    }
+}

@@ -1,0 +1,205 @@
+//! Evictions, rebuilds and joins of a serving volume.
+
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::{
+    DiskId, Membership, Refusal, ReplicaDirective, ReplicaSpec, StoreError, VolumeEventKind,
+    VolumeState,
+};
+
+use super::attempt::Stage;
+use super::{Phase, VolumeController};
+use crate::exchange::{Command, Failure};
+
+/// Each such period in the healthy set cancels one flap.
+const FLAP_DECAY_PERIOD: Duration = Duration::from_secs(15);
+const MAX_FLAP_COUNT: u32 = 7;
+const WATERMARK_INTERVAL: Duration = Duration::from_secs(30);
+/// Only the watermark can expose an old image of the last copy.
+const LAST_COPY_WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How long a replica must stay connected before its rebuild: zero after two flaps, then 2 to 32 s.
+fn get_probation(flap_count: u32) -> Duration {
+    if flap_count <= 2 { Duration::ZERO } else { Duration::from_secs(1 << (flap_count - 2)) }
+}
+
+impl VolumeController {
+    pub(super) fn handle_member_failure(
+        &mut self,
+        now: Instant,
+        disk: DiskId,
+        failure: Failure,
+        responsive: &[DiskId],
+    ) {
+        if !self.committer.may_be_member(disk) {
+            if self.get_attempt(disk).is_some_and(|attempt| attempt.stage >= Stage::Promoting) {
+                self.fail_attempt(now, disk, failure);
+            }
+            return;
+        }
+        let is_new =
+            self.get_tracker(disk).last_failure.replace(failure.clone()).as_ref() != Some(&failure);
+        let survivor_count =
+            responsive.iter().filter(|disk| self.committer.is_member(**disk)).count();
+        let needed_count = if matches!(failure, Failure::Slow | Failure::Full) { 2 } else { 1 };
+        match failure {
+            Failure::Refused(Refusal::Fenced(epoch)) => self.handle_higher_fence(now, epoch),
+            // The shard repeats its report once the set has changed.
+            _ if !self.committer.is_idle() => {}
+            _ if survivor_count >= needed_count => self.propose_removal(now, disk, true),
+            Failure::Regressed | Failure::Refused(Refusal::Store(StoreError::Damaged(_)))
+                if responsive.is_empty() =>
+            {
+                tracing::debug!("controller takes over from itself");
+                self.restart_takeover(now);
+            }
+            Failure::Refused(Refusal::Store(error)) if is_new => {
+                let node = self.get_node_name(disk);
+                let message = format!(
+                    "the replica on {node} recovers as from power loss: {error}; check its disk"
+                );
+                self.emit_event(VolumeEventKind::VolumeUnavailable, message);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn advance_serving(&mut self, now: Instant) {
+        let tracked = self.trackers.keys().copied();
+        let unplaced: Vec<_> = tracked.filter(|disk| self.find_replica(*disk).is_none()).collect();
+        for disk in unplaced {
+            if !self.committer.may_be_member(disk) {
+                self.cancel_attempt(disk);
+                self.trackers.remove(&disk);
+            }
+        }
+        for replica in self.spec.replicas.clone() {
+            if !self.committer.may_be_member(replica.disk) {
+                self.advance_rebuild(now, &replica);
+            } else if self.committer.is_idle() {
+                self.remove_if_directed(now, &replica);
+            }
+        }
+        self.advance_intent(now);
+        if !self.committer.is_idle() {
+            return;
+        }
+        let (membership, salvage_count) = (&self.committer.membership, self.spec.salvage_count);
+        if salvage_count > membership.salvage_count {
+            if self.get_status().state == VolumeState::Unavailable {
+                return self.restart_takeover(now);
+            }
+            self.propose_change(now, |membership| membership.salvage_count = salvage_count);
+        } else if membership.watermarks != self.list_watermarks() {
+            let is_last_copy = membership.healthy_set.len() == 1;
+            let interval =
+                if is_last_copy { LAST_COPY_WATERMARK_INTERVAL } else { WATERMARK_INTERVAL };
+            if self.wait_until(now, self.last_proposal_at + interval) {
+                self.propose_change(now, |_| {});
+            }
+        }
+    }
+
+    /// Acts on a committed change of the healthy set.
+    pub(super) fn apply_membership(&mut self, now: Instant, previous: &Membership) {
+        let Membership { healthy_set, eviction_count, .. } = self.committer.membership.clone();
+        for disk in previous.healthy_set.iter().filter(|disk| !healthy_set.contains(disk)) {
+            self.record_removal(now, *disk, eviction_count > previous.eviction_count);
+        }
+        if !matches!(self.phase, Phase::Serving) {
+            return;
+        }
+        for disk in healthy_set.iter().filter(|disk| !previous.healthy_set.contains(disk)) {
+            let tracker = self.get_tracker(*disk);
+            (tracker.attempt, tracker.last_failure, tracker.joined_at) = (None, None, Some(now));
+            let message =
+                format!("the replica on {} is rebuilt and healthy", self.get_node_name(*disk));
+            self.emit_event(VolumeEventKind::ReplicaJoined, message);
+        }
+        self.broadcast_command(Command::SetMembers(healthy_set));
+    }
+
+    fn record_removal(&mut self, now: Instant, disk: DiskId, is_eviction: bool) {
+        let node = self.get_node_name(disk);
+        if !is_eviction {
+            let message = format!("the replica on {node} is retired");
+            return self.emit_event(VolumeEventKind::ReplicaRetired, message);
+        }
+        let tracker = self.get_tracker(disk);
+        let healthy_time = tracker.joined_at.map_or(Duration::MAX, |joined_at| now - joined_at);
+        let decay_count = healthy_time.div_duration_f32(FLAP_DECAY_PERIOD) as u32;
+        tracker.flap_count =
+            (tracker.flap_count.saturating_sub(decay_count) + 1).min(MAX_FLAP_COUNT);
+        tracker.failure_count = 0;
+        let failure = tracker.last_failure.get_or_insert(Failure::Disconnected);
+        let message = format!(
+            "the replica on {node} was evicted because {failure}; it will be rebuilt or replaced"
+        );
+        self.emit_event(VolumeEventKind::ReplicaEvicted, message);
+    }
+
+    fn propose_removal(&mut self, now: Instant, disk: DiskId, is_eviction: bool) {
+        self.propose_change(now, |membership| {
+            membership.healthy_set.retain(|member| *member != disk);
+            assert!(!membership.healthy_set.is_empty(), "the last member is never removed");
+            membership.eviction_count += u64::from(is_eviction);
+        });
+    }
+
+    fn remove_if_directed(&mut self, now: Instant, member: &ReplicaSpec) {
+        let needed_count = match member.directive {
+            ReplicaDirective::Retiring => usize::from(self.spec.replica_count).max(1),
+            ReplicaDirective::Lost => 1,
+            ReplicaDirective::Active | ReplicaDirective::RebuildDeferred => return,
+        };
+        let remaining = self.spec.replicas.iter().filter(|other| {
+            ![ReplicaDirective::Lost, member.directive].contains(&other.directive)
+                && self.committer.is_member(other.disk)
+                && self.find_failure(other.disk).is_none()
+        });
+        if remaining.count() >= needed_count {
+            self.propose_removal(now, member.disk, member.directive == ReplicaDirective::Lost);
+        }
+    }
+
+    fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {
+        let disk = replica.disk;
+        match replica.directive {
+            ReplicaDirective::Retiring | ReplicaDirective::Lost => {
+                return self.cancel_attempt(disk);
+            }
+            ReplicaDirective::Active => self.open_replica_if_due(now, replica, true),
+            ReplicaDirective::RebuildDeferred => {}
+        }
+        let probation = get_probation(self.get_tracker(disk).flap_count);
+        let Some(attempt) = self.get_attempt(disk) else { return };
+        let probation_end = attempt.stage_started_at + probation;
+        let (stage, command) = match attempt.stage {
+            Stage::Opened if attempt.summaries.iter().any(|(_, summary)| summary.is_full) => {
+                return self.fail_attempt(now, disk, Failure::Full);
+            }
+            Stage::Opened => (Stage::Rebuilding, Command::Rebuild(disk)),
+            // Every member that completes an intent must have executed it.
+            Stage::Rebuilt if self.intent.is_none() && !self.committer.is_failing() => {
+                (Stage::Promoting, Command::Promote(disk))
+            }
+            Stage::Promoted if self.committer.is_idle() => {
+                return self.propose_change(now, |membership| membership.healthy_set.push(disk));
+            }
+            _ => return,
+        };
+        if stage == Stage::Rebuilding {
+            if !self.wait_until(now, probation_end) {
+                return;
+            }
+            self.emit_event(
+                VolumeEventKind::RebuildStarted,
+                format!("rebuilding the replica on {}", replica.node),
+            );
+        }
+        if let Some(attempt) = &mut self.get_tracker(disk).attempt {
+            attempt.enter_stage(now, stage);
+        }
+        self.broadcast_command(command);
+    }
+}

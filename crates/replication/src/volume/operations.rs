@@ -1,0 +1,180 @@
+//! Operations that span the shards of a serving volume: intents, verification and usage queries.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use pipevol_protocol::{IntentId, ShardIndex, SnapshotId, VerifyReport, VolumeEventKind};
+
+use super::attempt::Stage;
+use super::{Phase, VolumeAction, VolumeController};
+use crate::exchange::{CheckSummary, Command};
+use crate::striping::BLOCK_BYTES;
+
+const DAMAGE_EVENT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the volume is not serving: {reason}")]
+pub struct VerifyError {
+    reason: String,
+}
+
+pub(super) struct RunningIntent {
+    id: IntentId,
+    pub sequenced_count: u16,
+    pub durable_count: u16,
+}
+
+/// A result that each shard adds to.
+#[derive(Default)]
+pub(super) struct Aggregate<T> {
+    is_started: bool,
+    report_count: u16,
+    value: T,
+}
+
+pub(super) type Aggregates<T> = BTreeMap<u64, Aggregate<T>>;
+
+/// Returns the value once `shard_count` shards have updated it.
+fn update_aggregate<T>(
+    aggregates: &mut Aggregates<T>,
+    id: u64,
+    shard_count: u16,
+    update: impl FnOnce(&mut T),
+) -> Option<T> {
+    let aggregate = aggregates.get_mut(&id)?;
+    update(&mut aggregate.value);
+    aggregate.report_count += 1;
+    if aggregate.report_count < shard_count { None } else { Some(aggregates.remove(&id)?.value) }
+}
+
+fn take_unstarted<T>(aggregates: &mut Aggregates<T>) -> impl Iterator<Item = u64> {
+    let entries = aggregates.iter_mut();
+    entries.filter_map(|(id, aggregate)| {
+        (!std::mem::replace(&mut aggregate.is_started, true)).then_some(*id)
+    })
+}
+
+impl VolumeController {
+    /// Compares the stored bytes of the members. Answered by [`VolumeAction::Verified`].
+    pub fn start_verify(&mut self, now: Instant, id: u64) {
+        self.verifications.entry(id).or_default();
+        self.advance(now);
+    }
+
+    /// Answered by [`VolumeAction::Usage`], with no snapshots if the volume is unavailable.
+    pub fn start_usage_query(&mut self, now: Instant, id: u64) {
+        self.usage_queries.entry(id).or_default();
+        self.advance(now);
+    }
+
+    pub(super) fn start_queued_queries(&mut self) {
+        let verifications = take_unstarted(&mut self.verifications).map(Command::Verify);
+        let usage_queries = take_unstarted(&mut self.usage_queries).map(Command::QueryUsage);
+        for command in verifications.chain(usage_queries).collect::<Vec<_>>() {
+            self.broadcast_command(command);
+        }
+    }
+
+    pub(super) fn fail_queries(&mut self, reason: &str) {
+        for id in std::mem::take(&mut self.verifications).into_keys() {
+            let result = Err(VerifyError { reason: reason.to_owned() });
+            self.actions.push_back(VolumeAction::Verified { id, result });
+        }
+        for id in std::mem::take(&mut self.usage_queries).into_keys() {
+            self.actions.push_back(VolumeAction::Usage { id, snapshots: Vec::new() });
+        }
+    }
+
+    pub(super) fn handle_verified(&mut self, shard: ShardIndex, id: u64, summary: CheckSummary) {
+        let offsets = self.list_mismatch_offsets(shard, &summary);
+        let update = |report: &mut VerifyReport| {
+            let counts = [report.replica_count].into_iter().chain(summary.min_replica_count);
+            report.replica_count = counts.filter(|count| *count > 0).min().unwrap_or(0);
+            report.block_count += summary.version_count;
+            report.mismatch_count += summary.mismatch_count;
+            report.mismatch_offsets.extend(offsets);
+        };
+        if let Some(report) =
+            update_aggregate(&mut self.verifications, id, self.spec.shard_count, update)
+        {
+            self.actions.push_back(VolumeAction::Verified { id, result: Ok(report) });
+        }
+    }
+
+    pub(super) fn handle_usage(&mut self, id: u64, snapshots: Vec<(SnapshotId, u64)>) {
+        let update = |totals: &mut BTreeMap<SnapshotId, u64>| {
+            snapshots.into_iter().for_each(|(id, bytes)| *totals.entry(id).or_default() += bytes);
+        };
+        if let Some(totals) =
+            update_aggregate(&mut self.usage_queries, id, self.spec.shard_count, update)
+        {
+            self.actions
+                .push_back(VolumeAction::Usage { id, snapshots: totals.into_iter().collect() });
+        }
+    }
+
+    pub(super) fn handle_damage(
+        &mut self,
+        now: Instant,
+        shard: ShardIndex,
+        summary: &CheckSummary,
+    ) {
+        let CheckSummary { mismatch_count, repaired_count, .. } = *summary;
+        let offset =
+            self.list_mismatch_offsets(shard, summary).first().copied().unwrap_or_default();
+        let (kind, advice) = if repaired_count >= mismatch_count {
+            (
+                VolumeEventKind::CorruptionRepaired,
+                "`pipevol volume stats` shows which disk to check",
+            )
+        } else {
+            (
+                VolumeEventKind::DataLost,
+                "the others have no intact copy, so write them again or restore a backup",
+            )
+        };
+        if self
+            .damage_event_times
+            .get(&kind)
+            .is_none_or(|time| *time + DAMAGE_EVENT_INTERVAL <= now)
+        {
+            self.damage_event_times.insert(kind, now);
+            let message = format!(
+                "repaired {repaired_count} of {mismatch_count} damaged blocks from offset {offset}; {advice}"
+            );
+            self.emit_event(kind, message);
+        }
+    }
+
+    pub(super) fn advance_intent(&mut self, now: Instant) {
+        debug_assert!(matches!(self.phase, Phase::Serving));
+        let mut attempts = self.trackers.values().filter_map(|tracker| tracker.attempt.as_ref());
+        let is_joining = attempts.any(|attempt| attempt.stage >= Stage::Promoting);
+        match (&self.intent, self.spec.intent) {
+            (None, Some(intent))
+                if intent.id > self.committer.membership.completed_intent && !is_joining =>
+            {
+                self.intent =
+                    Some(RunningIntent { id: intent.id, sequenced_count: 0, durable_count: 0 });
+                self.broadcast_command(Command::ExecuteIntent(intent.action));
+            }
+            (&Some(RunningIntent { id, durable_count, .. }), _)
+                if durable_count == self.spec.shard_count && self.committer.is_idle() =>
+            {
+                self.propose_change(now, |membership| membership.completed_intent = id);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn clear_completed_intent(&mut self) {
+        self.intent.take_if(|intent| intent.id <= self.committer.membership.completed_intent);
+    }
+
+    fn list_mismatch_offsets(&self, shard: ShardIndex, summary: &CheckSummary) -> Vec<u64> {
+        let blocks = summary.mismatch_blocks.iter();
+        blocks
+            .map(|block| self.get_striping().to_volume_offset(shard, block * BLOCK_BYTES))
+            .collect()
+    }
+}

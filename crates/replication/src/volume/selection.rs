@@ -1,0 +1,93 @@
+//! Decides which replicas a takeover starts from.
+
+use pipevol_protocol::{Continuity, DiskId, Position};
+
+use crate::exchange::OpenedSummary;
+
+pub(super) enum Observation {
+    Unreached,
+    /// The disk is lost or the store is damaged.
+    Empty,
+    /// Fenced. One summary for each shard.
+    Opened(Vec<OpenedSummary>),
+}
+
+pub(super) struct ObservedReplica {
+    pub disk: DiskId,
+    pub is_member: bool,
+    pub observation: Observation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Obstacle {
+    /// These members may hold acknowledged writes that the reached ones lack.
+    Unreached(Vec<DiskId>),
+    /// Every member is empty or older than the watermark.
+    NoCurrentMember,
+}
+
+fn iter_opened(
+    replicas: &[ObservedReplica],
+) -> impl Iterator<Item = (&ObservedReplica, &[OpenedSummary])> {
+    replicas.iter().filter_map(|replica| match &replica.observation {
+        Observation::Opened(shards) => Some((replica, &shards[..])),
+        _ => None,
+    })
+}
+
+/// Returns a healthy set in which, for each shard, some replica has every flushed write.
+pub(super) fn select_healthy_set(
+    replicas: &[ObservedReplica],
+    watermarks: &[Position],
+) -> Result<Vec<DiskId>, Obstacle> {
+    let is_current = |shards: &[OpenedSummary]| {
+        shards.iter().all(|shard| !shard.lacks_durable_writes)
+            && shards.iter().zip(watermarks).all(|(shard, watermark)| shard.rank >= *watermark)
+    };
+    let (members, others): (Vec<_>, Vec<_>) = iter_opened(replicas)
+        .filter(|(_, shards)| is_current(shards))
+        .partition(|(replica, _)| replica.is_member);
+
+    let count_members = |least: Continuity| {
+        let is_proven = |shard: &OpenedSummary| shard.continuity >= least;
+        members.iter().filter(|(_, shards)| shards.iter().all(is_proven)).count()
+    };
+    // No write is acknowledged before the first watermarks are committed.
+    let may_omit_members = count_members(Continuity::Uninterrupted) >= 1
+        || count_members(Continuity::ProcessCrash) >= 2
+        || (watermarks.is_empty() && !members.is_empty());
+    let unreached: Vec<_> = replicas
+        .iter()
+        .filter(|replica| {
+            replica.is_member && matches!(replica.observation, Observation::Unreached)
+        })
+        .map(|replica| replica.disk)
+        .collect();
+    if !unreached.is_empty() && !may_omit_members {
+        return Err(Obstacle::Unreached(unreached));
+    }
+    if members.is_empty() {
+        return Err(Obstacle::NoCurrentMember);
+    }
+
+    // A complete replica that is ahead of every member has a longer prefix of the same log. That
+    // happens when the members lost power after its eviction, or when the metadata is old.
+    let is_ahead = |shards: &[OpenedSummary]| {
+        let exceeds_members =
+            |index: usize| members.iter().all(|member| member.1[index].rank < shards[index].rank);
+        shards.iter().all(|shard| shard.is_complete) && (0..shards.len()).any(exceeds_members)
+    };
+    let ahead = others.iter().filter(|(_, shards)| is_ahead(shards));
+    Ok(members.iter().chain(ahead).map(|(replica, _)| replica.disk).collect())
+}
+
+/// The most recent opened replica of each shard, whatever it lacks.
+pub(super) fn select_salvage_set(replicas: &[ObservedReplica], shard_count: usize) -> Vec<DiskId> {
+    let find_best =
+        |index: usize| iter_opened(replicas).max_by_key(|(_, shards)| shards[index].rank);
+    let mut disks: Vec<_> =
+        (0..shard_count).filter_map(find_best).map(|best| best.0.disk).collect();
+    disks.sort_unstable();
+    disks.dedup();
+    disks
+}

@@ -1,0 +1,165 @@
+//! Describes a volume to operators.
+
+use pipevol_protocol::{
+    DiskId, ReplicaDirective, ReplicaSpec, ReplicaState, ReplicaStatistics, ReplicaStatus,
+    ShardIndex, VolumeState, VolumeStatus,
+};
+
+use super::attempt::Stage;
+use super::selection::Obstacle;
+use super::{Phase, VolumeController};
+use crate::exchange::{Failure, PeerStatus};
+
+const SALVAGE_ADVICE: &str =
+    "`pipevol volume salvage` continues from the best remaining copy, and may lose writes";
+
+impl VolumeController {
+    pub fn get_status(&self) -> VolumeStatus {
+        let (state, reason) = match (self.describe_outage(), &self.phase) {
+            (Some(reason), _) => (VolumeState::Unavailable, Some(reason)),
+            (None, Phase::Serving) => match self.describe_degradation() {
+                Some(reason) => (VolumeState::Degraded, Some(reason)),
+                None => (VolumeState::Healthy, None),
+            },
+            (None, Phase::Stopping { .. } | Phase::Stopped) => {
+                (VolumeState::Unavailable, Some("the controller is stopping".to_owned()))
+            }
+            (None, _) => {
+                let reason = "the controller is taking over, which takes a few seconds";
+                (VolumeState::Unavailable, Some(reason.to_owned()))
+            }
+        };
+        let replicas =
+            self.spec.replicas.iter().map(|replica| self.get_replica_status(replica.disk));
+        VolumeStatus {
+            state,
+            reason,
+            revision: self.committer.membership.revision,
+            replicas: replicas.collect(),
+        }
+    }
+
+    /// Why requests stall until something outside this controller changes.
+    pub(super) fn describe_outage(&self) -> Option<String> {
+        let members = &self.committer.membership.healthy_set;
+        let is_dead = |disk: &DiskId| {
+            !matches!(self.find_failure(*disk), None | Some(Failure::Slow | Failure::Full))
+        };
+        let describe_wait = |disks: &[DiskId]| {
+            let causes: Vec<_> = disks.iter().map(|disk| self.describe_failure(*disk)).collect();
+            let causes = causes.join(", ");
+            format!(
+                "the latest writes may be only on {causes}; bring that back. If it is gone for good, {SALVAGE_ADVICE}"
+            )
+        };
+        let needs_manager = match &self.phase {
+            Phase::Fencing { obstacle: Some(Obstacle::Unreached(disks)), .. } => {
+                return Some(describe_wait(disks));
+            }
+            Phase::Fencing { obstacle: Some(Obstacle::NoCurrentMember), .. } => {
+                let nodes = self.join_node_names(members);
+                return Some(format!(
+                    "the data on {nodes} is missing, damaged or old; restore the original disk. Otherwise {SALVAGE_ADVICE}"
+                ));
+            }
+            Phase::Serving if members.iter().all(is_dead) => return Some(describe_wait(members)),
+            Phase::Serving => members.iter().any(is_dead),
+            Phase::Stopping { .. } | Phase::Stopped => false,
+            _ => true,
+        };
+        (needs_manager && self.committer.is_failing())
+            .then(|| "the controller cannot commit the healthy set; check the managers".to_owned())
+    }
+
+    fn describe_degradation(&self) -> Option<String> {
+        let members = &self.committer.membership.healthy_set;
+        let is_short = members.len() < self.spec.replica_count.into();
+        let replicas = self.spec.replicas.iter();
+        let causes: Vec<_> = replicas
+            .filter_map(|replica| match (members.contains(&replica.disk), self.find_failure(replica.disk)) {
+                (true, Some(Failure::Full)) => Some(format!(
+                    "the disk on {} is full, so writes fail; free space, trim, or delete snapshots",
+                    replica.node
+                )),
+                (true, Some(_)) => Some(format!("check {}", self.describe_failure(replica.disk))),
+                (false, _) if is_short => Some(self.describe_stale_replica(replica)),
+                _ => None,
+            })
+            .collect();
+        let summary = format!(
+            "{} of {} replicas are in the healthy set",
+            members.len(),
+            self.spec.replica_count
+        );
+        (is_short || !causes.is_empty()).then(|| [&[summary], &causes[..]].concat().join("; "))
+    }
+
+    fn describe_stale_replica(&self, replica: &ReplicaSpec) -> String {
+        let node = &replica.node;
+        match (self.get_attempt(replica.disk).map(|attempt| attempt.stage), replica.directive) {
+            (Some(stage), _) if stage >= Stage::Rebuilding => format!("{node} is rebuilding"),
+            (Some(Stage::Opened), _) => {
+                format!("{node} has failed repeatedly, and is rebuilt once it stays connected")
+            }
+            (_, ReplicaDirective::RebuildDeferred) => {
+                format!("{node} waits for its turn to rebuild")
+            }
+            (_, ReplicaDirective::Lost | ReplicaDirective::Retiring) => {
+                format!("the old replica on {node} is being replaced")
+            }
+            _ => format!(
+                "{} is rebuilt when it recovers, so check that node",
+                self.describe_failure(replica.disk)
+            ),
+        }
+    }
+
+    fn describe_failure(&self, disk: DiskId) -> String {
+        let failure =
+            self.find_failure(disk).or_else(|| self.trackers.get(&disk)?.last_failure.as_ref());
+        format!("{} ({})", self.get_node_name(disk), failure.unwrap_or(&Failure::Disconnected))
+    }
+
+    /// A current failure of a member, in any shard.
+    pub(super) fn find_failure(&self, disk: DiskId) -> Option<&Failure> {
+        self.iter_peer_statuses(disk).find_map(|(_, peer)| peer.failure.as_ref())
+    }
+
+    pub(super) fn get_node_name(&self, disk: DiskId) -> String {
+        self.find_replica(disk)
+            .map_or_else(|| format!("disk {disk}"), |replica| replica.node.clone())
+    }
+
+    pub(super) fn join_node_names(&self, disks: &[DiskId]) -> String {
+        disks.iter().map(|disk| self.get_node_name(*disk)).collect::<Vec<_>>().join(", ")
+    }
+
+    fn iter_peer_statuses(&self, disk: DiskId) -> impl Iterator<Item = (ShardIndex, &PeerStatus)> {
+        let statuses = self.get_striping().iter_shards().zip(&self.shard_statuses);
+        statuses.filter_map(move |(shard, status)| {
+            Some((shard, status.peers.iter().find(|peer| peer.disk == disk)?))
+        })
+    }
+
+    fn get_replica_status(&self, disk: DiskId) -> ReplicaStatus {
+        let mut statistics = ReplicaStatistics::default();
+        let mut rebuilt_block_count = 0;
+        for (shard, peer) in self.iter_peer_statuses(disk) {
+            statistics.used_bytes += peer.statistics.used_bytes;
+            statistics.lag_count += peer.statistics.lag_count;
+            statistics.copied_bytes += peer.statistics.copied_bytes;
+            statistics.checksum_error_count += peer.statistics.checksum_error_count;
+            rebuilt_block_count += peer.rebuild_cursor.min(self.count_shard_blocks(shard));
+        }
+        let (state, rebuild_percent) = match self.get_attempt(disk) {
+            _ if self.committer.is_member(disk) => (ReplicaState::Healthy, None),
+            Some(attempt) if attempt.stage >= Stage::Rebuilding => {
+                let percent = rebuilt_block_count * crate::striping::BLOCK_BYTES * 100
+                    / self.spec.size_bytes.max(1);
+                (ReplicaState::Rebuilding, Some(percent.min(99) as u8))
+            }
+            _ => (ReplicaState::Stale, None),
+        };
+        ReplicaStatus { disk, state, rebuild_percent, statistics }
+    }
+}

@@ -1,0 +1,208 @@
+//! Takeover: commit the owner, fence, wait out the old lease, commit the healthy set, reconcile,
+//! commit the watermarks, serve. A controller also takes over from itself when no member holds
+//! every acknowledged write.
+
+use std::time::Instant;
+
+use pipevol_protocol::{
+    DiskId, Epoch, Fence, Refusal, ReplicaDirective, StoreError, VolumeEventKind,
+};
+
+use super::attempt::Stage;
+use super::selection::{
+    Observation, ObservedReplica, Obstacle, select_healthy_set, select_salvage_set,
+};
+use super::{Phase, VolumeController};
+use crate::exchange::{Command, Failure};
+use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
+
+#[derive(Default)]
+pub(super) struct Reconciliation {
+    pub report_count: u16,
+    pub lost_write_count: usize,
+    is_salvage: bool,
+}
+
+impl VolumeController {
+    pub(super) fn restart_takeover(&mut self, start_at: Instant) {
+        tracing::debug!("takeover restarts");
+        self.suspend_shards();
+        self.phase = Phase::Acquiring { start_at };
+    }
+
+    /// A replica has seen `epoch` from another owner. If the volume is still assigned here and the
+    /// record has no such owner, the metadata is old, and the new epoch must exceed that one.
+    pub(super) fn handle_higher_fence(&mut self, now: Instant, epoch: Epoch) {
+        if self.has_served {
+            return self.relinquish_volume();
+        }
+        self.unexplained_fence = self.unexplained_fence.max(Some(epoch));
+        self.restart_takeover(now + MAX_REDIAL_INTERVAL);
+    }
+
+    pub(super) fn acquire_epoch(&mut self, now: Instant) {
+        let (owner, fence) = (self.committer.owner, self.unexplained_fence.unwrap_or_default());
+        self.committer.propose(now, |membership| {
+            (membership.epoch, membership.owner) = (membership.epoch.max(fence).successor(), owner);
+        });
+    }
+
+    pub(super) fn begin_epoch(&mut self, now: Instant) {
+        let fence = Fence { epoch: self.committer.membership.epoch, owner: self.committer.owner };
+        self.broadcast_command(Command::BeginEpoch(fence));
+        self.phase = Phase::Fencing { started_at: now, obstacle: None };
+    }
+
+    pub(super) fn advance_fencing(&mut self, now: Instant, started_at: Instant) {
+        let may_salvage = self.spec.salvage_count > self.committer.membership.salvage_count;
+        let mut has_every_answer = true;
+        for replica in self.spec.replicas.clone() {
+            if replica.directive != ReplicaDirective::Lost {
+                self.open_replica_if_due(now, &replica, may_salvage);
+                has_every_answer &= self.get_tracker(replica.disk).last_failure.is_some()
+                    || self
+                        .get_attempt(replica.disk)
+                        .is_some_and(|attempt| attempt.stage == Stage::Opened);
+            }
+        }
+        let attempts = self.trackers.values().filter_map(|tracker| tracker.attempt.as_ref());
+        let lease_expiry = attempts.map(|attempt| attempt.foreign_lease_expiry).max();
+        if !self.committer.is_idle()
+            || !(has_every_answer || self.wait_until(now, started_at + TAKEOVER_STALE_TIMEOUT))
+            || !self.wait_until(now, lease_expiry.unwrap_or(now))
+        {
+            return;
+        }
+
+        let replicas = self.observe_replicas();
+        let unreached =
+            replicas.iter().filter(|replica| matches!(replica.observation, Observation::Unreached));
+        let selection = match self.unexplained_fence {
+            // The recorded healthy set may be out of date, so any replica may be the latest.
+            Some(_) if unreached.clone().next().is_some() => {
+                Err(Obstacle::Unreached(unreached.clone().map(|replica| replica.disk).collect()))
+            }
+            _ => select_healthy_set(&replicas, &self.committer.membership.watermarks),
+        };
+        let is_incomplete =
+            selection.is_err() || unreached.clone().any(|replica| replica.is_member);
+        if is_incomplete && !self.wait_until(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
+            return;
+        }
+        let salvage_set = select_salvage_set(&replicas, self.spec.shard_count.into());
+        match selection {
+            Ok(healthy_set) => self.adopt_healthy_set(now, healthy_set, false),
+            Err(_) if may_salvage && !salvage_set.is_empty() => {
+                self.adopt_healthy_set(now, salvage_set, true)
+            }
+            Err(obstacle) => self.phase = Phase::Fencing { started_at, obstacle: Some(obstacle) },
+        }
+    }
+
+    fn observe_replicas(&self) -> Vec<ObservedReplica> {
+        let observe = |disk, directive| match self.trackers.get(&disk) {
+            Some(tracker)
+                if let Some(attempt) = &tracker.attempt
+                    && attempt.stage == Stage::Opened =>
+            {
+                Observation::Opened(attempt.summaries.iter().map(|(_, summary)| *summary).collect())
+            }
+            Some(tracker)
+                if let Some(Failure::Refused(Refusal::Store(StoreError::Damaged(_)))) =
+                    tracker.last_failure =>
+            {
+                Observation::Empty
+            }
+            _ if directive == ReplicaDirective::Lost => Observation::Empty,
+            _ => Observation::Unreached,
+        };
+        let placed = self.spec.replicas.iter().map(|replica| (replica.disk, replica.directive));
+        // The specification can be older than the membership.
+        let members = self.committer.membership.healthy_set.iter();
+        let unplaced = members.filter(|disk| self.find_replica(**disk).is_none());
+        placed
+            .chain(unplaced.map(|disk| (*disk, ReplicaDirective::Active)))
+            .map(|(disk, directive)| ObservedReplica {
+                disk,
+                is_member: self.committer.is_member(disk),
+                observation: observe(disk, directive),
+            })
+            .collect()
+    }
+
+    /// Reconciles `healthy_set` if it is the committed one. Otherwise commits it, after which the
+    /// selection is made again.
+    fn adopt_healthy_set(&mut self, now: Instant, healthy_set: Vec<DiskId>, is_salvage: bool) {
+        let committed_set = self.committer.membership.healthy_set.clone();
+        let omitted: Vec<_> =
+            committed_set.iter().filter(|disk| !healthy_set.contains(disk)).collect();
+        if !omitted.is_empty() || healthy_set.len() != committed_set.len() {
+            if healthy_set.iter().any(|disk| !committed_set.contains(disk)) {
+                tracing::debug!("takeover adopts a replica from outside the healthy set");
+            }
+            for disk in &omitted {
+                let tracker = self.get_tracker(**disk);
+                if tracker.attempt.as_ref().is_some_and(|attempt| attempt.stage == Stage::Opened) {
+                    tracker.last_failure = Some(Failure::Regressed);
+                }
+            }
+            return self.committer.propose(now, |membership| {
+                membership.eviction_count += omitted.len() as u64;
+                membership.healthy_set = healthy_set;
+            });
+        }
+        for (_, tracker) in self.trackers.iter_mut().filter(|(disk, _)| !healthy_set.contains(disk))
+        {
+            tracker.attempt = None;
+        }
+        self.broadcast_command(Command::Reconcile(healthy_set));
+        self.phase = Phase::Reconciling(Reconciliation { is_salvage, ..Default::default() });
+    }
+
+    pub(super) fn advance_reconciliation(&mut self, now: Instant) {
+        let Phase::Reconciling(Reconciliation { report_count, lost_write_count, is_salvage }) =
+            self.phase
+        else {
+            return;
+        };
+        if report_count < self.spec.shard_count || !self.committer.is_idle() {
+            return;
+        }
+        if self.committer.membership.watermarks != self.list_watermarks() {
+            let salvage_count = self.spec.salvage_count;
+            return self.propose_change(now, |membership| membership.salvage_count = salvage_count);
+        }
+
+        (self.phase, self.has_served, self.unexplained_fence) = (Phase::Serving, true, None);
+        for disk in self.committer.membership.healthy_set.clone() {
+            let tracker = self.get_tracker(disk);
+            (tracker.attempt, tracker.last_failure) = (None, None);
+        }
+        for shard in self.get_striping().iter_shards() {
+            // A random start lets the scrub cover the volume even if controllers restart often.
+            let scrub_start =
+                (self.committer.owner.0 % u128::from(self.count_shard_blocks(shard).max(1))) as u64;
+            self.send_command(
+                shard,
+                Command::Serve { scrub_start, shard_count: self.spec.shard_count },
+            );
+        }
+        let membership = &self.committer.membership;
+        let nodes = self.join_node_names(&membership.healthy_set);
+        let message = format!("serving in epoch {} from {nodes}", membership.epoch);
+        self.emit_event(VolumeEventKind::TakeoverCompleted, message);
+        if is_salvage {
+            let message = format!(
+                "salvaged from {nodes}; recent writes and snapshots may be missing, so check the data"
+            );
+            self.emit_event(VolumeEventKind::VolumeSalvaged, message);
+        }
+        if lost_write_count > 0 {
+            let message = format!(
+                "every healthy replica lost {lost_write_count} unflushed writes; the next flush fails, \
+                 and their blocks return I/O errors until they are written again"
+            );
+            self.emit_event(VolumeEventKind::DataLost, message);
+        }
+    }
+}
