@@ -1,1 +1,13 @@
 //! Event loop, sockets, disks and fault injection.
+
+mod buffer_pool;
+mod event_loop;
+mod network;
+
+pub use event_loop::*;
+pub use network::*;
+
+/// Locks `mutex`, whose data must be valid even if another thread panicked while holding it.
+fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

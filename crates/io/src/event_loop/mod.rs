@@ -1,0 +1,40 @@
+//! The threads of the data path. Each runs many [`Task`]s, and is their single owner.
+
+mod context;
+mod mailbox;
+mod pool;
+mod scheduler;
+mod timers;
+
+use std::time::Instant;
+
+pub use context::{Context, Registration};
+pub use mailbox::Mailbox;
+pub use pool::{EventLoop, EventLoopPool};
+
+/// A state machine and its sockets.
+///
+/// A task gets a turn after it is spawned, when a message arrives, when one of its sockets becomes
+/// ready, and at its deadline. It may also get spurious turns. A turn handles every queued message
+/// and then calls `run_turn`. A panic drops the task and closes its mailbox; other tasks continue.
+pub trait Task: 'static {
+    type Message: Send + 'static;
+
+    /// `now` was read after `message` was sent.
+    fn handle_message(&mut self, now: Instant, message: Self::Message);
+
+    /// Does a bounded amount of work, such as one read from each socket.
+    fn run_turn(&mut self) -> Turn;
+}
+
+/// When a task needs its next turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// At the next event, and no later than the deadline.
+    Wait(Option<Instant>),
+    /// After the other ready tasks. Readiness is edge-triggered, so a task must yield if it intends
+    /// to read from a socket that is still readable.
+    Yield,
+    /// Never: drop the task.
+    Exit,
+}

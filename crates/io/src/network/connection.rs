@@ -1,0 +1,63 @@
+//! A buffered byte stream on an event loop.
+
+use std::io;
+
+use mio::Interest;
+
+use super::{ReceiveBuffer, SendQueue, Stream};
+use crate::{Context, Registration};
+
+/// In each turn, the owning task calls `receive` once, parses `input`, fills `output` and calls
+/// `flush`. It then yields if `is_readable`. To pause reading, it neither receives nor yields.
+pub struct Connection {
+    pub input: ReceiveBuffer,
+    pub output: SendQueue,
+    stream: Registration<Stream>,
+    /// A Unix socket reports that it is writable whenever its peer reads, so a permanent interest
+    /// would cost one wake-up for each reply.
+    has_write_interest: bool,
+}
+
+impl Connection {
+    pub fn new(context: &Context, stream: Stream) -> io::Result<Self> {
+        Ok(Self {
+            input: ReceiveBuffer::default(),
+            output: SendQueue::default(),
+            stream: context.register_source(stream, Interest::READABLE)?,
+            has_write_interest: false,
+        })
+    }
+
+    /// Whether `receive` would make a system call.
+    pub fn is_readable(&self) -> bool {
+        self.stream.is_readable()
+    }
+
+    /// Makes at most one bounded read into `input`, and returns its length. The end of the stream
+    /// is an `UnexpectedEof` error.
+    pub fn receive(&mut self) -> io::Result<usize> {
+        if !self.is_readable() {
+            return Ok(0);
+        }
+        let transfer = self.input.receive_from(&mut self.stream.source)?;
+        if transfer.is_exhausted {
+            self.stream.clear_readable();
+        }
+        Ok(transfer.byte_count)
+    }
+
+    /// Sends `output` until the socket is full. The task gets a turn when the rest can be sent.
+    pub fn flush(&mut self) -> io::Result<()> {
+        while self.output.queued_bytes() > 0 && self.stream.is_writable() {
+            if self.output.send_to(&mut self.stream.source)?.is_exhausted {
+                self.stream.clear_writable();
+            }
+        }
+        let is_blocked = !self.stream.is_writable();
+        if std::mem::replace(&mut self.has_write_interest, is_blocked) != is_blocked {
+            let both = Interest::READABLE | Interest::WRITABLE;
+            self.stream.set_interest(if is_blocked { both } else { Interest::READABLE })?;
+        }
+        Ok(())
+    }
+}

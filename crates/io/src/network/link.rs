@@ -1,0 +1,128 @@
+//! The framed connection between a controller and a replica.
+
+use std::io;
+use std::net::SocketAddr;
+use std::task::Poll;
+
+use bytes::Bytes;
+use pipevol_protocol::{Frame, FrameError, Message, parse_frame_length};
+use tokio::task::JoinSet;
+
+use super::handshake::{self, HandshakeError, LinkCredentials};
+use super::{Connection, SendQueue, Stream};
+use crate::Context;
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error(transparent)]
+    Handshake(#[from] HandshakeError),
+}
+
+/// Opens links. The handshakes run on Tokio, off the data path.
+#[derive(Clone)]
+pub struct LinkConnector {
+    credentials: LinkCredentials,
+    runtime: tokio::runtime::Handle,
+}
+
+impl LinkConnector {
+    /// Must be called within a Tokio runtime.
+    pub fn new(credentials: LinkCredentials) -> Self {
+        Self { credentials, runtime: tokio::runtime::Handle::current() }
+    }
+
+    /// The link queues frames at once. [`Link::receive`] reports a failure to connect.
+    pub fn connect(&self, context: &Context, address: SocketAddr) -> Link {
+        let mut handshake = JoinSet::new();
+        let connected = handshake::connect_stream(address, self.credentials.clone());
+        handshake.spawn_on(connected, &self.runtime);
+        // The next `receive` registers the task for the handshake's result.
+        context.get_waker().wake_by_ref();
+        let state =
+            State::Connecting { context: context.clone(), handshake, output: SendQueue::default() };
+        Link { state, payload: Vec::new() }
+    }
+}
+
+/// In each turn, the owning task calls `receive` once, `poll_frame` until it returns `None`,
+/// `queue_frame` for its output, and `flush`. It then yields if `is_readable`. It drops the link
+/// after any error.
+pub struct Link {
+    state: State,
+    /// Reused by `queue_frame`.
+    payload: Vec<Bytes>,
+}
+
+enum State {
+    Connecting {
+        context: Context,
+        /// Holds one task, and aborts it when the link is dropped.
+        handshake: JoinSet<Result<Stream, HandshakeError>>,
+        output: SendQueue,
+    },
+    Connected(Connection),
+}
+
+impl Link {
+    /// Wraps a stream from a [`super::LinkListener`].
+    pub fn new(context: &Context, stream: Stream) -> io::Result<Self> {
+        Ok(Self { state: State::Connected(Connection::new(context, stream)?), payload: Vec::new() })
+    }
+
+    pub fn is_readable(&self) -> bool {
+        matches!(&self.state, State::Connected(connection) if connection.is_readable())
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        let (State::Connecting { output, .. } | State::Connected(Connection { output, .. })) =
+            &self.state;
+        output.queued_bytes()
+    }
+
+    /// Makes at most one bounded read.
+    pub fn receive(&mut self) -> Result<(), LinkError> {
+        match &mut self.state {
+            State::Connected(connection) => drop(connection.receive()?),
+            State::Connecting { context, handshake, output } => {
+                let mut task_context = std::task::Context::from_waker(context.get_waker());
+                if let Poll::Ready(Some(result)) = handshake.poll_join_next(&mut task_context) {
+                    let stream = result.map_err(io::Error::other)??;
+                    let mut connection = Connection::new(context, stream)?;
+                    connection.output = std::mem::take(output);
+                    self.state = State::Connected(connection);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the next frame that has been received completely.
+    pub fn poll_frame<M: Message>(&mut self) -> Result<Option<Frame<M>>, LinkError> {
+        let State::Connected(Connection { input, .. }) = &mut self.state else { return Ok(None) };
+        let Some(frame_bytes) = parse_frame_length(input.peek_bytes())? else { return Ok(None) };
+        if input.peek_bytes().len() < frame_bytes {
+            input.reserve_message(frame_bytes);
+            return Ok(None);
+        }
+        Ok(Some(Frame::decode(input.take_bytes(frame_bytes))?))
+    }
+
+    pub fn queue_frame<M: Message>(&mut self, frame: Frame<M>) {
+        let (State::Connecting { output, .. } | State::Connected(Connection { output, .. })) =
+            &mut self.state;
+        output.push_encoded(|head| frame.encode(head, &mut self.payload));
+        self.payload.drain(..).for_each(|bytes| output.push_bytes(bytes));
+    }
+
+    /// Sends the queued frames until the socket is full.
+    pub fn flush(&mut self) -> Result<(), LinkError> {
+        if let State::Connected(connection) = &mut self.state {
+            connection.flush()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! The only module that moves bytes through a data-path socket.
+
+#![allow(unsafe_code)]
+
+use std::io::{self, IoSlice};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use bytes::BytesMut;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags};
+
+/// A connected TCP or Unix socket whose handshake is complete. It can move between threads.
+///
+/// Only the stream decides whether its socket is exhausted, so it is free to buffer or transform
+/// the bytes.
+#[derive(Debug)]
+pub struct Stream {
+    socket: OwnedFd,
+}
+
+pub(super) struct Transfer {
+    pub byte_count: usize,
+    /// Another call would transfer nothing until the next readiness event.
+    pub is_exhausted: bool,
+}
+
+impl Transfer {
+    /// A short transfer on a stream socket proves exhaustion (see epoll(7)), which saves the call
+    /// that would return `EAGAIN`.
+    fn new(result: Result<usize, Errno>, requested_bytes: usize) -> io::Result<Self> {
+        let byte_count = if result == Err(Errno::AGAIN) { 0 } else { result? };
+        Ok(Self { byte_count, is_exhausted: byte_count < requested_bytes })
+    }
+}
+
+impl Stream {
+    pub fn from_tcp(socket: tokio::net::TcpStream) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        // Detects a peer that disappeared while the connection was idle.
+        rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
+        Ok(Self { socket: socket.into_std()?.into() })
+    }
+
+    pub fn from_unix(socket: tokio::net::UnixStream) -> io::Result<Self> {
+        Ok(Self { socket: socket.into_std()?.into() })
+    }
+
+    /// Appends at most `limit_bytes`, which must be positive, to the spare capacity of `buffer`.
+    /// The end of the stream is an `UnexpectedEof` error.
+    pub(super) fn receive(
+        &mut self,
+        buffer: &mut BytesMut,
+        limit_bytes: usize,
+    ) -> io::Result<Transfer> {
+        let spare = &mut buffer.spare_capacity_mut()[..limit_bytes];
+        let result = rustix::net::recv(&self.socket, spare, RecvFlags::DONTWAIT)
+            .map(|((initialized, _), _)| initialized.len());
+        if result == Ok(0) {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed by peer"));
+        }
+        let transfer = Transfer::new(result, limit_bytes)?;
+        // SAFETY: `recv` initialized the first `byte_count` bytes of the spare capacity.
+        unsafe { buffer.set_len(buffer.len() + transfer.byte_count) };
+        Ok(transfer)
+    }
+
+    pub(super) fn send(&mut self, slices: &[IoSlice<'_>]) -> io::Result<Transfer> {
+        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+        let result = match slices {
+            [slice] => rustix::net::send(&self.socket, slice, flags),
+            _ => rustix::net::sendmsg(
+                &self.socket,
+                slices,
+                &mut SendAncillaryBuffer::default(),
+                flags,
+            ),
+        };
+        Transfer::new(result, slices.iter().map(|slice| slice.len()).sum())
+    }
+}
+
+impl AsFd for Stream {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
