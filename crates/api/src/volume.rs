@@ -136,6 +136,7 @@ pub struct VolumeStatistics {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReplicaStatistics {
     pub node: String,
+    pub disk: DiskId,
     pub state: ReplicaState,
     #[serde(flatten)]
     pub statistics: ReplicaStatistics,

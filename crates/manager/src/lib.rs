@@ -1,1 +1,3 @@
 //! Placement and repair rules, metadata store and HTTP API.
+
+pub mod rules;

@@ -1,0 +1,232 @@
+//! Exports of volumes and snapshots, and the choice of a volume's controller node.
+
+use std::time::Instant;
+
+use pipevol_api::{
+    ApiError, AttachRequest, Attachment, ErrorCode, EventKind, ExportSpec, ExportState, Frontend,
+    NodeRole, require_loopback,
+};
+use pipevol_protocol::{View, VolumeId};
+
+use super::records::{ExportRecord, NodeMode, VolumeRecord};
+use super::state::Volume;
+use super::{Manager, Outcome};
+
+const MAX_EXPORTS_PER_VOLUME: usize = 64;
+const MAX_URI_LENGTH: usize = 2048;
+
+impl ExportRecord {
+    pub fn create_attached_error(&self, refused_action: &str) -> ApiError {
+        let kind = if self.spec.view == View::Head { "volume" } else { "snapshot" };
+        let name = &self.spec.name;
+        ErrorCode::FailedPrecondition.with_message(format!(
+            "cannot {refused_action} while {name} is attached; run `pipevol {kind} detach {name}` first"
+        ))
+    }
+}
+
+impl Volume {
+    fn get_export_state(&self, id: u64) -> Option<&ExportState> {
+        Some(
+            &self.observation.as_ref()?.report.exports.iter().find(|export| export.id == id)?.state,
+        )
+    }
+}
+
+impl Manager {
+    pub(super) fn attach_view(
+        &mut self,
+        now: Instant,
+        id: VolumeId,
+        view: View,
+        request: &AttachRequest,
+    ) -> Result<(), ApiError> {
+        let record = &self.volumes[&id].record;
+        if view == View::Head && record.is_reverting() {
+            return Err(ErrorCode::Pending
+                .with_message(format!("volume {} is being reverted; try again", record.name)));
+        }
+        let controller = self.choose_attach_node(record, request)?;
+        let is_moving = controller != record.controller;
+        let existing = record.find_export(view).map(|export| &export.spec);
+        let spec = build_export_spec(record, view, request, is_moving)?;
+        if existing == Some(&spec) && !is_moving {
+            return Ok(());
+        }
+        if !request.force && (existing.is_some() || (is_moving && !record.exports.is_empty())) {
+            let difference = if is_moving { "" } else { " with another frontend or address" };
+            return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "{} is attached on node {}{difference}; detach it first, or pass --force to \
+                 disconnect its clients",
+                existing.unwrap_or(&record.exports[0].spec).name,
+                record.controller
+            )));
+        }
+        if existing.is_none() && record.exports.len() >= MAX_EXPORTS_PER_VOLUME {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "volume {} has the maximum of {MAX_EXPORTS_PER_VOLUME} exports; detach a snapshot first",
+                record.name
+            )));
+        }
+        if is_moving {
+            self.move_controller(now, id, controller, "an attach request chose that node");
+        }
+        self.get_volume_mut(id).export_failure = None;
+        self.update_volume(id, |record| {
+            let spec = ExportSpec { id: record.allocate_id(), ..spec };
+            record.exports.retain(|export| export.spec.view != view);
+            record.exports.push(ExportRecord { spec, uri: None });
+        });
+        self.notify_controller(id);
+        Ok(())
+    }
+
+    pub(super) fn get_attach_outcome(
+        &self,
+        now: Instant,
+        volume: &Volume,
+        view: View,
+    ) -> Result<Outcome, ApiError> {
+        let VolumeRecord { name, controller, .. } = &volume.record;
+        let create_error = |reason: &str| {
+            ErrorCode::FailedPrecondition
+                .with_message(format!("node {controller} cannot export volume {name}: {reason}"))
+        };
+        let export = volume.record.find_export(view).ok_or_else(|| {
+            create_error(volume.export_failure.as_deref().unwrap_or("another request detached it"))
+        })?;
+        self.require_available(now, volume)?;
+        match volume.get_export_state(export.spec.id) {
+            Some(ExportState::Listening { uri }) => Ok(Outcome::Attachment(Attachment {
+                uri: uri.clone(),
+                controller: controller.clone(),
+            })),
+            Some(ExportState::Failed { reason }) => Err(create_error(reason)),
+            None => Err(ErrorCode::Pending
+                .with_message(format!("node {controller} has not started the export yet"))),
+        }
+    }
+
+    pub(super) fn detach_view(&mut self, id: VolumeId, view: View) {
+        if self.volumes[&id].record.find_export(view).is_some() {
+            self.update_volume(id, |record| {
+                record.exports.retain(|export| export.spec.view != view)
+            });
+            self.notify_controller(id);
+            self.queue_repair(id);
+        }
+    }
+
+    /// Stores new URIs, and undoes each attach whose export failed before it ever listened.
+    pub(super) fn record_export_states(&mut self, id: VolumeId) {
+        for index in (0..self.volumes[&id].record.exports.len()).rev() {
+            let volume = self.get_volume_mut(id);
+            let export = &volume.record.exports[index];
+            match volume.get_export_state(export.spec.id) {
+                Some(ExportState::Listening { uri })
+                    if export.uri.as_ref() != Some(uri) && uri.len() <= MAX_URI_LENGTH =>
+                {
+                    let uri = uri.clone();
+                    self.update_volume(id, |record| record.exports[index].uri = Some(uri));
+                }
+                Some(ExportState::Failed { reason }) if export.uri.is_none() => {
+                    let view = export.spec.view;
+                    volume.export_failure = Some(reason.clone());
+                    self.detach_view(id, view);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// An attached volume never moves by itself, because its clients are on its controller's host.
+    pub(super) fn relocate_detached_volume(&mut self, now: Instant, id: VolumeId) {
+        if !self.volumes[&id].record.exports.is_empty() {
+            return;
+        }
+        match self.choose_controller() {
+            Ok(node) => {
+                self.move_controller(now, id, node, "its node is down, draining or removed")
+            }
+            Err(_) => drop(self.blocked_volumes.insert(id)),
+        }
+    }
+
+    fn choose_attach_node(
+        &self,
+        record: &VolumeRecord,
+        request: &AttachRequest,
+    ) -> Result<String, ApiError> {
+        let Some(name) = &request.node else {
+            let current = &self.nodes[&record.controller];
+            let should_move = match record.exports.is_empty() {
+                true => !current.accepts_volumes(),
+                false => request.force && !current.is_up(),
+            };
+            let alternative = should_move.then(|| self.choose_controller().ok()).flatten();
+            return Ok(alternative.unwrap_or_else(|| record.controller.clone()));
+        };
+        let node = self.find_node(name)?;
+        let problem = if *name == record.controller {
+            return Ok(name.clone());
+        } else if node.record.role != NodeRole::Controller {
+            "is not a controller node"
+        } else if node.session.is_none() {
+            "is down"
+        } else if node.record.mode != NodeMode::Active {
+            "is cordoned"
+        } else {
+            return Ok(name.clone());
+        };
+        Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "node {name} {problem}; choose another from `pipevol node list`"
+        )))
+    }
+
+    fn move_controller(&mut self, now: Instant, id: VolumeId, node: String, cause: &str) {
+        self.notify_controller(id);
+        let volume = self.get_volume_mut(id);
+        (volume.observation, volume.unavailable_since) = (None, now);
+        let VolumeRecord { name, controller, .. } = &volume.record;
+        let message = format!(
+            "the controller of volume {name} moves from node {controller} to {node}: {cause}"
+        );
+        self.record_event(now, EventKind::ControllerMoved, Some(id), Some(&node), message);
+        self.reconfigure_volume(now, id, |record| {
+            record.controller = node;
+            record.exports.iter_mut().for_each(|export| export.uri = None);
+        });
+    }
+}
+
+/// The export that `request` asks for. It has the id of the view's existing export, if any.
+fn build_export_spec(
+    record: &VolumeRecord,
+    view: View,
+    request: &AttachRequest,
+    is_moving: bool,
+) -> Result<ExportSpec, ApiError> {
+    let existing = record.find_export(view).map(|export| &export.spec);
+    let frontend = request.frontend.or(existing.map(|spec| spec.frontend)).unwrap_or_default();
+    let inherited = existing.filter(|spec| !is_moving && spec.frontend == frontend);
+    let listen = request.listen.or(inherited.and_then(|spec| spec.listen));
+    if let Some(address) = listen {
+        require_loopback(address)?;
+        if frontend != Frontend::Nbd || address.port() == 0 {
+            return Err(ErrorCode::InvalidArgument.with_message(format!(
+                "invalid --listen {address}: it needs the nbd frontend, and a port other than 0 so \
+                 that the URI survives a restart"
+            )));
+        }
+    }
+    let snapshot = record.snapshots.iter().find(|snapshot| view == View::Snapshot(snapshot.id));
+    let suffix = snapshot.map(|snapshot| format!("@{}", snapshot.name)).unwrap_or_default();
+    Ok(ExportSpec {
+        id: existing.map_or(0, |spec| spec.id),
+        name: format!("{}{suffix}", record.name),
+        view,
+        snapshot_size_bytes: snapshot.map(|snapshot| snapshot.size_bytes),
+        frontend,
+        listen,
+    })
+}

@@ -1,0 +1,131 @@
+//! Follows each disk as it is added, wiped, moved to another node or returned.
+
+use std::time::Instant;
+
+use pipevol_api::{DiskReport, EventKind};
+use pipevol_protocol::DiskId;
+
+use super::Manager;
+use super::records::DiskRecord;
+use super::state::Disk;
+
+impl Manager {
+    pub(super) fn apply_disk_reports(
+        &mut self,
+        now: Instant,
+        name: &str,
+        reports: Vec<DiskReport>,
+    ) {
+        let earlier_deletions = self.list_deletions(&self.nodes[name]);
+        for id in self.nodes[name].disks.clone() {
+            if !reports.iter().any(|report| report.id == id) {
+                self.set_disk_report(id, None);
+            }
+        }
+        self.track_disk_conflict(now, name, &reports);
+        for report in reports {
+            if self.find_other_owner(name, report.id).is_none() {
+                self.locate_disk(now, name, &report);
+                self.set_disk_report(report.id, Some(report));
+            }
+        }
+        if self.list_deletions(&self.nodes[name]) != earlier_deletions {
+            self.notify_node(name);
+        }
+    }
+
+    pub(super) fn mark_disk_lost(&mut self, id: DiskId) {
+        let record = &self.disks[&id].record;
+        if !record.is_lost {
+            self.store_disk(DiskRecord { is_lost: true, ..record.clone() });
+        }
+    }
+
+    /// Another node that reports the disk, as happens when a data directory is copied.
+    fn find_other_owner(&self, name: &str, id: DiskId) -> Option<&str> {
+        let disk = self.disks.get(&id)?;
+        (disk.is_reachable() && disk.record.node != name).then_some(&disk.record.node)
+    }
+
+    fn track_disk_conflict(&mut self, now: Instant, name: &str, reports: &[DiskReport]) {
+        let message = reports.iter().find_map(|report| {
+            let owner = self.find_other_owner(name, report.id)?;
+            Some(format!(
+                "disk {:?} on node {name} is ignored because node {owner} has a disk with the same \
+                 id; if it is a copy, empty the directory",
+                report.path
+            ))
+        });
+        let Some(session) = &mut self.get_node_mut(name).session else { return };
+        let is_new = session.conflicting_disks.is_none();
+        session.conflicting_disks = message.is_some().then(|| reports.to_vec());
+        if let Some(message) = message.filter(|_| is_new) {
+            self.write_queue.start_group();
+            self.record_event(now, EventKind::DiskError, None, Some(name), message);
+        }
+    }
+
+    fn locate_disk(&mut self, now: Instant, name: &str, report: &DiskReport) {
+        let (id, path) = (report.id, &report.path);
+        let record = DiskRecord { id, node: name.into(), path: path.clone(), is_lost: false };
+        let previous = self.disks.get(&id).map(|disk| &disk.record);
+        if previous == Some(&record) {
+            return;
+        }
+        let was_lost = previous.map(|previous| previous.is_lost);
+        self.write_queue.start_group();
+        // A disk that only moved here says nothing about the one that it displaced.
+        if was_lost != Some(false) {
+            self.mark_displaced_disks_lost(now, &record);
+        }
+        self.store_disk(record);
+        if was_lost == Some(true) {
+            let message = format!("lost disk {id} is back at {path:?} on node {name}");
+            self.record_event(now, EventKind::DiskReturned, None, Some(name), message);
+        }
+    }
+
+    fn mark_displaced_disks_lost(&mut self, now: Instant, replacement: &DiskRecord) {
+        let DiskRecord { node, path, .. } = replacement;
+        for id in self.nodes[node].disks.clone() {
+            let disk = &self.disks[&id];
+            if disk.record.path == *path && !disk.record.is_lost && !disk.is_reachable() {
+                let message = format!(
+                    "disk {id} at {path:?} on node {node} was wiped or replaced, and its {} \
+                     replicas will be rebuilt; if it is only unmounted, mount it and restart the \
+                     node",
+                    disk.volumes.len()
+                );
+                self.mark_disk_lost(id);
+                self.record_event(now, EventKind::DiskLost, None, Some(node), message);
+            }
+        }
+    }
+
+    fn store_disk(&mut self, record: DiskRecord) {
+        let id = record.id;
+        self.write_queue.put_record(&record);
+        let disk = self.disks.entry(id).or_insert_with(|| Disk::new(record.clone()));
+        let previous = std::mem::replace(&mut disk.record, record.clone());
+        self.get_node_mut(&previous.node).disks.remove(&id);
+        self.get_node_mut(&record.node).disks.insert(id);
+        for volume in self.disks[&id].volumes.clone() {
+            self.notify_controller(volume);
+            self.queue_repair(volume);
+        }
+    }
+
+    fn set_disk_report(&mut self, id: DiskId, report: Option<DiskReport>) {
+        let disk = self.get_disk_mut(id);
+        let was_reachable = disk.is_reachable();
+        disk.report = report;
+        if was_reachable != disk.is_reachable() {
+            for volume in disk.volumes.clone() {
+                self.restart_grace_period(volume, id);
+                self.queue_repair(volume);
+            }
+            self.withdraw_deletions(id);
+        }
+        self.rank_disk(id);
+    }
+}

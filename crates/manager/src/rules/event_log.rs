@@ -1,0 +1,75 @@
+//! The bounded, persistent history of the cluster.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+
+use pipevol_api::{Event, EventKind, EventQuery, MAX_PAGE_LENGTH};
+
+use super::write_queue::WriteQueue;
+
+/// Audit events and other events are each kept up to this count, so that the events of a large
+/// failure cannot displace the audit trail.
+const MAX_RETAINED_EVENTS: usize = 10_000;
+
+#[derive(Default)]
+pub(super) struct EventLog {
+    events: BTreeMap<u64, Event>,
+    audit_ids: VecDeque<u64>,
+    other_ids: VecDeque<u64>,
+    /// The request id and message of each audit event. An audit event is stored atomically with
+    /// its request's effect, so any later leader recognizes a repeated request.
+    executed_requests: BTreeSet<(String, String)>,
+}
+
+impl EventLog {
+    pub fn get_next_id(&self) -> u64 {
+        self.events.last_key_value().map_or(1, |(id, _)| id + 1)
+    }
+
+    pub fn contains_request(&self, request_id: &str, message: &str) -> bool {
+        self.executed_requests.contains(&(request_id.into(), message.into()))
+    }
+
+    pub fn insert_event(&mut self, event: Event) {
+        if let Some(request_id) = &event.request_id {
+            self.executed_requests.insert((request_id.clone(), event.message.clone()));
+        }
+        self.get_ids_mut(event.kind).push_back(event.id);
+        self.events.insert(event.id, event);
+    }
+
+    pub fn append_event(&mut self, event: Event, write_queue: &mut WriteQueue) {
+        let ids = self.get_ids_mut(event.kind);
+        if ids.len() >= MAX_RETAINED_EVENTS
+            && let Some(oldest) = ids.pop_front().and_then(|id| self.events.remove(&id))
+        {
+            write_queue.delete_record(&oldest);
+            if let Some(request_id) = oldest.request_id {
+                self.executed_requests.remove(&(request_id, oldest.message));
+            }
+        }
+        tracing::info!(volume = event.volume, node = event.node, "{}", event.message);
+        write_queue.put_record(&event);
+        self.insert_event(event);
+    }
+
+    pub fn list_events(&self, query: &EventQuery) -> Vec<Event> {
+        let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH).min(MAX_PAGE_LENGTH);
+        let start = query.after.map_or(Bound::Unbounded, Bound::Excluded);
+        let matches = self.events.range((start, Bound::Unbounded)).map(|(_, event)| event);
+        let matches = matches.filter(|event| {
+            (query.volume.is_none() || query.volume == event.volume)
+                && (query.node.is_none() || query.node == event.node)
+        });
+        if query.after.is_some() {
+            return matches.take(limit).cloned().collect();
+        }
+        let mut newest: Vec<Event> = matches.rev().take(limit).cloned().collect();
+        newest.reverse();
+        newest
+    }
+
+    fn get_ids_mut(&mut self, kind: EventKind) -> &mut VecDeque<u64> {
+        if kind == EventKind::Audit { &mut self.audit_ids } else { &mut self.other_ids }
+    }
+}

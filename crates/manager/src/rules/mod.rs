@@ -1,0 +1,240 @@
+//! The decisions of the leading manager, without I/O.
+
+mod assignments;
+mod attachment;
+mod commands;
+mod disks;
+mod event_log;
+mod node_commands;
+mod placement;
+mod queries;
+mod rebalance;
+mod rebuilds;
+mod records;
+mod repair;
+mod sessions;
+mod snapshots;
+mod state;
+mod tombstones;
+mod views;
+mod volume_commands;
+mod write_queue;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use pipevol_api::{Event, EventKind, ManagerPolicy};
+use pipevol_protocol::{ClusterId, DiskId, VolumeId};
+
+pub use self::commands::{Command, NodeAction, Operation, Outcome, SnapshotAction, VolumeAction};
+use self::event_log::EventLog;
+use self::rebuilds::Rebuild;
+use self::records::Record;
+pub use self::records::{DecodeError, Records, prepare_restored_records};
+use self::state::{Disk, Node, Volume};
+use self::tombstones::Tombstone;
+pub use self::views::Page;
+use self::write_queue::WriteQueue;
+pub use self::write_queue::{MAX_BATCH_BYTES, MAX_BATCH_WRITES, WriteBatch, Writes, split_writes};
+
+/// The period of the checks that depend only on time.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Changes within this interval share one pass of repair and rebuild admission.
+const SCHEDULING_INTERVAL: Duration = Duration::from_millis(50);
+/// Running nodes find a new leader within this time.
+const WARM_UP_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct ManagerOptions {
+    pub cluster_id: ClusterId,
+    /// The name of this manager's node.
+    pub name: String,
+    /// Not 0, and different for each `Manager` of a cluster.
+    pub term: u64,
+    pub policy: ManagerPolicy,
+    /// The wall clock at creation. It is used for timestamps and the age of tombstones.
+    pub unix_time_ms: u64,
+}
+
+/// The state of the cluster during one term of leadership.
+///
+/// A call changes the state in memory at once, and queues the matching writes. The driver must:
+///
+/// - store each [`Self::poll_write_batch`] atomically and in order, and discard the `Manager` if
+///   another one has written to the store;
+/// - hold each result, those of reads included, until the stored batches reach the
+///   [`Self::get_write_count`] that followed the call;
+/// - call [`Self::handle_timeout`] at [`Self::poll_timeout`];
+/// - send [`Self::get_assignments`] to each node that [`Self::poll_changed_node`] names.
+pub struct Manager {
+    options: ManagerOptions,
+    started_at: Instant,
+    swept_at: Instant,
+    scheduled_at: Instant,
+    needs_scheduling: bool,
+    /// An instant, and the Unix time in milliseconds at that instant.
+    wall_clock: (Instant, u64),
+    write_queue: WriteQueue,
+    event_log: EventLog,
+
+    nodes: BTreeMap<String, Node>,
+    disks: BTreeMap<DiskId, Disk>,
+    volumes: BTreeMap<VolumeId, Box<Volume>>,
+    volume_ids: BTreeMap<String, VolumeId>,
+    tombstones: BTreeMap<(DiskId, VolumeId), Tombstone>,
+    /// One for each placed replica outside its volume's healthy set.
+    rebuilds: BTreeMap<(VolumeId, DiskId), Rebuild>,
+
+    /// The disks that accept new replicas.
+    disks_by_load: BTreeSet<(placement::DiskRank, DiskId)>,
+    /// The controller nodes that accept new volumes, by volume count.
+    controllers_by_load: BTreeSet<(usize, String)>,
+    /// The volumes whose placement must be checked again, by the size of their healthy set.
+    repair_queue: BTreeSet<(usize, VolumeId)>,
+    /// The volumes that wait for a disk or a controller node to become eligible.
+    blocked_volumes: BTreeSet<VolumeId>,
+    /// The stored nodes that have sent no report in this term.
+    unreported_nodes: BTreeSet<String>,
+    changed_nodes: BTreeSet<String>,
+}
+
+impl Manager {
+    /// Starts a term from the contents of the metadata store.
+    pub fn new(
+        options: ManagerOptions,
+        records: &Records,
+        now: Instant,
+    ) -> Result<Self, DecodeError> {
+        let mut manager = Self {
+            started_at: now,
+            swept_at: now,
+            scheduled_at: now,
+            needs_scheduling: false,
+            wall_clock: (now, options.unix_time_ms),
+            options,
+            write_queue: WriteQueue::default(),
+            event_log: EventLog::default(),
+            nodes: BTreeMap::new(),
+            disks: BTreeMap::new(),
+            volumes: BTreeMap::new(),
+            volume_ids: BTreeMap::new(),
+            tombstones: BTreeMap::new(),
+            rebuilds: BTreeMap::new(),
+            disks_by_load: BTreeSet::new(),
+            controllers_by_load: BTreeSet::new(),
+            repair_queue: BTreeSet::new(),
+            blocked_volumes: BTreeSet::new(),
+            unreported_nodes: BTreeSet::new(),
+            changed_nodes: BTreeSet::new(),
+        };
+        for record in records::decode_records(records)? {
+            manager.load_record(now, record);
+        }
+        let name = manager.options.name.clone();
+        let message = format!("manager {name} is the leader");
+        manager.record_event(now, EventKind::LeaderElected, None, Some(&name), message);
+        Ok(manager)
+    }
+
+    fn load_record(&mut self, now: Instant, record: Record) {
+        match record {
+            Record::Node(record) => {
+                if !record.is_removed() {
+                    self.unreported_nodes.insert(record.name.clone());
+                }
+                self.nodes.insert(record.name.clone(), Node::new(record, now));
+            }
+            Record::Disk(record) => {
+                self.get_node_mut(&record.node).disks.insert(record.id);
+                self.disks.insert(record.id, Disk::new(record));
+            }
+            Record::Volume(record) => self.insert_volume(now, *record),
+            Record::Tombstone(record) => {
+                self.tombstones.insert((record.disk, record.volume), Tombstone::new(record));
+            }
+            Record::Event(event) => self.event_log.insert_event(event),
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        let sweep_at = self.swept_at + SWEEP_INTERVAL;
+        if self.needs_scheduling || !self.repair_queue.is_empty() {
+            sweep_at.min(self.scheduled_at + SCHEDULING_INTERVAL)
+        } else {
+            sweep_at
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if now < self.poll_timeout() {
+            return;
+        }
+        if let Some(delay) = now.checked_duration_since(self.swept_at + SWEEP_INTERVAL) {
+            self.swept_at = now;
+            self.expire_sessions(now, delay);
+            self.expire_queries(now);
+            self.age_rebuilds();
+            self.sweep_tombstones(now);
+            self.rebalance_replicas(now);
+        }
+        self.drain_repair_queue(now);
+        self.admit_rebuilds(now);
+        (self.scheduled_at, self.needs_scheduling) = (now, false);
+    }
+
+    pub fn poll_write_batch(&mut self) -> Option<WriteBatch> {
+        self.write_queue.pop_batch()
+    }
+
+    /// The number of writes that this term has queued.
+    pub fn get_write_count(&self) -> u64 {
+        self.write_queue.get_write_count()
+    }
+
+    /// A node whose assignments have changed.
+    pub fn poll_changed_node(&mut self) -> Option<String> {
+        self.changed_nodes.pop_first()
+    }
+
+    /// Whether running nodes may still appear to be down because the term has just started.
+    pub fn is_warming_up(&self, now: Instant) -> bool {
+        !self.unreported_nodes.is_empty() && now < self.started_at + WARM_UP_DURATION
+    }
+
+    pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {
+        self.wall_clock = (now, unix_time_ms);
+    }
+
+    fn get_unix_time_ms(&self, now: Instant) -> u64 {
+        self.wall_clock.1 + now.duration_since(self.wall_clock.0).as_millis() as u64
+    }
+
+    fn get_node_timeout(&self) -> Duration {
+        Duration::from_millis(self.options.policy.node_timeout_ms)
+    }
+
+    fn get_replacement_grace(&self) -> Duration {
+        Duration::from_millis(self.options.policy.replacement_grace_ms)
+    }
+
+    fn record_event(
+        &mut self,
+        now: Instant,
+        kind: EventKind,
+        volume: Option<VolumeId>,
+        node: Option<&str>,
+        message: String,
+    ) {
+        let event = Event {
+            id: self.event_log.get_next_id(),
+            time_ms: self.get_unix_time_ms(now),
+            kind,
+            volume: volume.and_then(|id| Some(self.volumes.get(&id)?.record.name.clone())),
+            node: node.map(String::from),
+            message,
+            actor: None,
+            request_id: None,
+        };
+        self.event_log.append_event(event, &mut self.write_queue);
+    }
+}

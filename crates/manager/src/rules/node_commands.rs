@@ -1,0 +1,198 @@
+//! Cordons, drains and removes nodes, and sets their faults.
+
+use std::time::Instant;
+
+use pipevol_api::{ApiError, DrainProgress, ErrorCode, FaultSettings, NodeRole};
+
+use super::records::{NodeMode, VolumeRecord};
+use super::state::Node;
+use super::{Manager, NodeAction, Outcome};
+
+const MAX_FAULT_DURATION_US: u64 = 86_400_000_000;
+
+impl Manager {
+    pub fn get_drain_progress(&self, name: &str) -> Result<DrainProgress, ApiError> {
+        let node = self.find_node(name)?;
+        if node.record.mode != NodeMode::Draining {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "node {name} is not draining; run `pipevol node drain {name}`"
+            )));
+        }
+        let volumes = self.list_node_volumes(node);
+        let blocked_reason = self.find_controller_obstacle(node).or_else(|| {
+            volumes.difference(&node.volumes).map(|id| &self.volumes[id]).find_map(|volume| {
+                let unavailability = self.require_available(self.swept_at, volume).err();
+                let unavailability =
+                    unavailability.filter(|error| error.code != ErrorCode::Pending);
+                volume.placement_refusal.clone().or(unavailability.map(|error| error.message))
+            })
+        });
+        Ok(DrainProgress { remaining_count: volumes.len(), blocked_reason })
+    }
+
+    pub(super) fn execute_node_action(
+        &mut self,
+        now: Instant,
+        name: &str,
+        action: &NodeAction,
+    ) -> Result<(), ApiError> {
+        let node = self.find_node(name)?;
+        let (verb, obstacle) = match action {
+            NodeAction::Drain => ("drain", self.find_drain_obstacle(node)),
+            NodeAction::Remove => ("remove", self.find_removal_obstacle(node)),
+            NodeAction::SetFaults(faults) => {
+                validate_faults(faults)?;
+                ("set the faults of", find_fault_obstacle(node, faults).map(String::from))
+            }
+            NodeAction::Cordon | NodeAction::Uncordon | NodeAction::DeleteOrphans => ("", None),
+        };
+        if let Some(obstacle) = obstacle {
+            return Err(ErrorCode::FailedPrecondition
+                .with_message(format!("cannot {verb} node {name}: {obstacle}")));
+        }
+        match action {
+            NodeAction::Cordon if node.record.mode == NodeMode::Draining => {}
+            NodeAction::Cordon => self.set_node_mode(name, NodeMode::Cordoned),
+            NodeAction::Uncordon => self.set_node_mode(name, NodeMode::Active),
+            NodeAction::Drain => self.set_node_mode(name, NodeMode::Draining),
+            NodeAction::Remove => self.remove_node(now, name),
+            NodeAction::DeleteOrphans => self.delete_orphans(now, name),
+            NodeAction::SetFaults(faults) => {
+                self.update_node(name, |record| record.faults = *faults);
+                self.notify_node(name);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_node_outcome(
+        &self,
+        name: &str,
+        action: &NodeAction,
+    ) -> Result<Outcome, ApiError> {
+        match action {
+            NodeAction::Cordon | NodeAction::Uncordon => self.get_node(name).map(Outcome::Node),
+            NodeAction::Drain => self.get_drain_progress(name).map(Outcome::Drain),
+            NodeAction::Remove => Ok(Outcome::Done),
+            NodeAction::DeleteOrphans | NodeAction::SetFaults(_) => {
+                let node = self.find_node(name)?;
+                if let NodeAction::SetFaults(faults) = action
+                    && let Some(obstacle) = find_fault_obstacle(node, faults)
+                {
+                    let message = format!("node {name} has not confirmed its faults: {obstacle}");
+                    return Err(ErrorCode::FailedPrecondition.with_message(message));
+                }
+                node.require_applied(node.assignments_counter).map(|()| Outcome::Done)
+            }
+        }
+    }
+
+    fn set_node_mode(&mut self, name: &str, mode: NodeMode) {
+        self.update_node(name, |record| record.mode = mode);
+        self.review_node(name);
+    }
+
+    fn remove_node(&mut self, now: Instant, name: &str) {
+        self.end_session(now, name);
+        self.unreported_nodes.remove(name);
+        self.update_node(name, |record| record.min_serial = record.serial + 1);
+        self.set_node_mode(name, NodeMode::Removed);
+        self.nodes[name].disks.clone().into_iter().for_each(|disk| self.mark_disk_lost(disk));
+        self.notify_node(name);
+    }
+
+    fn delete_orphans(&mut self, now: Instant, name: &str) {
+        for disk in self.nodes[name].disks.clone() {
+            for volume in self.list_orphans(&self.disks[&disk]) {
+                self.write_queue.start_group();
+                self.create_tombstone(now, disk, volume);
+            }
+        }
+    }
+
+    /// The volumes that have a member on `node`, and no reachable member elsewhere.
+    fn list_last_copies(&self, node: &Node) -> Vec<&VolumeRecord> {
+        let is_last_copy = |record: &&VolumeRecord| {
+            let members = record.membership.healthy_set.iter().map(|disk| &self.disks[disk]);
+            let (local, remote): (Vec<_>, Vec<_>) =
+                members.partition(|disk| disk.record.node == node.record.name);
+            local.iter().any(|disk| !disk.record.is_lost)
+                && !remote.iter().any(|disk| disk.is_reachable())
+        };
+        self.list_node_volumes(node)
+            .iter()
+            .map(|id| &self.volumes[id].record)
+            .filter(is_last_copy)
+            .collect()
+    }
+
+    /// A drain copies a last replica elsewhere, so it is refused only if nothing can take the copy.
+    fn find_drain_obstacle(&self, node: &Node) -> Option<String> {
+        let record = self.list_last_copies(node).into_iter().find(|record| {
+            let placed = record.iter_disks().filter(|disk| self.disks[disk].is_reachable());
+            let eligible = self.disks_by_load.iter().map(|(_, disk)| *disk);
+            placed.chain(eligible).all(|disk| node.disks.contains(&disk))
+        })?;
+        Some(format!(
+            "it holds the last healthy replica of volume {}, and no other node can take a copy; \
+             start or add a replica node first",
+            record.name
+        ))
+    }
+
+    fn find_removal_obstacle(&self, node: &Node) -> Option<String> {
+        if node.record.role == NodeRole::Manager && node.is_up() {
+            return Some("it is a running manager; stop it first".into());
+        }
+        self.find_controller_obstacle(node).or_else(|| {
+            Some(format!(
+                "it holds the last healthy replica of volume {}; wait until another replica is \
+                 healthy, drain the node, or salvage or delete the volume",
+                self.list_last_copies(node).first()?.name
+            ))
+        })
+    }
+
+    /// Why some volume's controller cannot leave `node`.
+    fn find_controller_obstacle(&self, node: &Node) -> Option<String> {
+        let mut exports = node.volumes.iter().flat_map(|id| &self.volumes[id].record.exports);
+        if let Some(export) = exports.next() {
+            return Some(format!(
+                "{} is attached on the node; detach it, or attach it to another node with --force",
+                export.spec.name
+            ));
+        }
+        let has_alternative =
+            self.controllers_by_load.iter().any(|(_, name)| *name != node.record.name);
+        (!node.volumes.is_empty() && !has_alternative)
+            .then(|| "no other controller node can take its volumes; start or uncordon one".into())
+    }
+}
+
+/// Faults can be cleared on a node that is down, so that a node that is cut off returns without them.
+fn find_fault_obstacle(node: &Node, faults: &FaultSettings) -> Option<&'static str> {
+    match &node.session {
+        _ if node.record.role != NodeRole::Replica => Some("only replica nodes have disks"),
+        Some(session) if session.has_reported && !session.allows_fault_injection => Some(
+            "fault injection is disabled; start the cluster with --fault-injection, or set \
+             fault_injection = true in the node's config",
+        ),
+        None if *faults != FaultSettings::default() => Some("it is down; start it first"),
+        _ => None,
+    }
+}
+
+fn validate_faults(faults: &FaultSettings) -> Result<(), ApiError> {
+    let (stall_us, period_us) =
+        faults.stall.map_or((0, 1), |stall| (stall.duration_us, stall.period_us));
+    let problem = if !(0.0..=1.0).contains(&faults.io_error_rate) {
+        format!("the I/O error rate must be from 0 to 1, not {}", faults.io_error_rate)
+    } else if period_us == 0 {
+        "the stall period (--every) must be above 0".into()
+    } else if faults.latency_us.max(stall_us).max(period_us) > MAX_FAULT_DURATION_US {
+        "the latency, stall duration and stall period must each be at most 24 hours".into()
+    } else {
+        return Ok(());
+    };
+    Err(ErrorCode::InvalidArgument.with_message(problem))
+}

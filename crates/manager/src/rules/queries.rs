@@ -1,0 +1,122 @@
+//! Requests that a volume's controller answers: verify and snapshot usage. They are not stored,
+//! and last only while a client polls them.
+
+use std::time::{Duration, Instant};
+
+use pipevol_api::{ApiError, ErrorCode, Query, QueryKind, QueryResult, SnapshotInfo};
+use pipevol_protocol::{VerifyReport, VolumeId};
+
+use super::Manager;
+use super::state::Node;
+
+const MAX_QUERIES_PER_VOLUME: usize = 8;
+/// A query that no client has polled for this long is cancelled.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long, snapshots are listed without their space.
+const USAGE_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(super) struct ActiveQuery {
+    kind: QueryKind,
+    started_at: Instant,
+    polled_at: Instant,
+}
+
+impl Node {
+    pub fn list_queries(&self, volume: VolumeId) -> Vec<Query> {
+        let queries = self.queries.range((volume, 0)..=(volume, u64::MAX));
+        queries.map(|((_, id), query)| Query { id: *id, kind: query.kind }).collect()
+    }
+}
+
+impl Manager {
+    /// Starts a comparison of the replicas. Repeat the call with the same random `query_id` while
+    /// it gives [`ErrorCode::Pending`].
+    pub fn poll_verify(
+        &mut self,
+        now: Instant,
+        name: &str,
+        query_id: u64,
+    ) -> Result<VerifyReport, ApiError> {
+        let volume = self.find_volume(name)?;
+        self.require_available(now, volume)?;
+        let reason = match self.poll_query(
+            now,
+            volume.record.id,
+            Query { id: query_id, kind: QueryKind::Verify },
+        )? {
+            QueryResult::Verified(report) => return Ok(report),
+            QueryResult::Failed(reason) => reason,
+            QueryResult::Usage(_) => "the request id is in use by another request".into(),
+        };
+        Err(ErrorCode::FailedPrecondition
+            .with_message(format!("cannot verify volume {name}: {reason}")))
+    }
+
+    /// Lists the snapshots with their space, and is repeated like [`Self::poll_verify`].
+    pub fn poll_snapshot_list(
+        &mut self,
+        now: Instant,
+        name: &str,
+        query_id: u64,
+    ) -> Result<Vec<SnapshotInfo>, ApiError> {
+        let volume = self.find_volume(name)?;
+        let id = volume.record.id;
+        let mut usage = None;
+        if volume.is_available()
+            && !volume.record.snapshots.is_empty()
+            && let QueryResult::Usage(entries) =
+                self.poll_query(now, id, Query { id: query_id, kind: QueryKind::Usage })?
+        {
+            usage = Some(std::collections::BTreeMap::from_iter(entries));
+        }
+        let record = &self.volumes[&id].record;
+        let snapshots = record.iter_ready_snapshots().map(|snapshot| SnapshotInfo {
+            used_bytes: usage.as_ref().and_then(|usage| usage.get(&snapshot.id).copied()),
+            ..record.describe_snapshot(snapshot)
+        });
+        Ok(snapshots.collect())
+    }
+
+    pub(super) fn expire_queries(&mut self, now: Instant) {
+        let mut changed_nodes = Vec::new();
+        for (name, node) in &mut self.nodes {
+            let expired =
+                node.queries.extract_if(.., |_, query| now - query.polled_at >= IDLE_TIMEOUT);
+            changed_nodes.extend((expired.count() > 0).then(|| name.clone()));
+        }
+        for name in changed_nodes {
+            self.notify_node(&name);
+        }
+    }
+
+    fn poll_query(
+        &mut self,
+        now: Instant,
+        id: VolumeId,
+        query: Query,
+    ) -> Result<QueryResult, ApiError> {
+        let volume = &self.volumes[&id];
+        let controller = volume.record.controller.clone();
+        let mut results = volume.get_report().into_iter().flat_map(|report| &report.query_results);
+        let mut result = results.find(|(id, _)| *id == query.id).map(|(_, result)| result.clone());
+        let node = self.get_node_mut(&controller);
+        let key = (id, query.id);
+        if let Some(active) = node.queries.get_mut(&key) {
+            active.polled_at = now;
+            if active.kind == QueryKind::Usage && now - active.started_at >= USAGE_TIMEOUT {
+                result.get_or_insert(QueryResult::Usage(Vec::new()));
+            }
+            if result.is_some() {
+                node.queries.remove(&key);
+                self.notify_node(&controller);
+            }
+        } else if result.is_none() && node.list_queries(id).len() < MAX_QUERIES_PER_VOLUME {
+            node.queries
+                .insert(key, ActiveQuery { kind: query.kind, started_at: now, polled_at: now });
+            self.notify_node(&controller);
+        }
+        result.ok_or_else(|| {
+            ErrorCode::Pending.with_message(format!("node {controller} has not answered yet"))
+        })
+    }
+}

@@ -1,0 +1,97 @@
+//! Moves replicas from the most loaded disks to the least loaded ones.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use pipevol_protocol::{DiskId, VolumeId};
+
+use super::Manager;
+
+/// How many disks at each end of the load order one sweep considers.
+const MAX_TARGET_DISKS: usize = 64;
+const MAX_SOURCE_DISKS: usize = 16;
+/// Disks whose loads differ by less than this part of the higher one are balanced.
+const TOLERANCE_DIVISOR: u64 = 10;
+
+impl Manager {
+    pub(super) fn rebalance_replicas(&mut self, now: Instant) {
+        if !self.options.policy.rebalancing || self.is_repair_under_way() {
+            return;
+        }
+        let mut rebuild_counts = BTreeMap::<String, usize>::new();
+        for (_, disk) in self.rebuilds.keys() {
+            *rebuild_counts.entry(self.disks[disk].record.node.clone()).or_default() += 1;
+        }
+        // Half of the rebuild capacity stays free for failures.
+        let limit = self.options.policy.max_rebuilds_per_node.div_ceil(2);
+        let targets = self.disks_by_load.iter().take(MAX_TARGET_DISKS).map(|(_, disk)| *disk);
+        for target in Vec::from_iter(targets) {
+            let node = self.get_disk_node(target);
+            if now - node.state_changed_at < self.get_replacement_grace() {
+                continue;
+            }
+            let rebuild_count = rebuild_counts.entry(node.record.name.clone()).or_default();
+            while *rebuild_count < limit
+                && let Some((id, source)) = self.find_move(target)
+            {
+                *rebuild_count += 1;
+                self.start_move(now, id, source, target);
+            }
+        }
+    }
+
+    fn is_repair_under_way(&self) -> bool {
+        self.rebuilds.keys().any(|(id, disk)| {
+            let volume = &self.volumes[id];
+            self.disks[disk].is_reachable()
+                && volume.is_available()
+                && !self.has_exceeded_grace_period(*id, *disk)
+                && self.count_copies(&volume.record) < volume.record.replica_count.into()
+        })
+    }
+
+    /// A move must leave the source at least as loaded as the target even if the volume is full,
+    /// so that no later move reverses it.
+    fn find_move(&self, target: DiskId) -> Option<(VolumeId, DiskId)> {
+        let target_disk = &self.disks[&target];
+        let target_load = target_disk.indexed_rank?.load;
+        for (rank, source) in self.disks_by_load.iter().rev().take(MAX_SOURCE_DISKS) {
+            let difference = rank.load.saturating_sub(target_load);
+            if difference <= rank.load / TOLERANCE_DIVISOR {
+                break;
+            }
+            let source_disk = &self.disks[source];
+            let id = source_disk.volumes.iter().find(|id| {
+                let size_bytes = self.volumes[id].record.size_bytes;
+                let max_shift = source_disk.get_max_replica_load(size_bytes)
+                    + target_disk.get_max_replica_load(size_bytes);
+                max_shift <= difference && self.can_move_replica(**id, *source, target)
+            });
+            if let Some(id) = id {
+                return Some((*id, *source));
+            }
+        }
+        None
+    }
+
+    fn can_move_replica(&self, id: VolumeId, source: DiskId, target: DiskId) -> bool {
+        let volume = &self.volumes[&id];
+        let record = &volume.record;
+        let peers: Vec<DiskId> = record.iter_disks().filter(|disk| *disk != source).collect();
+        record.replicas.len() == usize::from(record.replica_count)
+            && self.can_place_replica(record, &peers, target)
+            && self.is_healthy(volume)
+    }
+
+    fn start_move(&mut self, now: Instant, id: VolumeId, source: DiskId, target: DiskId) {
+        self.write_queue.start_group();
+        self.reconfigure_volume(now, id, |record| {
+            record
+                .replicas
+                .iter_mut()
+                .for_each(|replica| replica.is_moving = replica.disk == source);
+        });
+        let purpose = format!("to reduce the load of node {}", self.disks[&source].record.node);
+        self.place_replica(now, id, target, &purpose);
+    }
+}

@@ -1,0 +1,153 @@
+//! Admits rebuilds under per-node limits, and times the grace period of stale replicas.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::{DiskId, ReplicaState, VolumeId};
+
+use super::state::Volume;
+use super::{Manager, SWEEP_INTERVAL};
+
+/// An admitted rebuild that does not run for this long yields to the waiting ones.
+const START_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A placed replica outside the healthy set.
+pub(super) struct Rebuild {
+    is_admitted: bool,
+    /// When the rebuild was last queued, admitted or seen running.
+    active_at: Instant,
+    /// It has been admitted before, and did not finish.
+    was_admitted: bool,
+    /// The total time for which the replica itself prevented its rebuild.
+    failed_duration: Duration,
+}
+
+/// For each node, the number of admitted rebuilds that write to it and that may read from it.
+#[derive(Default)]
+struct RebuildLoad<'a> {
+    target_counts: BTreeMap<&'a str, usize>,
+    source_counts: BTreeMap<&'a str, usize>,
+}
+
+impl<'a> RebuildLoad<'a> {
+    fn has_capacity(&self, target: &str, sources: &[&str], limit: usize) -> bool {
+        self.target_counts.get(target).is_none_or(|count| *count < limit)
+            && sources
+                .iter()
+                .all(|node| self.source_counts.get(node).is_none_or(|count| *count < limit))
+    }
+
+    fn add_rebuild(&mut self, target: &'a str, sources: &[&'a str]) {
+        *self.target_counts.entry(target).or_default() += 1;
+        sources.iter().for_each(|node| *self.source_counts.entry(node).or_default() += 1);
+    }
+}
+
+impl Volume {
+    fn is_rebuilding(&self, disk: DiskId) -> bool {
+        self.get_replica_status(disk).is_some_and(|status| status.state == ReplicaState::Rebuilding)
+    }
+}
+
+impl Manager {
+    /// Makes `rebuilds` match the volume's record.
+    pub(super) fn track_rebuilds(&mut self, now: Instant, id: VolumeId) {
+        let record = &self.volumes[&id].record;
+        let needs_rebuild = |disk: DiskId| record.is_placed(disk) && !record.is_member(disk);
+        let range = (id, DiskId(0))..=(id, DiskId(u128::MAX));
+        self.rebuilds.extract_if(range, |(_, disk), _| !needs_rebuild(*disk)).for_each(drop);
+        for disk in record.iter_disks().filter(|disk| needs_rebuild(*disk)) {
+            self.rebuilds.entry((id, disk)).or_insert(Rebuild {
+                is_admitted: false,
+                active_at: now,
+                was_admitted: false,
+                failed_duration: Duration::ZERO,
+            });
+        }
+    }
+
+    pub(super) fn is_rebuild_deferred(&self, id: VolumeId, disk: DiskId) -> bool {
+        self.rebuilds.get(&(id, disk)).is_some_and(|rebuild| !rebuild.is_admitted)
+    }
+
+    pub(super) fn has_exceeded_grace_period(&self, id: VolumeId, disk: DiskId) -> bool {
+        let rebuild = self.rebuilds.get(&(id, disk));
+        rebuild.is_some_and(|rebuild| rebuild.failed_duration > self.get_replacement_grace())
+    }
+
+    pub(super) fn restart_grace_period(&mut self, id: VolumeId, disk: DiskId) {
+        if let Some(rebuild) = self.rebuilds.get_mut(&(id, disk)) {
+            (rebuild.failed_duration, rebuild.was_admitted) = (Duration::ZERO, false);
+        }
+    }
+
+    /// Time counts only while the volume is available, because a replacement needs a source. An
+    /// outage of the whole cluster, or of the manager's own network, therefore replaces nothing.
+    pub(super) fn age_rebuilds(&mut self) {
+        let (grace, now) = (self.get_replacement_grace(), self.swept_at);
+        let mut expired_volumes = Vec::new();
+        for ((id, disk), rebuild) in &mut self.rebuilds {
+            let volume = &self.volumes[id];
+            let is_stalled = rebuild.is_admitted
+                && now - rebuild.active_at >= SWEEP_INTERVAL
+                && !volume.is_rebuilding(*disk);
+            let is_failing = is_stalled || !self.disks[disk].is_reachable();
+            if is_failing && volume.is_available() && rebuild.failed_duration <= grace {
+                rebuild.failed_duration += SWEEP_INTERVAL;
+                expired_volumes.extend((rebuild.failed_duration > grace).then_some(*id));
+            }
+        }
+        expired_volumes.into_iter().for_each(|id| self.queue_repair(id));
+    }
+
+    pub(super) fn admit_rebuilds(&mut self, now: Instant) {
+        let selected = self.select_rebuilds(now);
+        let mut changed_volumes = Vec::new();
+        for (key, rebuild) in &mut self.rebuilds {
+            let active_at = selected.get(key);
+            if std::mem::replace(&mut rebuild.is_admitted, active_at.is_some())
+                != active_at.is_some()
+            {
+                changed_volumes.push(key.0);
+            }
+            if let Some(active_at) = active_at {
+                (rebuild.active_at, rebuild.was_admitted) = (*active_at, true);
+            }
+        }
+        changed_volumes.into_iter().for_each(|id| self.notify_controller(id));
+    }
+
+    /// The rebuilds that may run, each with its new `active_at`. Those that are under way
+    /// continue, and the remaining capacity goes to the volumes with the fewest copies.
+    fn select_rebuilds(&self, now: Instant) -> BTreeMap<(VolumeId, DiskId), Instant> {
+        let mut candidates = Vec::new();
+        for (&(id, disk), rebuild) in &self.rebuilds {
+            let volume = &self.volumes[&id];
+            if !self.disks[&disk].is_reachable() || !volume.is_available() {
+                continue;
+            }
+            let is_running = volume.is_rebuilding(disk);
+            let active_at = if is_running { now } else { rebuild.active_at };
+            let is_starting = rebuild.is_admitted && now - active_at < START_TIMEOUT;
+            let is_waiting = !is_running && !is_starting;
+            let priority = (rebuild.was_admitted, self.count_copies(&volume.record));
+            candidates.push((is_waiting, priority, active_at, id, disk));
+        }
+        candidates.sort_unstable();
+
+        let limit = self.options.policy.max_rebuilds_per_node;
+        let get_node_name = |disk: &DiskId| self.disks[disk].record.node.as_str();
+        let mut load = RebuildLoad::default();
+        let mut selected = BTreeMap::new();
+        for (is_waiting, _, active_at, id, disk) in candidates {
+            let members = &self.volumes[&id].record.membership.healthy_set;
+            let sources: Vec<&str> = members.iter().map(get_node_name).collect();
+            let target = get_node_name(&disk);
+            if !is_waiting || load.has_capacity(target, &sources, limit) {
+                load.add_rebuild(target, &sources);
+                selected.insert((id, disk), if is_waiting { now } else { active_at });
+            }
+        }
+        selected
+    }
+}

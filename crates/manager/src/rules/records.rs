@@ -1,0 +1,276 @@
+//! What the metadata store holds: one JSON value for each node, disk, volume, tombstone and event.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::PathBuf;
+
+use pipevol_api::{
+    Event, ExportSpec, FailureDomain, FaultSettings, NodeRole, Registration, VolumeLimits,
+};
+use pipevol_protocol::{
+    CatalogChange, DiskId, Intent, IntentAction, Membership, Revision, SnapshotId, View, VolumeId,
+};
+use serde::{Deserialize, Serialize};
+
+/// More ids than a volume allocates between a backup and its restore.
+const RESTORED_ID_GAP: u64 = 1 << 32;
+
+/// The keys and values of the metadata store.
+pub type Records = BTreeMap<String, String>;
+
+#[derive(Debug, thiserror::Error)]
+#[error("metadata record {key:?} is invalid: {reason}")]
+pub struct DecodeError {
+    pub key: String,
+    pub reason: String,
+}
+
+pub(super) trait StoredRecord: Serialize {
+    fn get_key(&self) -> String;
+
+    fn encode_value(&self) -> String {
+        serde_json::to_string(self).expect("records hold only values that arrived as JSON")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum NodeMode {
+    Active,
+    Cordoned,
+    Draining,
+    /// The record remains to revoke the node's credential.
+    Removed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct NodeRecord {
+    pub name: String,
+    pub role: NodeRole,
+    pub mode: NodeMode,
+    /// The highest credential serial that the node has registered with.
+    pub serial: u64,
+    /// Credentials with a lower serial are revoked.
+    pub min_serial: u64,
+    pub registration: Registration,
+    pub faults: FaultSettings,
+}
+
+impl NodeRecord {
+    pub fn is_removed(&self) -> bool {
+        self.mode == NodeMode::Removed
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct DiskRecord {
+    pub id: DiskId,
+    pub node: String,
+    pub path: PathBuf,
+    /// Its path was found empty or its node was removed. Cleared if the disk is reported again.
+    pub is_lost: bool,
+}
+
+/// The only thing that allows a store to be deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct TombstoneRecord {
+    pub disk: DiskId,
+    pub volume: VolumeId,
+    pub created_at_ms: u64,
+    /// The node may have received the order, in this term or an earlier one.
+    pub was_ordered: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct VolumeRecord {
+    pub id: VolumeId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub shard_count: u16,
+    pub replica_count: u8,
+    pub io_timeout_ms: u64,
+    pub failure_domain: FailureDomain,
+    pub limits: VolumeLimits,
+    pub controller: String,
+    /// In order of placement.
+    pub replicas: Vec<ReplicaRecord>,
+    pub membership: Membership,
+    /// The revision that named the current owner. A status below it is from an earlier owner.
+    pub takeover_revision: Revision,
+    /// The revision at which a commit was last refused for naming a replica that is not placed.
+    pub refused_revision: Option<Revision>,
+    pub salvage_count: u64,
+    /// The source of a clone whose stores do not exist yet. It has no replicas until they do.
+    pub clone_source: Option<VolumeId>,
+    pub exports: Vec<ExportRecord>,
+    /// Oldest first, including those that an intent is creating or deleting.
+    pub snapshots: Vec<SnapshotRecord>,
+    pub intents: VecDeque<Intent>,
+    /// Intents, snapshots and exports share one sequence of ids.
+    pub last_id: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ReplicaRecord {
+    pub disk: DiskId,
+    /// Rebalancing has placed a replacement.
+    pub is_moving: bool,
+}
+
+impl ReplicaRecord {
+    pub fn new(disk: DiskId) -> Self {
+        Self { disk, is_moving: false }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ExportRecord {
+    pub spec: ExportSpec,
+    /// Absent until the controller first reports that the export listens.
+    pub uri: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct SnapshotRecord {
+    pub id: SnapshotId,
+    pub name: String,
+    pub created_at_ms: u64,
+    pub size_bytes: u64,
+}
+
+impl VolumeRecord {
+    pub fn get_next_id(&self) -> u64 {
+        self.last_id.max(self.membership.completed_intent.0).saturating_add(1)
+    }
+
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id = self.get_next_id();
+        self.last_id
+    }
+
+    pub fn iter_disks(&self) -> impl DoubleEndedIterator<Item = DiskId> + '_ {
+        self.replicas.iter().map(|replica| replica.disk)
+    }
+
+    pub fn is_placed(&self, disk: DiskId) -> bool {
+        self.iter_disks().any(|placed| placed == disk)
+    }
+
+    pub fn is_member(&self, disk: DiskId) -> bool {
+        self.membership.healthy_set.contains(&disk)
+    }
+
+    pub fn find_export(&self, view: View) -> Option<&ExportRecord> {
+        self.exports.iter().find(|export| export.spec.view == view)
+    }
+
+    pub fn is_pending(&self, change: CatalogChange) -> bool {
+        self.intents.iter().any(|intent| intent.action == IntentAction::ChangeCatalog(change))
+    }
+
+    pub fn is_reverting(&self) -> bool {
+        self.intents.iter().any(|intent| {
+            matches!(intent.action, IntentAction::ChangeCatalog(CatalogChange::Revert(_)))
+        })
+    }
+}
+
+impl StoredRecord for NodeRecord {
+    fn get_key(&self) -> String {
+        format!("nodes/{}", self.name)
+    }
+}
+
+impl StoredRecord for DiskRecord {
+    fn get_key(&self) -> String {
+        format!("disks/{}", self.id)
+    }
+}
+
+impl StoredRecord for VolumeRecord {
+    fn get_key(&self) -> String {
+        format!("volumes/{}", self.id)
+    }
+}
+
+impl StoredRecord for TombstoneRecord {
+    fn get_key(&self) -> String {
+        format!("tombstones/{}/{}", self.disk, self.volume)
+    }
+}
+
+impl StoredRecord for Event {
+    fn get_key(&self) -> String {
+        format!("events/{:020}", self.id)
+    }
+}
+
+pub(super) enum Record {
+    Node(NodeRecord),
+    Disk(DiskRecord),
+    Volume(Box<VolumeRecord>),
+    Tombstone(TombstoneRecord),
+    Event(Event),
+}
+
+/// Decodes all records, and orders each after those that it refers to.
+pub(super) fn decode_records(records: &Records) -> Result<Vec<Record>, DecodeError> {
+    let (nodes, others): (Vec<_>, Vec<_>) =
+        records.iter().partition(|(key, _)| key.starts_with("nodes/"));
+    let mut node_names = BTreeSet::new();
+    let mut disk_ids = BTreeSet::new();
+    let mut decoded = Vec::with_capacity(records.len());
+    for (key, value) in nodes.into_iter().chain(others) {
+        let create_error = |reason: String| DecodeError { key: key.clone(), reason };
+        let record = decode_record(key, value).map_err(|error| create_error(error.to_string()))?;
+        let has_valid_references = match &record {
+            Record::Node(node) => node_names.insert(node.name.clone()),
+            Record::Disk(disk) => disk_ids.insert(disk.id) && node_names.contains(&disk.node),
+            Record::Volume(volume) => {
+                node_names.contains(&volume.controller)
+                    && volume.iter_disks().all(|disk| disk_ids.contains(&disk))
+                    && volume.membership.healthy_set.iter().all(|disk| volume.is_placed(*disk))
+            }
+            Record::Tombstone(tombstone) => disk_ids.contains(&tombstone.disk),
+            Record::Event(_) => true,
+        };
+        if !has_valid_references {
+            return Err(create_error("it refers to a node or disk that has no record".into()));
+        }
+        decoded.push(record);
+    }
+    Ok(decoded)
+}
+
+fn decode_record(key: &str, value: &str) -> serde_json::Result<Record> {
+    match key.split('/').next() {
+        Some("nodes") => serde_json::from_str(value).map(Record::Node),
+        Some("disks") => serde_json::from_str(value).map(Record::Disk),
+        Some("volumes") => serde_json::from_str(value).map(Record::Volume),
+        Some("tombstones") => serde_json::from_str(value).map(Record::Tombstone),
+        Some("events") => serde_json::from_str(value).map(Record::Event),
+        _ => Err(serde::de::Error::custom("unknown key prefix")),
+    }
+}
+
+/// Validates a backup, and cancels the requests that were incomplete when it was taken. They may
+/// have completed since, and repeating a revert, a snapshot or a salvage would destroy newer data.
+pub fn prepare_restored_records(mut records: Records) -> Result<Records, DecodeError> {
+    for record in decode_records(&records)? {
+        let Record::Volume(original) = record else { continue };
+        if original.clone_source.is_some() {
+            records.remove(&original.get_key());
+            continue;
+        }
+        let mut volume = original.clone();
+        volume
+            .snapshots
+            .retain(|snapshot| !original.is_pending(CatalogChange::CreateSnapshot(snapshot.id)));
+        volume.intents.retain(|intent| {
+            matches!(intent.action, IntentAction::ChangeCatalog(CatalogChange::DeleteSnapshot(_)))
+        });
+        volume.salvage_count = volume.membership.salvage_count;
+        volume.last_id += RESTORED_ID_GAP;
+        records.insert(volume.get_key(), volume.encode_value());
+    }
+    Ok(records)
+}

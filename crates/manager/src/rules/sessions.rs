@@ -1,0 +1,346 @@
+//! Registration, heartbeats and failure detection. The cost of a heartbeat depends only on its
+//! own size, and it causes a write only when it carries an event or changes a record.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use pipevol_api::{
+    ApiError, DiskReport, ErrorCode, EventKind, FaultSettings, Heartbeat, IoRates,
+    MAX_HEARTBEAT_EVENTS, NodeEvent, NodeIdentity, NodeReport, NodeRole, Registration,
+    VolumeReport, validate_name,
+};
+use pipevol_protocol::{VolumeId, define_counter};
+
+use super::Manager;
+use super::records::{NodeMode, NodeRecord};
+use super::state::{Node, Observation};
+
+const MAX_DISKS_PER_NODE: usize = 64;
+const MAX_PATH_LENGTH: usize = 4096;
+const MAX_EVENT_MESSAGE_LENGTH: usize = 1024;
+const MIN_RATE_INTERVAL: Duration = Duration::from_millis(900);
+
+define_counter! {
+    /// Distinguishes the registrations of one node within a term.
+    SessionId(u64);
+}
+
+/// Lasts from a registration until the node is down or registers again.
+pub(super) struct Session {
+    heard_at: Instant,
+    sequence: u64,
+    pub has_reported: bool,
+    /// Absent until the node has applied assignments of this term.
+    pub applied_counter: Option<u64>,
+    pub allows_fault_injection: bool,
+    /// The latest disk reports, kept while another node reports one of the same disks.
+    pub conflicting_disks: Option<Vec<DiskReport>>,
+}
+
+impl Manager {
+    pub fn handle_registration(
+        &mut self,
+        now: Instant,
+        identity: &NodeIdentity,
+        registration: Registration,
+    ) -> Result<(), ApiError> {
+        self.validate_registration(identity, &registration)?;
+        self.write_queue.start_group();
+        let name = &identity.name;
+        self.store_registration(now, identity, registration);
+        self.end_session(now, name);
+        let node = self.get_node_mut(name);
+        node.session_count += 1;
+        node.session = Some(Session {
+            heard_at: now,
+            sequence: 0,
+            has_reported: false,
+            applied_counter: None,
+            allows_fault_injection: false,
+            conflicting_disks: None,
+        });
+        Ok(())
+    }
+
+    /// The first heartbeat after a registration must carry a report.
+    pub fn handle_heartbeat(
+        &mut self,
+        now: Instant,
+        identity: &NodeIdentity,
+        heartbeat: Heartbeat,
+    ) -> Result<(), ApiError> {
+        self.get_session_id(identity)?;
+        validate_heartbeat(&heartbeat)?;
+        let name = &identity.name;
+        let node = self.get_node_mut(name);
+        let is_current = node.record.registration.incarnation == heartbeat.incarnation;
+        let session = node
+            .session
+            .as_mut()
+            .filter(|session| is_current && (session.has_reported || heartbeat.report.is_some()));
+        let session = session.ok_or_else(|| create_unregistered_error(name))?;
+        if session.has_reported && heartbeat.sequence <= session.sequence {
+            return Ok(());
+        }
+        (session.heard_at, session.sequence) = (now, heartbeat.sequence);
+        match (heartbeat.report, session.conflicting_disks.clone()) {
+            (Some(report), _) => self.apply_report(now, identity, report),
+            (None, Some(disks)) => self.apply_disk_reports(now, name, disks),
+            (None, None) => {}
+        }
+        self.record_node_events(now, name, heartbeat.first_event_index, heartbeat.events);
+        Ok(())
+    }
+
+    /// The connection of the session's poll for assignments has closed. This detects a killed
+    /// process long before its heartbeats time out.
+    pub fn handle_disconnect(&mut self, now: Instant, identity: &NodeIdentity, session: SessionId) {
+        if self.get_session_id(identity) == Ok(session) {
+            self.mark_node_down(now, &identity.name, "it closed its connection");
+        }
+    }
+
+    pub fn get_session_id(&self, identity: &NodeIdentity) -> Result<SessionId, ApiError> {
+        let node = self.authorize_node(identity)?.filter(|node| node.session.is_some());
+        let node = node.ok_or_else(|| create_unregistered_error(&identity.name))?;
+        Ok(SessionId(node.session_count))
+    }
+
+    /// Checks the credential against the node's record, if it has one.
+    pub(super) fn authorize_node(
+        &self,
+        identity: &NodeIdentity,
+    ) -> Result<Option<&Node>, ApiError> {
+        let name = &identity.name;
+        match self.nodes.get(name) {
+            Some(node) if identity.serial < node.record.min_serial => {
+                Err(ErrorCode::Unauthenticated.with_message(format!(
+                    "node {name} was removed from the cluster; it needs a new credential to join"
+                )))
+            }
+            Some(node) if identity.role != node.record.role => Err(ErrorCode::PermissionDenied
+                .with_message(format!(
+                    "the name {name} belongs to a {} node; choose another name",
+                    node.record.role
+                ))),
+            node => Ok(node),
+        }
+    }
+
+    /// `delay` is how late this sweep runs. A manager that was paused has received no heartbeat
+    /// meanwhile, so that time does not count against the nodes.
+    pub(super) fn expire_sessions(&mut self, now: Instant, delay: Duration) {
+        let timeout = self.get_node_timeout();
+        let mut expired_nodes = Vec::new();
+        let mut abandoned_volumes = Vec::new();
+        for (name, node) in &mut self.nodes {
+            if let Some(session) = &mut node.session {
+                session.heard_at = now.min(session.heard_at + delay);
+                if now - session.heard_at >= timeout {
+                    expired_nodes.push(name.clone());
+                }
+            } else if now - node.state_changed_at >= timeout {
+                abandoned_volumes.extend(&node.volumes);
+            }
+        }
+        for name in expired_nodes {
+            self.mark_node_down(now, &name, &format!("it sent no heartbeat for {timeout:?}"));
+        }
+        for id in abandoned_volumes {
+            self.write_queue.start_group();
+            self.relocate_detached_volume(now, id);
+        }
+    }
+
+    /// Forgets everything that the node has reported.
+    pub(super) fn end_session(&mut self, now: Instant, name: &str) {
+        let node = self.get_node_mut(name);
+        if node.is_up() {
+            node.state_changed_at = now;
+        }
+        node.session = None;
+        self.apply_volume_reports(now, name, BTreeMap::new());
+        self.apply_disk_reports(now, name, Vec::new());
+        self.rank_controller(name);
+    }
+
+    fn mark_node_down(&mut self, now: Instant, name: &str, cause: &str) {
+        self.write_queue.start_group();
+        self.end_session(now, name);
+        let message = format!("node {name} is down: {cause}; check its process and network");
+        self.record_event(now, EventKind::NodeDown, None, Some(name), message);
+    }
+
+    fn validate_registration(
+        &self,
+        identity: &NodeIdentity,
+        registration: &Registration,
+    ) -> Result<(), ApiError> {
+        self.authorize_node(identity)?;
+        if registration.cluster_id != self.options.cluster_id {
+            return Err(ErrorCode::PermissionDenied.with_message(format!(
+                "the node's cluster id is {}, and this manager's is {}; check the node's config",
+                registration.cluster_id, self.options.cluster_id
+            )));
+        }
+        require_at_most(
+            "bytes in data_dir",
+            registration.data_dir.as_os_str().len(),
+            MAX_PATH_LENGTH,
+        )?;
+        validate_name("node", &identity.name)?;
+        validate_name("host", &registration.host)?;
+        registration.rack.iter().try_for_each(|rack| validate_name("rack", rack))
+    }
+
+    fn store_registration(
+        &mut self,
+        now: Instant,
+        identity: &NodeIdentity,
+        registration: Registration,
+    ) {
+        let name = &identity.name;
+        let mut record = NodeRecord {
+            name: name.clone(),
+            role: identity.role,
+            mode: NodeMode::Active,
+            serial: identity.serial,
+            min_serial: 0,
+            registration,
+            faults: FaultSettings::default(),
+        };
+        let is_new = !self.nodes.contains_key(name);
+        let node = self.nodes.entry(name.clone()).or_insert_with(|| Node::new(record.clone(), now));
+        record.serial = record.serial.max(node.record.serial);
+        record.min_serial = node.record.min_serial;
+        if !node.record.is_removed() {
+            record.mode = node.record.mode;
+        }
+        if node.record.registration.incarnation == record.registration.incarnation {
+            record.faults = node.record.faults;
+        } else {
+            node.event_count = 0;
+        }
+        let was_down = node.session.is_none() && node.session_count > 0;
+        let has_changed = is_new || node.record != record;
+        let has_moved = node.record.registration.address != record.registration.address;
+        let message =
+            format!("{} node {name} is up at {}", record.role, record.registration.address);
+        if has_changed {
+            self.update_node(name, |stored| *stored = record);
+            self.notify_node(name);
+        }
+        if has_moved {
+            self.list_node_volumes(&self.nodes[name])
+                .into_iter()
+                .for_each(|id| self.notify_controller(id));
+        }
+        if has_changed || was_down {
+            self.record_event(now, EventKind::NodeUp, None, Some(name), message);
+        }
+    }
+
+    fn apply_report(&mut self, now: Instant, identity: &NodeIdentity, report: NodeReport) {
+        let name = &identity.name;
+        let applied = report.applied_version;
+        let applied_counter = (applied.term == self.options.term).then_some(applied.counter);
+        let node = self.get_node_mut(name);
+        let session = node.session.as_mut().expect("a heartbeat has a session");
+        session.applied_counter = applied_counter;
+        session.allows_fault_injection = report.allows_fault_injection;
+        if !std::mem::replace(&mut session.has_reported, true) {
+            node.state_changed_at = now;
+            self.unreported_nodes.remove(name);
+            self.review_node(name);
+        }
+        match identity.role {
+            NodeRole::Controller => self.apply_volume_reports(now, name, report.volumes),
+            NodeRole::Replica => self.apply_disk_reports(now, name, report.disks),
+            NodeRole::Manager => {}
+        }
+    }
+
+    /// Reports about volumes that are not assigned to the node are ignored.
+    fn apply_volume_reports(
+        &mut self,
+        now: Instant,
+        name: &str,
+        mut reports: BTreeMap<VolumeId, VolumeReport>,
+    ) {
+        for id in Vec::from_iter(self.nodes[name].volumes.iter().copied()) {
+            let volume = self.get_volume_mut(id);
+            let was_available = volume.is_available();
+            volume.note_availability(now);
+            let previous = volume.observation.take();
+            let is_first_report = previous.is_none() && reports.contains_key(&id);
+            volume.observation =
+                reports.remove(&id).map(|report| observe_volume(now, previous, report));
+            if is_first_report {
+                volume.unavailable_since = now;
+            }
+            self.needs_scheduling |= was_available != volume.is_available();
+            self.write_queue.start_group();
+            self.record_export_states(id);
+            self.cancel_unused_salvage(id);
+        }
+    }
+
+    fn record_node_events(
+        &mut self,
+        now: Instant,
+        name: &str,
+        first_index: u64,
+        events: Vec<NodeEvent>,
+    ) {
+        let node = self.get_node_mut(name);
+        let recorded_count = node.event_count.saturating_sub(first_index);
+        node.event_count = node.event_count.max(first_index.saturating_add(events.len() as u64));
+        for mut event in events.into_iter().skip(recorded_count as usize) {
+            // The other kinds state the decisions of managers and administrators.
+            if matches!(event.kind, EventKind::Volume(_) | EventKind::DiskError) {
+                event.message.truncate(event.message.floor_char_boundary(MAX_EVENT_MESSAGE_LENGTH));
+                let message = event.message.replace(char::is_control, " ");
+                self.write_queue.start_group();
+                self.record_event(now, event.kind, event.volume, Some(name), message);
+            }
+        }
+    }
+}
+
+fn observe_volume(
+    now: Instant,
+    previous: Option<Observation>,
+    report: VolumeReport,
+) -> Observation {
+    let rates = match previous {
+        Some(previous) if now - previous.sampled_at < MIN_RATE_INTERVAL => {
+            return Observation { report, ..previous };
+        }
+        Some(previous) => {
+            report.counters.compute_rates(&previous.sampled_counters, now - previous.sampled_at)
+        }
+        None => IoRates::default(),
+    };
+    Observation { sampled_at: now, sampled_counters: report.counters.clone(), rates, report }
+}
+
+fn validate_heartbeat(heartbeat: &Heartbeat) -> Result<(), ApiError> {
+    require_at_most("events", heartbeat.events.len(), MAX_HEARTBEAT_EVENTS)?;
+    let disks = heartbeat.report.as_ref().map_or(&[][..], |report| &report.disks);
+    require_at_most("disks", disks.len(), MAX_DISKS_PER_NODE)?;
+    disks.iter().try_for_each(|disk| {
+        require_at_most("bytes in a disk path", disk.path.as_os_str().len(), MAX_PATH_LENGTH)
+    })
+}
+
+fn require_at_most(unit: &str, count: usize, limit: usize) -> Result<(), ApiError> {
+    if count <= limit {
+        return Ok(());
+    }
+    Err(ErrorCode::InvalidArgument
+        .with_message(format!("the request has {count} {unit}, and the limit is {limit}")))
+}
+
+fn create_unregistered_error(name: &str) -> ApiError {
+    ErrorCode::NotRegistered.with_message(format!("node {name} must register with this manager"))
+}

@@ -1,0 +1,267 @@
+//! Snapshots and clones. Each change is stored as an intent, which the volume's controller
+//! executes and then reports complete in a membership commit.
+
+use std::time::Instant;
+
+use pipevol_api::{ApiError, ErrorCode, SnapshotInfo, validate_name};
+use pipevol_protocol::CatalogChange::{self, CreateSnapshot, DeleteSnapshot, Revert};
+use pipevol_protocol::{
+    Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, Membership, SnapshotId, View, VolumeId,
+};
+
+use super::records::{ReplicaRecord, SnapshotRecord, VolumeRecord};
+use super::{Manager, Outcome, SnapshotAction, VolumeAction};
+
+const MAX_PENDING_INTENTS: usize = 64;
+
+impl VolumeRecord {
+    /// The snapshots that are neither being created nor being deleted.
+    pub fn iter_ready_snapshots(&self) -> impl Iterator<Item = &SnapshotRecord> {
+        self.snapshots.iter().filter(|snapshot| {
+            !self.is_pending(CreateSnapshot(snapshot.id))
+                && !self.is_pending(DeleteSnapshot(snapshot.id))
+        })
+    }
+
+    pub fn describe_snapshot(&self, snapshot: &SnapshotRecord) -> SnapshotInfo {
+        SnapshotInfo {
+            name: snapshot.name.clone(),
+            created_at_ms: snapshot.created_at_ms,
+            used_bytes: None,
+            size_bytes: snapshot.size_bytes,
+            uri: self
+                .find_export(View::Snapshot(snapshot.id))
+                .and_then(|export| export.uri.clone()),
+        }
+    }
+
+    fn find_ready_snapshot(&self, name: &str) -> Result<&SnapshotRecord, ApiError> {
+        self.iter_ready_snapshots().find(|snapshot| snapshot.name == name).ok_or_else(|| {
+            ErrorCode::NotFound.with_message(format!(
+                "snapshot {name:?} of volume {0} does not exist; see `pipevol snapshot list {0}`",
+                self.name
+            ))
+        })
+    }
+
+    /// Gives [`ErrorCode::Pending`] while `change` is queued for the snapshot called `name`.
+    fn require_complete(
+        &self,
+        name: &str,
+        change: fn(SnapshotId) -> CatalogChange,
+    ) -> Result<(), ApiError> {
+        if !self
+            .snapshots
+            .iter()
+            .any(|snapshot| snapshot.name == name && self.is_pending(change(snapshot.id)))
+        {
+            return Ok(());
+        }
+        Err(ErrorCode::Pending.with_message(format!(
+            "the request for {0}@{name} is recorded, and continues in the background; see \
+             `pipevol volume show {0}`",
+            self.name
+        )))
+    }
+}
+
+impl Manager {
+    pub(super) fn execute_snapshot_action(
+        &mut self,
+        now: Instant,
+        id: VolumeId,
+        name: &str,
+        action: &SnapshotAction,
+    ) -> Result<(), ApiError> {
+        let record = &self.volumes[&id].record;
+        let snapshot = record.find_ready_snapshot(name).map(|snapshot| snapshot.id);
+        let require_detached = |view: View, refused_action: &str| {
+            record
+                .find_export(view)
+                .map_or(Ok(()), |export| Err(export.create_attached_error(refused_action)))
+        };
+        match action {
+            SnapshotAction::Create => self.create_snapshot(now, id, name),
+            SnapshotAction::Attach(request) => {
+                self.attach_view(now, id, View::Snapshot(snapshot?), request)
+            }
+            SnapshotAction::Detach => {
+                snapshot.map(|snapshot| self.detach_view(id, View::Snapshot(snapshot)))
+            }
+            SnapshotAction::Revert => {
+                let change = Revert(snapshot?);
+                require_detached(View::Head, "revert")?;
+                self.queue_intent(now, id, IntentAction::ChangeCatalog(change))
+            }
+            SnapshotAction::Clone { id: clone, name: clone_name } => {
+                self.start_clone(now, id, name, *clone, clone_name)
+            }
+            SnapshotAction::Delete => {
+                let snapshot = snapshot?;
+                require_detached(View::Snapshot(snapshot), "delete the snapshot")?;
+                self.queue_intent(now, id, IntentAction::ChangeCatalog(DeleteSnapshot(snapshot)))
+            }
+        }
+    }
+
+    pub(super) fn get_snapshot_outcome(
+        &self,
+        now: Instant,
+        volume_name: &str,
+        name: &str,
+        action: &SnapshotAction,
+    ) -> Result<Outcome, ApiError> {
+        let volume = self.find_volume(volume_name);
+        match action {
+            SnapshotAction::Create => {
+                let record = &volume?.record;
+                record.require_complete(name, CreateSnapshot)?;
+                Ok(Outcome::Snapshot(record.describe_snapshot(record.find_ready_snapshot(name)?)))
+            }
+            SnapshotAction::Attach(_) => {
+                let volume = volume?;
+                self.get_attach_outcome(
+                    now,
+                    volume,
+                    View::Snapshot(volume.record.find_ready_snapshot(name)?.id),
+                )
+            }
+            SnapshotAction::Detach => {
+                self.get_volume_outcome(now, volume_name, &VolumeAction::Detach)
+            }
+            SnapshotAction::Revert => {
+                volume?.record.require_complete(name, Revert).map(|()| Outcome::Done)
+            }
+            SnapshotAction::Clone { name, .. } => self.get_creation_outcome(now, name),
+            SnapshotAction::Delete => {
+                volume?.record.require_complete(name, DeleteSnapshot).map(|()| Outcome::Done)
+            }
+        }
+    }
+
+    /// Applies the effect of the oldest intent, if the stored membership completes it. The
+    /// controller has seen no later one.
+    pub(super) fn complete_intent(&mut self, now: Instant, id: VolumeId) {
+        let time_ms = self.get_unix_time_ms(now);
+        let record = &mut self.get_volume_mut(id).record;
+        let completed_id = record.membership.completed_intent;
+        let Some(intent) = record.intents.pop_front_if(|intent| intent.id <= completed_id) else {
+            return;
+        };
+        self.update_volume(id, |record| match intent.action {
+            IntentAction::ChangeCatalog(CreateSnapshot(created)) => {
+                for snapshot in
+                    record.snapshots.iter_mut().filter(|snapshot| snapshot.id == created)
+                {
+                    (snapshot.created_at_ms, snapshot.size_bytes) = (time_ms, record.size_bytes);
+                }
+            }
+            IntentAction::ChangeCatalog(DeleteSnapshot(deleted)) => {
+                record.snapshots.retain(|snapshot| snapshot.id != deleted);
+            }
+            IntentAction::ChangeCatalog(_) | IntentAction::Clone { .. } => {}
+        });
+        self.notify_controller(id);
+        if let IntentAction::Clone { volume: clone, .. } = intent.action {
+            self.complete_clone(now, id, clone);
+        }
+    }
+
+    fn queue_intent(
+        &mut self,
+        now: Instant,
+        id: VolumeId,
+        action: IntentAction,
+    ) -> Result<(), ApiError> {
+        let volume = &self.volumes[&id];
+        self.require_available(now, volume)?;
+        if volume.record.intents.len() >= MAX_PENDING_INTENTS {
+            return Err(ErrorCode::Pending.with_message(format!(
+                "volume {} has {MAX_PENDING_INTENTS} unfinished snapshot requests; try again later",
+                volume.record.name
+            )));
+        }
+        self.update_volume(id, |record| {
+            let intent = Intent { id: IntentId(record.allocate_id()), action };
+            record.intents.push_back(intent);
+        });
+        self.notify_controller(id);
+        Ok(())
+    }
+
+    fn create_snapshot(&mut self, now: Instant, id: VolumeId, name: &str) -> Result<(), ApiError> {
+        validate_name("snapshot", name)?;
+        let record = &self.volumes[&id].record;
+        if record.snapshots.iter().any(|snapshot| snapshot.name == name) {
+            return Err(ErrorCode::AlreadyExists.with_message(format!(
+                "snapshot {}@{name} already exists; choose another name",
+                record.name
+            )));
+        }
+        if record.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "volume {} has the maximum of {MAX_SNAPSHOT_COUNT} snapshots; delete one first",
+                record.name
+            )));
+        }
+        // A snapshot has the id of the intent that creates it.
+        let snapshot = SnapshotId(record.get_next_id());
+        self.queue_intent(now, id, IntentAction::ChangeCatalog(CreateSnapshot(snapshot)))?;
+        let snapshot =
+            SnapshotRecord { id: snapshot, name: name.into(), created_at_ms: 0, size_bytes: 0 };
+        self.update_volume(id, |record| record.snapshots.push(snapshot));
+        Ok(())
+    }
+
+    fn start_clone(
+        &mut self,
+        now: Instant,
+        source_id: VolumeId,
+        snapshot_name: &str,
+        id: VolumeId,
+        name: &str,
+    ) -> Result<(), ApiError> {
+        let source = &self.volumes[&source_id].record;
+        let snapshot = source.find_ready_snapshot(snapshot_name)?;
+        self.validate_new_volume(id, name)?;
+        let record = VolumeRecord {
+            id,
+            name: name.into(),
+            size_bytes: snapshot.size_bytes,
+            shard_count: source.shard_count,
+            replica_count: source.replica_count,
+            io_timeout_ms: source.io_timeout_ms,
+            failure_domain: source.failure_domain,
+            limits: source.limits,
+            controller: self.choose_controller()?,
+            clone_source: Some(source_id),
+            ..VolumeRecord::default()
+        };
+        self.queue_intent(
+            now,
+            source_id,
+            IntentAction::Clone { snapshot: snapshot.id, volume: id },
+        )?;
+        self.write_queue.put_record(&record);
+        self.insert_volume(now, record);
+        Ok(())
+    }
+
+    /// The source's other disks may hold a store of the clone from an interrupted attempt.
+    fn complete_clone(&mut self, now: Instant, source_id: VolumeId, id: VolumeId) {
+        let source = &self.volumes[&source_id].record;
+        let is_deleted = !self.volumes.contains_key(&id);
+        let (members, others): (Vec<_>, Vec<_>) =
+            source.iter_disks().partition(|disk| !is_deleted && source.is_member(*disk));
+        if !is_deleted {
+            self.get_volume_mut(id).unavailable_since = now;
+            self.reconfigure_volume(now, id, |record| {
+                record.clone_source = None;
+                record.replicas = members.iter().copied().map(ReplicaRecord::new).collect();
+                record.membership = Membership::for_clone(members, record.shard_count);
+            });
+            self.queue_repair(id);
+        }
+        others.into_iter().for_each(|disk| self.create_tombstone(now, disk, id));
+    }
+}

@@ -1,0 +1,275 @@
+//! Nodes, disks and volumes in memory: each stored record with its reports and indexes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use pipevol_api::{ApiError, DiskReport, ErrorCode, IoCounters, IoRates, VolumeReport};
+use pipevol_protocol::{DiskId, ReplicaStatus, VolumeId, VolumeState, VolumeStatus};
+
+use super::Manager;
+use super::placement::DiskRank;
+use super::queries::ActiveQuery;
+use super::records::{DiskRecord, NodeMode, NodeRecord, VolumeRecord};
+use super::sessions::Session;
+
+pub(super) struct Node {
+    pub record: NodeRecord,
+    pub session: Option<Session>,
+    /// The number of registrations in this term.
+    pub session_count: u64,
+    /// When the node last came up or went down, or the start of the term.
+    pub state_changed_at: Instant,
+    /// The number of events of the current incarnation that have been recorded.
+    pub event_count: u64,
+    pub assignments_counter: u64,
+    pub disks: BTreeSet<DiskId>,
+    /// The volumes whose controller is on this node.
+    pub volumes: BTreeSet<VolumeId>,
+    pub queries: BTreeMap<(VolumeId, u64), ActiveQuery>,
+    /// The node's key in `controllers_by_load`.
+    pub indexed_load: Option<usize>,
+}
+
+impl Node {
+    pub fn new(record: NodeRecord, now: Instant) -> Self {
+        Self {
+            record,
+            session: None,
+            session_count: 0,
+            state_changed_at: now,
+            event_count: 0,
+            assignments_counter: 0,
+            disks: BTreeSet::new(),
+            volumes: BTreeSet::new(),
+            queries: BTreeMap::new(),
+            indexed_load: None,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.has_reported)
+    }
+
+    pub fn accepts_volumes(&self) -> bool {
+        self.is_up() && self.record.mode == NodeMode::Active
+    }
+
+    /// Whether the assignments with `counter`, or later ones, are in effect on the node.
+    pub fn has_applied(&self, counter: u64) -> bool {
+        self.session.as_ref().is_some_and(|session| session.applied_counter >= Some(counter))
+    }
+
+    pub fn has_applied_all(&self) -> bool {
+        self.has_applied(self.assignments_counter)
+    }
+}
+
+pub(super) struct Disk {
+    pub record: DiskRecord,
+    /// Present while the disk's node is up and reports the disk.
+    pub report: Option<DiskReport>,
+    /// The volumes that are placed on the disk.
+    pub volumes: BTreeSet<VolumeId>,
+    /// The count and total size of the placed replicas that are not moving away.
+    pub replica_count: u64,
+    pub provisioned_bytes: u64,
+    /// The disk's key in `disks_by_load`.
+    pub indexed_rank: Option<DiskRank>,
+}
+
+impl Disk {
+    pub fn new(record: DiskRecord) -> Self {
+        Self {
+            record,
+            report: None,
+            volumes: BTreeSet::new(),
+            replica_count: 0,
+            provisioned_bytes: 0,
+            indexed_rank: None,
+        }
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.report.is_some()
+    }
+
+    pub fn reports_store(&self, volume: VolumeId) -> bool {
+        self.report.as_ref().is_some_and(|report| report.volumes.contains(&volume))
+    }
+}
+
+pub(super) struct Volume {
+    pub record: VolumeRecord,
+    /// From the current session of the volume's controller node.
+    pub observation: Option<Observation>,
+    /// When the volume was last available, or last got a new chance to become so.
+    pub unavailable_since: Instant,
+    /// The controller node's assignments counter at the volume's latest change.
+    pub assignments_counter: u64,
+    /// Why a replica that the volume needs cannot be placed.
+    pub placement_refusal: Option<String>,
+    /// Why the latest attach failed.
+    pub export_failure: Option<String>,
+}
+
+pub(super) struct Observation {
+    pub report: VolumeReport,
+    pub rates: IoRates,
+    /// The end of the interval of `rates`, and the counters at that time.
+    pub sampled_at: Instant,
+    pub sampled_counters: IoCounters,
+}
+
+impl Volume {
+    /// The report of the current owner.
+    pub fn get_report(&self) -> Option<&VolumeReport> {
+        let report = &self.observation.as_ref()?.report;
+        (report.status.revision >= self.record.takeover_revision).then_some(report)
+    }
+
+    pub fn get_status(&self) -> Option<&VolumeStatus> {
+        Some(&self.get_report()?.status)
+    }
+
+    pub fn get_replica_status(&self, disk: DiskId) -> Option<&ReplicaStatus> {
+        self.get_status()?.replicas.iter().find(|replica| replica.disk == disk)
+    }
+
+    pub fn is_available(&self) -> bool {
+        self.get_status().is_some_and(|status| status.state != VolumeState::Unavailable)
+    }
+
+    /// Call this before a change that may make the volume unavailable.
+    pub fn note_availability(&mut self, now: Instant) {
+        if self.is_available() {
+            self.unavailable_since = now;
+        }
+    }
+}
+
+impl Manager {
+    pub(super) fn find_volume(&self, name: &str) -> Result<&Volume, ApiError> {
+        self.volume_ids.get(name).map(|id| &*self.volumes[id]).ok_or_else(|| {
+            ErrorCode::NotFound
+                .with_message(format!("volume {name:?} does not exist; see `pipevol volume list`"))
+        })
+    }
+
+    pub(super) fn find_node(&self, name: &str) -> Result<&Node, ApiError> {
+        self.nodes.get(name).filter(|node| !node.record.is_removed()).ok_or_else(|| {
+            ErrorCode::NotFound
+                .with_message(format!("node {name:?} does not exist; see `pipevol node list`"))
+        })
+    }
+
+    pub(super) fn get_node_mut(&mut self, name: &str) -> &mut Node {
+        self.nodes.get_mut(name).expect("a referenced node has a record")
+    }
+
+    pub(super) fn get_disk_mut(&mut self, id: DiskId) -> &mut Disk {
+        self.disks.get_mut(&id).expect("a referenced disk has a record")
+    }
+
+    pub(super) fn get_volume_mut(&mut self, id: VolumeId) -> &mut Volume {
+        self.volumes.get_mut(&id).expect("a referenced volume has a record")
+    }
+
+    pub(super) fn get_disk_node(&self, disk: DiskId) -> &Node {
+        &self.nodes[&self.disks[&disk].record.node]
+    }
+
+    /// The volumes that have their controller or a replica on `node`.
+    pub(super) fn list_node_volumes(&self, node: &Node) -> BTreeSet<VolumeId> {
+        let placed = node.disks.iter().flat_map(|disk| &self.disks[disk].volumes);
+        placed.chain(&node.volumes).copied().collect()
+    }
+
+    pub(super) fn update_node(&mut self, name: &str, update: impl FnOnce(&mut NodeRecord)) {
+        update(&mut self.get_node_mut(name).record);
+        self.write_queue.put_record(&self.nodes[name].record);
+    }
+
+    /// Gives the node's assignments a new version, and returns its counter.
+    pub(super) fn notify_node(&mut self, name: &str) -> u64 {
+        self.changed_nodes.insert(name.into());
+        let node = self.get_node_mut(name);
+        node.assignments_counter += 1;
+        node.assignments_counter
+    }
+
+    pub(super) fn notify_controller(&mut self, id: VolumeId) {
+        let controller = self.volumes[&id].record.controller.clone();
+        self.get_volume_mut(id).assignments_counter = self.notify_node(&controller);
+    }
+
+    /// Adds a volume to memory only.
+    pub(super) fn insert_volume(&mut self, now: Instant, record: VolumeRecord) {
+        let id = record.id;
+        self.volume_ids.insert(record.name.clone(), id);
+        self.index_placement(&record, true);
+        let volume = Volume {
+            record,
+            observation: None,
+            unavailable_since: now,
+            assignments_counter: 0,
+            placement_refusal: None,
+            export_failure: None,
+        };
+        self.volumes.insert(id, Box::new(volume));
+        self.track_rebuilds(now, id);
+        self.notify_controller(id);
+    }
+
+    pub(super) fn remove_volume(&mut self, id: VolumeId) {
+        self.notify_controller(id);
+        let record = self.volumes.remove(&id).expect("a removed volume has a record").record;
+        self.index_placement(&record, false);
+        self.volume_ids.remove(&record.name);
+        self.blocked_volumes.remove(&id);
+        for disk in record.iter_disks() {
+            self.rebuilds.remove(&(id, disk));
+        }
+        self.write_queue.delete_record(&record);
+    }
+
+    /// Stores a change that leaves the size, controller, replicas and healthy set as they are.
+    pub(super) fn update_volume(&mut self, id: VolumeId, update: impl FnOnce(&mut VolumeRecord)) {
+        update(&mut self.get_volume_mut(id).record);
+        self.write_queue.put_record(&self.volumes[&id].record);
+    }
+
+    /// Stores any change, and sends it to the volume's controller.
+    pub(super) fn reconfigure_volume(
+        &mut self,
+        now: Instant,
+        id: VolumeId,
+        update: impl FnOnce(&mut VolumeRecord),
+    ) {
+        let mut record = std::mem::take(&mut self.get_volume_mut(id).record);
+        self.index_placement(&record, false);
+        update(&mut record);
+        self.index_placement(&record, true);
+        self.update_volume(id, |stored| *stored = record);
+        self.track_rebuilds(now, id);
+        self.notify_controller(id);
+    }
+
+    /// Adds the volume to the load of its controller node and disks, or subtracts it.
+    fn index_placement(&mut self, record: &VolumeRecord, is_added: bool) {
+        let update_set = |volumes: &mut BTreeSet<VolumeId>| {
+            if is_added { volumes.insert(record.id) } else { volumes.remove(&record.id) }
+        };
+        let update_sum = if is_added { u64::strict_add } else { u64::strict_sub };
+        update_set(&mut self.get_node_mut(&record.controller).volumes);
+        self.rank_controller(&record.controller);
+        for replica in &record.replicas {
+            let disk = self.get_disk_mut(replica.disk);
+            update_set(&mut disk.volumes);
+            if !replica.is_moving {
+                disk.replica_count = update_sum(disk.replica_count, 1);
+                disk.provisioned_bytes = update_sum(disk.provisioned_bytes, record.size_bytes);
+                self.rank_disk(replica.disk);
+            }
+        }
+    }
+}

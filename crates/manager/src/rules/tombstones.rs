@@ -1,0 +1,152 @@
+//! Deletes stores. A store without a tombstone is never deleted, so empty or old metadata costs no
+//! data.
+
+use std::ops::RangeInclusive;
+use std::time::Instant;
+
+use pipevol_api::ReplicaDeletion;
+use pipevol_protocol::{DiskId, VolumeId};
+
+use super::Manager;
+use super::records::{TombstoneRecord, VolumeRecord};
+use super::state::{Disk, Node};
+
+/// A tombstone outlives its store by this long, because a late `Open` creates the store again.
+const MIN_AGE_MS: u64 = 60_000;
+/// After this long the tombstones of an absent disk are dropped. Its stores are then orphans.
+const MAX_AGE_MS: u64 = 30 * 24 * 3_600_000;
+
+pub(super) struct Tombstone {
+    record: TombstoneRecord,
+    /// Not stored: each leader must see for itself that the volume is healthy elsewhere.
+    is_ordered: bool,
+}
+
+impl Tombstone {
+    pub fn new(record: TombstoneRecord) -> Self {
+        Self { record, is_ordered: false }
+    }
+}
+
+fn get_disk_range(disk: DiskId) -> RangeInclusive<(DiskId, VolumeId)> {
+    (disk, VolumeId(0))..=(disk, VolumeId(u128::MAX))
+}
+
+impl Manager {
+    pub(super) fn create_tombstone(&mut self, now: Instant, disk: DiskId, volume: VolumeId) {
+        let created_at_ms = self.get_unix_time_ms(now);
+        let record = TombstoneRecord { disk, volume, created_at_ms, was_ordered: false };
+        self.write_queue.put_record(&record);
+        self.tombstones.insert((disk, volume), Tombstone::new(record));
+        self.order_deletion_if_safe(disk, volume);
+    }
+
+    pub(super) fn remove_tombstone(&mut self, disk: DiskId, volume: VolumeId) {
+        if let Some(tombstone) = self.tombstones.remove(&(disk, volume)) {
+            self.write_queue.delete_record(&tombstone.record);
+        }
+    }
+
+    /// The volumes may be degraded by the time that the disk returns.
+    pub(super) fn withdraw_deletions(&mut self, disk: DiskId) {
+        for (_, tombstone) in self.tombstones.range_mut(get_disk_range(disk)) {
+            tombstone.is_ordered = false;
+        }
+    }
+
+    /// Whether a message about the volume's earlier replica on `disk` could still affect a new
+    /// one: a deletion order, or a duplicate of a refused commit that adds it to the healthy set.
+    pub(super) fn is_reuse_blocked(&self, record: &VolumeRecord, disk: DiskId) -> bool {
+        self.tombstones.get(&(disk, record.id)).is_some_and(|tombstone| {
+            (tombstone.record.was_ordered && !self.is_store_deleted(disk, record.id))
+                || record.refused_revision == Some(record.membership.revision)
+        })
+    }
+
+    pub(super) fn list_deletions(&self, node: &Node) -> Vec<ReplicaDeletion> {
+        let tombstones =
+            node.disks.iter().flat_map(|disk| self.tombstones.range(get_disk_range(*disk)));
+        tombstones
+            .filter(|((disk, volume), tombstone)| {
+                tombstone.is_ordered && self.disks[disk].reports_store(*volume)
+            })
+            .map(|(&(disk, volume), _)| ReplicaDeletion { disk, volume })
+            .collect()
+    }
+
+    /// The stores on `disk` that are neither placed nor awaiting deletion.
+    pub(super) fn list_orphans(&self, disk: &Disk) -> Vec<VolumeId> {
+        let unplaced =
+            disk.report.iter().flat_map(|report| report.volumes.difference(&disk.volumes));
+        let is_orphan = |id: &VolumeId| {
+            !self.tombstones.contains_key(&(disk.record.id, *id))
+                && self.volumes.get(id).is_none_or(|volume| volume.record.clone_source.is_none())
+        };
+        unplaced.copied().filter(is_orphan).collect()
+    }
+
+    pub(super) fn sweep_tombstones(&mut self, now: Instant) {
+        let time_ms = self.get_unix_time_ms(now);
+        for (disk, volume) in Vec::from_iter(self.tombstones.keys().copied()) {
+            self.write_queue.start_group();
+            let age_ms =
+                time_ms.saturating_sub(self.tombstones[&(disk, volume)].record.created_at_ms);
+            let is_deleted = self.is_store_deleted(disk, volume);
+            if age_ms >= if is_deleted { MIN_AGE_MS } else { MAX_AGE_MS } {
+                self.remove_tombstone(disk, volume);
+            } else {
+                self.order_deletion_if_safe(disk, volume);
+            }
+            if self.disks[&disk].is_reachable() && self.blocked_volumes.remove(&volume) {
+                self.queue_repair(volume);
+            }
+        }
+        self.forget_unused_disks();
+    }
+
+    fn is_store_deleted(&self, id: DiskId, volume: VolumeId) -> bool {
+        let disk = &self.disks[&id];
+        disk.is_reachable()
+            && !disk.reports_store(volume)
+            && self.get_disk_node(id).has_applied_all()
+    }
+
+    fn order_deletion_if_safe(&mut self, disk: DiskId, id: VolumeId) {
+        if self.tombstones[&(disk, id)].is_ordered || !self.disks[&disk].reports_store(id) {
+            return;
+        }
+        // A status at another revision may mean that the metadata is older than the volume.
+        let is_safe = self.volumes.get(&id).is_none_or(|volume| {
+            self.is_healthy(volume)
+                && volume
+                    .get_status()
+                    .is_some_and(|status| status.revision == volume.record.membership.revision)
+                && self.nodes[&volume.record.controller].has_applied(volume.assignments_counter)
+        });
+        let node = self.get_disk_node(disk);
+        let (name, has_applied_all) = (node.record.name.clone(), node.has_applied_all());
+        let tombstone = self.tombstones.get_mut(&(disk, id)).expect("the tombstone was just read");
+        // A node that has applied assignments without the order will not act on an earlier one.
+        let was_ordered = is_safe || (tombstone.record.was_ordered && !has_applied_all);
+        if std::mem::replace(&mut tombstone.record.was_ordered, was_ordered) != was_ordered {
+            self.write_queue.put_record(&tombstone.record);
+        }
+        if is_safe {
+            tombstone.is_ordered = true;
+            self.notify_node(&name);
+        }
+    }
+
+    fn forget_unused_disks(&mut self) {
+        let is_unused = |id: &DiskId, disk: &mut Disk| {
+            disk.record.is_lost
+                && disk.volumes.is_empty()
+                && self.tombstones.range(get_disk_range(*id)).next().is_none()
+        };
+        for (id, disk) in Vec::from_iter(self.disks.extract_if(.., is_unused)) {
+            self.get_node_mut(&disk.record.node).disks.remove(&id);
+            self.write_queue.start_group();
+            self.write_queue.delete_record(&disk.record);
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! Read-only descriptions of volumes, nodes and the cluster.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::{Duration, Instant};
+
+use pipevol_api::{
+    ApiError, ClusterStatus, DiskInfo, Event, EventQuery, MAX_PAGE_LENGTH, NodeInfo,
+    NodeReplicaStatistics, NodeRole, NodeState, PageQuery, ReplicaInfo, VolumeInfo,
+    VolumeStatistics,
+};
+use pipevol_protocol::{DiskId, ReplicaState, View, VolumeState};
+
+use super::Manager;
+use super::records::NodeMode;
+use super::state::{Disk, Node, Volume};
+
+/// A node sends no report while its counters are constant, so older rates mean an idle volume.
+const MAX_RATE_AGE: Duration = Duration::from_millis(2500);
+
+#[derive(Clone, Debug)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// The [`PageQuery::after`] of the next page, if there is one.
+    pub next_after: Option<String>,
+}
+
+fn build_page<V, T>(
+    map: &BTreeMap<String, V>,
+    query: &PageQuery,
+    describe: impl Fn(&V) -> Option<T>,
+) -> Page<T> {
+    let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH).clamp(1, MAX_PAGE_LENGTH);
+    let start = query.after.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+    let range = map.range::<str, _>((start, Bound::Unbounded));
+    let mut entries = range.filter_map(|(name, value)| Some((name, describe(value)?)));
+    let (mut names, items): (Vec<_>, Vec<_>) = entries.by_ref().take(limit).unzip();
+    Page { items, next_after: entries.next().and(names.pop().cloned()) }
+}
+
+impl Manager {
+    pub fn get_volume(&self, name: &str) -> Result<VolumeInfo, ApiError> {
+        Ok(self.describe_volume(self.find_volume(name)?))
+    }
+
+    pub fn list_volumes(&self, query: &PageQuery) -> Page<VolumeInfo> {
+        build_page(&self.volume_ids, query, |id| Some(self.describe_volume(&self.volumes[id])))
+    }
+
+    pub fn get_volume_statistics(
+        &self,
+        now: Instant,
+        name: &str,
+    ) -> Result<VolumeStatistics, ApiError> {
+        Ok(self.build_statistics(now, self.find_volume(name)?))
+    }
+
+    pub fn list_volume_statistics(
+        &self,
+        now: Instant,
+        query: &PageQuery,
+    ) -> Page<VolumeStatistics> {
+        build_page(&self.volume_ids, query, |id| {
+            Some(self.build_statistics(now, &self.volumes[id]))
+        })
+    }
+
+    pub fn get_node(&self, name: &str) -> Result<NodeInfo, ApiError> {
+        Ok(self.describe_node(self.find_node(name)?))
+    }
+
+    pub fn list_nodes(&self, query: &PageQuery) -> Page<NodeInfo> {
+        build_page(&self.nodes, query, |node| {
+            (!node.record.is_removed()).then(|| self.describe_node(node))
+        })
+    }
+
+    pub fn list_events(&self, query: &EventQuery) -> Vec<Event> {
+        self.event_log.list_events(query)
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
+        let (cluster_id, leader) = (self.options.cluster_id, self.options.name.clone());
+        let mut status = ClusterStatus { cluster_id, leader, ..ClusterStatus::default() };
+        for node in self.nodes.values().filter(|node| !node.record.is_removed()) {
+            let counts = match node.record.role {
+                NodeRole::Manager => &mut status.managers,
+                NodeRole::Controller => &mut status.controllers,
+                NodeRole::Replica => &mut status.replicas,
+            };
+            counts.up += usize::from(node.is_up());
+            counts.down += usize::from(!node.is_up());
+        }
+        for volume in self.volumes.values() {
+            match self.get_volume_state(volume) {
+                VolumeState::Healthy => status.volumes.healthy += 1,
+                VolumeState::Degraded => status.volumes.degraded += 1,
+                VolumeState::Unavailable => status.volumes.unavailable += 1,
+            }
+        }
+        for disk in self.disks.values() {
+            status.provisioned_bytes += disk.provisioned_bytes;
+            if let Some(report) = &disk.report {
+                status.capacity_bytes = status.capacity_bytes.saturating_add(report.capacity_bytes);
+                status.available_bytes =
+                    status.available_bytes.saturating_add(report.available_bytes);
+            }
+        }
+        status
+    }
+
+    /// Both the controller and the record must say so, because each can be ahead of the other.
+    pub(super) fn is_healthy(&self, volume: &Volume) -> bool {
+        let states = volume.record.iter_disks().map(|disk| self.get_replica_state(volume, disk));
+        volume.get_status().is_some_and(|status| status.state == VolumeState::Healthy)
+            && states.filter(|state| *state == ReplicaState::Healthy).count()
+                >= volume.record.replica_count.into()
+    }
+
+    fn get_volume_state(&self, volume: &Volume) -> VolumeState {
+        if self.is_healthy(volume) {
+            VolumeState::Healthy
+        } else if volume.is_available() {
+            VolumeState::Degraded
+        } else {
+            VolumeState::Unavailable
+        }
+    }
+
+    fn get_replica_state(&self, volume: &Volume, id: DiskId) -> ReplicaState {
+        let disk = &self.disks[&id];
+        let is_member = volume.record.is_member(id) && !disk.record.is_lost;
+        match volume.get_replica_status(id).map(|status| status.state) {
+            Some(ReplicaState::Healthy) if is_member => ReplicaState::Healthy,
+            Some(ReplicaState::Rebuilding) => ReplicaState::Rebuilding,
+            None if is_member && disk.is_reachable() && volume.get_status().is_none() => {
+                ReplicaState::Healthy
+            }
+            _ => ReplicaState::Stale,
+        }
+    }
+
+    /// Why a volume that is not healthy is in its state.
+    pub(super) fn explain_volume_state(&self, volume: &Volume) -> String {
+        let record = &volume.record;
+        let (name, controller) = (&record.name, &record.controller);
+        if let Some(source) = record.clone_source {
+            return format!("it is being cloned from volume {}", self.volumes[&source].record.name);
+        }
+        if self.nodes[controller].session.is_none() {
+            return format!(
+                "its controller node {controller} is down or cut off from the manager; start that \
+                 node, or run `pipevol volume attach {name} --node NODE --force`"
+            );
+        }
+        let Some(status) = volume.get_status() else {
+            return format!("its controller is starting on node {controller}");
+        };
+        let mut reasons = vec![status.reason.clone().unwrap_or_else(|| {
+            format!("fewer than {} replicas are healthy", record.replica_count)
+        })];
+        let is_queued =
+            |disk| self.is_rebuild_deferred(record.id, disk) && self.disks[&disk].is_reachable();
+        if volume.is_available() && record.iter_disks().any(is_queued) {
+            reasons.push("a rebuild is queued, and starts by itself".into());
+        }
+        reasons.extend(volume.placement_refusal.clone());
+        reasons.join("; ")
+    }
+
+    pub(super) fn describe_volume(&self, volume: &Volume) -> VolumeInfo {
+        let record = &volume.record;
+        let state = self.get_volume_state(volume);
+        let mut replicas = Vec::from_iter(record.iter_disks().map(|disk| ReplicaInfo {
+            node: self.disks[&disk].record.node.clone(),
+            state: self.get_replica_state(volume, disk),
+            rebuild_percent:
+                volume.get_replica_status(disk).and_then(|status| status.rebuild_percent),
+            disk,
+        }));
+        replicas.sort_by(|first, second| first.node.cmp(&second.node));
+        let statuses = volume.get_status().into_iter().flat_map(|status| &status.replicas);
+        VolumeInfo {
+            name: record.name.clone(),
+            size_bytes: record.size_bytes,
+            state,
+            reason: (state != VolumeState::Healthy).then(|| self.explain_volume_state(volume)),
+            eviction_count: record.membership.eviction_count,
+            uri: record.find_export(View::Head).and_then(|export| export.uri.clone()),
+            controller: record.controller.clone(),
+            replicas,
+            id: record.id,
+            used_bytes: statuses.map(|status| status.statistics.used_bytes).max().unwrap_or(0),
+            replica_count: record.replica_count,
+            shard_count: record.shard_count,
+            snapshot_count: record.snapshots.len(),
+            io_timeout_ms: record.io_timeout_ms,
+            failure_domain: record.failure_domain,
+            limits: record.limits,
+        }
+    }
+
+    fn build_statistics(&self, now: Instant, volume: &Volume) -> VolumeStatistics {
+        let observation = volume.observation.as_ref();
+        let recent = observation.filter(|observation| now - observation.sampled_at < MAX_RATE_AGE);
+        let mut replicas = Vec::from_iter(volume.record.iter_disks().map(|disk| {
+            NodeReplicaStatistics {
+                node: self.disks[&disk].record.node.clone(),
+                disk,
+                state: self.get_replica_state(volume, disk),
+                statistics: volume
+                    .get_replica_status(disk)
+                    .map(|status| status.statistics)
+                    .unwrap_or_default(),
+            }
+        }));
+        replicas.sort_by(|first, second| first.node.cmp(&second.node));
+        VolumeStatistics {
+            name: volume.record.name.clone(),
+            state: self.get_volume_state(volume),
+            counters: observation
+                .map(|observation| observation.report.counters.clone())
+                .unwrap_or_default(),
+            rates: recent.map(|observation| observation.rates).unwrap_or_default(),
+            replicas,
+        }
+    }
+
+    fn describe_node(&self, node: &Node) -> NodeInfo {
+        let registration = &node.record.registration;
+        let disks = node.disks.iter().map(|disk| &self.disks[disk]);
+        let volume_count =
+            node.volumes.len() + disks.clone().map(|disk| disk.volumes.len()).sum::<usize>();
+        let state = match node.record.mode {
+            _ if !node.is_up() => NodeState::Down,
+            NodeMode::Cordoned => NodeState::Cordoned,
+            NodeMode::Draining if volume_count == 0 => NodeState::Drained,
+            NodeMode::Draining => NodeState::Draining,
+            NodeMode::Active | NodeMode::Removed => NodeState::Up,
+        };
+        NodeInfo {
+            name: node.record.name.clone(),
+            role: node.record.role,
+            state,
+            address: registration.address,
+            pid: registration.pid,
+            data_dir: registration.data_dir.clone(),
+            host: registration.host.clone(),
+            rack: registration.rack.clone(),
+            volume_count,
+            disks: disks
+                .filter(|disk| !disk.record.is_lost)
+                .map(|disk| self.describe_disk(disk))
+                .collect(),
+        }
+    }
+
+    fn describe_disk(&self, disk: &Disk) -> DiskInfo {
+        DiskInfo {
+            id: disk.record.id,
+            path: disk.record.path.clone(),
+            capacity_bytes: disk.report.as_ref().map_or(0, |report| report.capacity_bytes),
+            available_bytes: disk.report.as_ref().map_or(0, |report| report.available_bytes),
+            provisioned_bytes: disk.provisioned_bytes,
+            replica_count: disk.volumes.len(),
+            orphans: self.list_orphans(disk),
+        }
+    }
+}
