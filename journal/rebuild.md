@@ -1,0 +1,47 @@
+# One compare-and-copy loop for rebuild, reconciliation, verification and scrub
+
+## Problem
+
+A returning replica must copy only what differs, snapshots and trims included, undo writes that the
+volume never committed, and resume after an interruption, all under live writes. A takeover has the
+same problem with no live writes, and verification and scrub have it with no expected differences.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A dirty bitmap in the controller | Lost with the controller, and blind to what the replica lost in a power failure. |
+| Replay of the source's log | The log must be kept for as long as a replica may be away, and it cannot undo a tail. |
+| A Merkle tree | Each write updates a path, or the tree is stale when it is needed. It also depends on when garbage collection ran. |
+| Change stamps to find candidate ranges, then a comparison of checksums | Chosen. |
+
+Data flows through the controller. That costs a second network hop. In exchange the copy is ordered
+with the live writes on one connection, and replicas need no credentials for each other.
+
+A chunk is finished only when a scan of both sides, at the same point of the sequence, finds no
+difference. So a race between a copy and a live write need not be prevented, only be harmless: the
+next scan finds what it left. The second scan reads index pages only.
+
+## Mistakes found on paper, before the code ran
+
+1. **Stamping only what was copied.** A block is A, then B, then A again. Replica T left before
+   both writes, so its rebuild finds the block equal and copies nothing. Replica U left in between
+   with B. If U is later rebuilt from T, neither has a stamp above U's position, and U keeps B. Write
+   and then trim gives this pattern in practice. Now every *compared* range is stamped.
+2. **Dropping a trim marker that hides another trim marker.** With data in generation 1 and markers
+   in 2 and 3, one replica collects marker 3 as redundant and another does not. Deleting snapshot 2
+   then leaves marker 2 on the first and marker 3 on the second: equal bytes, unequal scans. The
+   canonical form now keeps a visible marker whenever any data below it is kept, which does not
+   depend on when collection ran.
+3. **A live trim during a copy.** The target lacks the snapshot's version, so it may discard the
+   trim marker as hiding nothing. The copied version then appears in the head. A trim now cancels all
+   pending copies of its blocks, and the next round sends the version and the marker in one repair.
+4. **An uncommitted snapshot on the target.** Its later writes are in a generation above the volume's
+   head, so no scan lists them, and they would appear at the next snapshot. The volume now raises
+   its head to the target's before the rebuild, which makes them visible and therefore removed.
+5. **Keeping the target's own history during a rebuild.** Copies are stamped with the source's
+   sequence, which can be below the end of the target's uncommitted tail. A second source that shares
+   that tail would then skip the copied ranges. The history is now cut to the common point first.
+6. **Marking a block as lost as soon as the source cannot read it.** A transient EIO would become
+   permanent loss. The rebuild now tries every member, for 30 s, and then marks only the target; the
+   scrub repairs the mark if the source recovers.
