@@ -8,6 +8,6 @@ pub use event_loop::*;
 pub use network::*;
 
 /// Locks `mutex`, whose data must be valid even if another thread panicked while holding it.
-fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+pub fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
 }

@@ -75,6 +75,11 @@ impl RequestRouter {
         self.config.size_bytes = size_bytes;
     }
 
+    /// Applies to later requests.
+    pub fn set_io_timeout(&mut self, io_timeout: Duration) {
+        self.config.io_timeout = io_timeout;
+    }
+
     pub fn outstanding_count(&self) -> usize {
         self.requests.len()
     }
@@ -96,7 +101,8 @@ impl RequestRouter {
         };
         let range = request.range.clone();
         self.outstanding_bytes += request.payload_bytes;
-        self.next_expiry.get_or_insert(request.deadline);
+        let next_expiry = self.next_expiry.get_or_insert(request.deadline);
+        *next_expiry = request.deadline.min(*next_expiry);
         let key = self.requests.insert(request);
         match operation {
             Operation::Flush => {

@@ -39,6 +39,14 @@ impl EventLoopPool {
         &self.loops
     }
 
+    /// Returns `loop_count` loops, those with the fewest tasks first. A loop repeats only after all
+    /// the others.
+    pub fn select_loops(&self, loop_count: usize) -> Vec<EventLoop> {
+        let mut loops = self.loops.clone();
+        loops.sort_by_cached_key(|event_loop| event_loop.0.task_count.load(Ordering::Relaxed));
+        loops.into_iter().cycle().take(loop_count).collect()
+    }
+
     /// Returns the loop with the fewest tasks.
     pub fn select_loop(&self) -> &EventLoop {
         let count_tasks = |event_loop: &&EventLoop| event_loop.0.task_count.load(Ordering::Relaxed);

@@ -1,0 +1,76 @@
+//! The exports of this node on disk, so that they listen after a restart without a manager.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use pipevol_api::VolumeAssignment;
+use pipevol_protocol::{ClusterId, Membership, VolumeSpec};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::replace_file;
+
+const FILE_NAME: &str = "exports.json";
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct CacheContents {
+    cluster_id: ClusterId,
+    volumes: Vec<VolumeAssignment>,
+}
+
+/// The managers hold the same data, so a failure to read or write the cache is only logged.
+pub struct AssignmentCache {
+    path: PathBuf,
+    contents: CacheContents,
+}
+
+impl AssignmentCache {
+    pub fn load(data_dir: &Path, cluster_id: ClusterId) -> Self {
+        let path = data_dir.join(FILE_NAME);
+        let contents = read_contents(&path, cluster_id).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!(?path, %error, "ignoring the cached exports");
+            }
+            CacheContents { cluster_id, volumes: Vec::new() }
+        });
+        Self { path, contents }
+    }
+
+    /// The attached volumes, without their replication state.
+    pub fn list_volumes(&self) -> &[VolumeAssignment] {
+        &self.contents.volumes
+    }
+
+    pub async fn store_volumes(&mut self, volumes: &[VolumeAssignment]) {
+        let attached = volumes.iter().filter(|volume| !volume.exports.is_empty());
+        let volumes = attached.map(strip_replication_state).collect();
+        let contents = CacheContents { volumes, ..self.contents };
+        if contents == self.contents {
+            return;
+        }
+        let bytes = serde_json::to_vec(&contents).expect("assignments have a JSON encoding");
+        let path = self.path.clone();
+        let written = tokio::task::spawn_blocking(move || replace_file(&path, &bytes));
+        match written.await.map_err(io::Error::other).flatten() {
+            Ok(()) => self.contents = contents,
+            Err(error) => tracing::error!(path = ?self.path, %error, "cannot cache the exports"),
+        }
+    }
+}
+
+fn read_contents(path: &Path, cluster_id: ClusterId) -> io::Result<CacheContents> {
+    let contents: CacheContents = serde_json::from_slice(&fs::read(path)?)?;
+    if contents.cluster_id != cluster_id {
+        return Err(io::Error::other(format!("they belong to cluster {}", contents.cluster_id)));
+    }
+    Ok(contents)
+}
+
+/// A takeover needs a manager anyway, and without this state a commit does not rewrite the file.
+fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
+    VolumeAssignment {
+        spec: VolumeSpec { replicas: Vec::new(), intent: None, ..volume.spec },
+        membership: Membership::default(),
+        queries: Vec::new(),
+        ..volume.clone()
+    }
+}

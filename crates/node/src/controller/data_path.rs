@@ -1,0 +1,201 @@
+//! Starts, configures and stops the event loop tasks of one volume.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::{Duration, Instant};
+
+use pipevol_api::{ExportSpec, IoCounters, VolumeAssignment};
+use pipevol_io::{EventLoop, Mailbox};
+use pipevol_protocol::{ShardIndex, ShardKey};
+use pipevol_replication::{ClientId, ShardCommand, ShardReport};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::task::JoinSet;
+
+use super::NodeContext;
+use super::export::NegotiatedClient;
+use super::limiter::VolumeLimiter;
+use super::nbd_task::NbdTask;
+use super::pipeline::{ClientInput, ClientSettings, Pipeline, PipelineConfig, SharedCounters};
+use super::shard_task::{ShardConfig, ShardInput, ShardTask};
+
+/// How long a client of a removed export has to receive its outstanding replies.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub enum DataPathEvent {
+    Report(ShardIndex, ShardReport),
+    ClientClosed,
+    ShardFailed,
+}
+
+struct ClientHandle {
+    mailbox: Mailbox<ClientInput>,
+    export_id: u64,
+    loop_index: usize,
+    counters: SharedCounters,
+    is_draining: bool,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// Dropping it ends every task, after the messages that were already sent.
+pub struct DataPath {
+    shards: Vec<Mailbox<ShardInput>>,
+    /// The event loop of each shard.
+    event_loops: Vec<EventLoop>,
+    shard_exits: JoinSet<()>,
+    /// A shard sends a bounded number of reports for each command and each timer interval.
+    reports: mpsc::UnboundedReceiver<(ShardIndex, ShardReport)>,
+    clients: BTreeMap<ClientId, ClientHandle>,
+    client_exits: JoinSet<ClientId>,
+    last_client: ClientId,
+    settings: ClientSettings,
+    closed_client_counters: IoCounters,
+}
+
+impl DataPath {
+    pub fn start(context: &NodeContext, assignment: &VolumeAssignment) -> io::Result<Self> {
+        let (report_sender, reports) = mpsc::unbounded_channel();
+        let mut data_path = Self {
+            shards: Vec::new(),
+            event_loops: context.event_loops.select_loops(assignment.spec.shard_count.into()),
+            shard_exits: JoinSet::new(),
+            reports,
+            clients: BTreeMap::new(),
+            client_exits: JoinSet::new(),
+            last_client: ClientId::default(),
+            settings: build_settings(assignment, None),
+            closed_client_counters: IoCounters::default(),
+        };
+        for (index, event_loop) in (0..).zip(&data_path.event_loops) {
+            let config = ShardConfig {
+                key: ShardKey { volume: assignment.spec.id, shard: ShardIndex(index) },
+                limits: context.shard_limits,
+                connector: context.connector.clone(),
+                reports: report_sender.clone(),
+            };
+            let mailbox = event_loop.spawn(|context, _| ShardTask::new(context, config))?;
+            data_path.shards.push(mailbox.clone());
+            data_path.shard_exits.spawn(async move { mailbox.wait_closed().await });
+        }
+        Ok(data_path)
+    }
+
+    /// Cancel safe.
+    pub async fn wait_for_event(&mut self) -> DataPathEvent {
+        tokio::select! {
+            Some((shard, report)) = self.reports.recv() => DataPathEvent::Report(shard, report),
+            Some(Ok(client)) = self.client_exits.join_next() => {
+                let handle = self.clients.remove(&client).expect("a client exits once");
+                self.closed_client_counters.add_counters(&handle.counters.lock());
+                self.closed_client_counters.inflight_count = 0;
+                DataPathEvent::ClientClosed
+            }
+            _ = self.shard_exits.join_next() => DataPathEvent::ShardFailed,
+        }
+    }
+
+    pub fn send_command(&self, shard: ShardIndex, command: ShardCommand) {
+        self.shards[usize::from(shard.0)].send(ShardInput::Command(command));
+    }
+
+    pub fn add_client(&mut self, negotiated: NegotiatedClient) {
+        let NegotiatedClient { export, stream, transmission, permit } = negotiated;
+        self.last_client = self.last_client.successor();
+        let (client, counters) = (self.last_client, SharedCounters::default());
+        let config = PipelineConfig {
+            client,
+            view: export.view,
+            snapshot_size_bytes: export.snapshot_size_bytes,
+            settings: self.settings.clone(),
+            shards: self.shards.clone(),
+            counters: counters.clone(),
+        };
+        let loop_index = self.select_client_loop();
+        let span = tracing::Span::current();
+        let spawned = self.event_loops[loop_index].spawn(move |context, mailbox| {
+            NbdTask::new(
+                context,
+                stream,
+                transmission,
+                Pipeline::new(context, mailbox, config),
+                span,
+            )
+        });
+        // The loop already runs a shard, so it fails only if it has stopped, which ends that shard.
+        let Ok(mailbox) = spawned else { return };
+        let handle = ClientHandle {
+            mailbox: mailbox.clone(),
+            export_id: export.id,
+            loop_index,
+            counters,
+            is_draining: false,
+            _permit: permit,
+        };
+        self.clients.insert(client, handle);
+        self.client_exits.spawn(async move {
+            mailbox.wait_closed().await;
+            client
+        });
+    }
+
+    fn select_client_loop(&self) -> usize {
+        let count_clients = |index: &usize| {
+            self.clients.values().filter(|client| client.loop_index == *index).count()
+        };
+        (0..self.event_loops.len()).min_by_key(count_clients).expect("a volume has a shard")
+    }
+
+    pub fn configure_clients(&mut self, assignment: &VolumeAssignment) {
+        let settings = build_settings(assignment, self.settings.limiter.clone());
+        if settings != self.settings {
+            for client in self.clients.values() {
+                client.mailbox.send(ClientInput::Configure(settings.clone()));
+            }
+            self.settings = settings;
+        }
+    }
+
+    /// Drains and closes the clients of every export that is not in `exports`.
+    pub fn retain_clients(&mut self, exports: &[ExportSpec]) {
+        let deadline = Instant::now() + DRAIN_TIMEOUT;
+        for client in self.clients.values_mut().filter(|client| !client.is_draining) {
+            if exports.iter().all(|export| export.id != client.export_id) {
+                client.is_draining = true;
+                client.mailbox.send(ClientInput::Close { deadline });
+            }
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.clients.values().any(|client| client.is_draining)
+    }
+
+    pub fn has_clients(&self) -> bool {
+        !self.clients.is_empty()
+    }
+
+    pub fn sum_counters(&self) -> IoCounters {
+        let mut total = self.closed_client_counters.clone();
+        self.clients.values().for_each(|client| total.add_counters(&client.counters.lock()));
+        total
+    }
+}
+
+impl Drop for DataPath {
+    fn drop(&mut self) {
+        let deadline = Instant::now();
+        self.clients
+            .values()
+            .for_each(|client| client.mailbox.send(ClientInput::Close { deadline }));
+        self.shards.iter().for_each(|shard| shard.send(ShardInput::Exit));
+    }
+}
+
+/// Keeps `limiter` if the limits have not changed.
+fn build_settings(assignment: &VolumeAssignment, limiter: Option<VolumeLimiter>) -> ClientSettings {
+    let limiter = limiter.filter(|limiter| limiter.limits == assignment.limits);
+    ClientSettings {
+        size_bytes: assignment.spec.size_bytes,
+        io_timeout: Duration::from_millis(assignment.spec.io_timeout_ms),
+        limiter: limiter.or_else(|| VolumeLimiter::new(assignment.limits, Instant::now())),
+    }
+}

@@ -1,0 +1,106 @@
+//! The listening socket of an export, and its URI.
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::task::{Context, Poll};
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use pipevol_api::require_loopback;
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixSocket, UnixStream};
+
+const LISTEN_BACKLOG: u32 = 128;
+/// The bytes to escape in the path and in a query value of a URI.
+const ESCAPED_BYTES: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'/').remove(b'@');
+
+pub enum Listener {
+    Unix(UnixListener, PathBuf),
+    Tcp(TcpListener, SocketAddr),
+}
+
+pub enum ClientSocket {
+    Unix(UnixStream),
+    Tcp(TcpStream),
+}
+
+impl Listener {
+    /// Replaces the file at `path` with a socket that only its owner can connect to.
+    pub fn bind_unix(path: PathBuf) -> io::Result<Self> {
+        let socket = UnixSocket::new_stream()?;
+        // If the file exists and cannot be removed, `bind` fails.
+        let _ = fs::remove_file(&path);
+        socket.bind(&path)?;
+        // Nobody can connect before `listen`.
+        fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+        Ok(Self::Unix(socket.listen(LISTEN_BACKLOG)?, path))
+    }
+
+    pub fn bind_tcp(address: SocketAddr) -> io::Result<Self> {
+        require_loopback(address).map_err(io::Error::other)?;
+        let listener = std::net::TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        let address = listener.local_addr()?;
+        Ok(Self::Tcp(TcpListener::from_std(listener)?, address))
+    }
+
+    pub fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<ClientSocket>> {
+        match self {
+            Self::Unix(listener, _) => {
+                listener.poll_accept(context).map_ok(|(socket, _)| ClientSocket::Unix(socket))
+            }
+            Self::Tcp(listener, _) => {
+                listener.poll_accept(context).map_ok(|(socket, _)| ClientSocket::Tcp(socket))
+            }
+        }
+    }
+
+    pub fn format_nbd_uri(&self, export_name: &str) -> String {
+        let name = percent_encode(export_name.as_bytes(), ESCAPED_BYTES);
+        match self {
+            Self::Unix(_, path) => {
+                let path = percent_encode(path.as_os_str().as_bytes(), ESCAPED_BYTES);
+                format!("nbd+unix:///{name}?socket={path}")
+            }
+            Self::Tcp(_, address) => format!("nbd://{address}/{name}"),
+        }
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        if let Self::Unix(_, path) = self {
+            // A file that stays behind refuses connections, and the next bind replaces it.
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn unix_socket_is_private_and_its_uri_is_escaped() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("a b&c=%é#.nbd");
+        fs::write(&path, "stale").unwrap();
+        let listener = Listener::bind_unix(path.clone()).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        let uri = listener.format_nbd_uri("db@monday");
+        assert!(uri.starts_with("nbd+unix:///db@monday?socket=/"), "{uri}");
+        assert!(uri.ends_with("/a%20b%26c%3D%25%C3%A9%23.nbd"), "{uri}");
+        drop(listener);
+        assert!(!path.exists());
+    }
+
+    #[tokio::test]
+    async fn overlong_socket_path_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        assert!(Listener::bind_unix(directory.path().join("x".repeat(108))).is_err());
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+    }
+}

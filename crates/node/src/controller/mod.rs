@@ -1,0 +1,102 @@
+//! The controller daemon.
+//!
+//! The data path runs on the event loops: a request passes from [`nbd_task`] through [`pipeline`]
+//! to [`shard_task`]. Everything else runs on Tokio: [`supervisor`] follows the assignments and
+//! runs one [`volume_task`] for each volume, which owns that volume's [`export`]s and
+//! [`data_path`].
+
+mod assignment_cache;
+mod data_path;
+mod export;
+mod limiter;
+mod listener;
+mod nbd_task;
+mod pipeline;
+mod shard_task;
+mod supervisor;
+mod volume_task;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport};
+use pipevol_io::{EventLoopPool, LinkConnector, LinkCredentials};
+use pipevol_replication::ShardLimits;
+use tokio::net::TcpListener;
+
+use self::assignment_cache::AssignmentCache;
+use self::supervisor::Supervisor;
+use crate::directory::lock_directory;
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ControllerError {
+    #[error(transparent)]
+    Config(#[from] ApiError),
+    #[error("cannot use directory {path}: {cause}")]
+    Directory { path: PathBuf, cause: io::Error },
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: io::Error },
+}
+
+/// What the volumes of one process share.
+struct NodeContext {
+    agent: NodeAgent,
+    event_loops: EventLoopPool,
+    connector: LinkConnector,
+    shard_limits: ShardLimits,
+    /// Absolute.
+    socket_dir: PathBuf,
+}
+
+/// Runs until `shutdown` completes and every volume has drained and stopped.
+pub async fn run_controller(
+    config: ControllerConfig,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), ControllerError> {
+    let ControllerConfig { data_dir, socket_dir, node, cluster, .. } = &config;
+    let _data_lock = lock_directory(data_dir, "lock")
+        .map_err(|cause| ControllerError::Directory { path: data_dir.clone(), cause })?;
+    // This lock proves that an existing socket file is stale.
+    let (_socket_lock, socket_dir) = lock_directory(socket_dir, "sockets.lock")
+        .and_then(|lock| Ok((lock, std::path::absolute(socket_dir)?)))
+        .map_err(|cause| ControllerError::Directory { path: socket_dir.clone(), cause })?;
+
+    let mut shard_limits = ShardLimits::default();
+    if let Some(interval_ms) = config.scrub_interval_ms {
+        shard_limits.scrub_interval = Duration::from_millis(interval_ms);
+    }
+    let context = NodeContext {
+        agent: NodeAgent::start(node, cluster, data_dir, NodeReport::default())?,
+        event_loops: EventLoopPool::new(config.event_loop_count),
+        connector: LinkConnector::new(LinkCredentials::new(
+            cluster.id,
+            cluster.link_secret.expose(),
+        )),
+        shard_limits,
+        socket_dir,
+    };
+    let mut supervisor = Supervisor::start(context, AssignmentCache::load(data_dir, cluster.id));
+    let result = tokio::select! {
+        () = shutdown => Ok(()),
+        () = supervisor.follow_assignments() => Ok(()),
+        result = accept_readiness_probes(node.listen) => result,
+    };
+    supervisor.stop_volumes().await;
+    result
+}
+
+/// A successful connection to `address` means that the cached exports are listening.
+async fn accept_readiness_probes(address: SocketAddr) -> Result<(), ControllerError> {
+    let listener = TcpListener::bind(address).await;
+    let listener = listener.map_err(|cause| ControllerError::Listen { address, cause })?;
+    tracing::info!(%address, "controller is ready");
+    loop {
+        if listener.accept().await.is_err() {
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Runs the transmission phase of one NBD connection on an event loop.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use pipevol_frontend::nbd::{ClientMessage, ReplyContext, ReplyWriter, Transmission};
+use pipevol_io::{Connection, Context, SendQueue, Stream, Task, Turn};
+
+use super::pipeline::{ClientInput, Pipeline};
+
+/// One read from the socket can hold thousands of requests that have no payload.
+const MAX_REQUESTS_PER_TURN: usize = 128;
+
+/// Empty if the socket could not be registered with the event loop.
+pub struct NbdTask(Option<NbdConnection>);
+
+impl NbdTask {
+    pub fn new(
+        context: &Context,
+        stream: Stream,
+        transmission: Transmission,
+        pipeline: Pipeline<ReplyContext>,
+        span: tracing::Span,
+    ) -> Self {
+        let socket = Connection::new(context, stream).inspect_err(
+            |error| tracing::warn!(parent: &span, %error, "cannot serve an NBD client"),
+        );
+        let is_receiving = true;
+        Self(socket.ok().map(|socket| NbdConnection {
+            socket,
+            transmission,
+            pipeline,
+            span,
+            is_receiving,
+        }))
+    }
+}
+
+impl Task for NbdTask {
+    type Message = ClientInput;
+
+    fn handle_message(&mut self, _now: Instant, message: ClientInput) {
+        if let Some(connection) = &mut self.0 {
+            connection.pipeline.handle_input(message);
+        }
+    }
+
+    fn run_turn(&mut self) -> Turn {
+        self.0.as_mut().map_or(Turn::Exit, NbdConnection::run_turn)
+    }
+}
+
+struct NbdConnection {
+    socket: Connection,
+    transmission: Transmission,
+    pipeline: Pipeline<ReplyContext>,
+    span: tracing::Span,
+    /// Cleared by a disconnect or an error. The connection still outlives its requests, so a client
+    /// cannot exceed its memory limit by reconnecting.
+    is_receiving: bool,
+}
+
+impl NbdConnection {
+    fn run_turn(&mut self) -> Turn {
+        let now = Instant::now();
+        // Replies leave first, so that the client works while its next requests are hashed.
+        self.advance_pipeline(now);
+        if self.receive_requests(now) > 0 {
+            self.advance_pipeline(now);
+        }
+
+        let close_deadline = self.pipeline.get_close_deadline();
+        let is_closing = !self.is_receiving || close_deadline.is_some();
+        let is_drained = self.pipeline.is_empty() && self.socket.output.queued_bytes() == 0;
+        if is_closing && is_drained || close_deadline.is_some_and(|deadline| deadline <= now) {
+            Turn::Exit
+        } else if self.can_admit_request() && (self.socket.is_readable() || !self.needs_input()) {
+            Turn::Yield
+        } else {
+            Turn::Wait(self.pipeline.poll_timeout())
+        }
+    }
+
+    fn advance_pipeline(&mut self, now: Instant) {
+        let mut output = ReplyQueue(&mut self.socket.output);
+        self.pipeline.advance(now, |reply_context, result| {
+            self.transmission.encode_reply(&reply_context, result, &mut output);
+        });
+        if self.socket.flush().is_err() {
+            (self.is_receiving, self.socket.output) = (false, SendQueue::default());
+        }
+    }
+
+    fn can_admit_request(&self) -> bool {
+        self.is_receiving && self.pipeline.has_capacity(self.socket.output.queued_bytes())
+    }
+
+    fn needs_input(&self) -> bool {
+        let input = self.socket.input.peek_bytes();
+        Transmission::parse_message_length(input).is_ok_and(|length| input.len() < length)
+    }
+
+    /// Returns the number of messages that it handled.
+    fn receive_requests(&mut self, now: Instant) -> usize {
+        if self.can_admit_request() && self.needs_input() && self.socket.receive().is_err() {
+            self.is_receiving = false;
+        }
+        let mut message_count = 0;
+        while message_count < MAX_REQUESTS_PER_TURN
+            && self.can_admit_request()
+            && let Some(message) = self.take_message()
+        {
+            message_count += 1;
+            match self
+                .transmission
+                .decode_message(message, &mut ReplyQueue(&mut self.socket.output))
+            {
+                ClientMessage::Request(reply_context, operation) => {
+                    self.pipeline.submit_request(now, reply_context, operation);
+                }
+                ClientMessage::Answered => {}
+                ClientMessage::Disconnect => self.is_receiving = false,
+            }
+        }
+        message_count
+    }
+
+    fn take_message(&mut self) -> Option<Bytes> {
+        let input = &mut self.socket.input;
+        match Transmission::parse_message_length(input.peek_bytes()) {
+            Ok(length) if length <= input.peek_bytes().len() => {
+                return Some(input.take_bytes(length));
+            }
+            Ok(length) => input.reserve_message(length),
+            Err(error) => {
+                tracing::warn!(parent: &self.span, %error, "closing an NBD connection");
+                self.is_receiving = false;
+            }
+        }
+        None
+    }
+}
+
+struct ReplyQueue<'a>(&'a mut SendQueue);
+
+impl ReplyWriter for ReplyQueue<'_> {
+    fn append_slice(&mut self, bytes: &[u8]) {
+        self.0.push_slice(bytes);
+    }
+
+    fn append_buffer(&mut self, buffer: Bytes) {
+        self.0.push_bytes(buffer);
+    }
+}

@@ -1,0 +1,279 @@
+//! The part of a client connection that does not depend on its frontend: admission, routing to the
+//! shards, and counters.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use pipevol_api::IoCounters;
+use pipevol_io::{Context, Mailbox, lock_mutex};
+use pipevol_protocol::{Operation, OperationResult, View};
+use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig, ShardReply};
+use slotmap::{DefaultKey, Key, KeyData, SlotMap};
+
+use super::limiter::{Admission, ClientLimiter, VolumeLimiter};
+use super::shard_task::ShardInput;
+
+/// A connection is not read while it has this many outstanding requests.
+const MAX_REQUEST_COUNT: usize = 2048;
+/// The same for the bytes of its outstanding requests and unsent replies. The last admitted request
+/// can exceed it by one payload.
+const MAX_BUFFERED_BYTES: u64 = 16 << 20;
+/// The length of a block status reply is not known in advance.
+const BLOCK_STATUS_RESERVED_BYTES: u64 = 1 << 20;
+
+pub enum ClientInput {
+    Reply(ShardReply),
+    Configure(ClientSettings),
+    /// Admit no further request, and end once all replies are sent or `deadline` has passed.
+    Close {
+        deadline: Instant,
+    },
+}
+
+/// The properties of a volume that can change while a client is connected.
+#[derive(Clone, PartialEq)]
+pub struct ClientSettings {
+    pub size_bytes: u64,
+    pub io_timeout: Duration,
+    pub limiter: Option<VolumeLimiter>,
+}
+
+/// Written by one connection once per batch, and read a few times per second.
+#[derive(Clone, Default)]
+pub struct SharedCounters(Arc<Mutex<IoCounters>>);
+
+impl SharedCounters {
+    pub fn lock(&self) -> MutexGuard<'_, IoCounters> {
+        lock_mutex(&self.0)
+    }
+}
+
+pub struct PipelineConfig {
+    pub client: ClientId,
+    pub view: View,
+    pub snapshot_size_bytes: Option<u64>,
+    pub settings: ClientSettings,
+    pub shards: Vec<Mailbox<ShardInput>>,
+    pub counters: SharedCounters,
+}
+
+/// `C` is what the frontend needs to reply to a request.
+///
+/// In each turn, the frontend calls `advance`, then `submit_request` while `has_capacity`, and then
+/// `advance` again.
+pub struct Pipeline<C> {
+    config: PipelineConfig,
+    waker: Waker,
+    router: RequestRouter,
+    requests: SlotMap<DefaultKey, (C, RequestSummary)>,
+    reserved_bytes: u64,
+    /// For each shard, the requests that the current `advance` sends.
+    batches: Vec<Vec<ShardInput>>,
+    limiter: Option<ClientLimiter>,
+    deferred: Option<DeferredRequest>,
+    close_deadline: Option<Instant>,
+}
+
+/// A request that the limiter has not admitted yet.
+struct DeferredRequest {
+    handle: u64,
+    operation: Operation,
+    retry_at: Option<Instant>,
+}
+
+impl<C> Pipeline<C> {
+    pub fn new(context: &Context, mailbox: &Mailbox<ClientInput>, config: PipelineConfig) -> Self {
+        for shard in &config.shards {
+            shard.send(ShardInput::AddClient(config.client, mailbox.clone()));
+        }
+        let router = RequestRouter::new(RouterConfig {
+            client: config.client,
+            view: config.view,
+            size_bytes: config.settings.size_bytes,
+            shard_count: config.shards.len() as u16,
+            io_timeout: config.settings.io_timeout,
+        });
+        let mut pipeline = Self {
+            waker: context.get_waker().clone(),
+            router,
+            requests: SlotMap::new(),
+            reserved_bytes: 0,
+            batches: config.shards.iter().map(|_| Vec::new()).collect(),
+            limiter: None,
+            deferred: None,
+            close_deadline: None,
+            config,
+        };
+        pipeline.apply_settings();
+        pipeline
+    }
+
+    pub fn handle_input(&mut self, input: ClientInput) {
+        match input {
+            ClientInput::Reply(reply) => self.router.handle_reply(reply),
+            ClientInput::Configure(settings) => {
+                self.config.settings = settings;
+                self.apply_settings();
+            }
+            ClientInput::Close { deadline } => self.close_deadline = Some(deadline),
+        }
+    }
+
+    fn apply_settings(&mut self) {
+        let PipelineConfig { client, snapshot_size_bytes, ref settings, .. } = self.config;
+        self.router.set_size(snapshot_size_bytes.unwrap_or(settings.size_bytes));
+        self.router.set_io_timeout(settings.io_timeout);
+        let inflight_count = self.count_inflight_requests();
+        let join_limiter =
+            |volume| ClientLimiter::new(volume, client, self.waker.clone(), inflight_count);
+        self.limiter = settings.limiter.clone().map(join_limiter);
+    }
+
+    fn count_inflight_requests(&self) -> usize {
+        self.requests.len() - usize::from(self.deferred.is_some())
+    }
+
+    /// `unsent_bytes` is the length of the replies that the client has not accepted yet.
+    pub fn has_capacity(&self, unsent_bytes: usize) -> bool {
+        self.requests.len() < MAX_REQUEST_COUNT
+            && self.reserved_bytes + (unsent_bytes as u64) < MAX_BUFFERED_BYTES
+            && self.deferred.is_none()
+            && self.close_deadline.is_none()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    /// See [`ClientInput::Close`].
+    pub fn get_close_deadline(&self) -> Option<Instant> {
+        self.close_deadline
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let retry_at = self.deferred.as_ref().and_then(|request| request.retry_at);
+        [self.router.poll_timeout(), retry_at, self.close_deadline].into_iter().flatten().min()
+    }
+
+    pub fn submit_request(&mut self, now: Instant, reply_context: C, operation: Operation) {
+        let summary = RequestSummary::new(now, &operation);
+        self.reserved_bytes += summary.get_reserved_bytes();
+        let handle = self.requests.insert((reply_context, summary)).data().as_ffi();
+        self.admit_request(now, handle, operation);
+    }
+
+    fn admit_request(&mut self, now: Instant, handle: u64, operation: Operation) {
+        let admission = self.limiter.as_mut().map_or(Admission::Granted, |limiter| {
+            limiter.admit_request(now, RequestSummary::new(now, &operation).get_payload_bytes())
+        });
+        match admission {
+            Admission::Granted => self.router.submit(now, handle, operation),
+            Admission::Deferred(retry_at) => {
+                self.deferred = Some(DeferredRequest { handle, operation, retry_at });
+            }
+        }
+    }
+
+    /// Sends one batch of requests to each shard, and passes each result to `complete_request`.
+    pub fn advance(&mut self, now: Instant, complete_request: impl FnMut(C, OperationResult)) {
+        if let Some(request) = self.deferred.take() {
+            self.admit_request(now, request.handle, request.operation);
+        }
+        self.router.handle_timeout(now);
+        let request_count = self.requests.len();
+        self.execute_actions(now, complete_request);
+        for (shard, batch) in self.config.shards.iter().zip(&mut self.batches) {
+            shard.send_batch(batch);
+        }
+        let completed_count = request_count - self.requests.len();
+        if let Some(limiter) = self.limiter.as_mut().filter(|_| completed_count > 0) {
+            limiter.release_requests(completed_count);
+        }
+    }
+
+    fn execute_actions(
+        &mut self,
+        now: Instant,
+        mut complete_request: impl FnMut(C, OperationResult),
+    ) {
+        let mut counters = self.config.counters.lock();
+        while let Some(action) = self.router.poll_action() {
+            match action {
+                RouterAction::Submit { shard, request } => {
+                    self.batches[usize::from(shard.0)].push(ShardInput::Request(request));
+                }
+                RouterAction::Complete { handle, result } => {
+                    let request = self.requests.remove(KeyData::from_ffi(handle).into());
+                    let (reply_context, summary) = request.expect("a request completes once");
+                    self.reserved_bytes -= summary.get_reserved_bytes();
+                    summary.record_completion(now, result.is_err(), &mut counters);
+                    complete_request(reply_context, result);
+                }
+            }
+        }
+        counters.inflight_count = self.count_inflight_requests() as u64;
+    }
+}
+
+impl<C> Drop for Pipeline<C> {
+    fn drop(&mut self) {
+        for shard in &self.config.shards {
+            shard.send(ShardInput::RemoveClient(self.config.client));
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum RequestKind {
+    Read,
+    Write,
+    Zero,
+    Flush,
+    BlockStatus,
+}
+
+struct RequestSummary {
+    kind: RequestKind,
+    length_bytes: u64,
+    received_at: Instant,
+}
+
+impl RequestSummary {
+    fn new(received_at: Instant, operation: &Operation) -> Self {
+        let (kind, length_bytes) = match *operation {
+            Operation::Read { length, .. } => (RequestKind::Read, length),
+            Operation::Write { ref data, .. } => (RequestKind::Write, data.len() as u64),
+            Operation::Zero { length, .. } => (RequestKind::Zero, length),
+            Operation::Flush => (RequestKind::Flush, 0),
+            Operation::BlockStatus { length, .. } => (RequestKind::BlockStatus, length),
+        };
+        Self { kind, length_bytes, received_at }
+    }
+
+    fn get_payload_bytes(&self) -> u64 {
+        if matches!(self.kind, RequestKind::Read | RequestKind::Write) {
+            self.length_bytes
+        } else {
+            0
+        }
+    }
+
+    fn get_reserved_bytes(&self) -> u64 {
+        match self.kind {
+            RequestKind::BlockStatus => BLOCK_STATUS_RESERVED_BYTES,
+            _ => self.get_payload_bytes(),
+        }
+    }
+
+    fn record_completion(&self, now: Instant, is_error: bool, counters: &mut IoCounters) {
+        let counters = match self.kind {
+            RequestKind::Read => &mut counters.read,
+            RequestKind::Write => &mut counters.write,
+            RequestKind::Zero => &mut counters.trim,
+            RequestKind::Flush => &mut counters.flush,
+            RequestKind::BlockStatus => return,
+        };
+        counters.record_request(self.length_bytes, now - self.received_at, is_error);
+    }
+}

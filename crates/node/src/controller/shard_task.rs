@@ -1,0 +1,148 @@
+//! Runs one [`ShardController`] and its links on an event loop.
+
+use std::time::Instant;
+
+use pipevol_io::{Context, Link, LinkConnector, LinkError, Mailbox, Task, Turn};
+use pipevol_protocol::{ShardIndex, ShardKey};
+use pipevol_replication::{
+    ClientId, LinkId, ShardAction, ShardCommand, ShardController, ShardLimits, ShardReport,
+    ShardRequest,
+};
+use tokio::sync::mpsc;
+
+use super::pipeline::ClientInput;
+
+pub enum ShardInput {
+    Request(ShardRequest),
+    Command(ShardCommand),
+    AddClient(ClientId, Mailbox<ClientInput>),
+    RemoveClient(ClientId),
+    Exit,
+}
+
+pub struct ShardConfig {
+    pub key: ShardKey,
+    pub limits: ShardLimits,
+    pub connector: LinkConnector,
+    pub reports: mpsc::UnboundedSender<(ShardIndex, ShardReport)>,
+}
+
+struct ClientRoute {
+    id: ClientId,
+    mailbox: Mailbox<ClientInput>,
+    replies: Vec<ClientInput>,
+}
+
+pub struct ShardTask {
+    context: Context,
+    config: ShardConfig,
+    controller: ShardController,
+    links: Vec<(LinkId, Link)>,
+    /// Sorted by id.
+    clients: Vec<ClientRoute>,
+    is_exiting: bool,
+}
+
+impl Task for ShardTask {
+    type Message = ShardInput;
+
+    fn handle_message(&mut self, now: Instant, message: ShardInput) {
+        match message {
+            ShardInput::Request(request) => self.controller.handle_request(now, request),
+            ShardInput::Command(command) => self.controller.handle_command(now, command),
+            ShardInput::AddClient(id, mailbox) => {
+                let index = self.clients.partition_point(|client| client.id < id);
+                self.clients.insert(index, ClientRoute { id, mailbox, replies: Vec::new() });
+            }
+            ShardInput::RemoveClient(id) => self.clients.retain(|client| client.id != id),
+            ShardInput::Exit => self.is_exiting = true,
+        }
+    }
+
+    fn run_turn(&mut self) -> Turn {
+        self.visit_links(|_, _, link| link.receive());
+        // A lease must be valid at an instant after the data of a read arrived.
+        let now = Instant::now();
+        self.visit_links(|controller, id, link| {
+            while let Some(frame) = link.poll_frame()? {
+                controller.handle_response(now, id, frame);
+            }
+            Ok(())
+        });
+        if self.controller.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.controller.handle_timeout(now);
+        }
+        while let Some(action) = self.controller.poll_action(now) {
+            self.execute_action(action);
+        }
+        // Replies leave first, so that other event loops send them during the calls below.
+        self.clients.iter_mut().for_each(|client| client.mailbox.send_batch(&mut client.replies));
+        let link_count = self.links.len();
+        self.visit_links(|_, _, link| link.flush());
+
+        if self.is_exiting {
+            Turn::Exit
+        } else if self.links.len() < link_count
+            || self.links.iter().any(|(_, link)| link.is_readable())
+        {
+            Turn::Yield
+        } else {
+            Turn::Wait(self.controller.poll_timeout())
+        }
+    }
+}
+
+impl ShardTask {
+    pub fn new(context: &Context, config: ShardConfig) -> Self {
+        Self {
+            context: context.clone(),
+            controller: ShardController::new(config.key, config.limits),
+            config,
+            links: Vec::new(),
+            clients: Vec::new(),
+            is_exiting: false,
+        }
+    }
+
+    /// Closes each link for which `visitor` fails.
+    fn visit_links(
+        &mut self,
+        mut visitor: impl FnMut(&mut ShardController, LinkId, &mut Link) -> Result<(), LinkError>,
+    ) {
+        self.links.retain_mut(|(id, link)| {
+            let Err(error) = visitor(&mut self.controller, *id, link) else { return true };
+            tracing::debug!(key = ?self.config.key, %error, "replica link closed");
+            self.controller.handle_link_closed(Instant::now(), *id);
+            false
+        });
+    }
+
+    fn execute_action(&mut self, action: ShardAction) {
+        match action {
+            ShardAction::Reply(reply) => {
+                if let Ok(index) =
+                    self.clients.binary_search_by_key(&reply.client, |client| client.id)
+                {
+                    self.clients[index].replies.push(ClientInput::Reply(reply));
+                }
+            }
+            ShardAction::Send { link, frame } => {
+                if let Some((_, link)) = self.links.iter_mut().find(|(id, _)| *id == link) {
+                    link.queue_frame(frame);
+                }
+            }
+            ShardAction::Connect { link, address, .. } => {
+                self.links.push((link, self.config.connector.connect(&self.context, address)));
+            }
+            ShardAction::Close { link } => {
+                for (_, mut link) in self.links.extract_if(.., |(id, _)| *id == link) {
+                    let _ = link.flush();
+                }
+            }
+            ShardAction::Report(report) => {
+                // The receiver is dropped only after it has sent `Exit`.
+                let _ = self.config.reports.send((self.config.key.shard, report));
+            }
+        }
+    }
+}
