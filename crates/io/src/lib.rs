@@ -1,11 +1,16 @@
 //! Event loop, sockets, disks and fault injection.
 
 mod buffer_pool;
+mod disk;
 mod event_loop;
 mod network;
 
+pub use disk::*;
 pub use event_loop::*;
 pub use network::*;
+
+/// `IOV_MAX` on Linux.
+const MAX_IO_SLICES: usize = 1024;
 
 /// Locks `mutex`, whose data must be valid even if another thread panicked while holding it.
 pub fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

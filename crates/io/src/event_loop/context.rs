@@ -4,13 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::rc::Rc;
+use std::sync::atomic::Ordering;
 use std::task::Waker;
 
 use foldhash::HashMap;
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
-use super::EventLoop;
+use super::mailbox::{Receiver, TaskWithReceiver};
+use super::scheduler::TaskEntry;
+use super::{EventLoop, Mailbox, Task};
 
 /// Tokens below this one belong to the event loop itself.
 pub(super) const FIRST_SOURCE_TOKEN: usize = 2;
@@ -20,6 +23,8 @@ pub(super) const FIRST_SOURCE_TOKEN: usize = 2;
 pub struct Context {
     pub(super) event_loop: EventLoop,
     pub(super) sources: Rc<Sources>,
+    /// Tasks from `spawn_local` that the scheduler has not adopted yet.
+    pub(super) local_tasks: Rc<RefCell<Vec<TaskEntry>>>,
     pub(super) waker: Waker,
 }
 
@@ -31,6 +36,22 @@ impl Context {
     /// Schedules a turn of this task, from any thread.
     pub fn get_waker(&self) -> &Waker {
         &self.waker
+    }
+
+    /// Creates another task on this event loop at once, so that the caller receives its error.
+    pub(crate) fn spawn_local<T: Task>(
+        &self,
+        create_task: impl FnOnce(&Context) -> io::Result<T>,
+    ) -> io::Result<Mailbox<T::Message>> {
+        let waker = self.event_loop.create_waker();
+        let context = Self { waker: waker.clone().into(), ..self.clone() };
+        let (task, receiver) = (create_task(&context)?, Receiver::new(context.waker));
+        let mailbox = receiver.mailbox.clone();
+        self.event_loop.0.task_count.fetch_add(1, Ordering::Relaxed);
+        self.event_loop.0.update_inbox(|inbox| inbox.ready.push(waker.id));
+        let task = Box::new(TaskWithReceiver { task, receiver });
+        self.local_tasks.borrow_mut().push(TaskEntry { task, waker, deadline: None });
+        Ok(mailbox)
     }
 
     /// Gives this task a turn whenever `source` becomes ready. It starts as readable and writable.

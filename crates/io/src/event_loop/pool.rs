@@ -104,8 +104,7 @@ impl EventLoop {
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> T + Send + 'static,
     ) -> io::Result<Mailbox<T::Message>> {
         self.start_thread()?;
-        let id = TaskId(self.0.next_task_id.fetch_add(1, Ordering::Relaxed));
-        let waker = Arc::new(TaskWaker { id, is_scheduled: true.into(), shared: self.0.clone() });
+        let waker = self.create_waker();
         let receiver = Receiver::new(Waker::from(waker.clone()));
         let mailbox = receiver.mailbox.clone();
         let create_task: TaskFactory = Box::new(move |context| {
@@ -115,6 +114,12 @@ impl EventLoop {
         let mut request = Some(SpawnRequest { waker, create_task });
         self.0.update_inbox(|inbox| inbox.spawned.extend(request.take_if(|_| !inbox.is_stopped)));
         Ok(mailbox)
+    }
+
+    /// Returns the waker of a new task, whose first turn is already due.
+    pub(super) fn create_waker(&self) -> Arc<TaskWaker> {
+        let id = TaskId(self.0.next_task_id.fetch_add(1, Ordering::Relaxed));
+        Arc::new(TaskWaker { id, is_scheduled: true.into(), shared: self.0.clone() })
     }
 
     fn start_thread(&self) -> io::Result<()> {
@@ -133,7 +138,7 @@ impl EventLoop {
 
 impl Shared {
     /// Makes a system call only if the thread sleeps.
-    fn update_inbox(&self, update: impl FnOnce(&mut Inbox)) {
+    pub fn update_inbox(&self, update: impl FnOnce(&mut Inbox)) {
         let mut inbox = lock_mutex(&self.inbox);
         update(&mut inbox);
         let was_sleeping = std::mem::take(&mut inbox.is_sleeping);

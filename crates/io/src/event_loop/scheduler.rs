@@ -1,5 +1,6 @@
 //! The thread of one event loop.
 
+use std::cell::RefCell;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -48,6 +49,7 @@ pub(super) fn start_thread(event_loop: EventLoop) -> io::Result<(JoinHandle<()>,
             sources: Rc::new(Sources::new(registry)),
             timers,
             tasks: HashMap::default(),
+            local_tasks: Rc::default(),
             ready: Vec::new(),
             yielded: Vec::new(),
             trim_deadline: None,
@@ -60,11 +62,11 @@ pub(super) fn start_thread(event_loop: EventLoop) -> io::Result<(JoinHandle<()>,
     Ok((thread, poll_waker))
 }
 
-struct TaskEntry {
-    task: Box<dyn Runnable>,
-    waker: Arc<TaskWaker>,
+pub(super) struct TaskEntry {
+    pub task: Box<dyn Runnable>,
+    pub waker: Arc<TaskWaker>,
     /// The task's entry in `timers`. It may be earlier than the task last asked for.
-    deadline: Option<Instant>,
+    pub deadline: Option<Instant>,
 }
 
 struct Scheduler {
@@ -74,6 +76,7 @@ struct Scheduler {
     sources: Rc<Sources>,
     timers: Timers,
     tasks: HashMap<TaskId, TaskEntry>,
+    local_tasks: Rc<RefCell<Vec<TaskEntry>>>,
     ready: Vec<TaskId>,
     yielded: Vec<TaskId>,
     trim_deadline: Option<Instant>,
@@ -90,6 +93,8 @@ impl Scheduler {
             if is_stopped {
                 return false;
             }
+            self.tasks
+                .extend(self.local_tasks.take().into_iter().map(|entry| (entry.waker.id, entry)));
             let is_idle = ready.is_empty();
             spawned.into_iter().for_each(|request| self.start_task(request));
             ready.drain(..).for_each(|id| self.run_task(id));
@@ -106,6 +111,7 @@ impl Scheduler {
         let context = Context {
             event_loop: self.event_loop.clone(),
             sources: self.sources.clone(),
+            local_tasks: self.local_tasks.clone(),
             waker: waker.clone().into(),
         };
         let Some(task) = contain_panic(|| create_task(&context)) else {

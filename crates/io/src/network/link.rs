@@ -73,6 +73,14 @@ impl Link {
         Ok(Self { state: State::Connected(Connection::new(context, stream)?), payload: Vec::new() })
     }
 
+    /// Answers a stream from a [`super::LinkListener`] with one small frame, and closes it.
+    pub fn refuse_stream<M: Message>(mut stream: Stream, frame: Frame<M>) {
+        let mut head = Vec::new();
+        frame.encode(&mut head, &mut Vec::new());
+        // The socket's buffer is empty, so only a peer that has gone causes an error.
+        let _ = stream.send(&[io::IoSlice::new(&head)]);
+    }
+
     pub fn is_readable(&self) -> bool {
         matches!(&self.state, State::Connected(connection) if connection.is_readable())
     }

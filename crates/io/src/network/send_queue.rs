@@ -7,9 +7,8 @@ use bytes::{Buf, Bytes};
 use smallvec::SmallVec;
 
 use super::stream::{Stream, Transfer};
+use crate::MAX_IO_SLICES;
 
-/// `IOV_MAX` on Linux.
-const MAX_SLICES: usize = 1024;
 /// A shorter buffer costs less to copy than to send as a slice of its own.
 const MIN_SHARED_BYTES: usize = 256;
 /// Bounds the sent prefix of the inline buffer, and its capacity while it is empty.
@@ -66,8 +65,8 @@ impl SendQueue {
 
     pub(super) fn send_to(&mut self, stream: &mut Stream) -> io::Result<Transfer> {
         let mut inline = &self.inline[self.inline_offset..];
-        let mut slices = SmallVec::<[IoSlice<'_>; MAX_SLICES]>::new();
-        slices.extend(self.parts.iter().take(MAX_SLICES).map(|part| match part {
+        let mut slices = SmallVec::<[IoSlice<'_>; MAX_IO_SLICES]>::new();
+        slices.extend(self.parts.iter().take(MAX_IO_SLICES).map(|part| match part {
             Part::Inline { length } => {
                 IoSlice::new(inline.split_off(..*length).expect("inline parts are in the buffer"))
             }

@@ -1,0 +1,143 @@
+//! The blocking system calls on one open file.
+
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::{Bytes, BytesMut};
+use pipevol_protocol::BLOCK_SIZE;
+use rustix::fs::{Advice, FallocateFlags, Mode, OFlags, fadvise, fallocate};
+use rustix::io::{pread, pwritev, retry_on_intr};
+use smallvec::SmallVec;
+
+use crate::{MAX_IO_SLICES, lock_mutex};
+
+/// A direct file grows to the next power of two, and above this size by this step.
+const MAX_GROWTH_BYTES: u64 = 4 << 20;
+
+pub(super) struct OpenFile {
+    file: File,
+    is_direct: bool,
+    /// A lower bound of the length of a direct file.
+    known_length: AtomicU64,
+    /// A write has completed since the last sync started.
+    is_dirty: AtomicBool,
+    /// Locked during a sync. The kernel reports a writeback error to only one of the syncs on a
+    /// descriptor, so a concurrent or later one would succeed without its data.
+    has_sync_failed: Mutex<bool>,
+    /// Set by each use, and cleared by the file cache.
+    pub is_referenced: AtomicBool,
+}
+
+impl OpenFile {
+    pub fn open(path: &Path, creates: bool, is_direct: bool) -> io::Result<Self> {
+        let mut flags = OFlags::RDWR | OFlags::CLOEXEC | OFlags::NOATIME;
+        flags.set(OFlags::CREATE, creates);
+        flags.set(OFlags::DIRECT, is_direct);
+        let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
+        Ok(Self {
+            known_length: AtomicU64::new(if is_direct { file.metadata()?.len() } else { 0 }),
+            file,
+            is_direct,
+            is_dirty: false.into(),
+            has_sync_failed: false.into(),
+            is_referenced: true.into(),
+        })
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        self.is_dirty.load(Ordering::SeqCst)
+    }
+
+    pub fn mark_dirty(&self) {
+        self.is_dirty.store(true, Ordering::SeqCst);
+    }
+
+    /// ext4 runs a direct write past the end of a file under an exclusive lock until the device has
+    /// finished. Writes into preallocated space run concurrently.
+    pub fn needs_preallocation(&self, end: u64) -> bool {
+        self.is_direct && end > self.known_length.load(Ordering::Relaxed)
+    }
+
+    fn preallocate_range(&self, offset: u64, end: u64) {
+        let length = end.next_power_of_two().min(end.next_multiple_of(MAX_GROWTH_BYTES));
+        // After a failure the write itself extends the file, or reports the error.
+        if fallocate(&self.file, FallocateFlags::empty(), offset, length - offset).is_ok() {
+            self.known_length.fetch_max(length, Ordering::Relaxed);
+        }
+    }
+
+    /// Fills the capacity of the empty `buffer`, up to the end of the file.
+    pub fn read_into(&self, offset: u64, buffer: &mut BytesMut) -> io::Result<()> {
+        while buffer.len() < buffer.capacity() {
+            let position = offset + buffer.len() as u64;
+            let byte_count = retry_on_intr(|| {
+                let result = pread(&self.file, buffer.spare_capacity_mut(), position);
+                result.map(|(initialized, _)| initialized.len())
+            })?;
+            // SAFETY: `pread` initialized the first `byte_count` bytes of the spare capacity.
+            unsafe { buffer.set_len(buffer.len() + byte_count) };
+            // A direct read cannot continue from the unaligned end of a truncated file.
+            if byte_count == 0 || (self.is_direct && byte_count % BLOCK_SIZE != 0) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn write_all(&self, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {
+        let end = offset + buffers.iter().map(|buffer| buffer.len() as u64).sum::<u64>();
+        if self.needs_preallocation(end) {
+            self.preallocate_range(offset, end);
+        }
+        let mut slices = SmallVec::<[IoSlice<'_>; MAX_IO_SLICES]>::new();
+        slices.extend(buffers.iter().map(|buffer| IoSlice::new(buffer)));
+        let mut unwritten = &mut slices[..];
+        while offset < end {
+            let batch = &unwritten[..unwritten.len().min(MAX_IO_SLICES)];
+            let byte_count = retry_on_intr(|| pwritev(&self.file, batch, offset))?;
+            if byte_count == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            self.mark_dirty();
+            IoSlice::advance_slices(&mut unwritten, byte_count);
+            offset += byte_count as u64;
+        }
+        Ok(())
+    }
+
+    pub fn sync_data(&self) -> io::Result<()> {
+        let mut has_sync_failed = lock_mutex(&self.has_sync_failed);
+        if *has_sync_failed {
+            return Err(io::Error::other("an earlier sync of the file failed"));
+        }
+        self.is_dirty.store(false, Ordering::SeqCst);
+        self.file.sync_data().inspect_err(|_| *has_sync_failed = true)?;
+        // A file that another program has deleted still accepts writes and syncs.
+        if self.file.metadata()?.nlink() == 0 {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        Ok(())
+    }
+
+    pub fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(retry_on_intr(|| fallocate(&self.file, flags, offset, length))?)
+    }
+
+    pub fn drop_cache(&self) -> io::Result<()> {
+        Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+}
+
+impl AsFd for OpenFile {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}

@@ -1,0 +1,62 @@
+//! Finds out what the kernel and a file system support. An explicit choice never falls back.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use pipevol_protocol::BLOCK_SIZE;
+use rustix::fs::{Mode, OFlags};
+
+use super::{DiskEngine, ring};
+
+const TMPFS_MAGIC: u32 = 0x0102_1994;
+const RAMFS_MAGIC: u32 = 0x8584_58f6;
+const PROBE_FILE_NAME: &str = "direct-io-probe";
+
+pub fn is_memory_file_system(path: &Path) -> io::Result<bool> {
+    Ok(matches!(rustix::fs::statfs(path)?.f_type as u32, TMPFS_MAGIC | RAMFS_MAGIC))
+}
+
+pub(super) fn select_engine(
+    directory: &Path,
+    choice: Option<DiskEngine>,
+) -> io::Result<DiskEngine> {
+    match choice {
+        Some(engine @ (DiskEngine::Inline | DiskEngine::Threads)) => return Ok(engine),
+        None if is_memory_file_system(directory)? => return Ok(DiskEngine::Inline),
+        _ => {}
+    }
+    let is_supported = resolve_probe("io_uring", ring::create_io_uring().err(), choice.is_some())?;
+    Ok(if is_supported { DiskEngine::IoUring } else { DiskEngine::Threads })
+}
+
+pub(super) fn select_direct_io(directory: &Path, choice: Option<bool>) -> io::Result<bool> {
+    if !choice.unwrap_or(!is_memory_file_system(directory)?) {
+        return Ok(false);
+    }
+    // Only `EINVAL` means unsupported. A full disk must still open.
+    let error = write_direct_block(&directory.join(PROBE_FILE_NAME)).err();
+    let error = error.filter(|error| error.kind() == io::ErrorKind::InvalidInput);
+    resolve_probe("direct I/O", error, choice.is_some())
+}
+
+/// Returns whether to use `feature`, given the `error` of its probe.
+fn resolve_probe(feature: &str, error: Option<io::Error>, is_required: bool) -> io::Result<bool> {
+    let Some(error) = error else { return Ok(true) };
+    if is_required {
+        return Err(io::Error::other(format!("{feature} is configured but unavailable: {error}")));
+    }
+    tracing::warn!(%error, "{feature} is unavailable, so disk I/O will cost more CPU time");
+    Ok(false)
+}
+
+fn write_direct_block(path: &Path) -> io::Result<()> {
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::DIRECT | OFlags::CLOEXEC;
+    let opened = rustix::fs::open(path, flags, Mode::WUSR);
+    // Even a failed `open` may have created the file.
+    let _ = fs::remove_file(path);
+    let zeros = vec![0; 2 * BLOCK_SIZE];
+    let aligned = &zeros[zeros.as_ptr().align_offset(BLOCK_SIZE)..][..BLOCK_SIZE];
+    File::from(opened?).write_all_at(aligned, 0)
+}

@@ -1,0 +1,184 @@
+//! The disk requests of one store, from submission to completion.
+
+use std::collections::VecDeque;
+use std::io;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+use std::task::Waker;
+use std::time::Instant;
+
+use pipevol_protocol::{ShardKey, VolumeId};
+use pipevol_store::disk::{
+    DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult,
+};
+use rustix::io::Errno;
+
+use super::faults::{ActiveFaults, FaultInjector};
+use super::ring::Ring;
+use super::store_files::StoreFiles;
+use super::transfer::Transfer;
+use super::{Disk, DiskEngine};
+use crate::{Context, lock_mutex};
+
+/// In each turn, the owning task calls `handle_timeout`, submits requests and drains completions.
+/// It yields while `has_completions`, and otherwise waits no longer than `poll_timeout`. The store
+/// bounds the number of requests.
+pub struct DiskQueue {
+    shared: Arc<Shared>,
+    ring: Option<Rc<Ring>>,
+    /// Requests that an injected fault holds, with their submission times.
+    held: VecDeque<(Instant, DiskRequest)>,
+    drained: Vec<(DiskRequestId, DiskResult)>,
+}
+
+struct Shared {
+    files: StoreFiles,
+    completions: Mutex<Vec<(DiskRequestId, DiskResult)>>,
+    waker: Waker,
+    _guard: Box<dyn Send + Sync>,
+}
+
+/// A request that has left the task. Completing it gives the task a turn.
+pub(super) struct PendingRequest {
+    shared: Arc<Shared>,
+    id: DiskRequestId,
+    volume: VolumeId,
+}
+
+impl DiskQueue {
+    /// `guard` is dropped once the queue has been dropped and none of its requests is running.
+    pub fn new(
+        context: &Context,
+        disk: Arc<Disk>,
+        key: ShardKey,
+        guard: impl Send + Sync + 'static,
+    ) -> Self {
+        let ring =
+            (disk.engine == DiskEngine::IoUring).then(|| Ring::find_or_start(context, &disk));
+        let ring = ring.transpose().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot create an io_uring, so this store uses worker threads");
+            None
+        });
+        let shared = Shared {
+            files: StoreFiles::new(disk, key),
+            completions: Mutex::default(),
+            waker: context.get_waker().clone(),
+            _guard: Box::new(guard),
+        };
+        Self { shared: Arc::new(shared), ring, held: VecDeque::new(), drained: Vec::new() }
+    }
+
+    pub fn submit_request(&mut self, now: Instant, request: DiskRequest) {
+        if self.shared.files.disk.fault_injector.is_none() {
+            return self.start_request(request);
+        }
+        self.held.push_back((now, request));
+        self.handle_timeout(now);
+    }
+
+    pub fn has_completions(&self) -> bool {
+        !lock_mutex(&self.shared.completions).is_empty()
+    }
+
+    pub fn drain_completions(&mut self) -> impl Iterator<Item = (DiskRequestId, DiskResult)> {
+        std::mem::swap(&mut self.drained, &mut lock_mutex(&self.shared.completions));
+        self.drained.drain(..)
+    }
+
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        self.get_release_time(now, &self.get_faults_of_held_requests()?)
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let Some(active) = self.get_faults_of_held_requests() else { return };
+        let error_rate = active.faults.error_rate;
+        while self.get_release_time(now, &active).is_some_and(|release_time| release_time <= now)
+            && let Some((_, request)) = self.held.pop_front()
+        {
+            if error_rate > 0.0 && rand::random::<f64>() < error_rate {
+                self.shared.push_completion(request.id, Err(Errno::IO.into()));
+            } else {
+                self.start_request(request);
+            }
+        }
+    }
+
+    fn get_faults_of_held_requests(&self) -> Option<ActiveFaults> {
+        let injector = self.shared.files.disk.fault_injector.as_ref();
+        injector.filter(|_| !self.held.is_empty()).map(FaultInjector::get_active_faults)
+    }
+
+    /// Returns when the oldest held request may start. A stalled disk holds io_uring requests here,
+    /// without a thread. The other engines block where they make the system call.
+    fn get_release_time(&self, now: Instant, active: &ActiveFaults) -> Option<Instant> {
+        let release_time = self.held.front()?.0 + active.faults.latency;
+        let stall = self.ring.as_ref().and_then(|_| active.get_remaining_stall(now, false));
+        Some(stall.map_or(release_time, |remaining| release_time.max(now + remaining)))
+    }
+
+    fn start_request(&self, DiskRequest { id, volume, operation }: DiskRequest) {
+        let workers = &self.shared.files.disk.workers;
+        let pool = match operation {
+            DiskOperation::Read { file, offset, length } => {
+                return self.start_transfer(id, volume, Transfer::for_read(file, offset, length));
+            }
+            DiskOperation::Write { file, offset, buffers } => {
+                return self.start_transfer(id, volume, Transfer::for_write(file, offset, buffers));
+            }
+            DiskOperation::PunchHole { .. } | DiskOperation::Remove { .. } => &workers.reclamation,
+            _ => &workers.syncs,
+        };
+        let request = PendingRequest { shared: self.shared.clone(), id, volume };
+        pool.spawn_job(move || {
+            let result = request.shared.files.execute_operation(volume, operation);
+            request.complete_with(result);
+        });
+    }
+
+    fn start_transfer(&self, id: DiskRequestId, volume: VolumeId, mut transfer: Transfer) {
+        let files = &self.shared.files;
+        let is_direct = files.is_direct(transfer.file);
+        if is_direct || self.ring.is_some() {
+            transfer.make_contiguous(is_direct);
+        }
+        if files.disk.engine == DiskEngine::Inline {
+            return self.shared.push_completion(id, files.execute_transfer(volume, transfer));
+        }
+        let request = PendingRequest { shared: self.shared.clone(), id, volume };
+        let end = transfer.offset + transfer.length as u64;
+        // Opening and preallocating block, so a worker does them along with the transfer.
+        if let Some(ring) = &self.ring
+            && let Some(file) = files.find_open_file(volume, transfer.file)
+            && !(transfer.is_write() && file.needs_preallocation(end))
+        {
+            return ring.queue_transfer(request, file, transfer);
+        }
+        request.transfer_on_worker(transfer);
+    }
+}
+
+impl Shared {
+    fn push_completion(&self, id: DiskRequestId, result: io::Result<DiskOutput>) {
+        let result = result.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => DiskError::NotFound,
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => DiskError::NoSpace,
+            _ => DiskError::Other(error.to_string()),
+        });
+        lock_mutex(&self.completions).push((id, result));
+    }
+}
+
+impl PendingRequest {
+    pub fn complete_with(self, result: io::Result<DiskOutput>) {
+        self.shared.push_completion(self.id, result);
+        self.shared.waker.wake_by_ref();
+    }
+
+    pub fn transfer_on_worker(self, transfer: Transfer) {
+        let disk = self.shared.files.disk.clone();
+        disk.workers.transfers.spawn_job(move || {
+            let result = self.shared.files.execute_transfer(self.volume, transfer);
+            self.complete_with(result);
+        });
+    }
+}

@@ -1,0 +1,170 @@
+//! The files of one store, and the blocking form of every disk operation.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use foldhash::HashMap;
+use pipevol_protocol::{ShardKey, VolumeId};
+use pipevol_store::disk::{DiskOperation, DiskOutput, FileId, FileInfo, FileKind};
+
+use super::file::OpenFile;
+use super::file_cache::CachedFile;
+use super::transfer::Transfer;
+use super::{Disk, ignore_not_found, sync_directory};
+use crate::lock_mutex;
+
+/// The unit of `st_blocks`.
+const STAT_BLOCK_BYTES: u64 = 512;
+
+pub(super) struct StoreFiles {
+    pub disk: Arc<Disk>,
+    key: ShardKey,
+    /// Only the store's own files. Those of a clone will belong to another store.
+    cached_files: Mutex<HashMap<FileId, CachedFile>>,
+    /// Held while a name is opened or removed, so that a removed file is never cached.
+    namespace: Mutex<()>,
+}
+
+impl StoreFiles {
+    pub fn new(disk: Arc<Disk>, key: ShardKey) -> Self {
+        Self { disk, key, cached_files: Mutex::default(), namespace: Mutex::default() }
+    }
+
+    pub fn is_direct(&self, file: FileId) -> bool {
+        self.disk.uses_direct_io && file.kind == FileKind::Segment
+    }
+
+    /// Never waits for the disk.
+    pub fn find_open_file(&self, volume: VolumeId, file: FileId) -> Option<Arc<OpenFile>> {
+        lock_mutex(&self.cached_files).get(&file).filter(|_| volume == self.key.volume)?.get_file()
+    }
+
+    pub fn execute_transfer(&self, volume: VolumeId, transfer: Transfer) -> io::Result<DiskOutput> {
+        self.wait_while_stalled(false);
+        let file = self.open_file(volume, transfer.file, transfer.is_write())?;
+        transfer.execute_blocking(&file)
+    }
+
+    pub fn execute_operation(
+        &self,
+        volume: VolumeId,
+        operation: DiskOperation,
+    ) -> io::Result<DiskOutput> {
+        let is_sync =
+            matches!(operation, DiskOperation::Sync { .. } | DiskOperation::SyncDirectory);
+        self.wait_while_stalled(is_sync);
+        let open_existing = |file| self.open_file(volume, file, false);
+        match operation {
+            DiskOperation::List => return self.list_files(volume).map(DiskOutput::Files),
+            DiskOperation::Sync { file } => open_existing(file)?.sync_data()?,
+            DiskOperation::SyncDirectory => sync_directory(&self.get_directory(volume))?,
+            DiskOperation::PunchHole { file, offset, length } => {
+                open_existing(file)?.punch_hole(offset, length)?;
+            }
+            DiskOperation::Remove { file } => self.remove_file(volume, file)?,
+            DiskOperation::Link { file, source } => {
+                fs::hard_link(self.get_path(source, file), self.get_path(volume, file))?;
+            }
+            DiskOperation::DropCache { file } => open_existing(file)?.drop_cache()?,
+            DiskOperation::Read { .. } | DiskOperation::Write { .. } => {
+                unreachable!("reads and writes are executed as transfers")
+            }
+        }
+        Ok(DiskOutput::Done)
+    }
+
+    fn wait_while_stalled(&self, is_sync: bool) {
+        if let Some(injector) = &self.disk.fault_injector {
+            injector.wait_while_stalled(is_sync);
+        }
+    }
+
+    fn get_directory(&self, volume: VolumeId) -> PathBuf {
+        self.disk.get_volume_directory(volume).join(self.key.shard.to_string())
+    }
+
+    fn get_path(&self, volume: VolumeId, file: FileId) -> PathBuf {
+        self.get_directory(volume).join(file.to_file_name())
+    }
+
+    fn open_file(&self, volume: VolumeId, id: FileId, creates: bool) -> io::Result<Arc<OpenFile>> {
+        if let Some(file) = self.find_open_file(volume, id) {
+            return Ok(file);
+        }
+        let _namespace = lock_mutex(&self.namespace);
+        if let Some(file) = self.find_open_file(volume, id) {
+            return Ok(file);
+        }
+        let path = self.get_path(volume, id);
+        let file = Arc::new(OpenFile::open(&path, creates, self.is_direct(id))?);
+        if volume == self.key.volume {
+            let cached = self.disk.file_cache.insert_file(file.clone());
+            lock_mutex(&self.cached_files).insert(id, cached);
+        }
+        Ok(file)
+    }
+
+    fn close_files(&self) {
+        let cached_files = std::mem::take(&mut *lock_mutex(&self.cached_files));
+        self.disk.file_cache.remove_files(cached_files.into_values());
+    }
+
+    fn remove_file(&self, volume: VolumeId, file: FileId) -> io::Result<()> {
+        let path = self.get_path(volume, file);
+        // Freeing the blocks is slow. It happens when this descriptor closes, outside the lock.
+        let _descriptor = File::open(&path);
+        let _namespace = lock_mutex(&self.namespace);
+        if volume == self.key.volume {
+            let cached = lock_mutex(&self.cached_files).remove(&file);
+            self.disk.file_cache.remove_files(cached);
+        }
+        ignore_not_found(fs::remove_file(&path)).map(drop)
+    }
+
+    fn list_files(&self, volume: VolumeId) -> io::Result<Vec<FileInfo>> {
+        if volume == self.key.volume {
+            // Recovery starts here, and must see the files that the names refer to now.
+            self.close_files();
+        }
+        let directory = self.get_directory(volume);
+        create_store_directory(&self.disk.get_volume_directory(volume))?;
+        create_store_directory(&directory)?;
+        list_store_directory(&directory)
+    }
+}
+
+impl Drop for StoreFiles {
+    fn drop(&mut self) {
+        self.close_files();
+    }
+}
+
+/// Fails if the parent is absent, so a disk that was wiped or unmounted accepts no new store.
+fn create_store_directory(path: &Path) -> io::Result<()> {
+    match fs::DirBuilder::new().mode(0o700).create(path) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        // Whoever created an existing directory may not have synced its name.
+        _ => sync_directory(&path.join("..")),
+    }
+}
+
+pub(super) fn list_store_directory(directory: &Path) -> io::Result<Vec<FileInfo>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let Some(file) = entry.file_name().to_str().and_then(FileId::from_file_name) else {
+            continue;
+        };
+        files.extend(ignore_not_found(entry.metadata())?.map(|metadata| FileInfo {
+            file,
+            size_bytes: metadata.len(),
+            allocated_bytes: metadata.blocks() * STAT_BLOCK_BYTES,
+            link_count: metadata.nlink(),
+        }));
+    }
+    files.sort_unstable_by_key(|info| info.file);
+    Ok(files)
+}

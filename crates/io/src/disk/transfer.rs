@@ -1,0 +1,83 @@
+//! A read or a write with its memory, ready for any engine.
+
+use std::io;
+
+use bytes::{Buf, Bytes, BytesMut};
+use pipevol_protocol::BLOCK_SIZE;
+use pipevol_store::disk::{DiskOutput, FileId, FileKind};
+use smallvec::{SmallVec, smallvec};
+
+use super::file::OpenFile;
+use crate::buffer_pool::PooledBuffer;
+
+pub(super) struct Transfer {
+    pub file: FileId,
+    pub offset: u64,
+    pub length: usize,
+    pub memory: Memory,
+}
+
+pub(super) enum Memory {
+    /// Empty, with a capacity of exactly `length`.
+    Destination(BytesMut),
+    Source(SmallVec<[Bytes; 1]>),
+}
+
+impl Transfer {
+    pub fn for_read(file: FileId, offset: u64, length: usize) -> Self {
+        // A store caches metadata for a long time, which would pin a pooled buffer.
+        let buffer = match file.kind {
+            FileKind::Segment => allocate_aligned(length),
+            _ => BytesMut::with_capacity(length),
+        };
+        Self { file, offset, length, memory: Memory::Destination(buffer) }
+    }
+
+    pub fn for_write(file: FileId, offset: u64, buffers: SmallVec<[Bytes; 1]>) -> Self {
+        let length = buffers.iter().map(Bytes::len).sum();
+        Self { file, offset, length, memory: Memory::Source(buffers) }
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(self.memory, Memory::Source(_))
+    }
+
+    /// Makes the source of a write one buffer, whose address is a multiple of the block size if
+    /// `needs_alignment`.
+    pub fn make_contiguous(&mut self, needs_alignment: bool) {
+        let Memory::Source(buffers) = &mut self.memory else { return };
+        if let [buffer] = &buffers[..]
+            && (!needs_alignment || buffer.as_ptr().addr() % BLOCK_SIZE == 0)
+        {
+            return;
+        }
+        let mut contiguous = allocate_aligned(self.length);
+        buffers.iter().for_each(|buffer| contiguous.extend_from_slice(buffer));
+        *buffers = smallvec![contiguous.freeze()];
+    }
+
+    pub fn execute_blocking(self, file: &OpenFile) -> io::Result<DiskOutput> {
+        match self.memory {
+            Memory::Destination(mut buffer) => {
+                file.read_into(self.offset, &mut buffer)?;
+                Ok(DiskOutput::Data(buffer.freeze()))
+            }
+            Memory::Source(buffers) => {
+                file.write_all(self.offset, &buffers)?;
+                Ok(DiskOutput::Done)
+            }
+        }
+    }
+}
+
+/// Returns an empty, block-aligned buffer from the pool, with a capacity of exactly `length`.
+fn allocate_aligned(length: usize) -> BytesMut {
+    let mut pooled = PooledBuffer::acquire(length + BLOCK_SIZE);
+    let padding_bytes = pooled.bytes.as_ptr().addr().wrapping_neg() % BLOCK_SIZE;
+    pooled.bytes.resize(padding_bytes, 0);
+    pooled.bytes.advance(padding_bytes);
+    let tail = pooled.bytes.split_off(length);
+    let aligned = std::mem::replace(&mut pooled.bytes, tail);
+    pooled.release();
+    aligned
+}
