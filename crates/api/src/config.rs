@@ -142,11 +142,27 @@ pub struct ReplicaConfig {
     /// Memory budget for the cached index pages of all stores.
     #[serde(default = "get_default_index_cache_bytes")]
     pub index_cache_bytes: u64,
+    /// The default is `inline` on tmpfs, else `io_uring` if the kernel allows it, else `threads`.
+    pub disk_engine: Option<DiskEngineName>,
+    /// Whether block data bypasses the page cache. By default it does on a device that supports it.
+    pub direct_io: Option<bool>,
+    /// A private directory on tmpfs for the evidence that the host has not rebooted. The default is
+    /// `/dev/shm/pipevol-witness-<user id>`.
+    pub witness_dir: Option<PathBuf>,
     /// Allows `pipevol fault set` on this node.
     #[serde(default)]
     pub fault_injection: bool,
     pub node: NodeConfig,
     pub cluster: ClusterConfig,
+}
+
+/// How a replica's reads and writes reach the kernel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskEngineName {
+    Inline,
+    IoUring,
+    Threads,
 }
 
 fn get_default_index_cache_bytes() -> u64 {
@@ -160,6 +176,9 @@ impl ReplicaConfig {
             capacity_bytes: None,
             event_loop_count: None,
             index_cache_bytes: DEFAULT_INDEX_CACHE_BYTES,
+            disk_engine: None,
+            direct_io: None,
+            witness_dir: None,
             fault_injection: false,
             node,
             cluster,

@@ -2,5 +2,7 @@
 
 mod controller;
 mod directory;
+mod replica;
 
 pub use controller::{ControllerError, run_controller};
+pub use replica::{ReplicaError, run_replica};

@@ -1,0 +1,211 @@
+//! One disk's directory: its lock, its identity and its stores.
+//!
+//! ```text
+//! identity.0, identity.1   magic (8) | version (4) | cluster id (16) | disk id (16) | XXH3-64 (8)
+//! volumes/<volume id>/<shard>/
+//! ```
+//!
+//! Integers are little-endian. Every replica on the disk is named by its id, so the identity is
+//! stored twice, and either copy repairs the other.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+use pipevol_api::{DiskEngineName, ReplicaConfig};
+use pipevol_io::{
+    Disk, DiskEngine, DiskOptions, create_durable_directory, ignore_not_found, sync_directory,
+};
+use pipevol_protocol::{Checksum, ClusterId, DiskId};
+use rustix::process::{Resource, getrlimit};
+
+use super::witness::{WitnessDirectory, WitnessRoot};
+
+const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
+const IDENTITY_MAGIC: [u8; 8] = *b"PVOLDISK";
+const IDENTITY_VERSION: u32 = 1;
+const VOLUMES_DIRECTORY_NAME: &str = "volumes";
+/// For all disks together. They also leave half of the process's descriptors to sockets.
+const MAX_OPEN_STORE_FILES: u64 = 1 << 16;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DataDirectoryError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("it is locked: another process is using it, or data_dirs lists it twice")]
+    Locked,
+    #[error("it holds disk {0}, and a copy of that disk is already in use on this host")]
+    DuplicateDisk(DiskId),
+    #[error("it belongs to cluster {found}, and this node to cluster {expected}")]
+    ForeignCluster { found: ClusterId, expected: ClusterId },
+    #[error("its format version {0} is not supported by this release")]
+    UnknownFormat(u32),
+    #[error(
+        "it holds volumes, but both identity files are missing or damaged; restore one of them, or \
+         empty the directory to use it as a new disk"
+    )]
+    IdentityLost,
+}
+
+impl DataDirectoryError {
+    pub(super) fn is_disk_failure(&self) -> bool {
+        matches!(self, Self::Io(_) | Self::IdentityLost)
+    }
+}
+
+pub(super) struct DataDirectory {
+    pub id: DiskId,
+    pub path: PathBuf,
+    pub disk: Arc<Disk>,
+    pub witnesses: WitnessDirectory,
+    _locks: [File; 2],
+}
+
+impl DataDirectory {
+    pub fn open(
+        path: &Path,
+        config: &ReplicaConfig,
+        witness_root: &WitnessRoot,
+    ) -> Result<Self, DataDirectoryError> {
+        let path = std::path::absolute(path)?;
+        create_durable_directory(&path)?;
+        let lock = try_lock_directory(&path)?.ok_or(DataDirectoryError::Locked)?;
+        let id = load_or_create_identity(&path, config.cluster.id)?;
+        let witnesses = witness_root.open_directory(id)?;
+        let witness_lock =
+            try_lock_directory(&witnesses.path)?.ok_or(DataDirectoryError::DuplicateDisk(id))?;
+        witnesses.link_data_directory(&path)?;
+        let disk = Disk::open(&path.join(VOLUMES_DIRECTORY_NAME), build_disk_options(config))?;
+        let (engine, direct_io) = (disk.get_engine(), disk.uses_direct_io());
+        tracing::info!(disk = %id, ?path, ?engine, direct_io, "opened a disk");
+        Ok(Self { id, path, disk, witnesses, _locks: [lock, witness_lock] })
+    }
+}
+
+fn build_disk_options(config: &ReplicaConfig) -> DiskOptions {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let max_open_files = MAX_OPEN_STORE_FILES.min(descriptor_limit / 2) as usize;
+    DiskOptions {
+        engine: config.disk_engine.map(|name| match name {
+            DiskEngineName::Inline => DiskEngine::Inline,
+            DiskEngineName::IoUring => DiskEngine::IoUring,
+            DiskEngineName::Threads => DiskEngine::Threads,
+        }),
+        uses_direct_io: config.direct_io,
+        max_open_files: max_open_files / config.data_dirs.len(),
+        allows_fault_injection: config.fault_injection,
+    }
+}
+
+/// Returns `None` if the directory is already locked.
+fn try_lock_directory(path: &Path) -> io::Result<Option<File>> {
+    let directory = File::open(path)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(Some(directory)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+fn load_or_create_identity(path: &Path, expected: ClusterId) -> Result<DiskId, DataDirectoryError> {
+    let file_paths = IDENTITY_FILE_NAMES.map(|name| path.join(name));
+    let read_copy = |index| decode_identity(&fs::read(&file_paths[index]).unwrap_or_default());
+    let copies = [read_copy(0_usize)?, read_copy(1)?];
+    let identity = match copies[0].or(copies[1]) {
+        Some((found, _)) if found != expected => {
+            return Err(DataDirectoryError::ForeignCluster { found, expected });
+        }
+        Some(identity) => identity,
+        None if has_volumes(path)? => return Err(DataDirectoryError::IdentityLost),
+        None => (expected, DiskId(rand::random())),
+    };
+    for (file_path, copy) in file_paths.iter().zip(copies) {
+        if copy != Some(identity) {
+            File::create(file_path)?.write_all(&encode_identity(IDENTITY_VERSION, identity))?;
+        }
+        // An earlier process may have been killed before it synced an intact copy.
+        File::open(file_path)?.sync_all()?;
+    }
+    sync_directory(path)?;
+    Ok(identity.1)
+}
+
+fn has_volumes(path: &Path) -> io::Result<bool> {
+    let entries = ignore_not_found(fs::read_dir(path.join(VOLUMES_DIRECTORY_NAME)))?;
+    Ok(entries.is_some_and(|mut entries| entries.next().is_some()))
+}
+
+fn encode_identity(version: u32, (cluster, disk): (ClusterId, DiskId)) -> Vec<u8> {
+    let mut bytes = IDENTITY_MAGIC.to_vec();
+    bytes.put_u32_le(version);
+    bytes.put_u128_le(cluster.0);
+    bytes.put_u128_le(disk.0);
+    bytes.put_u64_le(Checksum::compute(&bytes).0);
+    bytes
+}
+
+/// Returns `None` if `bytes` are damaged.
+fn decode_identity(bytes: &[u8]) -> Result<Option<(ClusterId, DiskId)>, DataDirectoryError> {
+    let fields = bytes
+        .split_last_chunk()
+        .filter(|(body, checksum)| Checksum::compute(body).0 == u64::from_le_bytes(**checksum))
+        .and_then(|(body, _)| body.strip_prefix(&IDENTITY_MAGIC));
+    let mut fields = fields.unwrap_or_default();
+    match (fields.try_get_u32_le(), fields.try_get_u128_le(), fields.try_get_u128_le()) {
+        (Ok(IDENTITY_VERSION), Ok(cluster), Ok(disk)) => {
+            Ok(Some((ClusterId(cluster), DiskId(disk))))
+        }
+        (Ok(IDENTITY_VERSION) | Err(_), ..) => Ok(None),
+        (Ok(version), ..) => Err(DataDirectoryError::UnknownFormat(version)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLUSTER: ClusterId = ClusterId(7);
+
+    #[test]
+    fn any_flipped_bit_or_truncation_is_damage() {
+        let encoded = encode_identity(IDENTITY_VERSION, (CLUSTER, DiskId(9)));
+        assert_eq!(decode_identity(&encoded).unwrap(), Some((CLUSTER, DiskId(9))));
+        for bit in 0..encoded.len() * 8 {
+            let mut damaged = encoded.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(decode_identity(&damaged).unwrap(), None);
+            assert_eq!(decode_identity(&encoded[..bit / 8]).unwrap(), None);
+        }
+    }
+
+    #[test]
+    fn unknown_version_is_refused_by_number() {
+        let error = decode_identity(&encode_identity(2, (CLUSTER, DiskId(9)))).unwrap_err();
+        assert!(matches!(error, DataDirectoryError::UnknownFormat(2)));
+    }
+
+    #[test]
+    fn either_copy_repairs_the_other() {
+        let directory = tempfile::tempdir().unwrap();
+        let id = load_or_create_identity(directory.path(), CLUSTER).unwrap();
+        for name in IDENTITY_FILE_NAMES.repeat(2) {
+            fs::write(directory.path().join(name), b"damaged").unwrap();
+            assert_eq!(load_or_create_identity(directory.path(), CLUSTER).unwrap(), id);
+        }
+    }
+
+    #[test]
+    fn lost_identity_is_replaced_only_on_an_empty_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let id = load_or_create_identity(path, CLUSTER).unwrap();
+        IDENTITY_FILE_NAMES.iter().for_each(|name| fs::remove_file(path.join(name)).unwrap());
+        fs::create_dir_all(path.join("volumes/1")).unwrap();
+        let error = load_or_create_identity(path, CLUSTER).unwrap_err();
+        assert!(matches!(error, DataDirectoryError::IdentityLost));
+        fs::remove_dir(path.join("volumes/1")).unwrap();
+        assert_ne!(load_or_create_identity(path, CLUSTER).unwrap(), id);
+    }
+}

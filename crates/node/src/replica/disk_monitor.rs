@@ -1,0 +1,135 @@
+//! Measures one disk's free space and inventory, for its stores and for the manager.
+
+use std::io;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use pipevol_api::{DiskReport, EventKind, NodeAgent, NodeEvent, NodeReport};
+use pipevol_protocol::VolumeId;
+use tokio::sync::Notify;
+
+use super::data_directory::DataDirectory;
+use super::run_blocking;
+
+const IDLE_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The free space is measured again once the stores have written this fraction of it, so the value
+/// is precise on a disk that is nearly full and cheap on one that is not.
+const SPACE_TOLERANCE_DIVISOR: u64 = 16;
+const MIN_SPACE_TOLERANCE_BYTES: u64 = 256 << 10;
+
+pub(super) struct DiskMonitor {
+    pub directory: DataDirectory,
+    capacity_limit_bytes: Option<u64>,
+    available_bytes: AtomicU64,
+    /// What the stores may still write before the next measurement.
+    write_budget_bytes: AtomicI64,
+    measurement_requested: Notify,
+    /// Locked during a measurement, so that an older one never replaces a newer one.
+    report: Mutex<DiskReport>,
+}
+
+impl DiskMonitor {
+    pub fn new(directory: DataDirectory, capacity_limit_bytes: Option<u64>) -> io::Result<Self> {
+        let report = measure_disk(&directory, capacity_limit_bytes)?;
+        Ok(Self {
+            directory,
+            capacity_limit_bytes,
+            available_bytes: report.available_bytes.into(),
+            write_budget_bytes: (get_tolerance_bytes(report.available_bytes) as i64).into(),
+            measurement_requested: Notify::new(),
+            report: report.into(),
+        })
+    }
+
+    /// Blocks during a measurement.
+    pub fn get_report(&self) -> DiskReport {
+        self.report.lock().expect("a measurement panicked").clone()
+    }
+
+    pub fn get_available_bytes(&self) -> u64 {
+        self.available_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn record_written_bytes(&self, byte_count: usize) {
+        let budget_bytes = self.write_budget_bytes.fetch_sub(byte_count as i64, Ordering::Relaxed);
+        if (0..byte_count as i64).contains(&budget_bytes) {
+            self.request_measurement();
+        }
+    }
+
+    pub fn request_measurement(&self) {
+        self.measurement_requested.notify_one();
+    }
+
+    /// Notifies `space_changed` when idle stores should read the free space again.
+    pub async fn run_measurements(self: Arc<Self>, agent: NodeAgent, space_changed: Arc<Notify>) {
+        let mut announced_bytes = self.get_available_bytes();
+        let mut has_failed = false;
+        loop {
+            let requested = self.measurement_requested.notified();
+            let _ = tokio::time::timeout(IDLE_MEASUREMENT_INTERVAL, requested).await;
+            let (monitor, reporter, started_at) = (self.clone(), agent.clone(), Instant::now());
+            let result = run_blocking(move || monitor.refresh_report(&reporter)).await;
+            if let (Err(error), false) = (&result, has_failed) {
+                self.report_error(&agent, None, &format!("cannot read its usage: {error}"));
+            }
+            has_failed = result.is_err();
+            let available_bytes = self.get_available_bytes();
+            if available_bytes.abs_diff(announced_bytes) >= get_tolerance_bytes(announced_bytes) {
+                announced_bytes = available_bytes;
+                space_changed.notify_one();
+            }
+            // With a capacity limit, a measurement visits every file. This bounds its duty cycle.
+            tokio::time::sleep(started_at.elapsed().min(IDLE_MEASUREMENT_INTERVAL)).await;
+        }
+    }
+
+    /// Blocks.
+    pub fn refresh_report(&self, agent: &NodeAgent) -> io::Result<()> {
+        let mut report = self.report.lock().expect("a measurement panicked");
+        let measured = measure_disk(&self.directory, self.capacity_limit_bytes)?;
+        let budget_bytes = get_tolerance_bytes(measured.available_bytes) as i64;
+        self.available_bytes.store(measured.available_bytes, Ordering::Relaxed);
+        self.write_budget_bytes.store(budget_bytes, Ordering::Relaxed);
+        let previous = std::mem::replace(&mut *report, measured);
+        let update = |node: &mut NodeReport| {
+            let entries = node.disks.iter_mut().filter(|entry| entry.id == report.id);
+            entries.for_each(|entry| entry.clone_from(&report));
+        };
+        if previous.volumes == report.volumes {
+            agent.update_report_lazily(update);
+        } else {
+            agent.update_report(update);
+        }
+        Ok(())
+    }
+
+    pub fn report_error(&self, agent: &NodeAgent, volume: Option<VolumeId>, cause: &str) {
+        let message = format!("disk at {:?}: {cause}", self.directory.path);
+        tracing::error!("{message}");
+        agent.push_event(NodeEvent { kind: EventKind::DiskError, volume, message });
+    }
+}
+
+fn get_tolerance_bytes(available_bytes: u64) -> u64 {
+    (available_bytes / SPACE_TOLERANCE_DIVISOR).max(MIN_SPACE_TOLERANCE_BYTES)
+}
+
+fn measure_disk(directory: &DataDirectory, limit_bytes: Option<u64>) -> io::Result<DiskReport> {
+    let statistics = rustix::fs::statvfs(&directory.path)?;
+    let mut capacity_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
+    let mut available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    if let Some(limit_bytes) = limit_bytes {
+        let unused_bytes = limit_bytes.saturating_sub(directory.disk.measure_used_bytes()?);
+        capacity_bytes = capacity_bytes.min(limit_bytes);
+        available_bytes = available_bytes.min(unused_bytes);
+    }
+    Ok(DiskReport {
+        id: directory.id,
+        path: directory.path.clone(),
+        capacity_bytes,
+        available_bytes,
+        volumes: directory.disk.list_volumes()?,
+    })
+}

@@ -1,0 +1,223 @@
+//! The node's table of shard tasks: starts them for links, and stops them for deletions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pipevol_api::{
+    Assignments, FaultSettings, NodeAgent, ReplicaConfig, ReplicaDeletion, StallKind,
+};
+use pipevol_io::{DiskFaults, EventLoopPool, Link, Mailbox, Stall, Stream};
+use pipevol_protocol::{
+    DiskId, Frame, OpenRequest, Refusal, Request, Response, ShardKey, VolumeId,
+};
+use pipevol_replication::ReplicaShardConfig;
+use pipevol_store::{IndexCache, StoreTuning};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+use super::disk_monitor::DiskMonitor;
+use super::shard_task::{ShardMessage, ShardTask};
+use super::witness::Witness;
+use super::{ReplicaError, run_blocking};
+
+pub(super) struct ReplicaHost {
+    event_loops: EventLoopPool,
+    disks: BTreeMap<DiskId, Arc<DiskMonitor>>,
+    shards: BTreeMap<(DiskId, ShardKey), ShardHandle>,
+    index_cache: IndexCache,
+    /// No earlier process could use the disks after this time.
+    started_at: Instant,
+    agent: NodeAgent,
+    assignments: Arc<Assignments>,
+    running_deletions: BTreeSet<ReplicaDeletion>,
+    deletion_tasks: JoinSet<ReplicaDeletion>,
+}
+
+struct ShardHandle {
+    mailbox: Mailbox<ShardMessage>,
+    loop_index: usize,
+    /// Closes once the task has ended and none of its disk requests is running.
+    activity: oneshot::Sender<()>,
+}
+
+impl ReplicaHost {
+    pub fn new(config: &ReplicaConfig, disks: Vec<Arc<DiskMonitor>>, agent: NodeAgent) -> Self {
+        Self {
+            event_loops: EventLoopPool::new(config.event_loop_count),
+            disks: disks.into_iter().map(|monitor| (monitor.directory.id, monitor)).collect(),
+            shards: BTreeMap::new(),
+            index_cache: IndexCache::new(config.index_cache_bytes as _),
+            started_at: Instant::now(),
+            agent,
+            assignments: Arc::default(),
+            running_deletions: BTreeSet::new(),
+            deletion_tasks: JoinSet::new(),
+        }
+    }
+
+    pub fn route_link(&mut self, stream: Stream, frame: Frame<Request>) {
+        let build_refusal =
+            |refusal| Frame { epoch: frame.epoch, message: Response::Refused(refusal) };
+        let Request::Open(OpenRequest { disk, key, .. }) = frame.message else {
+            let refusal = Refusal::InvalidRequest("the first request must be Open".into());
+            return Link::refuse_stream(stream, build_refusal(refusal));
+        };
+        if !self.disks.contains_key(&disk) {
+            return Link::refuse_stream(stream, build_refusal(Refusal::UnknownDisk));
+        }
+        // A store that an order could still delete must never acknowledge a write.
+        let deletion = ReplicaDeletion { disk, volume: key.volume };
+        if self.running_deletions.contains(&deletion)
+            || self.assignments.deletions.contains(&deletion)
+        {
+            return;
+        }
+        match self.find_or_start_shard(disk, key) {
+            Ok(handle) => handle.mailbox.send(ShardMessage::AddLink(stream, Box::new(frame))),
+            Err(error) => tracing::warn!(%disk, ?key, %error, "cannot start a replica shard"),
+        }
+    }
+
+    fn find_or_start_shard(&mut self, disk: DiskId, key: ShardKey) -> io::Result<&ShardHandle> {
+        let started_at = match self.shards.get(&(disk, key)) {
+            None => self.started_at,
+            // The task panicked. Like a process that crashed, it may have granted a lease until then.
+            Some(handle) if handle.activity.is_closed() => Instant::now(),
+            Some(_) => return Ok(&self.shards[&(disk, key)]),
+        };
+        let monitor = self.disks[&disk].clone();
+        let witness = monitor.directory.witnesses.open_witness(key)?;
+        let config = ReplicaShardConfig {
+            key,
+            tuning: StoreTuning::default(),
+            cache: self.index_cache.clone(),
+            random_seed: rand::random(),
+            witness: witness.as_ref().and_then(Witness::load_position),
+            process_started_at: started_at,
+        };
+        let (activity, guard) = oneshot::channel();
+        let loop_index = self.select_loop_index(key.volume);
+        let mailbox = self.event_loops.list_loops()[loop_index]
+            .spawn(move |context, _| ShardTask::new(context, config, monitor, witness, guard))?;
+        self.shards.insert((disk, key), ShardHandle { mailbox, loop_index, activity });
+        Ok(&self.shards[&(disk, key)])
+    }
+
+    /// Spreads the shards of `volume` first, since they are busy at the same time.
+    fn select_loop_index(&self, volume: VolumeId) -> usize {
+        let mut shard_counts = vec![(0, 0); self.event_loops.list_loops().len()];
+        for ((_, key), handle) in &self.shards {
+            let (volume_shard_count, total_shard_count) = &mut shard_counts[handle.loop_index];
+            *volume_shard_count += usize::from(key.volume == volume);
+            *total_shard_count += 1;
+        }
+        (0..shard_counts.len()).min_by_key(|index| shard_counts[*index]).unwrap_or_default()
+    }
+
+    pub fn wake_shards(&self) {
+        self.shards.values().for_each(|handle| handle.mailbox.send(ShardMessage::Wake));
+    }
+
+    pub fn apply_assignments(&mut self, assignments: Arc<Assignments>) {
+        self.set_faults(assignments.faults);
+        self.assignments = assignments;
+        self.start_deletions();
+        self.report_applied_version();
+    }
+
+    fn set_faults(&self, settings: FaultSettings) {
+        let faults = DiskFaults {
+            latency: Duration::from_micros(settings.latency_us),
+            stall: settings.stall.map(|stall| Stall {
+                holds_only_syncs: stall.kind == StallKind::Flush,
+                duration: Duration::from_micros(stall.duration_us),
+                period: Duration::from_micros(stall.period_us),
+            }),
+            error_rate: settings.io_error_rate,
+        };
+        let disks = self.disks.values().map(|monitor| &monitor.directory.disk);
+        let injectors = disks.filter_map(|disk| disk.get_fault_injector());
+        if injectors.filter(|injector| injector.set_faults(faults)).count() > 0 {
+            tracing::info!(?faults, "changed the injected disk faults");
+            self.wake_shards();
+        }
+    }
+
+    /// Starts each deletion that is ordered and not running.
+    pub fn start_deletions(&mut self) {
+        for &deletion @ ReplicaDeletion { disk, volume } in &self.assignments.deletions {
+            let Some(monitor) = self.disks.get(&disk).cloned() else { continue };
+            if !self.running_deletions.insert(deletion) {
+                continue;
+            }
+            let shards =
+                self.shards.extract_if(.., |(id, key), _| *id == disk && key.volume == volume);
+            let (handles, agent) = (shards.map(|(_, handle)| handle).collect(), self.agent.clone());
+            self.deletion_tasks.spawn(async move {
+                stop_tasks(handles).await;
+                delete_replica(monitor, volume, agent).await;
+                deletion
+            });
+        }
+    }
+
+    /// Never completes while no deletion is running. Cancelling it loses no result.
+    pub async fn finish_next_deletion(&mut self) {
+        let Some(result) = self.deletion_tasks.join_next().await else {
+            return std::future::pending().await;
+        };
+        self.running_deletions.remove(&result.expect("a deletion task panicked"));
+        self.report_applied_version();
+    }
+
+    fn report_applied_version(&self) {
+        if self.running_deletions.is_empty() {
+            self.agent.update_report(|report| report.applied_version = self.assignments.version);
+        }
+    }
+
+    pub async fn stop_shards(mut self, timeout: Duration) -> Result<(), ReplicaError> {
+        self.set_faults(FaultSettings::default());
+        let stopped = async {
+            stop_tasks(std::mem::take(&mut self.shards).into_values().collect()).await;
+            while self.deletion_tasks.join_next().await.is_some() {}
+        };
+        if tokio::time::timeout(timeout, stopped).await.is_err() {
+            // Dropping the event loops would wait for the disk, and the locks must outlive them.
+            std::mem::forget(self);
+            return Err(ReplicaError::ShutdownTimeout);
+        }
+        Ok(())
+    }
+}
+
+async fn stop_tasks(handles: Vec<ShardHandle>) {
+    handles.iter().for_each(|handle| handle.mailbox.send(ShardMessage::Stop));
+    for mut handle in handles {
+        handle.activity.closed().await;
+    }
+}
+
+/// After a failure the volume stays in the inventory, so the manager keeps its order.
+async fn delete_replica(monitor: Arc<DiskMonitor>, volume: VolumeId, agent: NodeAgent) {
+    let (disk, reporter) = (monitor.clone(), agent.clone());
+    let deleted = run_blocking(move || {
+        disk.directory.witnesses.delete_volume(volume)?;
+        disk.directory.disk.delete_volume(volume)?;
+        disk.refresh_report(&reporter)
+    });
+    match deleted.await {
+        Ok(()) => tracing::info!(%volume, disk = %monitor.directory.id, "deleted a replica"),
+        Err(error) => {
+            monitor.report_error(
+                &agent,
+                Some(volume),
+                &format!("cannot delete a replica: {error}"),
+            );
+        }
+    }
+    // Stores that were full can continue.
+    monitor.request_measurement();
+}

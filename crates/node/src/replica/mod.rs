@@ -1,0 +1,119 @@
+//! The replica daemon: hosts every replica on this node's disks.
+//!
+//! Tokio accepts links and follows the manager's assignments. Each link then moves to the event
+//! loop of its store's [`shard_task::ShardTask`], which is the whole data path.
+
+mod data_directory;
+mod disk_monitor;
+mod host;
+mod shard_task;
+mod witness;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pipevol_api::{ApiError, NodeAgent, NodeReport, ReplicaConfig};
+use pipevol_io::{HandshakeError, LinkCredentials, LinkListener};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+
+use self::data_directory::{DataDirectory, DataDirectoryError};
+use self::disk_monitor::DiskMonitor;
+use self::host::ReplicaHost;
+use self::witness::WitnessRoot;
+
+const DELETION_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReplicaError {
+    #[error(transparent)]
+    Config(#[from] ApiError),
+    #[error("data_dirs must list at least one directory")]
+    NoDataDirectory,
+    #[error("cannot use data directory {path}: {cause}")]
+    DataDirectory { path: PathBuf, cause: DataDirectoryError },
+    #[error("cannot use witness directory {path}: {cause}; set witness_dir to another directory")]
+    WitnessDirectory { path: PathBuf, cause: io::Error },
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: HandshakeError },
+    #[error("a disk did not finish its requests within {SHUTDOWN_TIMEOUT:?} of the shutdown")]
+    ShutdownTimeout,
+}
+
+/// Serves until `shutdown` completes, then syncs and closes every store.
+pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result<(), ReplicaError> {
+    config.node.validate()?;
+    let disks = open_disks(&config)?;
+    let address = config.node.listen;
+    let credentials = LinkCredentials::new(config.cluster.id, config.cluster.link_secret.expose());
+    let mut listener = LinkListener::bind(address, credentials)
+        .map_err(|cause| ReplicaError::Listen { address, cause })?;
+    let report = NodeReport {
+        allows_fault_injection: config.fault_injection,
+        disks: disks.iter().map(|disk| disk.get_report()).collect(),
+        ..NodeReport::default()
+    };
+    let agent = NodeAgent::start(&config.node, &config.cluster, &config.data_dirs[0], report)?;
+    tracing::info!(%address, "replica node is listening");
+
+    let space_changed = Arc::new(Notify::new());
+    let mut monitors = JoinSet::new();
+    for disk in &disks {
+        monitors.spawn(disk.clone().run_measurements(agent.clone(), space_changed.clone()));
+    }
+    let mut assignments = agent.subscribe_assignments();
+    let mut host = ReplicaHost::new(&config, disks, agent);
+    let mut retry_timer = tokio::time::interval(DELETION_RETRY_INTERVAL);
+    let mut shutdown = std::pin::pin!(shutdown);
+    loop {
+        tokio::select! {
+            _ = &mut shutdown => break,
+            (stream, frame) = listener.accept_link() => host.route_link(stream, frame),
+            Ok(()) = assignments.changed() => {
+                let latest = assignments.borrow_and_update().clone();
+                host.apply_assignments(latest.unwrap_or_default());
+            }
+            () = host.finish_next_deletion() => {}
+            _ = retry_timer.tick() => host.start_deletions(),
+            () = space_changed.notified() => host.wake_shards(),
+        }
+    }
+    drop(listener);
+    monitors.shutdown().await;
+    host.stop_shards(SHUTDOWN_TIMEOUT).await
+}
+
+/// A failed disk does not keep the node's other disks from serving. A misconfigured one does.
+fn open_disks(config: &ReplicaConfig) -> Result<Vec<Arc<DiskMonitor>>, ReplicaError> {
+    let path = config.witness_dir.clone().unwrap_or_else(WitnessRoot::get_default_path);
+    let witness_root =
+        WitnessRoot::open(&path).map_err(|cause| ReplicaError::WitnessDirectory { path, cause })?;
+    let (mut disks, mut errors) = (Vec::new(), Vec::new());
+    for path in &config.data_dirs {
+        let directory = DataDirectory::open(path, config, &witness_root);
+        let add_path = |cause| ReplicaError::DataDirectory { path: path.clone(), cause };
+        match directory
+            .and_then(|directory| Ok(DiskMonitor::new(directory, config.capacity_bytes)?))
+        {
+            Ok(disk) => disks.push(Arc::new(disk)),
+            Err(cause) if cause.is_disk_failure() => errors.push(add_path(cause)),
+            Err(cause) => return Err(add_path(cause)),
+        }
+    }
+    if disks.is_empty() {
+        return Err(errors.pop().unwrap_or(ReplicaError::NoDataDirectory));
+    }
+    errors.iter().for_each(|error| tracing::error!(%error, "continuing without a disk"));
+    Ok(disks)
+}
+
+/// Runs blocking file system calls off the async threads.
+async fn run_blocking<T: Send + 'static>(
+    function: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(function).await?
+}

@@ -1,0 +1,221 @@
+//! The data path of a replica: moves frames and disk requests in and out of one `ReplicaShard`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pipevol_io::{Context, DiskQueue, Link, LinkError, Stream, Task, Turn};
+use pipevol_protocol::{Frame, Request, Response};
+use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
+use pipevol_store::disk::DiskOperation;
+
+use super::disk_monitor::DiskMonitor;
+use super::witness::Witness;
+
+const MAX_FRAMES_PER_TURN: usize = 128;
+/// On tmpfs every request completes at once, so background work could otherwise prolong one turn.
+const MAX_DISK_ROUNDS_PER_TURN: usize = 2;
+/// A link is not read while this much waits for its peer.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// How long a closed link may take to send its last frames.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) enum ShardMessage {
+    /// A new link with its `Open` frame.
+    AddLink(Stream, Box<Frame<Request>>),
+    /// The free space or the injected faults have changed.
+    Wake,
+    Stop,
+}
+
+pub(super) struct ShardTask {
+    shard: ReplicaShard,
+    links: BTreeMap<LinkId, LinkEntry>,
+    last_link_id: LinkId,
+    witness: Option<Witness>,
+    disk_queue: DiskQueue,
+    monitor: Arc<DiskMonitor>,
+    reported_available_bytes: Option<u64>,
+    context: Context,
+}
+
+struct LinkEntry {
+    link: Link,
+    /// The last turn ended at `MAX_FRAMES_PER_TURN`.
+    has_buffered_frames: bool,
+    /// Set once the shard has closed the link.
+    close_deadline: Option<Instant>,
+}
+
+impl LinkEntry {
+    fn has_input(&self) -> bool {
+        (self.has_buffered_frames || self.link.is_readable())
+            && self.close_deadline.is_none()
+            && self.link.queued_bytes() < MAX_QUEUED_BYTES
+    }
+
+    fn deliver_frames(&mut self, id: LinkId, shard: &mut ReplicaShard) -> Result<(), LinkError> {
+        if !std::mem::take(&mut self.has_buffered_frames) {
+            self.link.receive()?;
+        }
+        // A lease must be timed from after its request arrived.
+        let now = Instant::now();
+        for _ in 0..MAX_FRAMES_PER_TURN {
+            let Some(frame) = self.link.poll_frame()? else { return Ok(()) };
+            shard.handle_request(now, id, frame);
+        }
+        self.has_buffered_frames = true;
+        Ok(())
+    }
+}
+
+impl ShardTask {
+    /// `guard` is dropped once the task has ended and none of its disk requests is running.
+    pub fn new(
+        context: &Context,
+        config: ReplicaShardConfig,
+        monitor: Arc<DiskMonitor>,
+        witness: Option<Witness>,
+        guard: impl Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            disk_queue: DiskQueue::new(context, monitor.directory.disk.clone(), config.key, guard),
+            shard: ReplicaShard::new(config),
+            links: BTreeMap::new(),
+            last_link_id: LinkId::default(),
+            witness,
+            monitor,
+            reported_available_bytes: None,
+            context: context.clone(),
+        }
+    }
+
+    fn add_link(&mut self, now: Instant, stream: Stream, frame: Frame<Request>) {
+        let link = match Link::new(&self.context, stream) {
+            Ok(link) => link,
+            Err(error) => return tracing::warn!(%error, "cannot register a link"),
+        };
+        self.last_link_id = self.last_link_id.successor();
+        let entry = LinkEntry { link, has_buffered_frames: false, close_deadline: None };
+        self.links.insert(self.last_link_id, entry);
+        self.shard.handle_request(now, self.last_link_id, frame);
+    }
+
+    fn report_available_bytes(&mut self) {
+        let available_bytes = self.monitor.get_available_bytes();
+        if self.reported_available_bytes.replace(available_bytes) != Some(available_bytes) {
+            self.shard.set_available_bytes(Instant::now(), available_bytes);
+        }
+    }
+
+    fn receive_requests(&mut self) {
+        self.links.retain(|id, entry| {
+            !entry.has_input() || {
+                let result = entry.deliver_frames(*id, &mut self.shard);
+                check_link_result(&mut self.shard, *id, result)
+            }
+        });
+    }
+
+    fn execute_actions(&mut self, now: Instant) {
+        let mut written_bytes = 0;
+        while let Some(action) = self.shard.poll_action(now) {
+            match action {
+                ReplicaAction::Disk(request) => {
+                    if let DiskOperation::Write { buffers, .. } = &request.operation {
+                        written_bytes += buffers.iter().map(|buffer| buffer.len()).sum::<usize>();
+                    }
+                    self.disk_queue.submit_request(now, request);
+                }
+                ReplicaAction::RecordWitness(position) => {
+                    if let Some(witness) = &mut self.witness {
+                        witness.store_position(position);
+                    }
+                }
+                ReplicaAction::Send { link, frame } => self.queue_response(link, frame),
+                ReplicaAction::Close { link } => {
+                    if let Some(entry) = self.links.get_mut(&link) {
+                        entry.close_deadline = Some(now + CLOSE_TIMEOUT);
+                    }
+                }
+            }
+        }
+        if written_bytes > 0 {
+            self.monitor.record_written_bytes(written_bytes);
+        }
+    }
+
+    fn queue_response(&mut self, link: LinkId, frame: Frame<Response>) {
+        if matches!(frame.message, Response::Opened(_)) {
+            // The store may be new to the inventory.
+            self.monitor.request_measurement();
+        }
+        if let Some(entry) = self.links.get_mut(&link) {
+            entry.link.queue_frame(frame);
+        }
+    }
+
+    fn send_responses(&mut self, now: Instant) {
+        self.links.retain(|id, LinkEntry { link, close_deadline, .. }| {
+            check_link_result(&mut self.shard, *id, link.flush())
+                && close_deadline.is_none_or(|deadline| now < deadline && link.queued_bytes() > 0)
+        });
+    }
+
+    fn schedule_next_turn(&self, now: Instant) -> Turn {
+        if self.shard.is_stopped() {
+            return Turn::Exit;
+        }
+        if self.disk_queue.has_completions() || self.links.values().any(LinkEntry::has_input) {
+            return Turn::Yield;
+        }
+        let close_deadlines = self.links.values().map(|entry| entry.close_deadline);
+        let deadlines = [self.shard.poll_timeout(), self.disk_queue.poll_timeout(now)];
+        Turn::Wait(close_deadlines.chain(deadlines).flatten().min())
+    }
+}
+
+/// Returns whether the link is still usable, and tells `shard` if it is not.
+fn check_link_result(shard: &mut ReplicaShard, id: LinkId, result: Result<(), LinkError>) -> bool {
+    match result {
+        Ok(()) => return true,
+        Err(LinkError::Io(error)) => tracing::debug!(%error, "a link was closed"),
+        Err(error) => tracing::warn!(%error, "closing a link"),
+    }
+    shard.handle_link_closed(id);
+    false
+}
+
+impl Task for ShardTask {
+    type Message = ShardMessage;
+
+    fn handle_message(&mut self, now: Instant, message: ShardMessage) {
+        match message {
+            ShardMessage::AddLink(stream, frame) => self.add_link(now, stream, *frame),
+            ShardMessage::Wake => {}
+            ShardMessage::Stop => self.shard.stop(now),
+        }
+    }
+
+    fn run_turn(&mut self) -> Turn {
+        self.report_available_bytes();
+        self.receive_requests();
+        let now = Instant::now();
+        if self.shard.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.shard.handle_timeout(now);
+        }
+        self.disk_queue.handle_timeout(now);
+        self.execute_actions(now);
+        for _ in 0..MAX_DISK_ROUNDS_PER_TURN {
+            if !self.disk_queue.has_completions() {
+                break;
+            }
+            for (id, result) in self.disk_queue.drain_completions() {
+                self.shard.handle_disk_completion(now, id, result);
+            }
+            self.execute_actions(now);
+        }
+        self.send_responses(now);
+        self.schedule_next_turn(now)
+    }
+}
