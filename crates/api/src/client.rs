@@ -192,7 +192,8 @@ impl Client {
     }
 
     pub async fn create_backup(&self) -> Result<MetadataBackup, ApiError> {
-        self.send_empty(Method::GET, "backup").await
+        let configure = |request: RequestBuilder| request.timeout(DEFAULT_COMPLETION_TIMEOUT);
+        Ok(self.send_request(Method::GET, "backup", configure).await?.body)
     }
 
     async fn list_pages<T: DeserializeOwned>(&self, path: &str) -> Result<Vec<T>, ApiError> {
@@ -233,9 +234,9 @@ impl Client {
         configure: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Reply<T>, ApiError> {
         let request_id = format!("{:032x}", rand::random::<u128>());
-        let configure = |request| {
-            let request = configure(request).header(REQUEST_ID_HEADER, &request_id);
-            request.timeout(MAX_SERVER_WAIT + RESPONSE_TIMEOUT)
+        let configure = |request: RequestBuilder| {
+            let request = request.header(REQUEST_ID_HEADER, &request_id);
+            configure(request.timeout(MAX_SERVER_WAIT + RESPONSE_TIMEOUT))
         };
         let has_standby = self.transport.get_manager_count() > 1;
         let timeout = if has_standby { FAILOVER_TIMEOUT } else { RESTART_TIMEOUT };

@@ -6,13 +6,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use pipevol_protocol::{ClusterId, DiskId, VolumeEventKind, VolumeId};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub const MAX_PAGE_LENGTH: usize = 1000;
 /// A response header. It is present when a list continues, and holds the next [`PageQuery::after`].
 pub const NEXT_PAGE_HEADER: &str = "pipevol-next-after";
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PageQuery {
     /// Lists the items whose name sorts after this one.
@@ -20,7 +21,9 @@ pub struct PageQuery {
     pub limit: Option<usize>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeRole {
     Manager,
@@ -47,7 +50,7 @@ impl fmt::Display for NodeRole {
 }
 
 /// Every state but `Down` means that the node sends heartbeats.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Up,
@@ -57,7 +60,7 @@ pub enum NodeState {
     Drained,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeInfo {
     pub name: String,
     pub role: NodeRole,
@@ -74,7 +77,7 @@ pub struct NodeInfo {
     pub disks: Vec<DiskInfo>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DiskInfo {
     pub id: DiskId,
     pub path: PathBuf,
@@ -88,7 +91,7 @@ pub struct DiskInfo {
     pub orphans: Vec<VolumeId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DrainProgress {
     /// The volumes that still use the node. The drain is complete at 0.
     pub remaining_count: usize,
@@ -97,7 +100,7 @@ pub struct DrainProgress {
 }
 
 /// The default injects no fault.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct FaultSettings {
     pub latency_us: u64,
@@ -106,7 +109,7 @@ pub struct FaultSettings {
     pub io_error_rate: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StallSettings {
     pub kind: StallKind,
@@ -115,7 +118,7 @@ pub struct StallSettings {
     pub period_us: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum StallKind {
     /// Holds every sync.
@@ -124,7 +127,7 @@ pub enum StallKind {
     Disk,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ClusterStatus {
     pub cluster_id: ClusterId,
     /// The manager that answered.
@@ -140,20 +143,20 @@ pub struct ClusterStatus {
     pub provisioned_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeCounts {
     pub up: usize,
     pub down: usize,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VolumeCounts {
     pub healthy: usize,
     pub degraded: usize,
     pub unavailable: usize,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     /// An administrator's request was accepted.
@@ -173,7 +176,7 @@ pub enum EventKind {
     Volume(VolumeEventKind),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Event {
     /// Increases with each event of the cluster.
     pub id: u64,
@@ -189,7 +192,7 @@ pub struct Event {
     pub request_id: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EventQuery {
     /// Selects the oldest events above this id. The default selects the newest events.
@@ -201,7 +204,7 @@ pub struct EventQuery {
 }
 
 /// A consistent copy of the metadata, independent of the kind of store. It holds no credential.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct MetadataBackup {
     pub cluster_id: ClusterId,
     pub records: BTreeMap<String, String>,

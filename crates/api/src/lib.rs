@@ -19,5 +19,7 @@ pub use credentials::*;
 pub use error::*;
 pub use node_protocol::*;
 pub use statistics::*;
-pub use transport::{MAX_SERVER_WAIT, REQUEST_ID_HEADER, describe_root_cause};
+pub use transport::{
+    MAX_SERVER_WAIT, REQUEST_ID_HEADER, build_http_client, describe_root_cause, parse_server_urls,
+};
 pub use volume::*;

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub const LATENCY_BUCKET_COUNT: usize = 27;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct OperationCounters {
     /// Completed requests, failed ones included.
     pub request_count: u64,
@@ -66,7 +67,7 @@ impl OperationCounters {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct IoCounters {
     pub read: OperationCounters,
     pub write: OperationCounters,
@@ -96,7 +97,7 @@ impl IoCounters {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct OperationRates {
     pub requests_per_second: u64,
     pub bytes_per_second: u64,
@@ -105,7 +106,7 @@ pub struct OperationRates {
     pub p99_latency_bound_us: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct IoRates {
     pub read: OperationRates,
     pub write: OperationRates,

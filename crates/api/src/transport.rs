@@ -34,15 +34,8 @@ pub(crate) struct Transport {
 
 impl Transport {
     pub fn new(managers: &[String], token: &Secret) -> Result<Self, ApiError> {
-        if managers.is_empty() {
-            return Err(ErrorCode::InvalidArgument.with_message("`managers` must list a URL"));
-        }
-        let http = reqwest::Client::builder()
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .build()
-            .map_err(|error| ErrorCode::Internal.with_message(describe_root_cause(&error)))?;
-        let managers = managers.iter().map(|url| parse_url(url)).collect::<Result<_, _>>()?;
+        let (http, managers) =
+            (build_http_client()?, parse_server_urls("managers", managers)?.into());
         Ok(Self { http, managers, token: token.clone(), preferred_index: Arc::default() })
     }
 
@@ -110,10 +103,24 @@ async fn execute_request<T: DeserializeOwned>(
     })
 }
 
-fn parse_url(text: &str) -> Result<Url, ApiError> {
+/// A client that sends credentials only to the URLs that it is given.
+pub fn build_http_client() -> Result<reqwest::Client, ApiError> {
+    let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+    builder.build().map_err(|error| ErrorCode::Internal.with_message(describe_root_cause(&error)))
+}
+
+/// Parses the value of the config key `key`.
+pub fn parse_server_urls(key: &str, urls: &[String]) -> Result<Vec<Url>, ApiError> {
+    if urls.is_empty() {
+        return Err(ErrorCode::InvalidArgument.with_message(format!("`{key}` must list a URL")));
+    }
+    urls.iter().map(|text| parse_url(key, text)).collect()
+}
+
+fn parse_url(key: &str, text: &str) -> Result<Url, ApiError> {
     let create_error = || {
         ErrorCode::InvalidArgument
-            .with_message(format!("invalid manager URL {text:?}: expected http://IP:PORT"))
+            .with_message(format!("invalid URL {text:?} in `{key}`: expected http://IP:PORT"))
     };
     let url = Url::parse(text).map_err(|_| create_error())?;
     if url.scheme() != "http" || url.path() != "/" {

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use pipevol_protocol::{DiskId, ReplicaState, ReplicaStatistics, VolumeId, VolumeState};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{IoCounters, IoRates};
@@ -11,7 +12,7 @@ pub const DEFAULT_REPLICA_COUNT: u8 = 3;
 pub const DEFAULT_IO_TIMEOUT_MS: u64 = 30_000;
 
 /// The kind of failure domain that holds at most one replica of a volume.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum FailureDomain {
     #[default]
@@ -19,7 +20,7 @@ pub enum FailureDomain {
     Host,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateVolumeRequest {
     pub name: String,
@@ -33,7 +34,7 @@ pub struct CreateVolumeRequest {
 }
 
 /// An absent field keeps its value. A limit of 0 removes that limit.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateVolumeRequest {
     /// Rounded up to a multiple of 4 KiB. A volume cannot shrink.
@@ -47,7 +48,7 @@ pub struct UpdateVolumeRequest {
 }
 
 /// An absent limit means unlimited. A present one is never 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VolumeLimits {
     pub max_iops: Option<u64>,
     /// Bytes per second.
@@ -55,7 +56,7 @@ pub struct VolumeLimits {
     pub max_inflight: Option<u32>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Frontend {
     #[default]
@@ -63,7 +64,7 @@ pub enum Frontend {
     VhostUserBlk,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct AttachRequest {
     /// The controller node. The default is the volume's current one.
@@ -76,7 +77,7 @@ pub struct AttachRequest {
     pub force: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Attachment {
     /// The socket path for vhost-user-blk.
     pub uri: String,
@@ -84,13 +85,13 @@ pub struct Attachment {
 }
 
 /// Names a new snapshot or clone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NameRequest {
     pub name: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VolumeInfo {
     pub name: String,
     pub size_bytes: u64,
@@ -114,7 +115,7 @@ pub struct VolumeInfo {
     pub limits: VolumeLimits,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ReplicaInfo {
     pub node: String,
     pub state: ReplicaState,
@@ -122,7 +123,7 @@ pub struct ReplicaInfo {
     pub disk: DiskId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VolumeStatistics {
     pub name: String,
     pub state: VolumeState,
@@ -133,7 +134,7 @@ pub struct VolumeStatistics {
     pub replicas: Vec<NodeReplicaStatistics>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeReplicaStatistics {
     pub node: String,
     pub disk: DiskId,
@@ -142,7 +143,7 @@ pub struct NodeReplicaStatistics {
     pub statistics: ReplicaStatistics,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SnapshotInfo {
     pub name: String,
     /// Unix time.

@@ -1,3 +1,69 @@
 //! Placement and repair rules, metadata store and HTTP API.
+//!
+//! One manager leads at a time. It holds the cluster in memory ([`rules`]), and every transaction
+//! that it sends to the [`store`] is a compare-and-swap on one leader record. The others follow
+//! the store, and answer that they are standbys.
 
+mod election;
+mod leader_record;
+mod restore;
 pub mod rules;
+mod server;
+pub mod store;
+mod term;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pipevol_api::{ApiError, ManagerConfig};
+use pipevol_protocol::ClusterId;
+use tokio::net::TcpListener;
+
+use self::election::Candidate;
+pub use self::restore::restore_backup;
+use self::server::Server;
+use self::store::{MetadataStore, StoreError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ManagerError {
+    #[error("invalid manager config: {0}")]
+    Config(ApiError),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: std::io::Error },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Decode(#[from] rules::DecodeError),
+    #[error("the metadata belongs to cluster {found}, and the config names cluster {expected}")]
+    ForeignCluster { found: ClusterId, expected: ClusterId },
+    #[error("metadata format version {0} is not supported by this release")]
+    UnknownFormat(u32),
+    #[error("a restore into the metadata store is unfinished; run the restore again")]
+    UnfinishedRestore,
+    #[error("the metadata store already holds volumes; restore only into an empty store")]
+    StoreNotEmpty,
+    #[error("a manager wrote to the metadata store during the restore; stop all managers first")]
+    ConcurrentRestore,
+}
+
+/// Serves the API until `shutdown` completes.
+pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result<(), ManagerError> {
+    config.node.validate().and(config.credentials.validate()).map_err(ManagerError::Config)?;
+    let store = Arc::new(MetadataStore::open(&config)?);
+    let address = config.node.listen;
+    let listener = TcpListener::bind(address)
+        .await
+        .map_err(|cause| ManagerError::Listen { address, cause })?;
+    let (cluster_id, credentials) = (config.cluster_id, config.credentials.clone());
+    let mut candidate = Candidate::new(config, store.clone());
+    let server =
+        Server { cluster_id, credentials, store, current_term: candidate.subscribe_term() };
+    let result = tokio::select! {
+        biased;
+        Err(error) = candidate.run_elections() => Err(error),
+        never = server.serve_connections(listener) => match never {},
+        _ = shutdown => Ok(()),
+    };
+    candidate.resign_leadership().await;
+    result
+}

@@ -1,10 +1,11 @@
 //! What a controller reports about a volume.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{DiskId, Revision};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum VolumeState {
     Healthy,
@@ -12,7 +13,7 @@ pub enum VolumeState {
     Unavailable,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
     Healthy,
@@ -40,7 +41,7 @@ pub struct ReplicaStatus {
 }
 
 /// Counters start at zero when the controller starts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ReplicaStatistics {
     pub used_bytes: u64,
     /// Mutations that were sent to the replica and that it does not hold yet.
@@ -50,7 +51,9 @@ pub struct ReplicaStatistics {
     pub checksum_error_count: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum VolumeEventKind {
     TakeoverCompleted,
@@ -74,7 +77,7 @@ pub struct VolumeEvent {
 }
 
 /// The result of comparing the stored bytes of the healthy replicas.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VerifyReport {
     /// The fewest replicas that any range was compared on.
     pub replica_count: usize,

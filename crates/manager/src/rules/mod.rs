@@ -30,7 +30,8 @@ pub use self::commands::{Command, NodeAction, Operation, Outcome, SnapshotAction
 use self::event_log::EventLog;
 use self::rebuilds::Rebuild;
 use self::records::Record;
-pub use self::records::{DecodeError, Records, prepare_restored_records};
+pub use self::records::{DecodeError, Records, contains_volumes, prepare_restored_records};
+pub use self::sessions::SessionId;
 use self::state::{Disk, Node, Volume};
 use self::tombstones::Tombstone;
 pub use self::views::Page;

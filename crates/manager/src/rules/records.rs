@@ -274,3 +274,7 @@ pub fn prepare_restored_records(mut records: Records) -> Result<Records, DecodeE
     }
     Ok(records)
 }
+
+pub fn contains_volumes(records: &Records) -> bool {
+    records.keys().any(|key| key.starts_with("volumes/"))
+}

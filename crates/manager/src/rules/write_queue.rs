@@ -28,7 +28,7 @@ impl WriteBatch {
         }
     }
 
-    fn get_size_bytes(&self) -> usize {
+    pub fn get_size_bytes(&self) -> usize {
         self.writes
             .iter()
             .map(|(key, value)| key.len() + value.as_ref().map_or(0, String::len))

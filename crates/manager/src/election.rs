@@ -1,0 +1,166 @@
+//! Alternates between following the leader and being it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pipevol_api::{
+    ClientConfig, ManagerConfig, NodeAgent, NodeReport, NodeRole, Registration, Secret,
+    get_unix_time_ms,
+};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::ManagerError;
+use crate::leader_record::{FencedWriter, Holder, LEADER_KEY, wait_to_retry};
+use crate::rules::{Manager, ManagerOptions, Records, Writes};
+use crate::store::MetadataStore;
+use crate::term::{LEASE_DURATION, Term};
+
+/// A standby takes over when the leader record has not changed for this long. The margin above
+/// the lease allows for different clock rates.
+const TAKEOVER_DELAY: Duration = LEASE_DURATION.saturating_add(Duration::from_millis(200));
+/// The transactions of this interval reach a standby in one response.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Candidate {
+    config: ManagerConfig,
+    store: Arc<MetadataStore>,
+    current_term: watch::Sender<Option<Arc<Term>>>,
+    /// Present while this manager leads.
+    writer: Option<FencedWriter>,
+    registration: Registration,
+    token: Secret,
+    /// Sends this manager's heartbeats to the leader at the URL, which may be its own.
+    agent: Option<(String, NodeAgent)>,
+}
+
+impl Candidate {
+    pub fn new(config: ManagerConfig, store: Arc<MetadataStore>) -> Self {
+        Self {
+            registration: Registration::for_current_process(
+                config.cluster_id,
+                &config.node,
+                &config.data_dir,
+            ),
+            token: config.credentials.issue_node_token(NodeRole::Manager, &config.node.name),
+            config,
+            store,
+            current_term: watch::Sender::new(None),
+            writer: None,
+            agent: None,
+        }
+    }
+
+    pub fn subscribe_term(&self) -> watch::Receiver<Option<Arc<Term>>> {
+        self.current_term.subscribe()
+    }
+
+    pub async fn run_elections(&mut self) -> Result<Infallible, ManagerError> {
+        loop {
+            let records = self.follow_leader().await?;
+            self.run_term(records).await?;
+        }
+    }
+
+    /// Lets a standby take over without waiting for the lease to end.
+    pub async fn resign_leadership(&mut self) {
+        if let Some(mut writer) = self.end_term() {
+            writer.start_term(Holder::Vacant);
+            if !matches!(
+                timeout(RESIGNATION_TIMEOUT, writer.commit_writes(Writes::new())).await,
+                Ok(Ok(_))
+            ) {
+                tracing::warn!(
+                    "cannot record the resignation; a standby takes over after the lease"
+                );
+            }
+        }
+    }
+
+    /// Keeps a copy of the store, and returns it when no leader's lease can be in force.
+    async fn follow_leader(&mut self) -> Result<Records, ManagerError> {
+        let mut has_warned = false;
+        let mut snapshot = loop {
+            match self.store.load_snapshot().await {
+                Ok(snapshot) => break snapshot,
+                Err(error) => wait_to_retry(error, &mut has_warned).await?,
+            }
+        };
+        let mut changed_at = Instant::now();
+        loop {
+            let writer = FencedWriter::new(self.store.clone(), &self.config, &snapshot.records)?;
+            // This process has bound its address, so an earlier run of this manager has ended.
+            let may_have_lease = self.store.is_shared()
+                && *writer.get_holder() != self.get_own_holder()
+                && changed_at.elapsed() < TAKEOVER_DELAY;
+            match writer.get_holder() {
+                Holder::Restore => return Err(ManagerError::UnfinishedRestore),
+                Holder::Manager { url, .. } if may_have_lease => self.report_to_leader(url)?,
+                _ => return Ok(snapshot.records),
+            }
+            sleep(FOLLOW_INTERVAL).await;
+            let previous_value = snapshot.records.get(LEADER_KEY).cloned();
+            let mut has_warned = false;
+            while let Err(error) = self.store.refresh_snapshot(&mut snapshot).await {
+                wait_to_retry(error, &mut has_warned).await?;
+            }
+            // After an outage of the store, the leader gets time to renew its lease.
+            if has_warned || snapshot.records.get(LEADER_KEY) != previous_value.as_ref() {
+                changed_at = Instant::now();
+            }
+        }
+    }
+
+    /// Returns at once if another manager claims the leadership first.
+    async fn run_term(&mut self, mut records: Records) -> Result<(), ManagerError> {
+        let mut writer = FencedWriter::new(self.store.clone(), &self.config, &records)?;
+        records.remove(LEADER_KEY);
+        let options = ManagerOptions {
+            cluster_id: self.config.cluster_id,
+            name: self.config.node.name.clone(),
+            term: writer.start_term(self.get_own_holder()),
+            policy: self.config.policy.clone(),
+            unix_time_ms: get_unix_time_ms(),
+        };
+        // Decoding precedes the claim, so that it does not use up the first lease.
+        let rules = Manager::new(options, &records, Instant::now())?;
+        drop(records);
+        let Some(claimed_at) = writer.commit_writes(Writes::new()).await? else { return Ok(()) };
+        let term = Arc::new(Term::new(rules, self.store.is_shared().then_some(claimed_at)));
+        self.current_term.send_replace(Some(term.clone()));
+        self.report_to_leader(&format!("http://{}", self.config.node.listen))?;
+        tokio::select! {
+            result = term.store_writes(self.writer.insert(writer)) => result?,
+            () = term.run_timer() => {}
+        }
+        tracing::warn!("this manager is no longer the leader");
+        self.end_term();
+        Ok(())
+    }
+
+    fn end_term(&mut self) -> Option<FencedWriter> {
+        self.current_term.send_replace(None)?.end_requests();
+        self.writer.take()
+    }
+
+    fn get_own_holder(&self) -> Holder {
+        let node = &self.config.node;
+        let url = format!("http://{}", node.get_advertised_address());
+        Holder::Manager { name: node.name.clone(), host: node.host.clone(), url }
+    }
+
+    fn report_to_leader(&mut self, url: &str) -> Result<(), ManagerError> {
+        if self.agent.as_ref().is_none_or(|(current_url, _)| current_url != url) {
+            let config = ClientConfig { managers: vec![url.into()], token: self.token.clone() };
+            let agent = NodeAgent::start_with_registration(
+                &config,
+                self.registration.clone(),
+                NodeReport::default(),
+            );
+            self.agent = Some((url.into(), agent.map_err(ManagerError::Config)?));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! The record that every transaction compares and replaces.
+//!
+//! No two transactions write the same value. So a transaction fails once another manager has
+//! written, a delayed duplicate never applies twice, and a manager whose claim succeeds knows that
+//! its copy of the other records is complete.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pipevol_api::{ManagerConfig, get_unix_time_ms};
+use pipevol_protocol::ClusterId;
+use serde::{Deserialize, Serialize};
+
+use crate::ManagerError;
+use crate::rules::{DecodeError, Records, Writes};
+use crate::store::{MetadataStore, StoreError, Transaction, TransactionOutcome};
+
+pub const LEADER_KEY: &str = "leader";
+const STORE_RETRY_DELAY: Duration = Duration::from_millis(200);
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holder {
+    Manager {
+        name: String,
+        host: String,
+        url: String,
+    },
+    /// The other records are incomplete.
+    Restore,
+    Vacant,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LeaderRecord {
+    format_version: u32,
+    cluster_id: ClusterId,
+    holder: Holder,
+    term: u64,
+    /// Random.
+    transaction_id: u64,
+}
+
+/// Writes to the store for as long as no one else does.
+pub struct FencedWriter {
+    store: Arc<MetadataStore>,
+    record: LeaderRecord,
+    stored_value: Option<String>,
+    /// A transaction whose outcome is unknown. It survives the cancellation of a call.
+    unsettled: Option<Transaction>,
+}
+
+impl FencedWriter {
+    /// A writer that succeeds only if the store still equals `records`.
+    pub fn new(
+        store: Arc<MetadataStore>,
+        config: &ManagerConfig,
+        records: &Records,
+    ) -> Result<Self, ManagerError> {
+        let expected = config.cluster_id;
+        let stored_value = records.get(LEADER_KEY).cloned();
+        let record = match &stored_value {
+            Some(value) => serde_json::from_str(value).map_err(|error| DecodeError {
+                key: LEADER_KEY.into(),
+                reason: error.to_string(),
+            })?,
+            None => LeaderRecord {
+                format_version: FORMAT_VERSION,
+                cluster_id: expected,
+                holder: Holder::Vacant,
+                term: 0,
+                transaction_id: 0,
+            },
+        };
+        if record.format_version != FORMAT_VERSION {
+            return Err(ManagerError::UnknownFormat(record.format_version));
+        }
+        if record.cluster_id != expected {
+            return Err(ManagerError::ForeignCluster { found: record.cluster_id, expected });
+        }
+        Ok(Self { store, record, stored_value, unsettled: None })
+    }
+
+    pub fn get_holder(&self) -> &Holder {
+        &self.record.holder
+    }
+
+    /// Names `holder` in the following transactions, and returns the new term. The clock keeps
+    /// terms distinct even if the store is lost.
+    pub fn start_term(&mut self, holder: Holder) -> u64 {
+        self.record.holder = holder;
+        self.record.term = get_unix_time_ms().max(self.record.term + 1);
+        self.record.term
+    }
+
+    /// Retries while the store is unavailable. Returns a time before the commit, or `None` if
+    /// another writer has taken over.
+    pub async fn commit_writes(
+        &mut self,
+        mut writes: Writes,
+    ) -> Result<Option<Instant>, StoreError> {
+        if !self.settle_transaction().await? {
+            return Ok(None);
+        }
+        self.record.transaction_id = rand::random();
+        writes.insert(LEADER_KEY.into(), Some(serde_json::json!(self.record).to_string()));
+        let expected_value = self.stored_value.clone();
+        self.unsettled = Some(Transaction { guard_key: LEADER_KEY, expected_value, writes });
+        let sent_at = Instant::now();
+        Ok(self.settle_transaction().await?.then_some(sent_at))
+    }
+
+    async fn settle_transaction(&mut self) -> Result<bool, StoreError> {
+        let Some(transaction) = &self.unsettled else { return Ok(true) };
+        let new_value = &transaction.writes[LEADER_KEY];
+        let mut has_warned = false;
+        loop {
+            match self.store.commit_transaction(transaction).await {
+                // A conflict with the new value means that an earlier attempt was committed.
+                Ok(TransactionOutcome::Conflict(value)) if value != *new_value => return Ok(false),
+                Ok(_) => break,
+                Err(error) => wait_to_retry(error, &mut has_warned).await?,
+            }
+        }
+        self.stored_value = new_value.clone();
+        self.unsettled = None;
+        Ok(true)
+    }
+}
+
+/// Returns a permanent error, and logs only the first error of an outage.
+pub async fn wait_to_retry(error: StoreError, has_warned: &mut bool) -> Result<(), StoreError> {
+    if !matches!(error, StoreError::Unavailable(_)) {
+        return Err(error);
+    }
+    if !std::mem::replace(has_warned, true) {
+        tracing::warn!(%error, "retrying");
+    }
+    tokio::time::sleep(STORE_RETRY_DELAY).await;
+    Ok(())
+}

@@ -1,0 +1,253 @@
+//! The routes that operators call.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::{Json, Router};
+use pipevol_api::*;
+use pipevol_protocol::VolumeId;
+use schemars::JsonSchema;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Server;
+use super::openapi::DocumentedRouter;
+use super::request::{ErrorResponse, Input, Operator, PathNames, Reply};
+use crate::leader_record::LEADER_KEY;
+use crate::rules::{
+    Command, Manager, NodeAction, Operation, Outcome, Page, SnapshotAction, VolumeAction,
+};
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct NoInput {}
+
+/// The arguments of a request that stores nothing.
+struct Read<'a, I> {
+    rules: &'a mut Manager,
+    now: Instant,
+    names: &'a PathNames,
+    input: &'a I,
+    query_id: u64,
+}
+
+pub fn build_router() -> Router<Arc<Server>> {
+    let mut router = DocumentedRouter::new();
+    router
+        .add_read("getStatus", "GET /v1/status", |read: Read<NoInput>| Ok(read.rules.get_status()));
+    router.add_read("listEvents", "GET /v1/events", |read| Ok(read.rules.list_events(read.input)));
+    router.add_route::<NoInput, MetadataBackup, _>("createBackup", "GET /v1/backup", create_backup);
+    add_volume_routes(&mut router);
+    add_snapshot_routes(&mut router);
+    add_node_routes(&mut router);
+    router.into_router()
+}
+
+fn add_volume_routes(router: &mut DocumentedRouter) {
+    let route = |method: &str, suffix: &str| format!("{method} /v1/volumes/{{volume}}{suffix}");
+    router.add_list("listVolumes", "GET /v1/volumes", |read| read.rules.list_volumes(read.input));
+    router.add_list("listVolumeStatistics", "GET /v1/stats", |read| {
+        read.rules.list_volume_statistics(read.now, read.input)
+    });
+    router.add_read("getVolume", &route("GET", ""), |read: Read<NoInput>| {
+        read.rules.get_volume(&read.names.volume)
+    });
+    router.add_read("getVolumeStatistics", &route("GET", "/stats"), |read: Read<NoInput>| {
+        read.rules.get_volume_statistics(read.now, &read.names.volume)
+    });
+    router.add_read("verifyVolume", &route("POST", "/verify"), |read: Read<NoInput>| {
+        read.rules.poll_verify(read.now, &read.names.volume, read.query_id)
+    });
+    router.add_command::<_, VolumeInfo>("createVolume", "POST /v1/volumes", |_, request| {
+        Operation::CreateVolume { id: VolumeId(rand::random()), request }
+    });
+    router.add_command::<_, VolumeInfo>("updateVolume", &route("PATCH", ""), |names, request| {
+        names.with_volume_action(VolumeAction::Update(request))
+    });
+    router.add_command::<NoInput, ()>("deleteVolume", &route("DELETE", ""), |names, _| {
+        names.with_volume_action(VolumeAction::Delete)
+    });
+    router.add_command::<_, Attachment>(
+        "attachVolume",
+        &route("POST", "/attach"),
+        |names, request| names.with_volume_action(VolumeAction::Attach(request)),
+    );
+    router.add_command::<NoInput, ()>("detachVolume", &route("POST", "/detach"), |names, _| {
+        names.with_volume_action(VolumeAction::Detach)
+    });
+    router.add_command::<NoInput, VolumeInfo>(
+        "salvageVolume",
+        &route("POST", "/salvage"),
+        |names, _| names.with_volume_action(VolumeAction::Salvage),
+    );
+}
+
+fn add_snapshot_routes(router: &mut DocumentedRouter) {
+    let route = |method: &str, suffix: &str| {
+        format!("{method} /v1/volumes/{{volume}}/snapshots/{{snapshot}}{suffix}")
+    };
+    router.add_read(
+        "listSnapshots",
+        "GET /v1/volumes/{volume}/snapshots",
+        |read: Read<NoInput>| {
+            read.rules.poll_snapshot_list(read.now, &read.names.volume, read.query_id)
+        },
+    );
+    router.add_command::<NameRequest, SnapshotInfo>(
+        "createSnapshot",
+        "POST /v1/volumes/{volume}/snapshots",
+        |names, request| {
+            PathNames { snapshot: request.name, ..names }
+                .with_snapshot_action(SnapshotAction::Create)
+        },
+    );
+    router.add_command::<NoInput, ()>("deleteSnapshot", &route("DELETE", ""), |names, _| {
+        names.with_snapshot_action(SnapshotAction::Delete)
+    });
+    router.add_command::<NoInput, ()>("revertSnapshot", &route("POST", "/revert"), |names, _| {
+        names.with_snapshot_action(SnapshotAction::Revert)
+    });
+    router.add_command::<_, Attachment>(
+        "attachSnapshot",
+        &route("POST", "/attach"),
+        |names, request| names.with_snapshot_action(SnapshotAction::Attach(request)),
+    );
+    router.add_command::<NoInput, ()>("detachSnapshot", &route("POST", "/detach"), |names, _| {
+        names.with_snapshot_action(SnapshotAction::Detach)
+    });
+    router.add_command::<NameRequest, VolumeInfo>(
+        "cloneSnapshot",
+        &route("POST", "/clone"),
+        |names, request| {
+            names.with_snapshot_action(SnapshotAction::Clone {
+                id: VolumeId(rand::random()),
+                name: request.name,
+            })
+        },
+    );
+}
+
+fn add_node_routes(router: &mut DocumentedRouter) {
+    let route = |method: &str, suffix: &str| format!("{method} /v1/nodes/{{node}}{suffix}");
+    router.add_list("listNodes", "GET /v1/nodes", |read| read.rules.list_nodes(read.input));
+    router.add_read("getNode", &route("GET", ""), |read: Read<NoInput>| {
+        read.rules.get_node(&read.names.node)
+    });
+    router.add_read("getDrainProgress", &route("GET", "/drain"), |read: Read<NoInput>| {
+        read.rules.get_drain_progress(&read.names.node)
+    });
+    router.add_command::<NoInput, NodeInfo>("cordonNode", &route("POST", "/cordon"), |names, _| {
+        names.with_node_action(NodeAction::Cordon)
+    });
+    router.add_command::<NoInput, NodeInfo>(
+        "uncordonNode",
+        &route("POST", "/uncordon"),
+        |names, _| names.with_node_action(NodeAction::Uncordon),
+    );
+    router.add_command::<NoInput, DrainProgress>(
+        "drainNode",
+        &route("POST", "/drain"),
+        |names, _| names.with_node_action(NodeAction::Drain),
+    );
+    router.add_command::<NoInput, ()>("removeNode", &route("DELETE", ""), |names, _| {
+        names.with_node_action(NodeAction::Remove)
+    });
+    router.add_command::<NoInput, ()>("deleteOrphans", &route("DELETE", "/orphans"), |names, _| {
+        names.with_node_action(NodeAction::DeleteOrphans)
+    });
+    router.add_command::<_, ()>("setFaults", &route("PUT", "/faults"), |names, faults| {
+        names.with_node_action(NodeAction::SetFaults(faults))
+    });
+}
+
+impl PathNames {
+    fn with_volume_action(self, action: VolumeAction) -> Operation {
+        Operation::Volume { volume: self.volume, action }
+    }
+
+    fn with_snapshot_action(self, action: SnapshotAction) -> Operation {
+        Operation::Snapshot { volume: self.volume, snapshot: self.snapshot, action }
+    }
+
+    fn with_node_action(self, action: NodeAction) -> Operation {
+        Operation::Node { node: self.node, action }
+    }
+}
+
+impl DocumentedRouter {
+    fn add_read<I, O>(
+        &mut self,
+        operation_id: &str,
+        route: &str,
+        read: fn(Read<I>) -> Result<O, ApiError>,
+    ) where
+        I: DeserializeOwned + JsonSchema + Send + Sync + 'static,
+        O: Serialize + JsonSchema + Send + 'static,
+    {
+        let handler = move |operator, Input(input)| execute_read(operator, input, read);
+        self.add_route::<I, O, _>(operation_id, route, handler);
+    }
+
+    fn add_list<T>(&mut self, operation_id: &str, route: &str, list: fn(Read<PageQuery>) -> Page<T>)
+    where
+        T: Serialize + JsonSchema + Send + 'static,
+    {
+        let handler = move |operator, Input(query)| async move {
+            let Json(page) = execute_read(operator, query, |read| Ok(list(read))).await?;
+            let header = page.next_after.map(|name| [(NEXT_PAGE_HEADER, name)]);
+            Ok::<_, ErrorResponse>((header, Json(page.items)))
+        };
+        self.add_route::<PageQuery, Vec<T>, _>(operation_id, route, handler);
+    }
+
+    /// `O` is the content of the operation's [`Outcome`].
+    fn add_command<I, O>(
+        &mut self,
+        operation_id: &str,
+        route: &str,
+        build_operation: fn(PathNames, I) -> Operation,
+    ) where
+        I: DeserializeOwned + JsonSchema + Send + 'static,
+        O: JsonSchema,
+    {
+        let handler = move |operator: Operator, Input(input)| {
+            let operation = build_operation(operator.names.clone(), input);
+            execute_command(operator, operation)
+        };
+        self.add_route::<I, O, _>(operation_id, route, handler);
+    }
+}
+
+async fn execute_read<I, O>(
+    operator: Operator,
+    input: I,
+    read: impl Fn(Read<I>) -> Result<O, ApiError>,
+) -> Reply<O> {
+    let (names, input, query_id) = (&operator.names, &input, operator.derive_query_id());
+    operator.poll_rules(|rules, now| read(Read { rules, now, names, input, query_id })).await
+}
+
+async fn execute_command(operator: Operator, operation: Operation) -> Reply<Outcome> {
+    let command = Command {
+        request_id: operator.request_id.clone(),
+        actor: operator.actor.clone(),
+        operation,
+    };
+    let mut is_accepted = false;
+    let advance_command = |rules: &mut Manager, now| {
+        if !is_accepted {
+            rules.handle_command(now, &command)?;
+            is_accepted = true;
+        }
+        rules.get_outcome(now, &command.operation)
+    };
+    operator.poll_rules(advance_command).await
+}
+
+async fn create_backup(operator: Operator) -> Reply<MetadataBackup> {
+    let snapshot = operator.server.store.load_snapshot().await;
+    let mut records =
+        snapshot.map_err(|error| ErrorCode::Unavailable.with_message(error.to_string()))?.records;
+    records.remove(LEADER_KEY);
+    Ok(Json(MetadataBackup { cluster_id: operator.server.cluster_id, records }))
+}

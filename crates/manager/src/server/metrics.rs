@@ -1,0 +1,275 @@
+//! Prometheus metrics. The leader exports those of the whole cluster, from the nodes' reports.
+
+use std::fmt;
+
+use axum::http::header;
+use axum::response::IntoResponse;
+use pipevol_api::{
+    ApiError, ErrorCode, NodeInfo, NodeState, OperationCounters, PageQuery, VolumeInfo,
+    VolumeStatistics, get_variant_name,
+};
+use pipevol_protocol::ReplicaState;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+
+use super::request::{ErrorResponse, Operator};
+use crate::rules::{Manager, Page};
+use crate::term::{StoreProgress, Term};
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// The exported latency bounds are 2^i µs for these i, from 128 µs to about 1 s.
+const LATENCY_BOUND_EXPONENTS: [usize; 8] = [7, 9, 10, 11, 12, 14, 16, 20];
+
+type Labels = Vec<(&'static str, String)>;
+/// The name, help text and type of a metric, and its value for one item.
+type Metric<T> = (&'static str, &'static str, MetricType, fn(&T) -> u64);
+
+#[derive(Debug, Default)]
+struct ClusterMetrics {
+    /// Absent on a standby.
+    progress: Option<StoreProgress>,
+    nodes: Vec<NodeInfo>,
+    volumes: Vec<VolumeInfo>,
+    statistics: Vec<VolumeStatistics>,
+}
+
+pub async fn get_metrics(operator: Operator) -> Result<impl IntoResponse, ErrorResponse> {
+    let metrics = match operator.server.get_term() {
+        Ok(term) => ClusterMetrics {
+            progress: Some(term.get_progress()),
+            nodes: list_all(&term, |rules, _, query| rules.list_nodes(query)).await?,
+            volumes: list_all(&term, |rules, _, query| rules.list_volumes(query)).await?,
+            statistics: list_all(&term, Manager::list_volume_statistics).await?,
+        },
+        Err(_) => ClusterMetrics::default(),
+    };
+    let encode_text = move || {
+        let mut registry = Registry::with_prefix("pipevol");
+        registry.register_collector(Box::new(metrics));
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).ok().map(|()| text)
+    };
+    let text = tokio::task::spawn_blocking(encode_text).await.ok().flatten();
+    let text = text.ok_or_else(|| ErrorCode::Internal.with_message("cannot encode the metrics"))?;
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
+}
+
+/// Reads one page at a time, so that a scrape of a large cluster does not delay commits.
+async fn list_all<T>(
+    term: &Term,
+    list: fn(&Manager, std::time::Instant, &PageQuery) -> Page<T>,
+) -> Result<Vec<T>, ApiError> {
+    let mut items = Vec::new();
+    let mut next_query = Some(PageQuery::default());
+    while let Some(query) = next_query {
+        let page = term.call_rules(|rules, now| Ok(list(rules, now, &query))).await?;
+        items.extend(page.items);
+        next_query = page.next_after.map(|name| PageQuery { after: Some(name), limit: None });
+        tokio::task::yield_now().await;
+    }
+    Ok(items)
+}
+
+impl Collector for ClusterMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.encode_manager(&mut encoder)?;
+        self.encode_nodes(&mut encoder)?;
+        self.encode_volumes(&mut encoder)?;
+        self.encode_replicas(&mut encoder)?;
+        self.encode_requests(&mut encoder)
+    }
+}
+
+#[rustfmt::skip]
+mod tables {
+    use pipevol_api::{DiskInfo, NodeReplicaStatistics, ReplicaInfo};
+    use prometheus_client::metrics::MetricType::{Counter, Gauge};
+
+    use super::*;
+
+    pub const LEADERSHIP: &[Metric<bool>] = &[
+        ("manager_is_leader", "Whether this manager leads", Gauge, |leads| (*leads).into()),
+    ];
+    pub const STORE: &[Metric<StoreProgress>] = &[
+        ("metadata_transactions", "Transactions in this term", Counter,
+            |store| store.transaction_count),
+        ("metadata_written_bytes", "Keys and values written in this term", Counter,
+            |store| store.written_bytes),
+    ];
+    pub const NODE: &[Metric<NodeInfo>] = &[
+        ("node_up", "Whether the node sends heartbeats", Gauge,
+            |node| (node.state != NodeState::Down).into()),
+        ("node_volumes", "Volumes with their controller or a replica on the node", Gauge,
+            |node| node.volume_count as u64),
+    ];
+    pub const DISK: &[Metric<DiskInfo>] = &[
+        ("disk_capacity_bytes", "Size of the disk", Gauge, |disk| disk.capacity_bytes),
+        ("disk_available_bytes", "Free space", Gauge, |disk| disk.available_bytes),
+        ("disk_provisioned_bytes", "Total size of the placed replicas", Gauge,
+            |disk| disk.provisioned_bytes),
+        ("disk_orphans", "Stores that the metadata does not account for", Gauge,
+            |disk| disk.orphans.len() as u64),
+    ];
+    pub const VOLUME_STATE: &[Metric<VolumeInfo>] = &[
+        ("volume_state", "1, with the state and controller node as labels", Gauge, |_| 1),
+    ];
+    pub const VOLUME: &[Metric<VolumeInfo>] = &[
+        ("volume_size_bytes", "Provisioned size", Gauge, |volume| volume.size_bytes),
+        ("volume_desired_replicas", "Configured replica count", Gauge,
+            |volume| volume.replica_count.into()),
+        ("volume_snapshots", "Snapshot count", Gauge, |volume| volume.snapshot_count as u64),
+        ("volume_evictions", "Evictions from the healthy set", Counter,
+            |volume| volume.eviction_count),
+    ];
+    pub const REBUILD: &[Metric<ReplicaInfo>] = &[
+        ("replica_rebuild_percent", "Progress of a running rebuild", Gauge,
+            |replica| replica.rebuild_percent.unwrap_or(0).into()),
+    ];
+    pub const REPLICA: &[Metric<NodeReplicaStatistics>] = &[
+        ("replica_healthy", "Whether the replica is in the healthy set", Gauge,
+            |replica| (replica.state == ReplicaState::Healthy).into()),
+        ("replica_used_bytes", "Host space in use", Gauge, |replica| replica.statistics.used_bytes),
+        ("replica_lag_mutations", "Mutations sent and not held yet", Gauge,
+            |replica| replica.statistics.lag_count),
+        ("replica_copied_bytes", "Data copied by rebuilds and repairs", Counter,
+            |replica| replica.statistics.copied_bytes),
+        ("replica_checksum_errors", "Blocks that failed their checksum", Counter,
+            |replica| replica.statistics.checksum_error_count),
+    ];
+    pub const QUEUE: &[Metric<VolumeStatistics>] = &[
+        ("volume_inflight_requests", "Client requests in flight", Gauge,
+            |volume| volume.counters.inflight_count),
+    ];
+    pub const OPERATION: &[Metric<OperationCounters>] = &[
+        ("volume_request_errors", "Failed client requests", Counter,
+            |counters| counters.error_count),
+        ("volume_request_bytes", "Bytes in client requests", Counter,
+            |counters| counters.total_bytes),
+    ];
+}
+
+impl ClusterMetrics {
+    fn encode_manager(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        encode_table(encoder, tables::LEADERSHIP, [(vec![], &self.progress.is_some())])?;
+        encode_table(
+            encoder,
+            tables::STORE,
+            self.progress.iter().map(|progress| (vec![], progress)),
+        )
+    }
+
+    fn encode_nodes(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let nodes = self
+            .nodes
+            .iter()
+            .map(|node| (vec![("node", node.name.clone()), ("role", node.role.to_string())], node));
+        encode_table(encoder, tables::NODE, nodes)?;
+        let disks =
+            self.nodes.iter().filter(|node| node.state != NodeState::Down).flat_map(|node| {
+                node.disks.iter().map(|disk| {
+                    (vec![("node", node.name.clone()), ("disk", disk.id.to_string())], disk)
+                })
+            });
+        encode_table(encoder, tables::DISK, disks)
+    }
+
+    fn encode_volumes(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let volumes =
+            self.volumes.iter().map(|volume| (vec![("volume", volume.name.clone())], volume));
+        encode_table(encoder, tables::VOLUME, volumes.clone())?;
+        let states = volumes.map(|(mut labels, volume)| {
+            labels.push(("state", get_variant_name(&volume.state)));
+            labels.push(("controller", volume.controller.clone()));
+            (labels, volume)
+        });
+        encode_table(encoder, tables::VOLUME_STATE, states)
+    }
+
+    fn encode_replicas(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let build_labels = |volume: &str, node: &str, disk: pipevol_protocol::DiskId| {
+            vec![("volume", volume.into()), ("node", node.into()), ("disk", disk.to_string())]
+        };
+        let replicas = self.statistics.iter().flat_map(|volume| {
+            volume
+                .replicas
+                .iter()
+                .map(|replica| (build_labels(&volume.name, &replica.node, replica.disk), replica))
+        });
+        encode_table(encoder, tables::REPLICA, replicas)?;
+        let rebuilds = self.volumes.iter().flat_map(|volume| {
+            let replicas =
+                volume.replicas.iter().filter(|replica| replica.rebuild_percent.is_some());
+            replicas
+                .map(|replica| (build_labels(&volume.name, &replica.node, replica.disk), replica))
+        });
+        encode_table(encoder, tables::REBUILD, rebuilds)
+    }
+
+    /// An operation that a volume has never served has no series.
+    fn encode_requests(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let volumes =
+            self.statistics.iter().map(|volume| (vec![("volume", volume.name.clone())], volume));
+        encode_table(encoder, tables::QUEUE, volumes)?;
+        let operations =
+            self.statistics.iter().flat_map(|VolumeStatistics { name, counters, .. }| {
+                [
+                    ("read", &counters.read),
+                    ("write", &counters.write),
+                    ("flush", &counters.flush),
+                    ("trim", &counters.trim),
+                ]
+                .into_iter()
+                .filter(|(_, counters)| counters.request_count > 0)
+                .map(|(operation, counters)| {
+                    (vec![("volume", name.clone()), ("operation", operation.into())], counters)
+                })
+            });
+        encode_table(encoder, tables::OPERATION, operations.clone())?;
+        let (name, help) = ("volume_request_duration_seconds", "Latency of client requests");
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        for (labels, counters) in operations {
+            let sum = counters.total_latency_us as f64 / 1e6;
+            let buckets = merge_latency_buckets(&counters.latency_buckets);
+            family.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
+                sum,
+                counters.request_count,
+                &buckets,
+                None,
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn encode_table<'a, T: 'a>(
+    encoder: &mut DescriptorEncoder,
+    metrics: &[Metric<T>],
+    items: impl IntoIterator<Item = (Labels, &'a T)>,
+) -> fmt::Result {
+    let items = Vec::from_iter(items);
+    for (name, help, kind, get_value) in metrics {
+        let mut family = encoder.encode_descriptor(name, help, None, *kind)?;
+        for (labels, item) in &items {
+            let mut series = family.encode_family(labels)?;
+            match kind {
+                MetricType::Counter => {
+                    series.encode_counter::<NoLabelSet, _, u64>(&get_value(item), None)?
+                }
+                _ => series.encode_gauge(&i64::try_from(get_value(item)).unwrap_or(i64::MAX))?,
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The upper bound in seconds and the count of each exported bucket. `f64::MAX` encodes as +Inf.
+fn merge_latency_buckets(counts: &[u64]) -> Vec<(f64, u64)> {
+    let bounds = LATENCY_BOUND_EXPONENTS.iter().map(|exponent| f64::from(1 << exponent) / 1e6);
+    let mut buckets = Vec::from_iter(bounds.chain([f64::MAX]).map(|bound| (bound, 0)));
+    for (index, count) in counts.iter().enumerate() {
+        buckets[LATENCY_BOUND_EXPONENTS.partition_point(|exponent| *exponent < index)].1 += count;
+    }
+    buckets
+}

@@ -1,0 +1,198 @@
+//! Authentication, authorization and decoding of requests. A handler can reach the rules only
+//! through [`Operator`] or [`NodeCall`], which check the credential before any body is read.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use pipevol_api::{
+    ApiError, ErrorCode, MAX_SERVER_WAIT, NodeIdentity, Principal, REQUEST_ID_HEADER,
+};
+use pipevol_protocol::Checksum;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use super::Server;
+use super::connections::Peer;
+use crate::rules::Manager;
+use crate::term::Term;
+
+/// A client cannot resume a request that has no id, so such a request is held much longer.
+const MAX_WAIT_WITHOUT_ID: Duration = Duration::from_secs(600);
+const MAX_BODY_BYTES: usize = 16 << 20;
+const MAX_REQUEST_ID_LENGTH: usize = 128;
+
+pub type Reply<T> = Result<Json<T>, ErrorResponse>;
+
+pub struct ErrorResponse(ApiError);
+
+impl From<ApiError> for ErrorResponse {
+    fn from(error: ApiError) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for ErrorResponse {
+    fn into_response(self) -> Response {
+        let status = match self.0.code {
+            ErrorCode::Pending => StatusCode::ACCEPTED,
+            ErrorCode::InvalidArgument => StatusCode::BAD_REQUEST,
+            ErrorCode::Unauthenticated => StatusCode::UNAUTHORIZED,
+            ErrorCode::PermissionDenied => StatusCode::FORBIDDEN,
+            ErrorCode::NotFound => StatusCode::NOT_FOUND,
+            ErrorCode::AlreadyExists
+            | ErrorCode::FailedPrecondition
+            | ErrorCode::PlacementRefused
+            | ErrorCode::NotRegistered => StatusCode::CONFLICT,
+            ErrorCode::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        let challenge =
+            (status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (status, challenge, Json(self.0)).into_response()
+    }
+}
+
+/// The path parameters of a route. Those that the route lacks are empty.
+#[derive(Clone, Default, Deserialize)]
+#[serde(default)]
+pub struct PathNames {
+    pub volume: String,
+    pub snapshot: String,
+    pub node: String,
+}
+
+/// A request with the admin credential, or a GET request with the read-only credential.
+pub struct Operator {
+    pub server: Arc<Server>,
+    pub actor: String,
+    pub request_id: Option<String>,
+    pub names: PathNames,
+}
+
+impl Operator {
+    pub async fn poll_rules<T>(
+        &self,
+        call: impl FnMut(&mut Manager, Instant) -> Result<T, ApiError>,
+    ) -> Reply<T> {
+        let max_wait =
+            if self.request_id.is_some() { MAX_SERVER_WAIT } else { MAX_WAIT_WITHOUT_ID };
+        Ok(Json(self.server.get_term()?.poll_rules(max_wait, call).await?))
+    }
+
+    /// A repeated request gets the same id, and so continues the same query.
+    pub fn derive_query_id(&self) -> u64 {
+        self.request_id.as_ref().map_or_else(rand::random, |id| Checksum::compute(id.as_bytes()).0)
+    }
+}
+
+impl FromRequestParts<Arc<Server>> for Operator {
+    type Rejection = ErrorResponse;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        server: &Arc<Server>,
+    ) -> Result<Self, ErrorResponse> {
+        let (principal, peer) = authenticate_request(parts, server)?;
+        let actor = match principal {
+            Principal::Admin => format!("admin from {}", peer.address.ip()),
+            Principal::ReadOnly if parts.method == Method::GET => {
+                format!("read-only from {}", peer.address.ip())
+            }
+            Principal::ReadOnly => {
+                return Err(create_denial("the read-only credential allows only GET requests"));
+            }
+            Principal::Node(_) => {
+                return Err(create_denial("a node's credential cannot administer the cluster"));
+            }
+        };
+        let request_id = parts.headers.get(REQUEST_ID_HEADER).map(|value| {
+            let text = value
+                .to_str()
+                .ok()
+                .filter(|text| (1..=MAX_REQUEST_ID_LENGTH).contains(&text.len()));
+            text.map(String::from).ok_or_else(|| {
+                create_invalid_error(format!(
+                    "{REQUEST_ID_HEADER} must have 1 to {MAX_REQUEST_ID_LENGTH} ASCII characters"
+                ))
+            })
+        });
+        let Path(names) =
+            Path::from_request_parts(parts, server).await.map_err(create_invalid_error)?;
+        Ok(Self { server: server.clone(), actor, request_id: request_id.transpose()?, names })
+    }
+}
+
+/// A request with a node's credential.
+pub struct NodeCall {
+    pub term: Arc<Term>,
+    pub identity: NodeIdentity,
+}
+
+impl FromRequestParts<Arc<Server>> for NodeCall {
+    type Rejection = ErrorResponse;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        server: &Arc<Server>,
+    ) -> Result<Self, ErrorResponse> {
+        match authenticate_request(parts, server)?.0 {
+            Principal::Node(identity) => Ok(Self { term: server.get_term()?, identity }),
+            _ => Err(create_denial("this request needs a node's credential")),
+        }
+    }
+}
+
+/// The query string of a GET request, or the JSON body of any other. An empty body means `{}`.
+pub struct Input<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequest<Arc<Server>> for Input<T> {
+    type Rejection = ErrorResponse;
+
+    async fn from_request(request: Request, _: &Arc<Server>) -> Result<Self, ErrorResponse> {
+        if request.method() == Method::GET {
+            return Ok(Self(Query::try_from_uri(request.uri()).map_err(create_invalid_error)?.0));
+        }
+        let body = axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES).await;
+        let body = body.map_err(|error| {
+            create_invalid_error(format!("{error}; a body may have {MAX_BODY_BYTES} bytes"))
+        })?;
+        let text = if body.is_empty() { b"{}" } else { &body[..] };
+        serde_json::from_slice(text).map(Self).map_err(create_invalid_error)
+    }
+}
+
+fn authenticate_request<'a>(
+    parts: &'a Parts,
+    server: &Server,
+) -> Result<(Principal, &'a Peer), ApiError> {
+    let header = parts
+        .headers
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.split_once(' '));
+    let token = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    let principal = token
+        .and_then(|(_, token)| server.credentials.authenticate_token(token))
+        .ok_or_else(|| {
+            ErrorCode::Unauthenticated.with_message(
+                "the request has no valid credential for this cluster; check `token` in the config \
+             file, or send `Authorization: Bearer TOKEN`",
+            )
+        })?;
+    let peer = parts.extensions.get::<Arc<Peer>>().expect("each connection adds its peer");
+    peer.is_authenticated.store(true, Ordering::Relaxed);
+    Ok((principal, peer))
+}
+
+fn create_denial(message: &str) -> ErrorResponse {
+    ErrorCode::PermissionDenied.with_message(message).into()
+}
+
+fn create_invalid_error(cause: impl std::fmt::Display) -> ErrorResponse {
+    ErrorCode::InvalidArgument.with_message(format!("invalid request: {cause}")).into()
+}

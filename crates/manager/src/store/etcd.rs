@@ -1,0 +1,232 @@
+//! The store of several managers, under one key prefix in etcd.
+
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use pipevol_api::EtcdConfig;
+use pipevol_protocol::ClusterId;
+use serde::{Deserialize, Deserializer, de};
+use serde_json::json;
+
+use super::etcd_gateway::EtcdGateway;
+use super::{Snapshot, StoreError, Transaction, TransactionOutcome};
+
+const MAX_PAGE_KEYS: usize = 1024;
+/// A page of very large values can exceed the request timeout, so a failed page is tried again
+/// with this many keys.
+const MIN_PAGE_KEYS: usize = 16;
+/// The leader writes more often than this, so a silent watch may be on a member that is cut off.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct EtcdStore {
+    gateway: EtcdGateway,
+    prefix: String,
+    /// The first key after those with the prefix, in base64.
+    range_end: String,
+}
+
+// The gateway omits each field that has its default value, and writes 64-bit integers as strings.
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct KeyValue {
+    #[serde(deserialize_with = "deserialize_base64")]
+    key: String,
+    #[serde(deserialize_with = "deserialize_base64")]
+    value: String,
+    #[serde(deserialize_with = "deserialize_integer")]
+    mod_revision: u64,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Header {
+    #[serde(deserialize_with = "deserialize_integer")]
+    revision: u64,
+}
+
+#[derive(Deserialize)]
+struct RangeResponse {
+    header: Header,
+    #[serde(default)]
+    kvs: Vec<KeyValue>,
+    #[serde(default)]
+    more: bool,
+}
+
+#[derive(Deserialize)]
+struct TransactionResponse {
+    #[serde(default)]
+    succeeded: bool,
+    #[serde(default)]
+    responses: Vec<OperationResponse>,
+}
+
+#[derive(Deserialize)]
+struct OperationResponse {
+    response_range: Option<RangeResponse>,
+}
+
+#[derive(Deserialize)]
+struct WatchMessage {
+    result: WatchResponse,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct WatchResponse {
+    #[serde(deserialize_with = "deserialize_integer")]
+    compact_revision: u64,
+    events: Vec<WatchEvent>,
+}
+
+#[derive(Deserialize)]
+struct WatchEvent {
+    #[serde(default, rename = "type")]
+    kind: String,
+    kv: KeyValue,
+}
+
+impl EtcdStore {
+    pub(super) fn new(config: &EtcdConfig, cluster_id: ClusterId) -> Result<Self, StoreError> {
+        let prefix = format!("/pipevol/{cluster_id}/");
+        // '0' is the successor of '/'.
+        let range_end = BASE64_STANDARD.encode(format!("/pipevol/{cluster_id}0"));
+        Ok(Self { gateway: EtcdGateway::new(config)?, prefix, range_end })
+    }
+
+    /// Reads every page at the revision of the first.
+    pub(super) async fn load_snapshot(&self) -> Result<Snapshot, StoreError> {
+        let mut snapshot = Snapshot::default();
+        loop {
+            let page = match self.read_next_page(&snapshot, MAX_PAGE_KEYS).await {
+                Ok(page) => page,
+                Err(_) => self.read_next_page(&snapshot, MIN_PAGE_KEYS).await?,
+            };
+            if snapshot.revision == 0 {
+                snapshot.revision = page.header.revision;
+            }
+            for entry in page.kvs {
+                snapshot.records.insert(self.strip_prefix(&entry.key).into(), entry.value);
+            }
+            if !page.more {
+                return Ok(snapshot);
+            }
+        }
+    }
+
+    pub(super) async fn commit_transaction(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<TransactionOutcome, StoreError> {
+        let guard_key = self.encode_key(transaction.guard_key);
+        let comparison = match &transaction.expected_value {
+            Some(value) => {
+                json!({ "key": guard_key, "target": "VALUE", "value": BASE64_STANDARD.encode(value) })
+            }
+            None => json!({ "key": guard_key, "target": "CREATE", "create_revision": 0 }),
+        };
+        let operations = transaction.writes.iter().map(|(key, value)| {
+            let key = self.encode_key(key);
+            match value.as_ref().map(|value| BASE64_STANDARD.encode(value)) {
+                Some(value) => json!({ "request_put": { "key": key, "value": value } }),
+                None => json!({ "request_delete_range": { "key": key } }),
+            }
+        });
+        let request = json!({
+            "compare": [comparison],
+            "success": Vec::from_iter(operations),
+            "failure": [{ "request_range": { "key": guard_key } }],
+        });
+        let response: TransactionResponse = self.gateway.call_method("kv/txn", &request).await?;
+        if response.succeeded {
+            return Ok(TransactionOutcome::Committed);
+        }
+        let guard = response.responses.into_iter().find_map(|item| item.response_range?.kvs.pop());
+        Ok(TransactionOutcome::Conflict(guard.map(|entry| entry.value)))
+    }
+
+    pub(super) async fn refresh_snapshot(&self, snapshot: &mut Snapshot) -> Result<(), StoreError> {
+        let watch = tokio::time::timeout(WATCH_TIMEOUT, self.watch_changes(snapshot.revision));
+        let Ok(Some(response)) = watch.await else {
+            // A linearizable read selects a member that has a quorum, and renews the token.
+            let page = self.read_next_page(&Snapshot::default(), 1).await?;
+            let was_restored = page.header.revision < snapshot.revision;
+            if was_restored {
+                *snapshot = self.load_snapshot().await?;
+            }
+            return Ok(());
+        };
+        if response.compact_revision != 0 {
+            *snapshot = self.load_snapshot().await?;
+            return Ok(());
+        }
+        for WatchEvent { kind, kv } in response.events {
+            let key = self.strip_prefix(&kv.key);
+            match kind.as_str() {
+                "DELETE" => snapshot.records.remove(key),
+                _ => snapshot.records.insert(key.into(), kv.value),
+            };
+            snapshot.revision = kv.mod_revision;
+        }
+        Ok(())
+    }
+
+    /// The first response with changes after `revision`, or with the news that they are compacted.
+    ///
+    /// The watch starts at `revision` itself. If it started at the next one and exactly that one
+    /// were compacted, etcd 3.4 would report no error and omit that revision's deletions.
+    async fn watch_changes(&self, revision: u64) -> Option<WatchResponse> {
+        let request = json!({ "create_request": {
+            "key": self.encode_key(""), "range_end": self.range_end, "start_revision": revision,
+        } });
+        let mut stream = self.gateway.open_stream("watch", &request).await?;
+        let mut line = Vec::new();
+        loop {
+            for part in stream.chunk().await.ok()??.split_inclusive(|byte| *byte == b'\n') {
+                line.extend_from_slice(part);
+                if line.ends_with(b"\n") {
+                    let WatchMessage { mut result } = serde_json::from_slice(&line).ok()?;
+                    result.events.retain(|event| event.kv.mod_revision > revision);
+                    if result.compact_revision != 0 || !result.events.is_empty() {
+                        return Some(result);
+                    }
+                    line.clear();
+                }
+            }
+        }
+    }
+
+    async fn read_next_page(
+        &self,
+        snapshot: &Snapshot,
+        limit: usize,
+    ) -> Result<RangeResponse, StoreError> {
+        let start = snapshot.records.last_key_value().map(|(key, _)| format!("{key}\0"));
+        let request = json!({
+            "key": self.encode_key(&start.unwrap_or_default()),
+            "range_end": self.range_end,
+            "revision": snapshot.revision,
+            "limit": limit,
+        });
+        self.gateway.call_method("kv/range", &request).await
+    }
+
+    fn encode_key(&self, key: &str) -> String {
+        BASE64_STANDARD.encode(format!("{}{key}", self.prefix))
+    }
+
+    fn strip_prefix<'a>(&self, key: &'a str) -> &'a str {
+        key.strip_prefix(&self.prefix).unwrap_or(key)
+    }
+}
+
+fn deserialize_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let bytes =
+        BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(de::Error::custom)?;
+    String::from_utf8(bytes).map_err(de::Error::custom)
+}
+
+fn deserialize_integer<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+}

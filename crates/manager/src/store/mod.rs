@@ -1,0 +1,94 @@
+//! The metadata store: string keys and values, with compare-and-swap transactions.
+
+mod embedded;
+mod etcd;
+mod etcd_gateway;
+
+use std::path::PathBuf;
+
+use pipevol_api::ManagerConfig;
+
+use self::embedded::EmbeddedStore;
+use self::etcd::EtcdStore;
+use crate::rules::{Records, Writes};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("metadata store {0} is in use; stop the other manager first")]
+    InUse(PathBuf),
+    #[error("metadata store {path} failed: {cause}")]
+    Embedded { path: PathBuf, cause: Box<redb::Error> },
+    #[error("invalid etcd config: {0}")]
+    EtcdConfig(String),
+    /// A transaction that fails like this may still take effect, at any later time.
+    #[error("etcd is unavailable: {0}")]
+    Unavailable(String),
+}
+
+/// All records as of one moment.
+#[derive(Clone, Debug, Default)]
+pub struct Snapshot {
+    pub records: Records,
+    /// The etcd revision of that moment.
+    revision: u64,
+}
+
+/// Applies `writes` atomically and durably if `guard_key` has `expected_value`.
+#[derive(Clone, Debug)]
+pub struct Transaction {
+    pub guard_key: &'static str,
+    /// `None` expects the key to be absent.
+    pub expected_value: Option<String>,
+    pub writes: Writes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransactionOutcome {
+    Committed,
+    /// Nothing was written, because the guard key has this value.
+    Conflict(Option<String>),
+}
+
+pub enum MetadataStore {
+    Embedded(EmbeddedStore),
+    Etcd(EtcdStore),
+}
+
+impl MetadataStore {
+    pub fn open(config: &ManagerConfig) -> Result<Self, StoreError> {
+        match &config.etcd {
+            Some(etcd) => EtcdStore::new(etcd, config.cluster_id).map(Self::Etcd),
+            None => EmbeddedStore::open(&config.data_dir).map(Self::Embedded),
+        }
+    }
+
+    /// Whether another process can write to the store while this one has it open.
+    pub fn is_shared(&self) -> bool {
+        matches!(self, Self::Etcd(_))
+    }
+
+    pub async fn load_snapshot(&self) -> Result<Snapshot, StoreError> {
+        match self {
+            Self::Embedded(store) => store.load_snapshot().await,
+            Self::Etcd(store) => store.load_snapshot().await,
+        }
+    }
+
+    pub async fn commit_transaction(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<TransactionOutcome, StoreError> {
+        match self {
+            Self::Embedded(store) => store.commit_transaction(transaction.clone()).await,
+            Self::Etcd(store) => store.commit_transaction(transaction).await,
+        }
+    }
+
+    /// Advances `snapshot` by whole transactions. A shared store waits about a second for one.
+    pub async fn refresh_snapshot(&self, snapshot: &mut Snapshot) -> Result<(), StoreError> {
+        match self {
+            Self::Embedded(store) => store.load_snapshot().await.map(|loaded| *snapshot = loaded),
+            Self::Etcd(store) => store.refresh_snapshot(snapshot).await,
+        }
+    }
+}

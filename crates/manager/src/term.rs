@@ -1,0 +1,202 @@
+//! Drives the rules during one term of leadership: group commit, timers and wake-ups.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use pipevol_api::{ApiError, ErrorCode, get_unix_time_ms};
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout_at};
+
+use crate::leader_record::FencedWriter;
+use crate::rules::Manager;
+use crate::store::StoreError;
+
+/// A leader on a shared store answers only for this long after it sent its latest transaction.
+pub const LEASE_DURATION: Duration = Duration::from_secs(3);
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// With more writes than this waiting for the store, requests are refused.
+const MAX_QUEUED_WRITES: u64 = 100_000;
+const MIN_POLL_DELAY: Duration = Duration::from_millis(2);
+const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
+
+pub struct Term {
+    state: Mutex<State>,
+    progress: watch::Sender<StoreProgress>,
+    writes_queued: Notify,
+    timeout_advanced: Notify,
+}
+
+struct State {
+    rules: Manager,
+    /// Wakes a node's poll for assignments.
+    node_signals: HashMap<String, Arc<Notify>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreProgress {
+    pub write_count: u64,
+    pub transaction_count: u64,
+    pub written_bytes: u64,
+    /// Absent if no other manager can use the store.
+    lease_start: Option<Instant>,
+    has_ended: bool,
+}
+
+impl StoreProgress {
+    pub fn is_leading(&self) -> bool {
+        !self.has_ended && self.lease_start.is_none_or(|start| start.elapsed() < LEASE_DURATION)
+    }
+}
+
+impl Term {
+    pub fn new(rules: Manager, lease_start: Option<Instant>) -> Self {
+        Self {
+            state: Mutex::new(State { rules, node_signals: HashMap::new() }),
+            progress: watch::Sender::new(StoreProgress { lease_start, ..StoreProgress::default() }),
+            writes_queued: Notify::new(),
+            timeout_advanced: Notify::new(),
+        }
+    }
+
+    pub fn get_progress(&self) -> StoreProgress {
+        *self.progress.borrow()
+    }
+
+    /// Calls the rules, and returns the result once every change that it may reflect is stored.
+    pub async fn call_rules<T>(
+        &self,
+        call: impl FnOnce(&mut Manager, Instant) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        let (result, write_count) = self.update_rules(|rules, now| {
+            let progress = self.get_progress();
+            if !progress.is_leading()
+                || rules.get_write_count() - progress.write_count > MAX_QUEUED_WRITES
+            {
+                return Err(create_unavailable_error());
+            }
+            Ok((call(rules, now), rules.get_write_count()))
+        })??;
+        self.wait_until_stored(write_count).await?;
+        result
+    }
+
+    /// Repeats [`Self::call_rules`] while it gives [`ErrorCode::Pending`], for up to `max_wait`.
+    /// Polling keeps the cost of a heartbeat independent of the number of waiting requests.
+    pub async fn poll_rules<T>(
+        &self,
+        max_wait: Duration,
+        mut call: impl FnMut(&mut Manager, Instant) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        let started_at = Instant::now();
+        loop {
+            let result = self.call_rules(|rules, now| match rules.is_warming_up(now) {
+                true => Err(ErrorCode::Pending.with_message("the manager is waiting for nodes")),
+                false => call(rules, now),
+            });
+            match result.await {
+                Err(ApiError { code: ErrorCode::Pending, .. })
+                    if started_at.elapsed() < max_wait => {}
+                result => return result,
+            }
+            sleep((started_at.elapsed() / 8).clamp(MIN_POLL_DELAY, MAX_POLL_DELAY)).await;
+        }
+    }
+
+    /// Calls the rules without waiting for the store, so the result must not leave the process.
+    pub fn update_rules<T>(
+        &self,
+        update: impl FnOnce(&mut Manager, Instant) -> T,
+    ) -> Result<T, ApiError> {
+        let mut state = self.lock_state()?;
+        let State { rules, node_signals } = &mut *state;
+        let (write_count, timeout_at) = (rules.get_write_count(), rules.poll_timeout());
+        let result = update(rules, Instant::now());
+        if rules.get_write_count() > write_count {
+            self.writes_queued.notify_one();
+        }
+        if rules.poll_timeout() < timeout_at {
+            self.timeout_advanced.notify_one();
+        }
+        while let Some(name) = rules.poll_changed_node() {
+            node_signals.get(&name).inspect(|signal| signal.notify_waiters());
+        }
+        Ok(result)
+    }
+
+    pub fn get_node_signal(&self, name: &str) -> Result<Arc<Notify>, ApiError> {
+        Ok(self.lock_state()?.node_signals.entry(name.into()).or_default().clone())
+    }
+
+    /// Runs until the leadership is lost. The writes that arrive during one transaction share the
+    /// next, and each transaction renews the lease.
+    pub async fn store_writes(&self, writer: &mut FencedWriter) -> Result<(), StoreError> {
+        while let Ok(batch) = self.update_rules(|rules, _| rules.poll_write_batch()) {
+            if batch.is_none() && self.wait_for_writes().await {
+                continue;
+            }
+            let batch = batch.unwrap_or_default();
+            let size_bytes = batch.get_size_bytes() as u64;
+            let Some(sent_at) = writer.commit_writes(batch.writes).await? else { break };
+            self.progress.send_modify(|progress| {
+                progress.write_count = progress.write_count.max(batch.write_count);
+                progress.transaction_count += 1;
+                progress.written_bytes += size_bytes;
+                progress.lease_start = progress.lease_start.and(Some(sent_at));
+            });
+        }
+        Ok(())
+    }
+
+    pub async fn run_timer(&self) {
+        let handle_timeout = |rules: &mut Manager, now| {
+            rules.set_wall_clock(now, get_unix_time_ms());
+            // Without a lease heartbeats are refused, so their absence says nothing about nodes.
+            if !self.get_progress().is_leading() {
+                return now + RENEWAL_INTERVAL;
+            }
+            rules.handle_timeout(now);
+            rules.poll_timeout()
+        };
+        while let Ok(deadline) = self.update_rules(handle_timeout) {
+            let _ = timeout_at(deadline.into(), self.timeout_advanced.notified()).await;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Fails all waiting and later requests.
+    pub fn end_requests(&self) {
+        self.progress.send_modify(|progress| progress.has_ended = true);
+        let state = self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+        state.node_signals.values().for_each(|signal| signal.notify_waiters());
+    }
+
+    /// Returns `false` if the lease must be renewed first.
+    async fn wait_for_writes(&self) -> bool {
+        let queued = self.writes_queued.notified();
+        let Some(lease_start) = self.get_progress().lease_start else {
+            queued.await;
+            return true;
+        };
+        timeout_at((lease_start + RENEWAL_INTERVAL).into(), queued).await.is_ok()
+    }
+
+    async fn wait_until_stored(&self, write_count: u64) -> Result<(), ApiError> {
+        let mut receiver = self.progress.subscribe();
+        let stored =
+            receiver.wait_for(|progress| progress.has_ended || progress.write_count >= write_count);
+        let is_stored = stored.await.is_ok_and(|progress| progress.write_count >= write_count);
+        is_stored.then_some(()).ok_or_else(create_unavailable_error)
+    }
+
+    /// A panic in the rules poisons the lock. That ends the term, and the next one starts again
+    /// from the store.
+    fn lock_state(&self) -> Result<MutexGuard<'_, State>, ApiError> {
+        self.state.lock().map_err(|_| create_unavailable_error())
+    }
+}
+
+fn create_unavailable_error() -> ApiError {
+    ErrorCode::Unavailable
+        .with_message("this manager has lost its leadership or the metadata store")
+}
