@@ -54,7 +54,10 @@ impl Task for ShardTask {
                 let index = self.clients.partition_point(|client| client.id < id);
                 self.clients.insert(index, ClientRoute { id, mailbox, replies: Vec::new() });
             }
-            ShardInput::RemoveClient(id) => self.clients.retain(|client| client.id != id),
+            ShardInput::RemoveClient(id) => {
+                self.clients.retain(|client| client.id != id);
+                self.controller.handle_client_closed(id);
+            }
             ShardInput::Exit => self.is_exiting = true,
         }
     }

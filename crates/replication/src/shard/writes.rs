@@ -10,7 +10,7 @@ use pipevol_protocol::{
 use super::ShardController;
 use super::log::{LogEntry, get_range};
 use super::reads::{ReadKey, Reader};
-use crate::exchange::{Change, ReadKind, Requester, ShardOutput, get_zeros};
+use crate::exchange::{Change, ClientId, ReadKind, Requester, ShardOutput, get_zeros};
 
 /// A change that has no sequence yet.
 pub(super) struct QueuedChange {
@@ -32,6 +32,14 @@ impl PendingMerge {
 }
 
 impl ShardController {
+    /// Drops the unsequenced changes of a closed connection, which could otherwise take effect
+    /// after a later revert.
+    pub fn handle_client_closed(&mut self, client: ClientId) {
+        let is_kept = |queued: &QueuedChange| queued.requester.client != client;
+        self.queued_changes.retain(is_kept);
+        self.merges.values_mut().for_each(|merge| merge.changes.retain(is_kept));
+    }
+
     /// Sequences queued changes, as far as the limits and the replicas' space allow.
     pub(super) fn admit_changes(&mut self, now: Instant) {
         let is_full = self.replicas.iter_required().any(|peer| peer.is_full);
