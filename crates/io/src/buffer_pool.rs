@@ -110,3 +110,50 @@ pub(crate) fn free_unused_buffers() {
         pool.unused_count = pool.buffers.len();
     });
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    /// Uses up one buffer, and returns a slice that pins it.
+    fn fill_buffer() -> Bytes {
+        let mut buffer = PooledBuffer::acquire(MIN_PAYLOAD_BYTES);
+        buffer.bytes.resize(MIN_PAYLOAD_BYTES, 0);
+        let slice = buffer.bytes.split().freeze().slice(..1);
+        buffer.release();
+        slice
+    }
+
+    fn count_buffers() -> usize {
+        POOL.with_borrow(|pool| pool.buffers.len())
+    }
+
+    #[test]
+    fn buffer_is_reused_once_another_thread_drops_its_last_slice() {
+        let (first, _second) = (fill_buffer(), fill_buffer());
+        let address = first.as_ptr();
+        std::thread::spawn(|| drop(first)).join().unwrap();
+        assert_eq!((fill_buffer().as_ptr(), count_buffers()), (address, 2));
+    }
+
+    #[test]
+    fn pin_limit_applies_only_while_the_slices_live() {
+        let slices: Vec<_> = (0..=MAX_PINNED_BUFFERS).map(|_| fill_buffer()).collect();
+        assert!(is_pin_limit_reached());
+        drop(slices);
+        fill_buffer();
+        assert!(!is_pin_limit_reached());
+    }
+
+    #[test]
+    fn only_unused_and_unpinned_buffers_are_freed() {
+        let [_pinned, ..] = [(); 4].map(|()| fill_buffer());
+        free_unused_buffers();
+        assert_eq!(count_buffers(), 4);
+        fill_buffer();
+        free_unused_buffers();
+        assert_eq!(count_buffers(), 2);
+    }
+}

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::{Bytes, BytesMut};
 use pipevol_protocol::BLOCK_SIZE;
-use rustix::fs::{Advice, FallocateFlags, Mode, OFlags, fadvise, fallocate};
+use rustix::fs::{Advice, CWD, FallocateFlags, Mode, OFlags, fadvise, fallocate, openat};
 use rustix::io::{pread, pwritev, retry_on_intr};
 use smallvec::SmallVec;
 
@@ -40,7 +40,7 @@ impl OpenFile {
         let mut flags = OFlags::RDWR | OFlags::CLOEXEC | OFlags::NOATIME;
         flags.set(OFlags::CREATE, creates);
         flags.set(OFlags::DIRECT, is_direct);
-        let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
+        let file = File::from(openat(CWD, path, flags, Mode::RUSR | Mode::WUSR)?);
         Ok(Self {
             known_length: AtomicU64::new(if is_direct { file.metadata()?.len() } else { 0 }),
             file,

@@ -1,13 +1,13 @@
 //! Finds out what the kernel and a file system support. An explicit choice never falls back.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use bytes::Bytes;
 use pipevol_protocol::BLOCK_SIZE;
-use rustix::fs::{Mode, OFlags};
 
+use super::file::OpenFile;
 use super::{DiskEngine, ring};
 
 const TMPFS_MAGIC: u32 = 0x0102_1994;
@@ -52,11 +52,10 @@ fn resolve_probe(feature: &str, error: Option<io::Error>, is_required: bool) -> 
 }
 
 fn write_direct_block(path: &Path) -> io::Result<()> {
-    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::DIRECT | OFlags::CLOEXEC;
-    let opened = rustix::fs::open(path, flags, Mode::WUSR);
+    let opened = OpenFile::open(path, true, true);
     // Even a failed `open` may have created the file.
     let _ = fs::remove_file(path);
-    let zeros = vec![0; 2 * BLOCK_SIZE];
-    let aligned = &zeros[zeros.as_ptr().align_offset(BLOCK_SIZE)..][..BLOCK_SIZE];
-    File::from(opened?).write_all_at(aligned, 0)
+    let zeros = Bytes::from(vec![0; 2 * BLOCK_SIZE]);
+    let start = zeros.as_ptr().align_offset(BLOCK_SIZE);
+    opened?.write_all(0, &[zeros.slice(start..start + BLOCK_SIZE)])
 }

@@ -156,3 +156,67 @@ pub(super) async fn connect_stream(
     })
     .await
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the results of the controller and of the replica.
+    async fn run_handshake(controller: LinkCredentials) -> [Result<(), HandshakeError>; 2] {
+        let replica =
+            LinkCredentials { versions: 2..=3, ..LinkCredentials::new(ClusterId(1), "a") };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (connected, accepted) =
+            tokio::join!(connect_stream(listener.local_addr().unwrap(), controller), async {
+                replica.authenticate_controller(&mut listener.accept().await?.0).await
+            },);
+        [connected.map(drop), accepted]
+    }
+
+    fn build_credentials(
+        cluster: u128,
+        secret: &str,
+        versions: RangeInclusive<u16>,
+    ) -> LinkCredentials {
+        LinkCredentials { versions, ..LinkCredentials::new(ClusterId(cluster), secret) }
+    }
+
+    #[tokio::test]
+    async fn version_ranges_must_overlap() {
+        for (versions, overlaps) in [(1..=1, false), (1..=2, true), (3..=9, true), (4..=9, false)] {
+            for result in run_handshake(build_credentials(1, "a", versions)).await {
+                assert_eq!(result.is_ok(), overlaps);
+                assert!(matches!(result, Ok(()) | Err(HandshakeError::Version { .. })));
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn both_sides_name_a_foreign_cluster_or_a_wrong_secret() {
+        for result in run_handshake(build_credentials(2, "a", 2..=3)).await {
+            assert!(matches!(result, Err(HandshakeError::Cluster { .. })), "{result:?}");
+        }
+        for result in run_handshake(build_credentials(1, "b", 2..=3)).await {
+            assert!(matches!(result, Err(HandshakeError::Authentication)), "{result:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn server_that_echoes_the_proof_is_refused() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let credentials = build_credentials(1, "a", 1..=1);
+        let (result, _) =
+            tokio::join!(connect_stream(listener.local_addr().unwrap(), credentials), async {
+                let (mut reader, mut writer) = listener.accept().await?.0.into_split();
+                tokio::io::copy(&mut reader, &mut writer).await
+            });
+        assert!(matches!(result, Err(HandshakeError::Authentication)), "{result:?}");
+    }
+
+    #[test]
+    fn only_loopback_addresses_are_allowed() {
+        let is_allowed = |address: &str| require_loopback(address.parse().unwrap()).is_ok();
+        assert!(is_allowed("127.0.0.2:1") && is_allowed("[::1]:1"));
+        assert!(!is_allowed("0.0.0.0:1") && !is_allowed("192.0.2.1:1"));
+    }
+}

@@ -8,8 +8,8 @@
 //! Integers are little-endian. Every replica on the disk is named by its id, so the identity is
 //! stored twice, and either copy repairs the other.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -22,6 +22,7 @@ use pipevol_protocol::{Checksum, ClusterId, DiskId};
 use rustix::process::{Resource, getrlimit};
 
 use super::witness::{WitnessDirectory, WitnessRoot};
+use crate::directory::{replace_file, try_lock_file};
 
 const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
 const IDENTITY_MAGIC: [u8; 8] = *b"PVOLDISK";
@@ -71,11 +72,11 @@ impl DataDirectory {
     ) -> Result<Self, DataDirectoryError> {
         let path = std::path::absolute(path)?;
         create_durable_directory(&path)?;
-        let lock = try_lock_directory(&path)?.ok_or(DataDirectoryError::Locked)?;
+        let lock = try_lock_file(File::open(&path)?)?.ok_or(DataDirectoryError::Locked)?;
         let id = load_or_create_identity(&path, config.cluster.id)?;
         let witnesses = witness_root.open_directory(id)?;
-        let witness_lock =
-            try_lock_directory(&witnesses.path)?.ok_or(DataDirectoryError::DuplicateDisk(id))?;
+        let witness_lock = try_lock_file(File::open(&witnesses.path)?)?
+            .ok_or(DataDirectoryError::DuplicateDisk(id))?;
         witnesses.link_data_directory(&path)?;
         let disk = Disk::open(&path.join(VOLUMES_DIRECTORY_NAME), build_disk_options(config))?;
         let (engine, direct_io) = (disk.get_engine(), disk.uses_direct_io());
@@ -99,16 +100,6 @@ fn build_disk_options(config: &ReplicaConfig) -> DiskOptions {
     }
 }
 
-/// Returns `None` if the directory is already locked.
-fn try_lock_directory(path: &Path) -> io::Result<Option<File>> {
-    let directory = File::open(path)?;
-    match directory.try_lock() {
-        Ok(()) => Ok(Some(directory)),
-        Err(TryLockError::WouldBlock) => Ok(None),
-        Err(TryLockError::Error(error)) => Err(error),
-    }
-}
-
 fn load_or_create_identity(path: &Path, expected: ClusterId) -> Result<DiskId, DataDirectoryError> {
     let file_paths = IDENTITY_FILE_NAMES.map(|name| path.join(name));
     let read_copy = |index| decode_identity(&fs::read(&file_paths[index]).unwrap_or_default());
@@ -123,11 +114,10 @@ fn load_or_create_identity(path: &Path, expected: ClusterId) -> Result<DiskId, D
     };
     for (file_path, copy) in file_paths.iter().zip(copies) {
         if copy != Some(identity) {
-            File::create(file_path)?.write_all(&encode_identity(IDENTITY_VERSION, identity))?;
+            replace_file(file_path, &encode_identity(IDENTITY_VERSION, identity))?;
         }
-        // An earlier process may have been killed before it synced an intact copy.
-        File::open(file_path)?.sync_all()?;
     }
+    // An earlier process may have been killed before it synced the names.
     sync_directory(path)?;
     Ok(identity.1)
 }

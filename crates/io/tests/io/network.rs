@@ -1,0 +1,213 @@
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+
+use bytes::{Buf, Bytes};
+use pipevol_io::{
+    Connection, Context, EventLoopPool, HandshakeError, Link, LinkConnector, LinkCredentials,
+    LinkError, LinkListener, Mailbox, Stream, Turn,
+};
+use pipevol_protocol::{
+    BLOCK_SIZE, BlockData, ClusterId, Epoch, Frame, MAX_FRAME_BLOCKS, Mutation, Request, Sequence,
+    StoreRequest,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream, UnixStream};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+
+use crate::{build_pattern, spawn_task};
+
+fn encode_message(seed: usize, length: usize) -> Vec<u8> {
+    [(length as u32).to_be_bytes().to_vec(), build_pattern(seed, length)].concat()
+}
+
+fn poll_message(connection: &mut Connection) -> Option<Bytes> {
+    let length = connection.input.peek_bytes().try_get_u32().ok()? as usize;
+    if connection.input.peek_bytes().len() < 4 + length {
+        connection.input.reserve_message(4 + length);
+        return None;
+    }
+    connection.input.skip_bytes(4);
+    Some(connection.input.take_bytes(length))
+}
+
+/// Handles length-prefixed messages until the end of the stream, then closes it.
+fn spawn_server(
+    pool: &EventLoopPool,
+    stream: Stream,
+    mut handle_message: impl FnMut(&mut Connection, Bytes) + Send + 'static,
+) {
+    spawn_task(pool, |context| {
+        let mut connection = Connection::new(context, stream).unwrap();
+        move |_: Vec<()>| {
+            let error = connection.receive().err().map(|error| error.kind());
+            while let Some(message) = poll_message(&mut connection) {
+                handle_message(&mut connection, message);
+            }
+            connection.flush().unwrap();
+            match error {
+                Some(ErrorKind::UnexpectedEof) if connection.output.queued_bytes() == 0 => {
+                    Turn::Exit
+                }
+                None if connection.is_readable() => Turn::Yield,
+                _ => Turn::Wait(None),
+            }
+        }
+    });
+}
+
+/// Writes everything before it reads, so the server's socket fills up.
+async fn check_echo(stream: Stream, mut client: impl AsyncRead + AsyncWrite + Unpin) {
+    let pool = EventLoopPool::new(Some(1));
+    spawn_server(&pool, stream, |connection, message| {
+        connection.output.push_slice(&(message.len() as u32).to_be_bytes());
+        connection.output.push_bytes(message);
+    });
+    let mut random = SmallRng::seed_from_u64(1);
+    let messages = (0..6000).map(|index| match index {
+        3000 => encode_message(index, 32 << 20),
+        _ if index % 500 == 0 => encode_message(index, random.random_range(0..2 << 20)),
+        _ => encode_message(index, random.random_range(0..[200, 9000][index % 2])),
+    });
+    let sent = messages.collect::<Vec<_>>().concat();
+    client.write_all(&sent).await.unwrap();
+    client.shutdown().await.unwrap();
+    let mut received = Vec::with_capacity(sent.len());
+    client.read_to_end(&mut received).await.unwrap();
+    assert!(received == sent);
+}
+
+#[tokio::test]
+async fn unix_connection_echoes_messages_of_every_size() {
+    let (server, client) = UnixStream::pair().unwrap();
+    check_echo(Stream::from_unix(server).unwrap(), client).await;
+}
+
+#[tokio::test]
+async fn tcp_connection_echoes_messages_of_every_size() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    check_echo(Stream::from_tcp(listener.accept().await.unwrap().0).unwrap(), client).await;
+}
+
+#[tokio::test]
+async fn long_lived_small_messages_pin_a_bounded_number_of_buffers() {
+    let pool = EventLoopPool::new(Some(1));
+    let (server, mut client) = UnixStream::pair().unwrap();
+    let (sender, mut receiver) = unbounded_channel();
+    spawn_server(&pool, Stream::from_unix(server).unwrap(), move |_, message| {
+        if message.len() == 8 {
+            sender.send(message).unwrap();
+        }
+    });
+    let (filler, mut retained) = (encode_message(0, 1 << 20), Vec::new());
+    for index in 0..100 {
+        client.write_all(&[&filler[..], &encode_message(index, 8)].concat()).await.unwrap();
+        retained.push(receiver.recv().await.unwrap());
+    }
+    assert!(retained.iter().enumerate().all(|(index, bytes)| *bytes == build_pattern(index, 8)));
+    let shared_count = retained.iter().filter(|bytes| !bytes.is_unique()).count();
+    assert!((1..=32).contains(&shared_count), "{shared_count} messages share a pooled buffer");
+}
+
+fn bind_listener() -> (LinkListener, SocketAddr) {
+    let credentials = LinkCredentials::new(ClusterId(1), "secret");
+    let listener = LinkListener::bind("127.0.0.1:0".parse().unwrap(), credentials).unwrap();
+    let address = listener.get_address().unwrap();
+    (listener, address)
+}
+
+type LinkDriver = (Mailbox<Frame<Request>>, UnboundedReceiver<Result<Frame<Request>, LinkError>>);
+
+/// Sends the frames from the mailbox, and passes received frames and the first error to the channel.
+fn spawn_link(
+    pool: &EventLoopPool,
+    create_link: impl FnOnce(&Context) -> Link + Send + 'static,
+) -> LinkDriver {
+    let (sender, receiver) = unbounded_channel();
+    let mailbox = spawn_task(pool, |context| {
+        let mut link = create_link(context);
+        move |frames: Vec<Frame<Request>>| {
+            frames.into_iter().for_each(|frame| link.queue_frame(frame));
+            let result = link.receive().and_then(|()| link.flush());
+            while let Some(frame) = link.poll_frame().unwrap() {
+                sender.send(Ok(frame)).unwrap();
+            }
+            match result.map_err(|error| drop(sender.send(Err(error)))) {
+                Err(()) => Turn::Exit,
+                Ok(()) if link.is_readable() => Turn::Yield,
+                Ok(()) => Turn::Wait(None),
+            }
+        }
+    });
+    (mailbox, receiver)
+}
+
+fn connect_link(pool: &EventLoopPool, address: SocketAddr, secret: &str) -> LinkDriver {
+    let connector = LinkConnector::new(LinkCredentials::new(ClusterId(1), secret));
+    let driver = spawn_link(pool, move |context| connector.connect(context, address));
+    driver.0.send(build_frame(0));
+    driver
+}
+
+fn build_frame(block_count: usize) -> Frame<Request> {
+    let data = BlockData::new(build_pattern(block_count, block_count * BLOCK_SIZE).into());
+    let mutations = vec![Mutation::Write { first_block: 0, data }];
+    let request = StoreRequest::Mutate { first_sequence: Sequence(1), mutations };
+    Frame { epoch: Epoch(1), message: Request::Store(request) }
+}
+
+#[tokio::test]
+async fn link_delivers_frames_queued_before_its_handshake_and_then_the_close() {
+    let [controller_pool, replica_pool] = [(); 2].map(|()| EventLoopPool::new(Some(1)));
+    let (mut listener, address) = bind_listener();
+    let (mailbox, _responses) = connect_link(&controller_pool, address, "secret");
+    let frames = [1, 64, 64, 64, 64, 64, 0, 256, MAX_FRAME_BLOCKS as usize, 3].map(build_frame);
+    mailbox.send_batch(&mut frames.to_vec());
+    let (stream, first_frame) = listener.accept_link().await;
+    assert_eq!(first_frame, build_frame(0));
+    let (_, mut requests) =
+        spawn_link(&replica_pool, |context| Link::new(context, stream).unwrap());
+    for frame in frames {
+        assert_eq!(requests.recv().await.unwrap().unwrap(), frame);
+    }
+    drop(controller_pool);
+    assert!(matches!(requests.recv().await, Some(Err(LinkError::Io(_)))));
+}
+
+#[tokio::test]
+async fn link_with_a_wrong_secret_fails_and_is_never_accepted() {
+    let pool = EventLoopPool::new(Some(1));
+    let (mut listener, address) = bind_listener();
+    let (_, mut responses) = connect_link(&pool, address, "other");
+    tokio::select! {
+        _ = listener.accept_link() => panic!("the link was accepted"),
+        result = responses.recv() => assert!(matches!(
+            result,
+            Some(Err(LinkError::Handshake(HandshakeError::Authentication)))
+        )),
+    }
+}
+
+#[tokio::test]
+async fn idle_and_garbage_connections_are_closed_and_do_not_block_a_controller() {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    let pool = EventLoopPool::new(Some(1));
+    let (mut listener, address) = bind_listener();
+    let accepted = tokio::spawn(async move { (listener.accept_link().await, listener) });
+    let mut sockets = Vec::new();
+    for _ in 0..600 {
+        sockets.push(TcpStream::connect(address).await.unwrap());
+    }
+    sockets[599].write_all(&[0xff; 60]).await.unwrap();
+    let _driver = connect_link(&pool, address, "secret");
+    let (_link, mut listener) = accepted.await.unwrap();
+    tokio::spawn(async move { listener.accept_link().await });
+    for mut socket in sockets {
+        let received_bytes = socket.read_to_end(&mut Vec::new()).await.unwrap();
+        assert!(received_bytes <= 60, "an unauthenticated peer received more than the hello");
+    }
+}
