@@ -1,0 +1,123 @@
+//! Measurements and their summary.
+
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use serde::Serialize;
+
+use super::LoadOptions;
+
+const MAX_LATENCY_NS: u64 = 3_600_000_000_000;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LoadReport {
+    /// With the size that the load used.
+    pub options: LoadOptions,
+    /// Reads and writes per second.
+    pub iops: f64,
+    pub read: Option<RequestSummary>,
+    pub write: Option<RequestSummary>,
+    pub flush: Option<RequestSummary>,
+    /// Open-loop requests that were overdue at the end, because the queue was full.
+    pub unsent_count: u64,
+    /// Reads of content from before the run. There are none after a prefill.
+    pub unchecked_read_count: u64,
+    /// Written ranges that were read back and checked after the run.
+    pub read_back_count: usize,
+    /// CPU time per read or write.
+    pub client_cpu_us_per_request: Option<f64>,
+    pub server_cpu_us_per_request: Option<f64>,
+}
+
+/// Rates count the requests that completed in the measured interval. Latencies also include the
+/// requests that were outstanding at its end.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct RequestSummary {
+    pub count: u64,
+    pub iops: f64,
+    pub bytes_per_second: f64,
+    pub mean_ms: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+}
+
+pub(super) struct Series {
+    count: u64,
+    latencies_ns: Histogram<u64>,
+}
+
+impl Default for Series {
+    fn default() -> Self {
+        let histogram = Histogram::new_with_max(MAX_LATENCY_NS, 3);
+        Self { count: 0, latencies_ns: histogram.expect("the bounds are valid") }
+    }
+}
+
+impl Series {
+    pub fn record_request(&mut self, latency: Duration, is_in_interval: bool) {
+        self.count += u64::from(is_in_interval);
+        self.latencies_ns.saturating_record(latency.as_nanos() as u64);
+    }
+
+    fn add_series(&mut self, other: &Self) {
+        self.count += other.count;
+        self.latencies_ns += &other.latencies_ns;
+    }
+
+    fn summarize(&self, duration: Duration, request_bytes: u64) -> Option<RequestSummary> {
+        let get_quantile_ms = |quantile| self.latencies_ns.value_at_quantile(quantile) as f64 / 1e6;
+        let iops = self.count as f64 / duration.as_secs_f64();
+        (!self.latencies_ns.is_empty()).then(|| RequestSummary {
+            count: self.count,
+            iops,
+            bytes_per_second: iops * request_bytes as f64,
+            mean_ms: self.latencies_ns.mean() / 1e6,
+            p50_ms: get_quantile_ms(0.5),
+            p99_ms: get_quantile_ms(0.99),
+            p999_ms: get_quantile_ms(0.999),
+            max_ms: get_quantile_ms(1.0),
+        })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Measurements {
+    pub read: Series,
+    pub write: Series,
+    pub flush: Series,
+    pub unsent_count: u64,
+    pub unchecked_read_count: u64,
+    pub client_cpu_time: Duration,
+    pub server_cpu_time: Option<Duration>,
+}
+
+impl Measurements {
+    pub fn add_connection(&mut self, other: &Self) {
+        self.read.add_series(&other.read);
+        self.write.add_series(&other.write);
+        self.flush.add_series(&other.flush);
+        self.unsent_count += other.unsent_count;
+        self.unchecked_read_count += other.unchecked_read_count;
+    }
+
+    pub fn build_report(&self, options: LoadOptions, read_back_count: usize) -> LoadReport {
+        let request_count = self.read.count + self.write.count;
+        let divide_cpu_time = |time: Duration| {
+            (request_count > 0).then(|| time.as_secs_f64() * 1e6 / request_count as f64)
+        };
+        LoadReport {
+            options,
+            iops: request_count as f64 / options.duration.as_secs_f64(),
+            read: self.read.summarize(options.duration, options.request_bytes),
+            write: self.write.summarize(options.duration, options.request_bytes),
+            flush: self.flush.summarize(options.duration, 0),
+            unsent_count: self.unsent_count,
+            unchecked_read_count: self.unchecked_read_count,
+            read_back_count,
+            client_cpu_us_per_request: divide_cpu_time(self.client_cpu_time),
+            server_cpu_us_per_request: self.server_cpu_time.and_then(divide_cpu_time),
+        }
+    }
+}

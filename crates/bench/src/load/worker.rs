@@ -1,0 +1,193 @@
+//! Drives one connection.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::addresses::AddressGenerator;
+use super::report::Measurements;
+use super::verifier::Verifier;
+use super::{Durability, LoadError, LoadOptions};
+use crate::transport::{POLL_INTERVAL, REPLY_TIMEOUT};
+use crate::{ClientError, Command, CommandKind, Completion, Transport};
+
+const FLUSH_QUEUE_DEPTH: usize = 256;
+
+/// What the workers of one run share.
+pub(super) struct Run<'a> {
+    pub options: LoadOptions,
+    pub verifier: &'a Verifier,
+    pub started_at: Instant,
+    pub measured_interval: Range<Instant>,
+    /// Completed reads and writes, for progress reports.
+    pub request_count: AtomicU64,
+    pub is_cancelled: AtomicBool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct RequestContext {
+    scheduled_at: Instant,
+    min_version: u32,
+}
+
+/// The send times of an open loop: this connection's share of evenly spaced instants.
+struct Schedule {
+    started_at: Instant,
+    rate: u64,
+    next_index: u64,
+    index_step: u64,
+}
+
+impl Schedule {
+    fn get_next_time(&self) -> Instant {
+        let nanoseconds = self.next_index % self.rate * 1_000_000_000 / self.rate;
+        self.started_at + Duration::new(self.next_index / self.rate, nanoseconds as u32)
+    }
+
+    fn count_overdue(&self, now: Instant) -> u64 {
+        let delay = now.saturating_duration_since(self.get_next_time());
+        (delay.as_secs_f64() * self.rate as f64) as u64 / self.index_step
+    }
+}
+
+pub(super) struct Worker<'a> {
+    run: &'a Run<'a>,
+    transport: Box<dyn Transport<RequestContext>>,
+    queue_depth: usize,
+    schedule: Option<Schedule>,
+    /// `None` on the flush connection.
+    addresses: Option<AddressGenerator>,
+    random: SmallRng,
+    measurements: Measurements,
+}
+
+impl<'a> Worker<'a> {
+    /// The index after those of the data connections is the flush connection.
+    pub fn new(
+        run: &'a Run<'a>,
+        index: usize,
+        transport: Box<dyn Transport<RequestContext>>,
+    ) -> Self {
+        let LoadOptions { connection_count, queue_depth, rate, flush_rate, .. } = run.options;
+        let is_data = index < connection_count;
+        let (queue_depth, rate, next_index, index_step) = match is_data {
+            true => ((queue_depth + index) / connection_count, rate, index, connection_count),
+            false => (FLUSH_QUEUE_DEPTH, flush_rate, 0, 1),
+        };
+        Self {
+            run,
+            transport,
+            queue_depth,
+            schedule: rate.map(|rate| Schedule {
+                started_at: run.started_at,
+                rate,
+                next_index: next_index as u64,
+                index_step: index_step as u64,
+            }),
+            addresses: is_data.then(|| AddressGenerator::new(&run.options, index)),
+            random: SmallRng::from_rng(&mut rand::rng()),
+            measurements: Measurements::default(),
+        }
+    }
+
+    pub fn run(mut self) -> Result<Measurements, LoadError> {
+        let ends_at = self.run.measured_interval.end;
+        let mut now = Instant::now();
+        let mut progressed_at = now;
+        while !self.run.is_cancelled.load(Ordering::Relaxed) {
+            if self.transport.get_outstanding_count() == 0 {
+                if now >= ends_at {
+                    break;
+                }
+                progressed_at = now;
+            }
+            let timeout = if now < ends_at { self.submit_requests(now) } else { POLL_INTERVAL };
+            let is_full = self.transport.get_outstanding_count() == self.queue_depth;
+            self.transport.transfer_data(timeout)?;
+            now = Instant::now();
+            if let Some(schedule) = self.schedule.as_ref().filter(|_| is_full && now >= ends_at) {
+                self.measurements.unsent_count = schedule.count_overdue(ends_at);
+            }
+            if self.handle_completions(now)? {
+                progressed_at = now;
+            } else if now - progressed_at > REPLY_TIMEOUT {
+                return Err(ClientError::TimedOut(REPLY_TIMEOUT).into());
+            }
+        }
+        Ok(self.measurements)
+    }
+
+    /// Queues the requests that are due, and returns how long to wait for replies.
+    fn submit_requests(&mut self, now: Instant) -> Duration {
+        for _ in self.transport.get_outstanding_count()..self.queue_depth {
+            let mut scheduled_at = now;
+            if let Some(schedule) = &mut self.schedule {
+                scheduled_at = schedule.get_next_time();
+                if scheduled_at > now {
+                    return (scheduled_at - now).min(POLL_INTERVAL);
+                }
+                schedule.next_index += schedule.index_step;
+            }
+            self.submit_request(RequestContext { scheduled_at, min_version: 0 });
+        }
+        POLL_INTERVAL
+    }
+
+    fn submit_request(&mut self, context: RequestContext) {
+        let Run { options, verifier, .. } = self.run;
+        let Some(addresses) = &mut self.addresses else {
+            self.transport.submit_command(Command::FLUSH, context);
+            return;
+        };
+        let offset = addresses.generate_offset(&mut self.random);
+        let length = options.request_bytes as u32;
+        if self.random.random_range(0..100) < options.read_percent {
+            let context = RequestContext { min_version: verifier.begin_read(offset), ..context };
+            self.transport.submit_command(Command::new(CommandKind::Read, offset, length), context);
+        } else {
+            let is_durable = options.durability == Durability::Fua;
+            let command = Command { kind: CommandKind::Write, offset, length, is_durable };
+            let version = verifier.begin_write(offset).unwrap_or_else(|| self.random.random());
+            verifier.fill_buffer(offset, version, self.transport.submit_command(command, context));
+        }
+    }
+
+    /// Returns whether any reply had arrived.
+    fn handle_completions(&mut self, now: Instant) -> Result<bool, LoadError> {
+        let Run { options, verifier, measured_interval, .. } = self.run;
+        let (mut has_reply, mut request_count) = (false, 0);
+        while let Some(Completion { command, context, result }) =
+            self.transport.poll_completion()?
+        {
+            let data = result?;
+            has_reply = true;
+            let series = match command.kind {
+                CommandKind::Read => {
+                    let is_checked =
+                        verifier.check_read(command.offset, context.min_version, data)?;
+                    self.measurements.unchecked_read_count += u64::from(!is_checked);
+                    &mut self.measurements.read
+                }
+                CommandKind::Write => {
+                    verifier.end_write(command.offset);
+                    if options.durability == Durability::Flush {
+                        self.transport.submit_command(Command::FLUSH, context);
+                        continue;
+                    }
+                    &mut self.measurements.write
+                }
+                _ if self.addresses.is_some() => &mut self.measurements.write,
+                _ => &mut self.measurements.flush,
+            };
+            request_count += u64::from(self.addresses.is_some());
+            if now >= measured_interval.start {
+                series.record_request(now - context.scheduled_at, now < measured_interval.end);
+            }
+        }
+        self.run.request_count.fetch_add(request_count, Ordering::Relaxed);
+        Ok(has_reply)
+    }
+}

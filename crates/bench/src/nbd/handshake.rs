@@ -1,0 +1,113 @@
+//! Connects to a server and selects an export.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use pipevol_frontend::nbd::wire::{self, ExportInfo, Greeting, OptionHeader, OptionReplyHeader};
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::uri::{Endpoint, parse_uri};
+use crate::{ClientError, Export};
+
+const MAX_OPTION_REPLY_BYTES: usize = 2 * wire::MAX_STRING_BYTES;
+const EXPORT_NAME_PADDING_BYTES: usize = 124;
+
+pub(super) fn open_export(uri: &str, timeout: Duration) -> Result<(OwnedFd, Export), ClientError> {
+    match parse_uri(uri).ok_or_else(|| ClientError::InvalidUri(uri.into()))? {
+        (Endpoint::Unix(path), name) => open_stream(UnixStream::connect(path)?, &name, timeout),
+        (Endpoint::Tcp(address), name) => {
+            let stream = TcpStream::connect(address)?;
+            stream.set_nodelay(true)?;
+            open_stream(stream, &name, timeout)
+        }
+    }
+}
+
+fn open_stream(
+    mut stream: impl Read + Write + AsFd + Into<OwnedFd>,
+    name: &str,
+    timeout: Duration,
+) -> Result<(OwnedFd, Export), ClientError> {
+    set_socket_timeout(&stream, Timeout::Recv, Some(timeout)).map_err(std::io::Error::from)?;
+    let info = negotiate_export(&mut stream, name).map_err(|error| match &error {
+        ClientError::Io(cause) if cause.kind() == ErrorKind::UnexpectedEof => ClientError::Closed,
+        ClientError::Io(cause) if cause.kind() == ErrorKind::WouldBlock => {
+            ClientError::TimedOut(timeout)
+        }
+        _ => error,
+    })?;
+    let has_flag = |flag| info.flags.get() & flag != 0u16;
+    let export = Export {
+        size_bytes: info.size_bytes.get(),
+        is_read_only: has_flag(wire::FLAG_READ_ONLY),
+        supports_flush: has_flag(wire::FLAG_SEND_FLUSH),
+        supports_force_unit_access: has_flag(wire::FLAG_SEND_FUA),
+    };
+    Ok((stream.into(), export))
+}
+
+fn negotiate_export(
+    stream: &mut (impl Read + Write),
+    name: &str,
+) -> Result<ExportInfo, ClientError> {
+    let greeting: Greeting = read_message(stream)?;
+    if greeting.init_magic != wire::INIT_MAGIC || greeting.option_magic != wire::OPTION_MAGIC {
+        return Err(ClientError::Protocol("expected an NBD newstyle greeting".into()));
+    }
+    let is_fixed = greeting.flags.get() & wire::FLAG_FIXED_NEWSTYLE != 0;
+    stream.write_all(&if is_fixed { wire::FLAG_C_FIXED_NEWSTYLE } else { 0 }.to_be_bytes())?;
+    if is_fixed && let Some(info) = request_go(stream, name)? {
+        return Ok(info);
+    }
+    send_option(stream, wire::OPT_EXPORT_NAME, name.as_bytes())?;
+    let info: ExportInfo = read_message(stream)?;
+    stream.read_exact(&mut [0; EXPORT_NAME_PADDING_BYTES])?;
+    Ok(info)
+}
+
+/// Returns `None` if the server does not support `NBD_OPT_GO`.
+fn request_go(
+    stream: &mut (impl Read + Write),
+    name: &str,
+) -> Result<Option<ExportInfo>, ClientError> {
+    let request = [&(name.len() as u32).to_be_bytes(), name.as_bytes(), &[0, 0]].concat();
+    send_option(stream, wire::OPT_GO, &request)?;
+    let mut info = None;
+    loop {
+        let header: OptionReplyHeader = read_message(stream)?;
+        let length = header.length.get() as usize;
+        let report_invalid = || ClientError::Protocol(format!("invalid option reply {header:?}"));
+        if header.magic != wire::OPTION_REPLY_MAGIC || length > MAX_OPTION_REPLY_BYTES {
+            return Err(report_invalid());
+        }
+        let mut data = vec![0; length];
+        stream.read_exact(&mut data)?;
+        match header.reply_type.get() {
+            wire::REP_ACK => return info.map(Some).ok_or_else(report_invalid),
+            wire::REP_INFO => {
+                if let Some(data) = data.strip_prefix(&wire::INFO_EXPORT.to_be_bytes()) {
+                    info = ExportInfo::read_from_bytes(data).ok();
+                }
+            }
+            wire::REP_ERR_UNSUP => return Ok(None),
+            reply_type => {
+                let message = String::from_utf8_lossy(&data);
+                return Err(ClientError::Refused(format!("{message:?} (error {reply_type:#x})")));
+            }
+        }
+    }
+}
+
+fn send_option(stream: &mut impl Write, option: u32, data: &[u8]) -> std::io::Result<()> {
+    stream.write_all(&[OptionHeader::new(option, data.len() as u32).as_bytes(), data].concat())
+}
+
+fn read_message<M: FromBytes + IntoBytes>(stream: &mut impl Read) -> std::io::Result<M> {
+    let mut message = M::new_zeroed();
+    stream.read_exact(message.as_mut_bytes())?;
+    Ok(message)
+}
