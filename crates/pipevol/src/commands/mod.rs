@@ -1,9 +1,11 @@
 //! The command line. Each module defines the arguments of one command and runs it.
 
 mod context;
+mod daemon;
 mod events;
 mod fault;
 mod local_cluster;
+mod metadata;
 mod node;
 mod snapshot;
 mod status;
@@ -13,6 +15,7 @@ mod volume_report;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use pipevol_api::NodeRole;
 
 use self::context::Context;
 
@@ -51,6 +54,14 @@ enum Command {
     Node(node::Command),
     #[command(subcommand)]
     Fault(fault::Command),
+    #[command(subcommand)]
+    Metadata(metadata::Command),
+    /// Run a manager daemon, which serves the API and places and repairs volumes
+    Manager(daemon::Arguments),
+    /// Run a controller daemon, which exports volumes and replicates their requests
+    Controller(daemon::Arguments),
+    /// Run a replica daemon, which stores the replicas on a server's disks
+    Replica(daemon::Arguments),
     /// Print a shell completion script
     #[command(after_help = "Example:\n  source <(pipevol completions bash)")]
     Completions {
@@ -69,6 +80,10 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
         Command::Snapshot(command) => context.run_with_client(snapshot::run, command),
         Command::Node(command) => context.run_with_client(node::run, command),
         Command::Fault(command) => context.run_with_client(fault::run, command),
+        Command::Metadata(command) => metadata::run(command, &context),
+        Command::Manager(arguments) => daemon::run(NodeRole::Manager, arguments),
+        Command::Controller(arguments) => daemon::run(NodeRole::Controller, arguments),
+        Command::Replica(arguments) => daemon::run(NodeRole::Replica, arguments),
         Command::Completions { shell } => print_completions(shell),
     }
 }

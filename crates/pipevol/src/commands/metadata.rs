@@ -1,0 +1,62 @@
+//! `pipevol metadata`.
+
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use pipevol_api::{Client, MetadataBackup, load_config};
+use tempfile::NamedTempFile;
+
+use super::Context;
+use crate::terminal::show_progress;
+
+/// Back up and restore the managers' metadata, which holds no volume data
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  pipevol metadata backup metadata.json
+  pipevol metadata restore metadata.json --manager-config manager.toml")]
+pub enum Command {
+    /// Write a consistent copy of the metadata to a new file
+    Backup { file: PathBuf },
+    /// Load a backup into a metadata store that holds no volume, while the managers are stopped
+    Restore {
+        file: PathBuf,
+        /// The manager config that names the store, embedded or etcd
+        #[arg(long, value_name = "FILE")]
+        manager_config: PathBuf,
+    },
+}
+
+pub fn run(command: Command, context: &Context) -> Result<()> {
+    match command {
+        Command::Backup { file } => context.run_with_client(create_backup, file),
+        Command::Restore { file, manager_config } => {
+            let backup = read_backup(&file)
+                .with_context(|| format!("cannot read backup {}", file.display()))?;
+            let config = load_config(&manager_config)?;
+            let restoration = pipevol_manager::restore_backup(&config, backup);
+            pipevol::block_on(show_progress("Restoring the metadata".into(), restoration))?;
+            context.print_message(&format!("Restored the metadata from {}", file.display()))
+        }
+    }
+}
+
+async fn create_backup(path: PathBuf, client: &Client, context: &Context) -> Result<()> {
+    let backup = show_progress("Reading the metadata".into(), client.create_backup()).await?;
+    write_backup(&path, &backup).with_context(|| format!("cannot create {}", path.display()))?;
+    context.print_message(&format!("Wrote the metadata to {}", path.display()))
+}
+
+fn write_backup(path: &Path, backup: &MetadataBackup) -> Result<()> {
+    let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    file.write_all(&serde_json::to_vec(backup)?)?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path).map_err(|failure| failure.error)?;
+    Ok(())
+}
+
+fn read_backup(path: &Path) -> Result<MetadataBackup> {
+    Ok(serde_json::from_reader(BufReader::new(File::open(path)?))?)
+}
