@@ -159,10 +159,14 @@ impl Manager {
         let mut reasons = vec![status.reason.clone().unwrap_or_else(|| {
             format!("fewer than {} replicas are healthy", record.replica_count)
         })];
-        let is_queued =
-            |disk| self.is_rebuild_deferred(record.id, disk) && self.disks[&disk].is_reachable();
-        if volume.is_available() && record.iter_disks().any(is_queued) {
-            reasons.push("a rebuild is queued, and starts by itself".into());
+        for id in record.iter_disks().filter(|disk| self.is_rebuild_deferred(record.id, *disk)) {
+            let disk = &self.disks[&id];
+            let node = &disk.record.node;
+            if !disk.is_reachable() && !disk.record.is_lost {
+                reasons.push(format!("node {node} is down or lacks its disk, so check that node"));
+            } else if disk.is_reachable() && volume.is_available() {
+                reasons.push(format!("the rebuild on node {node} is queued, and starts by itself"));
+            }
         }
         reasons.extend(volume.placement_refusal.clone());
         reasons.join("; ")

@@ -102,7 +102,7 @@ impl VolumeController {
                 format!("{node} has failed repeatedly, and is rebuilt once it stays connected")
             }
             (_, ReplicaDirective::RebuildDeferred) => {
-                format!("{node} waits for its turn to rebuild")
+                format!("the replica on {node} is stale")
             }
             (_, ReplicaDirective::Lost | ReplicaDirective::Retiring) => {
                 format!("the old replica on {node} is being replaced")

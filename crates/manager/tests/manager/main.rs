@@ -1,0 +1,10 @@
+//! Tests of the rules with simulated nodes, and of the daemon on both metadata stores.
+
+mod daemon;
+mod etcd_cluster;
+mod fleet;
+mod metadata_store;
+mod random_faults;
+mod repair;
+mod scale;
+mod volume_commands;

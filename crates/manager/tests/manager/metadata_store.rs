@@ -1,0 +1,104 @@
+use pipevol_api::{EtcdUser, Secret};
+use pipevol_manager::rules::{Writes, split_writes};
+use pipevol_manager::store::TransactionOutcome::{Committed, Conflict};
+use pipevol_manager::store::{MetadataStore, StoreError, Transaction, TransactionOutcome};
+use serde_json::json;
+
+use crate::daemon::Deployment;
+use crate::etcd_cluster::{EtcdCluster, wait_until};
+
+async fn commit_writes(
+    store: &MetadataStore,
+    expected_value: Option<&str>,
+    writes: Writes,
+) -> TransactionOutcome {
+    let transaction = Transaction {
+        guard_key: "guard",
+        expected_value: expected_value.map(String::from),
+        writes,
+    };
+    store.commit_transaction(&transaction).await.unwrap()
+}
+
+fn build_writes(writes: &[(&str, Option<&str>)]) -> Writes {
+    writes.iter().map(|(key, value)| (key.to_string(), value.map(String::from))).collect()
+}
+
+/// Leaves the guard at "2".
+async fn check_store_contract(store: &MetadataStore) {
+    let mut follower = store.load_snapshot().await.unwrap();
+    let first = build_writes(&[("guard", Some("1")), ("a", Some("é"))]);
+    let second = build_writes(&[("guard", Some("2")), ("a", None), ("b", Some(""))]);
+    assert_eq!(commit_writes(store, Some("1"), second.clone()).await, Conflict(None));
+    assert_eq!(commit_writes(store, None, first.clone()).await, Committed);
+    assert_eq!(store.load_snapshot().await.unwrap().records["a"], "é");
+    assert_eq!(commit_writes(store, Some("1"), second).await, Committed);
+    for stale_value in [None, Some("1")] {
+        assert_eq!(
+            commit_writes(store, stale_value, first.clone()).await,
+            Conflict(Some("2".into()))
+        );
+    }
+
+    // This exceeds one page, and one transaction in both operations and bytes.
+    let build_value = |index| "x".repeat(if index < 8 { 250_000 } else { 1 });
+    let writes = (0..1100).map(|index| (format!("many/{index:04}"), Some(build_value(index))));
+    for batch in split_writes(writes.collect()) {
+        assert_eq!(commit_writes(store, Some("2"), batch).await, Committed);
+    }
+    let records = store.load_snapshot().await.unwrap().records;
+    assert!(records.len() == 1102 && !records.contains_key("a"));
+    wait_until("the follower has every record", async || {
+        store.refresh_snapshot(&mut follower).await.unwrap();
+        follower.records == records
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn embedded_store_meets_the_contract_and_refuses_a_second_user() {
+    let deployment = Deployment::new(1, None);
+    let store = MetadataStore::open(&deployment.configs[0]).unwrap();
+    check_store_contract(&store).await;
+    assert!(matches!(MetadataStore::open(&deployment.configs[0]), Err(StoreError::InUse(_))));
+}
+
+#[tokio::test]
+async fn etcd_store_meets_the_contract_through_compaction_and_authentication() {
+    let etcd = EtcdCluster::start().await;
+    let mut config = Deployment::new(1, Some(&etcd)).configs.remove(0);
+    let store = MetadataStore::open(&config).unwrap();
+    check_store_contract(&store).await;
+
+    // Compacting exactly the revision of a deletion erases it from a watch that starts there.
+    let mut follower = store.load_snapshot().await.unwrap();
+    commit_writes(&store, Some("2"), build_writes(&[("b", None), ("c", Some("1"))])).await;
+    let header = &etcd.call_method("kv/range", &json!({ "key": "YQ==" })).await.unwrap()["header"];
+    etcd.call_method("kv/compaction", &json!({ "revision": header["revision"], "physical": true }))
+        .await
+        .unwrap();
+    wait_until("the follower has the last transaction", async || {
+        store.refresh_snapshot(&mut follower).await.unwrap();
+        follower.records.contains_key("c")
+    })
+    .await;
+    assert!(!follower.records.contains_key("b"));
+
+    for (path, body) in [
+        ("auth/user/add", json!({ "name": "root", "password": "correct" })),
+        ("auth/role/add", json!({ "name": "root" })),
+        ("auth/user/grant", json!({ "user": "root", "role": "root" })),
+        ("auth/enable", json!({})),
+    ] {
+        etcd.call_method(path, &body).await.unwrap();
+    }
+    assert!(store.load_snapshot().await.is_err());
+    for (password, is_accepted) in [("wrong", false), ("correct", true)] {
+        config.etcd.as_mut().unwrap().user =
+            Some(EtcdUser { name: "root".into(), password: Secret::new(password) });
+        assert_eq!(
+            MetadataStore::open(&config).unwrap().load_snapshot().await.is_ok(),
+            is_accepted
+        );
+    }
+}
