@@ -2,7 +2,7 @@
 //! data.
 
 use std::ops::RangeInclusive;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_api::ReplicaDeletion;
 use pipevol_protocol::{DiskId, VolumeId};
@@ -11,8 +11,9 @@ use super::Manager;
 use super::records::{TombstoneRecord, VolumeRecord};
 use super::state::{Disk, Node};
 
-/// A tombstone outlives its store by this long, because a late `Open` creates the store again.
-const MIN_AGE_MS: u64 = 60_000;
+/// A tombstone lasts until its store has been absent for this long, because a controller that is
+/// cut off from the managers creates the store again with each `Open`.
+const RETENTION: Duration = Duration::from_secs(600);
 /// After this long the tombstones of an absent disk are dropped. Its stores are then orphans.
 const MAX_AGE_MS: u64 = 30 * 24 * 3_600_000;
 
@@ -20,11 +21,12 @@ pub(super) struct Tombstone {
     record: TombstoneRecord,
     /// Not stored: each leader must see for itself that the volume is healthy elsewhere.
     is_ordered: bool,
+    deleted_since: Option<Instant>,
 }
 
 impl Tombstone {
     pub fn new(record: TombstoneRecord) -> Self {
-        Self { record, is_ordered: false }
+        Self { record, is_ordered: false, deleted_since: None }
     }
 }
 
@@ -89,10 +91,12 @@ impl Manager {
         let time_ms = self.get_unix_time_ms(now);
         for (disk, volume) in Vec::from_iter(self.tombstones.keys().copied()) {
             self.write_queue.start_group();
-            let age_ms =
-                time_ms.saturating_sub(self.tombstones[&(disk, volume)].record.created_at_ms);
             let is_deleted = self.is_store_deleted(disk, volume);
-            if age_ms >= if is_deleted { MIN_AGE_MS } else { MAX_AGE_MS } {
+            let tombstone = self.get_tombstone_mut(disk, volume);
+            tombstone.deleted_since = is_deleted.then(|| tombstone.deleted_since.unwrap_or(now));
+            if tombstone.deleted_since.is_some_and(|since| now - since >= RETENTION)
+                || time_ms.saturating_sub(tombstone.record.created_at_ms) >= MAX_AGE_MS
+            {
                 self.remove_tombstone(disk, volume);
             } else {
                 self.order_deletion_if_safe(disk, volume);
@@ -102,6 +106,10 @@ impl Manager {
             }
         }
         self.forget_unused_disks();
+    }
+
+    fn get_tombstone_mut(&mut self, disk: DiskId, volume: VolumeId) -> &mut Tombstone {
+        self.tombstones.get_mut(&(disk, volume)).expect("a referenced tombstone exists")
     }
 
     fn is_store_deleted(&self, id: DiskId, volume: VolumeId) -> bool {
@@ -125,14 +133,14 @@ impl Manager {
         });
         let node = self.get_disk_node(disk);
         let (name, has_applied_all) = (node.record.name.clone(), node.has_applied_all());
-        let tombstone = self.tombstones.get_mut(&(disk, id)).expect("the tombstone was just read");
+        let tombstone = self.get_tombstone_mut(disk, id);
         // A node that has applied assignments without the order will not act on an earlier one.
         let was_ordered = is_safe || (tombstone.record.was_ordered && !has_applied_all);
+        tombstone.is_ordered = is_safe;
         if std::mem::replace(&mut tombstone.record.was_ordered, was_ordered) != was_ordered {
-            self.write_queue.put_record(&tombstone.record);
+            self.write_queue.put_record(&self.tombstones[&(disk, id)].record);
         }
         if is_safe {
-            tombstone.is_ordered = true;
             self.notify_node(&name);
         }
     }

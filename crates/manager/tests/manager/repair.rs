@@ -109,6 +109,7 @@ fn replaced_store_is_deleted_only_while_the_volume_is_healthy() {
     fleet.start_node(&nodes[1]);
     fleet.run_seconds(5);
     assert_eq!(fleet.count_stores(&nodes[0]), 0);
+    fleet.run_seconds(605);
     assert!(!fleet.records.keys().any(|key| key.starts_with("tombstones/")));
 }
 
