@@ -27,6 +27,12 @@ Examples:
   pipevol fault set replica-2 --io-error-rate 0.01")]
 pub struct SetArguments {
     node: String,
+    #[command(flatten)]
+    faults: FaultArguments,
+}
+
+#[derive(clap::Args)]
+pub struct FaultArguments {
     /// Delay each disk operation, without serializing them
     #[arg(long, value_name = "D", value_parser = parse_duration)]
     latency: Option<Duration>,
@@ -47,14 +53,14 @@ pub struct SetArguments {
 
 pub async fn run(command: Command, client: &Client, context: &Context) -> Result<()> {
     let (faults, node, outcome) = match command {
-        Command::Set(arguments) => (build_faults(&arguments), arguments.node, "Set"),
+        Command::Set(arguments) => (build_faults(&arguments.faults), arguments.node, "Set"),
         Command::Clear { node } => (FaultSettings::default(), node, "Cleared"),
     };
     show_progress(format!("Waiting for {node}"), client.set_faults(&node, &faults)).await?;
     context.print_change(&faults, &format!("{outcome} the faults of {node}"))
 }
 
-fn build_faults(arguments: &SetArguments) -> FaultSettings {
+pub fn build_faults(arguments: &FaultArguments) -> FaultSettings {
     let flush_stall = arguments.flush_stall.map(|duration| (StallKind::Flush, duration));
     let disk_stall = arguments.disk_stall.map(|duration| (StallKind::Disk, duration));
     FaultSettings {

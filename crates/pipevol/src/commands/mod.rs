@@ -1,5 +1,6 @@
 //! The command line. Each module defines the arguments of one command and runs it.
 
+mod bench;
 mod context;
 mod daemon;
 mod events;
@@ -8,7 +9,9 @@ mod local_cluster;
 mod metadata;
 mod node;
 mod snapshot;
+mod soak;
 mod status;
+mod temporary_volume;
 mod top;
 mod volume;
 mod volume_report;
@@ -62,6 +65,8 @@ enum Command {
     Controller(daemon::Arguments),
     /// Run a replica daemon, which stores the replicas on a server's disks
     Replica(daemon::Arguments),
+    Bench(Box<bench::Arguments>),
+    Soak(soak::Arguments),
     /// Print a shell completion script
     #[command(after_help = "Example:\n  source <(pipevol completions bash)")]
     Completions {
@@ -84,6 +89,8 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
         Command::Manager(arguments) => daemon::run(NodeRole::Manager, arguments),
         Command::Controller(arguments) => daemon::run(NodeRole::Controller, arguments),
         Command::Replica(arguments) => daemon::run(NodeRole::Replica, arguments),
+        Command::Bench(arguments) => bench::run(*arguments, &context),
+        Command::Soak(arguments) => soak::run(arguments, &context),
         Command::Completions { shell } => print_completions(shell),
     }
 }
