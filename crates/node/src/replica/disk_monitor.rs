@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 
 use super::data_directory::DataDirectory;
 use super::run_blocking;
+use super::space_reserve::update_reserve;
 
 const IDLE_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// The free space is measured again once the stores have written this fraction of it, so the value
@@ -62,9 +63,8 @@ impl DiskMonitor {
         self.measurement_requested.notify_one();
     }
 
-    /// Notifies `space_changed` when idle stores should read the free space again.
-    pub async fn run_measurements(self: Arc<Self>, agent: NodeAgent, space_changed: Arc<Notify>) {
-        let mut announced_bytes = self.get_available_bytes();
+    /// Notifies `space_measured` after each measurement.
+    pub async fn run_measurements(self: Arc<Self>, agent: NodeAgent, space_measured: Arc<Notify>) {
         let mut has_failed = false;
         loop {
             let requested = self.measurement_requested.notified();
@@ -75,11 +75,7 @@ impl DiskMonitor {
                 self.report_error(&agent, None, &format!("cannot read its usage: {error}"));
             }
             has_failed = result.is_err();
-            let available_bytes = self.get_available_bytes();
-            if available_bytes.abs_diff(announced_bytes) >= get_tolerance_bytes(announced_bytes) {
-                announced_bytes = available_bytes;
-                space_changed.notify_one();
-            }
+            space_measured.notify_one();
             // With a capacity limit, a measurement visits every file. This bounds its duty cycle.
             tokio::time::sleep(started_at.elapsed().min(IDLE_MEASUREMENT_INTERVAL)).await;
         }
@@ -119,7 +115,8 @@ fn get_tolerance_bytes(available_bytes: u64) -> u64 {
 fn measure_disk(directory: &DataDirectory, limit_bytes: Option<u64>) -> io::Result<DiskReport> {
     let statistics = rustix::fs::statvfs(&directory.path)?;
     let mut capacity_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
-    let mut available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let mut available_bytes = update_reserve(&directory.path, capacity_bytes, free_bytes)?;
     if let Some(limit_bytes) = limit_bytes {
         let unused_bytes = limit_bytes.saturating_sub(directory.disk.measure_used_bytes()?);
         capacity_bytes = capacity_bytes.min(limit_bytes);

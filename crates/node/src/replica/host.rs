@@ -116,8 +116,8 @@ impl ReplicaHost {
         (0..shard_counts.len()).min_by_key(|index| shard_counts[*index]).unwrap_or_default()
     }
 
-    pub fn wake_shards(&self) {
-        self.shards.values().for_each(|handle| handle.mailbox.send(ShardMessage::Wake));
+    pub fn refresh_shards(&self) {
+        self.shards.values().for_each(|handle| handle.mailbox.send(ShardMessage::Refresh));
     }
 
     pub fn apply_assignments(&mut self, assignments: Arc<Assignments>) {
@@ -141,7 +141,7 @@ impl ReplicaHost {
         let injectors = disks.filter_map(|disk| disk.get_fault_injector());
         if injectors.filter(|injector| injector.set_faults(faults)).count() > 0 {
             tracing::info!(?faults, "changed the injected disk faults");
-            self.wake_shards();
+            self.refresh_shards();
         }
     }
 

@@ -7,6 +7,7 @@ mod data_directory;
 mod disk_monitor;
 mod host;
 mod shard_task;
+mod space_reserve;
 mod witness;
 
 use std::io;
@@ -60,10 +61,10 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
     let agent = NodeAgent::start(&config.node, &config.cluster, &config.data_dirs[0], report)?;
     tracing::info!(%address, "replica node is listening");
 
-    let space_changed = Arc::new(Notify::new());
+    let space_measured = Arc::new(Notify::new());
     let mut monitors = JoinSet::new();
     for disk in &disks {
-        monitors.spawn(disk.clone().run_measurements(agent.clone(), space_changed.clone()));
+        monitors.spawn(disk.clone().run_measurements(agent.clone(), space_measured.clone()));
     }
     let mut assignments = agent.subscribe_assignments();
     let mut host = ReplicaHost::new(&config, disks, agent);
@@ -79,7 +80,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
             }
             () = host.finish_next_deletion() => {}
             _ = retry_timer.tick() => host.start_deletions(),
-            () = space_changed.notified() => host.wake_shards(),
+            () = space_measured.notified() => host.refresh_shards(),
         }
     }
     drop(listener);

@@ -23,8 +23,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) enum ShardMessage {
     /// A new link with its `Open` frame.
     AddLink(Stream, Box<Frame<Request>>),
-    /// The free space or the injected faults have changed.
-    Wake,
+    /// Read the disk's free space and injected faults again.
+    Refresh,
     Stop,
 }
 
@@ -35,7 +35,6 @@ pub(super) struct ShardTask {
     witness: Option<Witness>,
     disk_queue: DiskQueue,
     monitor: Arc<DiskMonitor>,
-    reported_available_bytes: Option<u64>,
     context: Context,
 }
 
@@ -85,7 +84,6 @@ impl ShardTask {
             last_link_id: LinkId::default(),
             witness,
             monitor,
-            reported_available_bytes: None,
             context: context.clone(),
         }
     }
@@ -98,14 +96,12 @@ impl ShardTask {
         self.last_link_id = self.last_link_id.successor();
         let entry = LinkEntry { link, has_buffered_frames: false, close_deadline: None };
         self.links.insert(self.last_link_id, entry);
+        self.report_available_bytes(now);
         self.shard.handle_request(now, self.last_link_id, frame);
     }
 
-    fn report_available_bytes(&mut self) {
-        let available_bytes = self.monitor.get_available_bytes();
-        if self.reported_available_bytes.replace(available_bytes) != Some(available_bytes) {
-            self.shard.set_available_bytes(Instant::now(), available_bytes);
-        }
+    fn report_available_bytes(&mut self, now: Instant) {
+        self.shard.set_available_bytes(now, self.monitor.get_available_bytes());
     }
 
     fn receive_requests(&mut self) {
@@ -192,13 +188,12 @@ impl Task for ShardTask {
     fn handle_message(&mut self, now: Instant, message: ShardMessage) {
         match message {
             ShardMessage::AddLink(stream, frame) => self.add_link(now, stream, *frame),
-            ShardMessage::Wake => {}
+            ShardMessage::Refresh => self.report_available_bytes(now),
             ShardMessage::Stop => self.shard.stop(now),
         }
     }
 
     fn run_turn(&mut self) -> Turn {
-        self.report_available_bytes();
         self.receive_requests();
         let now = Instant::now();
         if self.shard.poll_timeout().is_some_and(|deadline| deadline <= now) {

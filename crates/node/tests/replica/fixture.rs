@@ -1,0 +1,174 @@
+//! A replica daemon between a scripted manager and a scripted controller.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use axum::routing::post;
+use axum::{Json, Router};
+use pipevol_api::{
+    Assignments, AssignmentsVersion, ClusterConfig, Heartbeat, NodeConfig, NodeReport,
+    ReplicaConfig, Secret,
+};
+use pipevol_io::{EventLoopPool, Link, LinkConnector, LinkCredentials, Mailbox, Task, Turn};
+use pipevol_node::{ReplicaError, run_replica};
+use pipevol_protocol::{ClusterId, Epoch, Frame, Request, Response};
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Fixture {
+    pub config: ReplicaConfig,
+    assignments: watch::Sender<Assignments>,
+    report: watch::Sender<NodeReport>,
+    daemon: Option<(oneshot::Sender<()>, JoinHandle<Result<(), ReplicaError>>)>,
+    controller_loops: EventLoopPool,
+    /// Bound without listening, so that no other test gets the daemon's port.
+    _port_reservation: TcpSocket,
+    _directories: [TempDir; 2],
+}
+
+impl Fixture {
+    /// The first disk is on tmpfs, and the second on a device.
+    pub async fn new() -> Self {
+        let any_port: SocketAddr = "127.0.0.1:0".parse().unwrap();
+        let manager = TcpListener::bind(any_port).await.unwrap();
+        let reservation = TcpSocket::new_v4().unwrap();
+        reservation.set_reuseaddr(true).unwrap();
+        reservation.bind(any_port).unwrap();
+        let directories = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")]
+            .map(|path| tempfile::tempdir_in(path).unwrap());
+        let cluster = ClusterConfig {
+            id: ClusterId(1),
+            managers: vec![format!("http://{}", manager.local_addr().unwrap())],
+            token: Secret::generate(),
+            link_secret: Secret::generate(),
+        };
+        let node = NodeConfig::new("replica-1", reservation.local_addr().unwrap());
+        let data_dirs = directories.iter().map(|directory| directory.path().join("disk")).collect();
+        let mut config = ReplicaConfig::new(node, cluster, data_dirs);
+        config.witness_dir = Some(directories[0].path().join("witness"));
+        config.event_loop_count = Some(2);
+        let (assignments, report) = Default::default();
+        tokio::spawn(axum::serve(manager, build_manager(&assignments, &report)).into_future());
+        Self {
+            config,
+            assignments,
+            report,
+            daemon: None,
+            controller_loops: EventLoopPool::new(Some(1)),
+            _port_reservation: reservation,
+            _directories: directories,
+        }
+    }
+
+    pub async fn start_daemon(&mut self) -> NodeReport {
+        let (sender, shutdown) = oneshot::channel();
+        self.daemon = Some((sender, tokio::spawn(run_replica(self.config.clone(), shutdown))));
+        self.change_assignments(|_| {}).await
+    }
+
+    pub async fn stop_daemon(&mut self) {
+        let (sender, daemon) = self.daemon.take().unwrap();
+        drop(sender);
+        daemon.await.unwrap().unwrap();
+    }
+
+    /// Returns the first report that has the change applied.
+    pub async fn change_assignments(&self, change: impl FnOnce(&mut Assignments)) -> NodeReport {
+        self.assignments.send_modify(|assignments| {
+            assignments.version.counter += 1;
+            change(assignments);
+        });
+        let version = self.assignments.borrow().version;
+        self.wait_for_report(|report| report.applied_version == version).await
+    }
+
+    pub async fn wait_for_report(&self, predicate: impl FnMut(&NodeReport) -> bool) -> NodeReport {
+        let mut reports = self.report.subscribe();
+        timeout(TEST_TIMEOUT, reports.wait_for(predicate)).await.unwrap().unwrap().clone()
+    }
+
+    pub fn connect_link(&self) -> TestLink {
+        let ClusterConfig { id, link_secret, .. } = &self.config.cluster;
+        let connector = LinkConnector::new(LinkCredentials::new(*id, link_secret.expose()));
+        let (address, (sender, responses)) = (self.config.node.listen, mpsc::unbounded_channel());
+        let requests = self.controller_loops.select_loop().spawn(move |context, _| LinkTask {
+            link: connector.connect(context, address),
+            responses: sender,
+        });
+        TestLink { requests: requests.unwrap(), responses }
+    }
+}
+
+fn build_manager(
+    assignments: &watch::Sender<Assignments>,
+    report: &watch::Sender<NodeReport>,
+) -> Router {
+    let (mut assignments, report) = (assignments.subscribe(), report.clone());
+    let handle_heartbeat = move |Json(heartbeat): Json<Heartbeat>| async move {
+        if let Some(latest) = heartbeat.report {
+            report.send_replace(latest);
+        }
+        Json(())
+    };
+    let handle_poll = move |Json(known): Json<AssignmentsVersion>| async move {
+        Json(assignments.wait_for(|latest| latest.version != known).await.ok().as_deref().cloned())
+    };
+    Router::new()
+        .route("/v1/agent/register", post(|_: String| async { Json(()) }))
+        .route("/v1/agent/heartbeat", post(handle_heartbeat))
+        .route("/v1/agent/assignments", post(handle_poll))
+}
+
+pub struct TestLink {
+    requests: Mailbox<Request>,
+    responses: mpsc::UnboundedReceiver<Response>,
+}
+
+impl TestLink {
+    pub fn send_request(&self, request: Request) {
+        self.requests.send(request);
+    }
+
+    /// Skips the responses that fail `predicate`. Returns `None` once the link has closed.
+    pub async fn find_response(
+        &mut self,
+        predicate: impl Fn(&Response) -> bool,
+    ) -> Option<Response> {
+        loop {
+            let response = timeout(TEST_TIMEOUT, self.responses.recv()).await.unwrap();
+            if response.as_ref().is_none_or(&predicate) {
+                return response;
+            }
+        }
+    }
+}
+
+struct LinkTask {
+    link: Link,
+    responses: mpsc::UnboundedSender<Response>,
+}
+
+impl Task for LinkTask {
+    type Message = Request;
+
+    fn handle_message(&mut self, _now: Instant, message: Request) {
+        self.link.queue_frame(Frame { epoch: Epoch(1), message });
+    }
+
+    fn run_turn(&mut self) -> Turn {
+        let result = self.link.receive().and_then(|()| self.link.flush());
+        while let Some(frame) = self.link.poll_frame().unwrap() {
+            let _ = self.responses.send(frame.message);
+        }
+        match result {
+            Err(_) => Turn::Exit,
+            Ok(()) if self.link.is_readable() => Turn::Yield,
+            Ok(()) => Turn::Wait(None),
+        }
+    }
+}
