@@ -1,86 +1,299 @@
-//! The public interface of a store.
+//! The public interface of a store: inputs go in through `handle_*`, outputs come from `poll_*`.
 
+use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Instant;
 
 use pipevol_protocol::{
     Fence, Progress, ShardKey, ShardState, StoreError, StoreRequest, StoreResponse,
 };
 
+use crate::admission::Admission;
+use crate::context::{Context, Job};
+use crate::directory::build_io_error;
 use crate::disk::{DiskRequest, DiskRequestId, DiskResult};
-
-#[derive(Clone, Debug)]
-pub struct IndexCache;
-
-impl IndexCache {
-    pub fn new(_budget_bytes: u64) -> Self {
-        Self
-    }
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct StoreTuning {}
-
-impl StoreTuning {
-    pub fn tiny() -> Self {
-        Self {}
-    }
-}
+use crate::log::sync::sync_held_batches;
+use crate::maintenance::{needs_round, run_round};
+use crate::manifest::Label;
+use crate::recovery::open_store;
+use crate::space::slots::prefetch_segment;
+use crate::superblock::{Persistence, Status, save_superblock};
+use crate::tasks::{Outcome, Tasks};
+use crate::timers::Timers;
+use crate::validation::accept_request;
+use crate::{IndexCache, Result, StoreTuning};
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     pub key: ShardKey,
     pub tuning: StoreTuning,
     pub cache: IndexCache,
+    /// Replace the store with an empty one if its metadata is damaged.
     pub discards_damaged: bool,
+    /// Makes the log of a new store differ from that of any other.
     pub random_seed: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreEvent {
+    /// Recovery has finished, and the recovered state is durable.
     Opened,
     Response(StoreResponse),
+    /// The last event.
     Failed(StoreError),
 }
 
-pub struct Store;
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Recovering,
+    Open,
+    /// Damage was found, and is being recorded in the superblock before it is reported.
+    RecordingDamage,
+    Failed,
+}
+
+/// The blocks and snapshots of one shard of one replica.
+///
+/// After any group of inputs, drain [`Self::poll_disk_request`] and [`Self::poll_event`], and call
+/// [`Self::handle_timeout`] once [`Self::poll_timeout`] has passed. Before opening a directory
+/// again, wait for the disk requests of its previous store.
+pub struct Store {
+    context: Rc<Context>,
+    tasks: Tasks,
+    phase: Phase,
+    admission: Admission,
+    /// The state after every request so far, admitted or not.
+    accepted: Label,
+    timers: Timers,
+    events: VecDeque<StoreEvent>,
+    /// `None` until `Opened` has been polled.
+    reported_progress: Option<Progress>,
+    last_input_at: Instant,
+}
 
 impl Store {
-    pub fn open(_options: StoreOptions, _now: Instant) -> Self {
-        unimplemented!()
+    /// Starts recovery, which creates the store if it is absent.
+    pub fn open(options: StoreOptions, now: Instant) -> Self {
+        let StoreOptions { key, tuning, cache, discards_damaged, random_seed } = options;
+        let context = Rc::new(Context::new(key, tuning, cache));
+        let mut store = Self {
+            context: context.clone(),
+            tasks: Tasks::default(),
+            phase: Phase::Recovering,
+            admission: Admission::default(),
+            accepted: Label::default(),
+            timers: Timers::default(),
+            events: VecDeque::new(),
+            reported_progress: None,
+            last_input_at: now,
+        };
+        store.tasks.spawn_task(&store.context, async move {
+            open_store(&context, discards_damaged, random_seed).await.map(|()| Outcome::Opened)
+        });
+        store.handle_timeout(now);
+        store
     }
-    pub fn handle_request(&mut self, _now: Instant, _request: StoreRequest) {
-        unimplemented!()
+
+    /// Valid only after `Opened`. Mutations must come in sequence order, without gaps.
+    pub fn handle_request(&mut self, now: Instant, request: StoreRequest) {
+        let result = match self.phase {
+            Phase::Open => accept_request(&mut self.accepted, &request, self.context.key.volume)
+                .and_then(|()| self.admission.enqueue_request(request)),
+            Phase::Recovering => {
+                Err(StoreError::InvalidRequest("the store is not open".to_owned()))
+            }
+            Phase::RecordingDamage | Phase::Failed => return,
+        };
+        match result {
+            Ok(()) => self.advance(now),
+            Err(error) => self.fail(error),
+        }
     }
-    pub fn handle_disk_completion(
-        &mut self,
-        _now: Instant,
-        _id: DiskRequestId,
-        _result: DiskResult,
-    ) {
-        unimplemented!()
+
+    pub fn handle_disk_completion(&mut self, now: Instant, id: DiskRequestId, result: DiskResult) {
+        match self.context.scheduler.deliver_result(id, result) {
+            None => {}
+            Some(Err(error)) => self.fail(build_io_error("write batch", &error)),
+            Some(Ok(_)) if self.context.log.borrow_mut().complete_request(id) => {
+                self.context.scheduler.notify_change();
+            }
+            Some(Ok(_)) => return,
+        }
+        self.advance(now);
     }
-    pub fn set_available_bytes(&mut self, _now: Instant, _available_bytes: u64) {
-        unimplemented!()
+
+    /// Reports the free space of the host file system.
+    pub fn set_available_bytes(&mut self, now: Instant, available_bytes: u64) {
+        let growth_slots = self.context.slots.borrow().growth_count;
+        self.context.space.borrow_mut().set_available_bytes(available_bytes, growth_slots);
+        self.advance(now);
     }
-    pub fn handle_timeout(&mut self, _now: Instant) {
-        unimplemented!()
+
+    /// Runs one slice of background work.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.timers.handle_timeout(now, &self.context);
+        self.context.scheduler.start_slice(self.context.tuning.slice_ns);
+        self.admission.is_deferred = false;
+        self.advance(now);
     }
+
+    /// A past instant while background work is waiting, and `None` when the store is idle.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        unimplemented!()
+        if self.phase == Phase::Failed {
+            return None;
+        }
+        let needs_slice = self.context.scheduler.needs_slice() || self.admission.is_deferred;
+        needs_slice.then_some(self.last_input_at).or_else(|| self.timers.get_deadline())
     }
+
+    /// The changes since the last call form one batch.
     pub fn poll_disk_request(&mut self, _now: Instant) -> Option<DiskRequest> {
-        unimplemented!()
+        if self.phase == Phase::Failed {
+            return None;
+        }
+        if self.context.log.borrow().has_open_batch() {
+            self.context.seal_batch(false);
+        }
+        self.context.scheduler.pop_request()
     }
+
+    /// `Progress` is coalesced, and precedes the replies that depend on it.
     pub fn poll_event(&mut self) -> Option<StoreEvent> {
-        unimplemented!()
+        if let Some(mut reported) = self.reported_progress.filter(|_| self.phase == Phase::Open) {
+            let (progress, log) = (self.get_progress(), self.context.log.borrow());
+            if log.held.batch < log.appended.batch {
+                // The size is reported with the acknowledgement that is about to follow.
+                reported.space.used_bytes = progress.space.used_bytes;
+            }
+            if progress != reported {
+                self.reported_progress = Some(progress);
+                return Some(StoreEvent::Response(StoreResponse::Progress(progress)));
+            }
+        }
+        let event = self.events.pop_front()?;
+        if matches!(event, StoreEvent::Opened) {
+            self.reported_progress = Some(self.get_progress());
+        }
+        Some(event)
     }
+
+    /// The state after every request that was handled.
     pub fn get_state(&self) -> ShardState {
-        unimplemented!()
+        self.accepted.state.clone()
     }
+
     pub fn get_fence(&self) -> Fence {
-        unimplemented!()
+        self.accepted.fence
     }
+
     pub fn get_progress(&self) -> Progress {
-        unimplemented!()
+        let (log, space) = (self.context.log.borrow(), self.context.get_space_report());
+        Progress { held: log.held.position, durable: log.durable.position, space }
+    }
+
+    /// Runs everything that the latest input has made possible.
+    fn advance(&mut self, now: Instant) {
+        self.last_input_at = now;
+        loop {
+            while self.phase != Phase::Failed
+                && let Some(result) = self.tasks.poll_outcome(&self.context)
+            {
+                self.handle_outcome(now, result);
+            }
+            if self.phase == Phase::Open {
+                self.admit_requests(now);
+            }
+            self.start_jobs();
+            if self.phase == Phase::Failed || !self.context.scheduler.has_ready_task() {
+                return;
+            }
+        }
+    }
+
+    fn admit_requests(&mut self, now: Instant) {
+        let operation_count = self.context.log.borrow().operation_count;
+        if !self.admission.is_deferred
+            && let Err(error) = self.admission.admit_requests(&self.context, &mut self.tasks)
+        {
+            self.fail(error);
+        }
+        if self.context.log.borrow().operation_count > operation_count {
+            self.timers.record_change(now, &self.context);
+        }
+    }
+
+    fn handle_outcome(&mut self, now: Instant, result: Result<Outcome>) {
+        match result {
+            Ok(Outcome::Opened) => {
+                self.phase = Phase::Open;
+                self.accepted = self.context.tables.borrow().label.clone();
+                self.timers.record_change(now, &self.context);
+                self.events.push_back(StoreEvent::Opened);
+            }
+            Ok(Outcome::Reply(tag, reply)) => {
+                self.events.push_back(StoreEvent::Response(StoreResponse::Reply { tag, reply }));
+            }
+            Ok(Outcome::Finished(job)) => self.context.set_running(job, false),
+            Ok(Outcome::DamageRecorded(error)) => self.fail(error),
+            Err(StoreError::Damaged(_)) if self.phase == Phase::RecordingDamage => {}
+            Err(error @ StoreError::Damaged(_)) if self.phase == Phase::Open => {
+                self.record_damage(error)
+            }
+            Err(error) => self.fail(error),
+        }
+    }
+
+    fn start_jobs(&mut self) {
+        let context = &*self.context.clone();
+        if !context.is_running(Job::Sync) && context.log.borrow().can_start_sync() {
+            self.spawn_job(Job::Sync, sync_held_batches);
+        }
+        if self.phase != Phase::Open {
+            return;
+        }
+        let growth_slots = context.slots.borrow().growth_count;
+        if context.space.borrow_mut().update_pressure(growth_slots, &context.tuning) {
+            context.backlog.borrow_mut().needs_review = true;
+        }
+        if !context.is_running(Job::WriteMarker) && context.superblock.borrow().needs_write() {
+            self.spawn_job(Job::WriteMarker, async |context| {
+                save_superblock(context, Persistence::Written).await
+            });
+        }
+        if !context.is_running(Job::Prefetch)
+            && context.slots.borrow_mut().take_selection_turn(&context.tuning)
+            && let Some(number) = context.consult_policy(|policy| policy.select_segment())
+        {
+            self.spawn_job(Job::Prefetch, async move |context| {
+                prefetch_segment(context, number).await
+            });
+        }
+        if !context.is_running(Job::Maintenance) && needs_round(context) {
+            self.spawn_job(Job::Maintenance, run_round);
+        }
+    }
+
+    fn spawn_job(&mut self, job: Job, run: impl AsyncFnOnce(&Context) -> Result<()> + 'static) {
+        let context = self.context.clone();
+        context.set_running(job, true);
+        let task = async move { run(&context).await.map(|()| Outcome::Finished(job)) };
+        self.tasks.spawn_task(&self.context, task);
+    }
+
+    /// Recovery reads no index page, so only this record makes the next open report the damage.
+    fn record_damage(&mut self, error: StoreError) {
+        self.phase = Phase::RecordingDamage;
+        let context = self.context.clone();
+        context.superblock.borrow_mut().current.status = Status::Damaged;
+        self.tasks.spawn_task(&self.context, async move {
+            save_superblock(&context, Persistence::Synced).await?;
+            Ok(Outcome::DamageRecorded(error))
+        });
+    }
+
+    fn fail(&mut self, error: StoreError) {
+        if std::mem::replace(&mut self.phase, Phase::Failed) != Phase::Failed {
+            self.events.push_back(StoreEvent::Failed(error));
+        }
     }
 }

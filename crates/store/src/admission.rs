@@ -1,0 +1,235 @@
+//! Executes requests in the order of their arrival. A change takes effect in memory at once and
+//! joins the open batch; a query takes a cut and continues as a task.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use pipevol_protocol::{
+    BLOCK_SIZE, BlockData, BlockRange, BlockRun, Mutation, StoreError, StoreReply, StoreRequest,
+    VersionKey,
+};
+use smallvec::smallvec;
+
+use crate::Result;
+use crate::clone::{create_clone, derive_clone_state};
+use crate::context::Context;
+use crate::index::Block;
+use crate::index::entry::{Entry, Location};
+use crate::log::record::{Locations, LogOperation};
+use crate::log::sync::{wait_until_durable, wait_until_held};
+use crate::maintenance::{MemtableLevel, get_memtable_level};
+use crate::query::Cut;
+use crate::slot::Slot;
+use crate::space::slots::Owner;
+use crate::superblock::{Persistence, save_superblock};
+use crate::tasks::{Outcome, Tasks};
+use crate::validation::clamp_range;
+
+/// Far above what a controller keeps in flight.
+const MAX_QUEUED_REQUESTS: usize = 1 << 17;
+const MAX_TASKS: usize = 4096;
+/// The estimated work of one call, after which the remaining requests wait for the next one.
+const ADMISSION_NS: usize = 200_000;
+/// The estimated work between two checks of the memtable's size.
+const MUTATION_GROUP_NS: usize = 25_000;
+
+enum Queued {
+    Mutations(std::vec::IntoIter<Mutation>),
+    Other(StoreRequest),
+}
+
+/// Requests wait here only while the memtable is full, a clone is unfinished or a call ran long.
+#[derive(Default)]
+pub struct Admission {
+    queue: VecDeque<Queued>,
+    /// The last call stopped only because it ran long.
+    pub is_deferred: bool,
+}
+
+impl Admission {
+    pub fn enqueue_request(&mut self, request: StoreRequest) -> Result<()> {
+        if self.queue.len() >= MAX_QUEUED_REQUESTS {
+            let cause = format!("more than {MAX_QUEUED_REQUESTS} requests are outstanding");
+            return Err(StoreError::InvalidRequest(cause));
+        }
+        self.queue.push_back(match request {
+            StoreRequest::Mutate { mutations, .. } => Queued::Mutations(mutations.into_iter()),
+            other => Queued::Other(other),
+        });
+        Ok(())
+    }
+
+    pub fn admit_requests(&mut self, context: &Rc<Context>, tasks: &mut Tasks) -> Result<()> {
+        let mut cost_ns = 0;
+        while cost_ns < ADMISSION_NS
+            && let Some(queued) = self.queue.front_mut()
+            && tasks.len() < MAX_TASKS
+            && is_admissible(context, queued)?
+        {
+            if let Queued::Mutations(mutations) = queued {
+                cost_ns += execute_mutations(context, mutations);
+                if mutations.len() > 0 {
+                    continue;
+                }
+            }
+            if let Some(Queued::Other(request)) = self.queue.pop_front() {
+                cost_ns += execute_request(context, tasks, request);
+            }
+        }
+        self.is_deferred = cost_ns >= ADMISSION_NS && !self.queue.is_empty();
+        Ok(())
+    }
+}
+
+fn is_admissible(context: &Context, queued: &Queued) -> Result<bool> {
+    let may_change_snapshot = match queued {
+        Queued::Mutations(mutations) => is_catalog_change(mutations.as_slice().first()),
+        Queued::Other(StoreRequest::Reset(_) | StoreRequest::Repair { .. }) => true,
+        Queued::Other(StoreRequest::SetLineage(_)) => false,
+        Queued::Other(_) => return Ok(true),
+    };
+    if context.slots.borrow().is_exhausted() {
+        return Err(StoreError::Io("the store has no segment numbers left".to_owned()));
+    }
+    let awaits_clone = may_change_snapshot && context.backlog.borrow().clone_count > 0;
+    Ok(!awaits_clone && get_memtable_level(context) < MemtableLevel::Full)
+}
+
+fn is_catalog_change(mutation: Option<&Mutation>) -> bool {
+    matches!(mutation, Some(Mutation::ChangeCatalog(_)))
+}
+
+/// Executes mutations until their admission needs another check. Returns the estimated time.
+fn execute_mutations(context: &Context, mutations: &mut std::vec::IntoIter<Mutation>) -> usize {
+    let mut cost_ns = 0;
+    while let Some(mutation) = mutations.next() {
+        cost_ns += context.execute_operation(&match mutation {
+            Mutation::Write { first_block, data } => LogOperation::Write {
+                first_block: first_block as Block,
+                locations: write_data(context, data),
+            },
+            Mutation::MarkLost(range) => LogOperation::Write {
+                first_block: range.start as Block,
+                locations: write_run(context, BlockRun::Lost(clamp_range(&range).len() as u32)),
+            },
+            Mutation::Trim(range) => LogOperation::Trim(clamp_range(&range)),
+            Mutation::ChangeCatalog(change) => LogOperation::ChangeCatalog(change),
+        });
+        if cost_ns >= MUTATION_GROUP_NS || is_catalog_change(mutations.as_slice().first()) {
+            break;
+        }
+    }
+    cost_ns
+}
+
+/// Returns the estimated time that it took.
+fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreRequest) -> usize {
+    /// Answers `$tag` with the result of `$reply`, which may use `$name`, from a new task.
+    macro_rules! reply_later {
+        ($tag:ident, $name:ident = $value:expr, $reply:expr) => {{
+            let $name = $value;
+            tasks.spawn_task(context, async move { Ok(Outcome::Reply($tag, $reply?)) });
+        }};
+    }
+    let take_cut = || Cut::new(context);
+    let mut cost_ns = 1000;
+    match request {
+        StoreRequest::Mutate { .. } => unreachable!("mutations are queued separately"),
+        StoreRequest::Sync { through } => context.log.borrow_mut().request_sync(through),
+        StoreRequest::SyncAll { tag } => {
+            let batch = context.log.borrow_mut().request_full_sync();
+            reply_later!(tag, context = context.clone(), {
+                wait_until_durable(&context, batch).await;
+                save_superblock(&context, Persistence::Written).await.map(|()| StoreReply::Done)
+            });
+        }
+        StoreRequest::Read { tag, view, range } => {
+            reply_later!(tag, cut = take_cut(), cut.read_view(view, range).await);
+        }
+        StoreRequest::ListAllocated { tag, view, range } => {
+            reply_later!(tag, cut = take_cut(), cut.list_allocated(view, range).await);
+        }
+        StoreRequest::ListChanged { tag, since, range } => {
+            reply_later!(tag, cut = take_cut(), cut.list_changed(since, range).await);
+        }
+        StoreRequest::Scan { tag, ranges, limit, verifies_data } => {
+            reply_later!(
+                tag,
+                cut = take_cut(),
+                cut.scan_ranges(ranges, limit, verifies_data).await
+            );
+        }
+        StoreRequest::ReadVersions { tag, keys } => {
+            reply_later!(tag, cut = take_cut(), cut.read_versions(keys).await);
+        }
+        StoreRequest::GetUsage { tag } => {
+            reply_later!(tag, cut = take_cut(), cut.measure_usage().await)
+        }
+        StoreRequest::Repair { tag, ranges, versions } => {
+            cost_ns += context.execute_operation(&write_repair(context, &ranges, versions));
+            let batch = context.log.borrow().appended.batch;
+            reply_later!(tag, context = context.clone(), {
+                wait_until_held(&context, batch).await;
+                Result::Ok(StoreReply::Done)
+            });
+        }
+        StoreRequest::Reset(state) => {
+            cost_ns += context.execute_operation(&LogOperation::Reset(state))
+        }
+        StoreRequest::SetLineage(lineage) => {
+            cost_ns += context.execute_operation(&LogOperation::SetLineage(Box::new(lineage)));
+        }
+        StoreRequest::SetFence(fence) => {
+            cost_ns += context.execute_operation(&LogOperation::SetFence(Box::new(fence)));
+        }
+        StoreRequest::Clone { tag, snapshot, volume } => {
+            let state = derive_clone_state(&context.tables.borrow().label.state, snapshot);
+            context.backlog.borrow_mut().clone_count += 1;
+            reply_later!(tag, context = context.clone(), {
+                create_clone(&context, volume, state).await.map(|()| StoreReply::Done)
+            });
+        }
+    }
+    cost_ns
+}
+
+/// Allocates slots for `data`, and adds it to the open batch.
+fn write_data(context: &Context, data: BlockData) -> Locations {
+    let BlockData { checksums, mut bytes } = data;
+    let (slots, log) = (&mut *context.slots.borrow_mut(), &mut *context.log.borrow_mut());
+    let mut locations = Locations::with_capacity(checksums.len());
+    while locations.len() < checksums.len() {
+        let remaining = &checksums[locations.len()..];
+        let (first, count) =
+            slots.allocate_slots(remaining.len() as u32, Owner::Active, &context.tuning);
+        for (slot, &checksum) in (first.0..first.0 + count).zip(remaining) {
+            locations.push(Location { slot: Slot(slot), checksum });
+        }
+        log.add_data(first, bytes.split_to(count as usize * BLOCK_SIZE));
+    }
+    locations
+}
+
+fn write_run(context: &Context, run: BlockRun) -> Locations {
+    let block_count = run.block_count() as usize;
+    let marker = match run {
+        BlockRun::Data(data) => return write_data(context, data),
+        BlockRun::Zero(_) => Slot::ZERO,
+        BlockRun::Lost(_) => Slot::LOST,
+        BlockRun::Absent(_) => Slot::ABSENT,
+    };
+    smallvec![Location::without_data(marker); block_count]
+}
+
+fn write_repair(
+    context: &Context,
+    ranges: &[BlockRange],
+    versions: Vec<(VersionKey, BlockRun)>,
+) -> LogOperation {
+    let mut entries = Vec::with_capacity(versions.len());
+    for (VersionKey { block, generation }, run) in versions {
+        let blocks = (block as Block..).zip(write_run(context, run));
+        entries.extend(blocks.map(|(block, location)| Entry { block, generation, location }));
+    }
+    LogOperation::Repair { ranges: ranges.iter().map(clamp_range).collect(), entries }
+}

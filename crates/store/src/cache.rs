@@ -1,0 +1,186 @@
+//! The memory budget of a process. Stores reserve what they cannot drop (memtables and partition
+//! tables), and cached index objects fill the remainder.
+
+use std::collections::{HashMap, VecDeque};
+use std::fmt;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use pipevol_protocol::Checksum;
+
+use crate::slot::{SLOT_BYTES, Slot};
+
+const MIN_MEMTABLE_BYTES: u64 = 64 << 10;
+const OBJECT_OVERHEAD_BYTES: u64 = 192;
+
+/// A client's id and the first slot of an object.
+type Key = (u64, Slot);
+
+struct CachedObject {
+    checksum: Checksum,
+    payload: Bytes,
+    is_referenced: bool,
+}
+
+impl CachedObject {
+    fn get_memory_bytes(&self) -> u64 {
+        (self.payload.len() as u64).next_multiple_of(SLOT_BYTES) + OBJECT_OVERHEAD_BYTES
+    }
+}
+
+/// A separately locked part of the cache, with second-chance eviction.
+#[derive(Default)]
+struct Stripe {
+    objects: HashMap<Key, CachedObject, FixedState>,
+    eviction_order: VecDeque<Key>,
+    size_bytes: u64,
+}
+
+impl Stripe {
+    fn evict_down_to(&mut self, limit_bytes: u64) {
+        while self.size_bytes > limit_bytes
+            && let Some(key) = self.eviction_order.pop_front()
+            && let Some(object) = self.objects.get_mut(&key)
+        {
+            if std::mem::take(&mut object.is_referenced) {
+                self.eviction_order.push_back(key);
+            } else {
+                self.size_bytes -= object.get_memory_bytes();
+                self.objects.remove(&key);
+            }
+        }
+    }
+}
+
+struct Shared {
+    budget_bytes: u64,
+    reserved_bytes: AtomicU64,
+    client_count: AtomicU64,
+    next_client_id: AtomicU64,
+    stripes: Vec<Mutex<Stripe>>,
+}
+
+impl Shared {
+    fn lock_stripe(&self, selector: u64) -> MutexGuard<'_, Stripe> {
+        let stripe = &self.stripes[selector as usize & (self.stripes.len() - 1)];
+        stripe.lock().expect("no cache operation panics")
+    }
+
+    fn get_stripe_limit_bytes(&self) -> u64 {
+        let available_bytes = self.budget_bytes.saturating_sub(self.reserved_bytes.load(Relaxed));
+        available_bytes / self.stripes.len() as u64
+    }
+}
+
+/// One memory budget for the indexes, memtables and allocators of all stores in a process.
+#[derive(Clone)]
+pub struct IndexCache(Arc<Shared>);
+
+impl IndexCache {
+    pub fn new(budget_bytes: u64) -> Self {
+        let stripe_count = (budget_bytes >> 22).clamp(1, 64).next_power_of_two();
+        let stripes = (0..stripe_count).map(|_| Mutex::default()).collect();
+        let (reserved_bytes, client_count, next_client_id) = Default::default();
+        Self(Arc::new(Shared {
+            budget_bytes,
+            reserved_bytes,
+            client_count,
+            next_client_id,
+            stripes,
+        }))
+    }
+
+    /// The part of the budget that is in use.
+    pub fn get_used_bytes(&self) -> u64 {
+        let selectors = 0..self.0.stripes.len() as u64;
+        let cached_bytes: u64 = selectors.map(|index| self.0.lock_stripe(index).size_bytes).sum();
+        cached_bytes + self.0.reserved_bytes.load(Relaxed)
+    }
+}
+
+impl fmt::Debug for IndexCache {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "IndexCache({} bytes)", self.0.budget_bytes)
+    }
+}
+
+/// One open store's access to the cache.
+pub(crate) struct CacheClient {
+    shared: Arc<Shared>,
+    id: u64,
+}
+
+impl CacheClient {
+    pub fn new(IndexCache(shared): IndexCache) -> Self {
+        shared.client_count.fetch_add(1, Relaxed);
+        Self { id: shared.next_client_id.fetch_add(1, Relaxed), shared }
+    }
+
+    pub fn get_object(&self, slot: Slot, checksum: Checksum) -> Option<Bytes> {
+        let mut stripe = self.shared.lock_stripe(self.id + u64::from(slot.0));
+        let object = stripe.objects.get_mut(&(self.id, slot))?;
+        object.is_referenced = true;
+        (object.checksum == checksum).then(|| object.payload.clone())
+    }
+
+    pub fn insert_object(&self, slot: Slot, checksum: Checksum, payload: Bytes) {
+        let object = CachedObject { checksum, payload, is_referenced: false };
+        let mut stripe = self.shared.lock_stripe(self.id + u64::from(slot.0));
+        stripe.size_bytes += object.get_memory_bytes();
+        match stripe.objects.insert((self.id, slot), object) {
+            Some(replaced) => stripe.size_bytes -= replaced.get_memory_bytes(),
+            None => stripe.eviction_order.push_back((self.id, slot)),
+        }
+        stripe.evict_down_to(self.shared.get_stripe_limit_bytes());
+    }
+
+    pub fn create_reservation(&self) -> Reservation {
+        Reservation { shared: self.shared.clone(), size_bytes: 0 }
+    }
+
+    /// The size limit of each of the two memtables of a store that has reserved `own_bytes` for
+    /// them. Memtables get half of the budget: an equal share, or what other stores leave.
+    pub fn get_memtable_limit_bytes(&self, own_bytes: u64) -> u64 {
+        let pool_bytes = self.shared.budget_bytes / 2;
+        let foreign_bytes = self.shared.reserved_bytes.load(Relaxed).saturating_sub(own_bytes);
+        let equal_share_bytes = pool_bytes / self.shared.client_count.load(Relaxed);
+        let limit_bytes = equal_share_bytes.max(pool_bytes.saturating_sub(foreign_bytes)) / 2;
+        limit_bytes.max(MIN_MEMTABLE_BYTES)
+    }
+}
+
+/// Memory that counts against the budget until this value is dropped.
+pub(crate) struct Reservation {
+    shared: Arc<Shared>,
+    size_bytes: u64,
+}
+
+impl Reservation {
+    pub fn set_size(&mut self, size_bytes: u64) {
+        // Rounding keeps most writes away from the shared counter.
+        let size_bytes = size_bytes.next_multiple_of(SLOT_BYTES);
+        if size_bytes == self.size_bytes {
+            return;
+        }
+        let increase = size_bytes.wrapping_sub(std::mem::replace(&mut self.size_bytes, size_bytes));
+        let total_bytes = self.shared.reserved_bytes.fetch_add(increase, Relaxed);
+        // A growing reservation visits the stripes in turn.
+        let limit_bytes = self.shared.get_stripe_limit_bytes();
+        self.shared.lock_stripe(total_bytes / SLOT_BYTES).evict_down_to(limit_bytes);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.shared.reserved_bytes.fetch_sub(self.size_bytes, Relaxed);
+    }
+}
+
+impl Drop for CacheClient {
+    fn drop(&mut self) {
+        self.shared.client_count.fetch_sub(1, Relaxed);
+    }
+}

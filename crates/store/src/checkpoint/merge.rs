@@ -1,0 +1,245 @@
+//! Merges one partition's share of the frozen memtable with some or all of its runs.
+
+use pipevol_protocol::Sequence;
+
+use super::Checkpoint;
+use crate::Result;
+use crate::index::memtable::SweepScope;
+use crate::index::object::{CachePolicy, ObjectWriter};
+use crate::index::run::{Descriptor, PageRef, Run, raise_stamps};
+use crate::index::run_builder::RunBuilder;
+use crate::index::window::Layers;
+use crate::index::{Partition, StampedRange};
+use crate::slot::Slot;
+
+const STAMP_CHUNK_LENGTH: usize = 2048;
+/// Trimmed blocks force a merge with the base once they are this fraction of it.
+const ZERO_DIVISOR: u64 = 64;
+
+/// What the frozen memtable holds for one partition.
+#[derive(Default)]
+struct Incoming {
+    block_count: u64,
+    zero_count: u64,
+    has_range_change: bool,
+    stamps: Vec<StampedRange>,
+}
+
+impl Checkpoint<'_> {
+    /// Returns the partitions that replace `partition`.
+    pub(super) async fn merge_partition(&self, partition: &Partition) -> Result<Vec<Partition>> {
+        let incoming = self.summarize_incoming(partition).await;
+        let needs_sweep = self.needs_sweep(partition, &incoming);
+        let partition = Partition { needs_sweep, ..partition.clone() };
+        let is_swept = needs_sweep && self.take_sweep_turn();
+        if incoming.stamps.is_empty() && !incoming.has_range_change && !is_swept {
+            return Ok(vec![partition]);
+        }
+        let mut writer = ObjectWriter::new(self.context);
+        let kept_count = if is_swept { 0 } else { self.count_kept_runs(&partition, &incoming) };
+        let partitions = if kept_count == 0 {
+            self.write_bases(partition, incoming, &mut writer).await?
+        } else if incoming.block_count == 0 {
+            let mut runs = partition.runs.to_vec();
+            runs[0] = self.stamp_base(&runs[0], &incoming.stamps, &mut writer).await?;
+            vec![Partition { runs, ..partition }]
+        } else {
+            vec![self.write_delta(partition, kept_count, incoming, &mut writer).await?]
+        };
+        writer.finish_writes().await?;
+        Ok(partitions)
+    }
+
+    /// The stamps of the blocks come first, then those of ranges.
+    async fn summarize_incoming(&self, partition: &Partition) -> Incoming {
+        let has_range_change = !self.memtable.list_range_changes(&partition.range).is_empty();
+        let mut incoming = Incoming { has_range_change, ..Incoming::default() };
+        let mut range = partition.range.clone();
+        while !range.is_empty() {
+            let cost_ns = {
+                let (memtable, initial_count) =
+                    (self.memtable.borrow_current(), incoming.stamps.len());
+                range.start = memtable.visit_stamps(&range, STAMP_CHUNK_LENGTH, |entry, stamp| {
+                    incoming
+                        .stamps
+                        .push(StampedRange { range: entry.block..entry.block + 1, stamp });
+                    incoming.zero_count += u64::from(entry.is_zero());
+                });
+                500 + 8 * memtable.get_range_count() + 40 * (incoming.stamps.len() - initial_count)
+            };
+            self.context.scheduler.charge_work(cost_ns).await;
+        }
+        incoming.block_count = incoming.stamps.len() as u64;
+        incoming
+            .stamps
+            .extend(self.memtable.borrow_current().iter_stamped_ranges(&partition.range));
+        incoming
+    }
+
+    fn needs_sweep(&self, partition: &Partition, incoming: &Incoming) -> bool {
+        let Some(base) = partition.runs.first() else { return false };
+        partition.needs_sweep
+            || self.memtable.borrow_current().sweep.is_some_and(|scope| {
+                let has_newer_layer = partition.runs.len() > 1 || incoming.block_count > 0;
+                scope == SweepScope::All || base.is_multi_version || has_newer_layer
+            })
+    }
+
+    /// A sweep spans many checkpoints, so that none of them holds back the next memtable.
+    fn take_sweep_turn(&self) -> bool {
+        let tuning = &self.context.tuning;
+        self.swept_partition_count.update(|count| count + 1);
+        self.swept_partition_count.get() <= tuning.sweep_partitions
+            && self.relocated_block_count.get() < tuning.memtable_entries.1
+    }
+
+    /// How many of the partition's oldest runs stay as they are.
+    fn count_kept_runs(&self, partition: &Partition, incoming: &Incoming) -> usize {
+        let tuning = &self.context.tuning;
+        let Some((base, deltas)) = partition.runs.split_first() else { return 0 };
+        let sum_deltas = |get: fn(&Run) -> u64| deltas.iter().map(get).sum::<u64>();
+        let entry_count = incoming.block_count + sum_deltas(|run| run.entry_count);
+        let zero_count = incoming.zero_count + sum_deltas(|run| run.zero_count);
+        // The limit varies by up to a half, or uniform writes would merge all bases at once.
+        let sixteenths = 16 - base.descriptor.checksum.0 % 8;
+        let entry_limit = base.entry_count * sixteenths / 16 / tuning.delta_divisor;
+        if incoming.has_range_change
+            || entry_count > entry_limit
+            || zero_count > base.entry_count / ZERO_DIVISOR.min(8 * tuning.delta_divisor)
+        {
+            return 0;
+        }
+        // Each checkpoint rewrites the newer delta. It joins the older one when those rewrites
+        // have cost as much as that merge does, which minimizes their sum.
+        let Some(older) = deltas.first() else { return 1 };
+        let newer_count = entry_count - older.entry_count;
+        let is_older_cheap = older.entry_count < tuning.page_entries as u64
+            || newer_count * newer_count >= 2 * incoming.block_count * older.entry_count;
+        if is_older_cheap { 1 } else { 2 }
+    }
+
+    async fn write_delta(
+        &self,
+        partition: Partition,
+        kept_count: usize,
+        mut incoming: Incoming,
+        writer: &mut ObjectWriter<'_>,
+    ) -> Result<Partition> {
+        let (kept, merged) = partition.runs.split_at(kept_count);
+        let mut runs = kept.to_vec();
+        // A delta stamps only its own entries.
+        let range_stamps = incoming.stamps.split_off(incoming.block_count as usize);
+        if !range_stamps.is_empty() {
+            runs[0] = self.stamp_base(&runs[0], &range_stamps, writer).await?;
+        }
+        let entry_count =
+            incoming.block_count + merged.iter().map(|run| run.entry_count).sum::<u64>();
+        let mut builder = RunBuilder::for_delta(self.context.tuning.page_entries, entry_count);
+        self.merge_runs(&partition, kept_count, &mut incoming.stamps, &mut builder, writer).await?;
+        runs.push(builder.write_delta(writer));
+        Ok(Partition { runs, ..partition })
+    }
+
+    async fn write_bases(
+        &self,
+        partition: Partition,
+        mut incoming: Incoming,
+        writer: &mut ObjectWriter<'_>,
+    ) -> Result<Vec<Partition>> {
+        let tuning = &self.context.tuning;
+        let mut builder = RunBuilder::for_base(tuning.page_entries);
+        self.merge_runs(&partition, 0, &mut incoming.stamps, &mut builder, writer).await?;
+        let bases = builder.write_bases(tuning.partition_pages, writer);
+        let Partition { range, floor_stamp, .. } = partition;
+        if bases.is_empty() {
+            let stamps = incoming.stamps.iter().map(|stamped| stamped.stamp);
+            let floor_stamp = stamps.fold(floor_stamp, Sequence::max);
+            return Ok(vec![Partition { range, floor_stamp, ..Partition::default() }]);
+        }
+        let get_boundary = |index: usize| match index {
+            0 => range.start,
+            _ => bases.get(index).map_or(range.end, |base| base.0),
+        };
+        let partitions = bases.iter().enumerate().map(|(index, (_, run))| Partition {
+            range: get_boundary(index)..get_boundary(index + 1),
+            runs: vec![run.clone()],
+            floor_stamp,
+            needs_sweep: false,
+        });
+        Ok(partitions.collect())
+    }
+
+    /// Feeds `builder` with the memtable and the runs after the first `kept_count`, and frees those
+    /// runs. Only a merge that includes the base sees all versions of a block, and can drop any.
+    async fn merge_runs(
+        &self,
+        partition: &Partition,
+        kept_count: usize,
+        stamps: &mut Vec<StampedRange>,
+        builder: &mut RunBuilder,
+        writer: &mut ObjectWriter<'_>,
+    ) -> Result<()> {
+        let (context, runs, has_base) =
+            (self.context, &partition.runs[kept_count..], kept_count == 0);
+        let layers = Layers::load(context, runs, &[], CachePolicy::Use).await?;
+        let mut range = partition.range.clone();
+        while !range.is_empty() {
+            range.start = layers.list_stamps(has_base, range.clone(), Sequence(0), stamps).await?;
+        }
+        let layers = layers.with_memtables(std::slice::from_ref(&self.memtable));
+        let mut range = partition.range.clone();
+        while !range.is_empty() {
+            let mut window = layers.read_window(range.clone()).await?;
+            if has_base {
+                self.visibility.retain_canonical(&mut window.entries, 0, &mut window.garbage);
+            }
+            if self.is_evacuating {
+                self.relocate_blocks(&mut window.entries).await?;
+            }
+            builder.add_entries(&window.entries, writer);
+            self.usage.borrow_mut().free_slots(&window.garbage.slots);
+            context.slots.borrow_mut().deleted_count += window.garbage.deleted_count;
+            range.start = window.end;
+            let next_slice = context.scheduler.charge_work(window.estimate_cost_ns());
+            drop(window);
+            writer.flush_if_full().await?;
+            next_slice.await;
+        }
+        builder.finish_pages(writer);
+        self.apply_stamps(&mut builder.pages, stamps).await;
+        for (run, descriptor) in std::iter::zip(runs, &layers.descriptors) {
+            let pages =
+                Descriptor::parse(descriptor)?.pages.iter().map(|page| Slot(page.slot.get()));
+            self.free_pages(pages.chain(run.descriptor.pages.iter().copied()));
+        }
+        Ok(())
+    }
+
+    /// Rewrites only the descriptor of `base`.
+    async fn stamp_base(
+        &self,
+        base: &Run,
+        stamps: &[StampedRange],
+        writer: &mut ObjectWriter<'_>,
+    ) -> Result<Run> {
+        let runs = std::slice::from_ref(base);
+        let layers = Layers::load(self.context, runs, &[], CachePolicy::Use).await?;
+        let mut pages = Descriptor::parse(&layers.descriptors[0])?.pages.to_vec();
+        self.apply_stamps(&mut pages, stamps).await;
+        self.free_pages(base.descriptor.pages.iter().copied());
+        let run = Descriptor { pages: &pages, filter: &[] }.write_run(writer);
+        Ok(Run { is_multi_version: base.is_multi_version, ..run })
+    }
+
+    async fn apply_stamps(&self, pages: &mut [PageRef], stamps: &[StampedRange]) {
+        for chunk in stamps.chunks(STAMP_CHUNK_LENGTH) {
+            raise_stamps(pages, chunk);
+            self.context.scheduler.charge_work(3000 + 5 * chunk.len()).await;
+        }
+    }
+
+    fn free_pages(&self, pages: impl Iterator<Item = Slot>) {
+        let allocator = &mut *self.context.pages.borrow_mut();
+        pages.for_each(|page| allocator.free_page(page));
+    }
+}

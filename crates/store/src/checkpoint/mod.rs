@@ -1,0 +1,138 @@
+//! A checkpoint merges the frozen memtable into a new index, in free pages, and commits it with
+//! one write of the superblock. Readers use the previous index until then.
+
+mod merge;
+mod relocate;
+mod usage;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use self::usage::UsageDraft;
+use crate::Result;
+use crate::context::{Context, Job};
+use crate::index::memtable::MemtableCut;
+use crate::index::visibility::Visibility;
+use crate::index::{Index, Partition};
+use crate::log::record::LogOperation;
+use crate::log::sync::{sync_all_batches, wait_until_held};
+use crate::manifest::{get_manifest_file, write_manifest};
+use crate::scheduler::join_all;
+use crate::slot::SLOT_BYTES;
+use crate::superblock::{Persistence, save_superblock};
+use crate::tables::FrozenState;
+
+/// Merging several partitions at once hides the latency of the disk.
+const CONCURRENT_MERGES: usize = 8;
+
+struct Checkpoint<'a> {
+    context: &'a Context,
+    memtable: MemtableCut,
+    visibility: Rc<Visibility>,
+    usage: RefCell<UsageDraft>,
+    is_evacuating: bool,
+    swept_partition_count: Cell<usize>,
+    relocated_block_count: Cell<u64>,
+}
+
+/// Freezes the active memtable, unless recovery left a frozen one, and commits it.
+pub async fn run_checkpoint(context: &Context) -> Result<()> {
+    if context.tables.borrow().frozen.is_none() {
+        context.execute_operation(&LogOperation::SwitchLog);
+    }
+    let frozen = context.tables.borrow().frozen.clone().expect("the memtable was just frozen");
+    let log_sync = sync_all_batches(context);
+    // An evacuation must not copy a slot whose write is still in flight.
+    let last_batch = context.log.borrow().appended.batch;
+    wait_until_held(context, last_batch).await;
+    let index = build_index(context, &frozen).await?;
+
+    let (directory, log_number) = (context.directory(), frozen.next_log_number);
+    let manifest = write_manifest(directory, log_number, &frozen.label, &index).await?;
+    let mut files = context.pages.borrow().list_written_files();
+    files.push(get_manifest_file(log_number));
+    context
+        .metadata_files
+        .borrow_mut()
+        .extend_file(get_manifest_file(log_number), manifest.size_bytes);
+    directory.sync_files(&files).await?;
+    log_sync.await;
+    {
+        let superblock = &mut context.superblock.borrow_mut().current;
+        superblock.manifest = Some(manifest);
+        (superblock.log_number, superblock.log_checksum) = (log_number, frozen.log_checksum);
+    }
+    save_superblock(context, Persistence::Synced).await?;
+
+    drop(frozen);
+    let previous = context.tables.borrow_mut().replace_index(index);
+    let has_no_reader = || Rc::strong_count(&previous) == 1 && !context.is_running(Job::Prefetch);
+    context.scheduler.wait_until(has_no_reader).await;
+    free_unused_space(context);
+    Ok(())
+}
+
+/// Lets the allocators reuse whatever the current index does not refer to.
+pub fn free_unused_space(context: &Context) {
+    let index = &context.tables.borrow().index;
+    let (slots, pages) = (&mut *context.slots.borrow_mut(), &mut *context.pages.borrow_mut());
+    for (number, usage) in index.segments.iter().enumerate() {
+        slots.commit_usage(number, usage);
+    }
+    slots.delta_count = index.count_delta_entries();
+    pages.commit_usage(&index.used_pages);
+    context.space.borrow_mut().index_bytes = pages.count_used_pages() * SLOT_BYTES;
+    context.backlog.borrow_mut().needs_sweep = index.needs_sweep();
+}
+
+async fn build_index(context: &Context, frozen: &FrozenState) -> Result<Index> {
+    let previous = context.tables.borrow().index.clone();
+    let checkpoint = Checkpoint {
+        context,
+        memtable: MemtableCut::new(&frozen.memtable),
+        visibility: frozen.visibility.clone(),
+        usage: RefCell::new(UsageDraft::new(&context.slots.borrow())),
+        is_evacuating: context.slots.borrow().segments.iter().any(|segment| segment.is_evacuating),
+        swept_partition_count: Cell::new(0),
+        relocated_block_count: Cell::new(0),
+    };
+    let garbage = std::mem::take(&mut frozen.memtable.borrow_mut().garbage);
+    context.slots.borrow_mut().deleted_count += garbage.deleted_count;
+    for slots in garbage.slots.chunks(4096) {
+        checkpoint.usage.borrow_mut().free_slots(slots);
+        context.scheduler.charge_work(5 * slots.len()).await;
+    }
+
+    let mut partitions = Vec::with_capacity(previous.partitions.len());
+    for group in previous.partitions.chunks(CONCURRENT_MERGES) {
+        let merges = group.iter().map(|partition| checkpoint.merge_partition(partition));
+        for partition in join_all(merges).await?.into_iter().flatten() {
+            append_partition(&mut partitions, partition);
+        }
+        // A long trim frees more slots than memory can list.
+        if checkpoint.usage.borrow().get_freed_bytes() > context.cache.get_memtable_limit_bytes(0) {
+            checkpoint.write_bitmaps().await?;
+        }
+    }
+    if checkpoint.swept_partition_count.get() > 0 {
+        checkpoint.usage.borrow_mut().move_shared_bitmaps(&context.pages.borrow());
+    }
+    checkpoint.write_bitmaps().await?;
+    if checkpoint.relocated_block_count.get() > 0 {
+        context.execute_operation(&LogOperation::Padding);
+        sync_all_batches(context).await;
+    }
+    let used_pages = context.pages.borrow().files.iter().map(|file| file.used.clone()).collect();
+    Ok(Index { partitions, segments: checkpoint.usage.take().into_segments(), used_pages })
+}
+
+/// Joins adjacent empty partitions, so that a trimmed store has one again.
+fn append_partition(partitions: &mut Vec<Partition>, partition: Partition) {
+    match partitions.last_mut() {
+        Some(last) if last.runs.is_empty() && partition.runs.is_empty() => {
+            last.range.end = partition.range.end;
+            last.floor_stamp = last.floor_stamp.max(partition.floor_stamp);
+        }
+        _ => partitions.push(partition),
+    }
+}

@@ -1,0 +1,119 @@
+//! Creates a clone: a checkpoint, hard links to its files, and a manifest with another catalog.
+//! The clone's superblock is completed last. Both stores treat a file with several links as
+//! read-only, so they need no other record of each other.
+
+use std::cell::RefCell;
+
+use pipevol_protocol::{
+    Checksum, Position, ShardKey, ShardState, SnapshotId, StoreError, VolumeId,
+};
+
+use crate::Result;
+use crate::checkpoint::run_checkpoint;
+use crate::context::{Context, Job};
+use crate::directory::{AbsentFile, Directory};
+use crate::disk::{DiskOperation, FileId, FileKind};
+use crate::index::{Index, Partition};
+use crate::log::record::LogPosition;
+use crate::log::sync::wait_until_held;
+use crate::manifest::{Label, get_manifest_file, write_manifest};
+use crate::slot::build_file_id;
+use crate::superblock::{SUPERBLOCK_FILE, Status, Superblock, clear_directory};
+
+/// Returns `None` if `snapshot` does not exist.
+pub fn derive_clone_state(source: &ShardState, snapshot: SnapshotId) -> Option<ShardState> {
+    let position = Position { sequence: source.position.sequence, ..Position::default() };
+    let catalog = source.catalog.derive_clone(snapshot)?;
+    Some(ShardState { position, catalog, ..ShardState::default() })
+}
+
+/// The source's snapshots must not change until this returns. Later writes are harmless: they go to
+/// a generation that the clone does not descend from.
+pub async fn create_clone(
+    context: &Context,
+    volume: VolumeId,
+    state: Option<ShardState>,
+) -> Result<()> {
+    context.scheduler.wait_until(|| !context.is_running(Job::Maintenance)).await;
+    context.set_running(Job::Maintenance, true);
+    let (key, durable_names) = (ShardKey { volume, ..context.key }, &RefCell::default());
+    let directory = Directory { scheduler: &context.scheduler, volume, durable_names };
+    let files = directory.list_files().await?;
+    // An earlier attempt may have ended before or in the sync of the superblock.
+    let drop_cache = DiskOperation::DropCache { file: SUPERBLOCK_FILE };
+    directory.execute_all("drop cache", [drop_cache], AbsentFile::Ignore).await?;
+    match Superblock::read_from(directory, key, &files).await {
+        Ok(None) => {
+            let cause = "the snapshot to clone does not exist";
+            let state = state.ok_or_else(|| StoreError::InvalidRequest(cause.to_owned()))?;
+            clear_directory(directory, key, &files).await?;
+            let superblock = populate_directory(context, directory, state).await?;
+            superblock.write_durably(directory, key).await?;
+        }
+        Err(error @ StoreError::Io(_)) => return Err(error),
+        // The clone exists. Any damage to it is not the source's.
+        Ok(Some(_)) | Err(_) => {
+            let sync = DiskOperation::Sync { file: SUPERBLOCK_FILE };
+            directory.execute_all("sync", [sync], AbsentFile::Ignore).await?;
+        }
+    }
+    context.backlog.borrow_mut().clone_count -= 1;
+    context.set_running(Job::Maintenance, false);
+    Ok(())
+}
+
+async fn populate_directory(
+    context: &Context,
+    directory: Directory<'_>,
+    state: ShardState,
+) -> Result<Superblock> {
+    if context.tables.borrow().frozen.is_some() {
+        run_checkpoint(context).await?;
+    }
+    run_checkpoint(context).await?;
+    let source = context.tables.borrow().index.clone();
+    let files = mark_files_shared(context);
+    let last_batch = context.log.borrow().appended.batch;
+    wait_until_held(context, last_batch).await;
+    let links =
+        files.into_iter().map(|file| DiskOperation::Link { file, source: context.key.volume });
+    directory.execute_all("link file", links, AbsentFile::Ignore).await?;
+
+    // The clone's first sweep drops the versions that it does not see.
+    let partitions = (source.partitions.iter().cloned())
+        .map(|partition| Partition { needs_sweep: !partition.runs.is_empty(), ..partition })
+        .collect();
+    let (segments, used_pages) = (source.segments.clone(), source.used_pages.clone());
+    let label = Label { state, ..Label::default() };
+    let manifest =
+        write_manifest(directory, 0, &label, &Index { partitions, segments, used_pages }).await?;
+    // The manifest's name is new, so this syncs the directory, with the links.
+    directory.sync_files(&[get_manifest_file(0)]).await?;
+    Ok(Superblock {
+        status: Status::Complete,
+        manifest: Some(manifest),
+        log_number: 0,
+        log_checksum: Checksum::compute(&directory.volume.0.to_le_bytes()),
+        durable_marker: LogPosition::at_start(0),
+    })
+}
+
+/// Stops all writes to the files of the committed index, and returns them.
+fn mark_files_shared(context: &Context) -> Vec<FileId> {
+    let mut files = Vec::new();
+    let slots = &mut *context.slots.borrow_mut();
+    for (number, segment) in slots.segments.iter_mut().enumerate() {
+        if segment.committed.used_count > 0 {
+            segment.is_shared = true;
+            files.push(build_file_id(FileKind::Segment, number));
+        }
+    }
+    slots.close_unwritable_segments();
+    for (number, file) in context.pages.borrow_mut().files.iter_mut().enumerate() {
+        if file.used.get_end() > 0 {
+            file.is_shared = true;
+            files.push(build_file_id(FileKind::Index, number));
+        }
+    }
+    files
+}

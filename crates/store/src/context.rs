@@ -1,0 +1,162 @@
+//! The state that a store shares with its tasks. No borrow of it is held across an `await`.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+
+use pipevol_protocol::{ShardKey, SpaceReport};
+
+use crate::cache::{CacheClient, IndexCache};
+use crate::directory::Directory;
+use crate::disk::FileId;
+use crate::log::record::{LogOperation, get_log_file};
+use crate::log::writer::LogWriter;
+use crate::maintenance::Backlog;
+use crate::scheduler::Scheduler;
+use crate::slot::SLOT_BYTES;
+use crate::space::monitor::{Pressure, SpaceMonitor};
+use crate::space::pages::PageAllocator;
+use crate::space::policy::SpacePolicy;
+use crate::space::slots::SlotAllocator;
+use crate::superblock::SuperblockWriter;
+use crate::tables::Tables;
+use crate::tuning::StoreTuning;
+
+/// The sizes of the superblock, manifest and log files.
+#[derive(Default)]
+pub struct MetadataFiles {
+    sizes: BTreeMap<FileId, u64>,
+    total_bytes: u64,
+}
+
+impl MetadataFiles {
+    pub fn extend_file(&mut self, file: FileId, size_bytes: u64) {
+        let size = self.sizes.entry(file).or_default();
+        let growth_bytes = size_bytes.next_multiple_of(SLOT_BYTES).saturating_sub(*size);
+        *size += growth_bytes;
+        self.total_bytes += growth_bytes;
+    }
+
+    /// Returns whether the file existed.
+    pub fn forget_file(&mut self, file: FileId) -> bool {
+        self.sizes.remove(&file).inspect(|size_bytes| self.total_bytes -= size_bytes).is_some()
+    }
+
+    pub fn get_size_bytes(&self, file: FileId) -> u64 {
+        self.sizes.get(&file).copied().unwrap_or(0)
+    }
+}
+
+/// The tasks of which at most one runs at a time.
+#[derive(Clone, Copy)]
+pub enum Job {
+    Sync,
+    WriteMarker,
+    Prefetch,
+    Maintenance,
+}
+
+pub struct Context {
+    pub key: ShardKey,
+    pub tuning: StoreTuning,
+    pub cache: CacheClient,
+    pub scheduler: Scheduler,
+    pub tables: RefCell<Tables>,
+    pub log: RefCell<LogWriter>,
+    pub slots: RefCell<SlotAllocator>,
+    pub pages: RefCell<PageAllocator>,
+    pub superblock: RefCell<SuperblockWriter>,
+    pub space: RefCell<SpaceMonitor>,
+    pub backlog: RefCell<Backlog>,
+    pub metadata_files: RefCell<MetadataFiles>,
+    running_jobs: [Cell<bool>; 4],
+    durable_names: RefCell<BTreeSet<FileId>>,
+}
+
+impl Context {
+    pub fn new(key: ShardKey, tuning: StoreTuning, cache: IndexCache) -> Self {
+        let cache = CacheClient::new(cache);
+        Self {
+            key,
+            tuning,
+            scheduler: Scheduler::default(),
+            tables: RefCell::new(Tables::new(Default::default(), Default::default(), &cache)),
+            cache,
+            log: RefCell::default(),
+            slots: RefCell::default(),
+            pages: RefCell::default(),
+            superblock: RefCell::default(),
+            space: RefCell::default(),
+            backlog: RefCell::default(),
+            metadata_files: RefCell::default(),
+            running_jobs: Default::default(),
+            durable_names: RefCell::default(),
+        }
+    }
+
+    pub fn directory(&self) -> Directory<'_> {
+        Directory {
+            scheduler: &self.scheduler,
+            volume: self.key.volume,
+            durable_names: &self.durable_names,
+        }
+    }
+
+    pub fn is_running(&self, job: Job) -> bool {
+        self.running_jobs[job as usize].get()
+    }
+
+    pub fn set_running(&self, job: Job, is_running: bool) {
+        self.running_jobs[job as usize].set(is_running);
+    }
+
+    /// Applies `operation` and adds it to the open batch. Returns the estimated time that it took.
+    pub fn execute_operation(&self, operation: &LogOperation) -> usize {
+        let cost_ns = self.tables.borrow_mut().apply_operation(operation, &self.tuning);
+        let position = self.tables.borrow().label.state.position;
+        let is_batch_full = self.log.borrow_mut().append_operation(operation, position);
+        let switches_log = matches!(operation, LogOperation::SwitchLog);
+        if is_batch_full || switches_log {
+            self.seal_batch(switches_log);
+        }
+        if switches_log {
+            self.freeze_memtable();
+        }
+        cost_ns
+    }
+
+    pub fn seal_batch(&self, switches_log: bool) {
+        let end = self.log.borrow_mut().seal_batch(&self.scheduler, self.key.volume, switches_log);
+        self.metadata_files.borrow_mut().extend_file(get_log_file(end.number), end.offset);
+    }
+
+    /// The log must be at the start of the next file.
+    pub fn freeze_memtable(&self) {
+        let log = self.log.borrow();
+        self.tables.borrow_mut().freeze_memtable(
+            log.appended.log.number,
+            log.checksum,
+            &self.cache,
+        );
+        self.slots.borrow_mut().freeze_allocations();
+    }
+
+    pub fn get_pressure(&self) -> Pressure {
+        if self.slots.borrow().is_nearly_exhausted() {
+            return Pressure::Full;
+        }
+        self.space.borrow().pressure
+    }
+
+    pub fn consult_policy<T>(&self, decide: impl FnOnce(&SpacePolicy) -> T) -> T {
+        let is_space_low = self.get_pressure() >= Pressure::Low;
+        decide(&SpacePolicy::new(&self.slots.borrow(), &self.tuning, is_space_low))
+    }
+
+    pub fn get_space_report(&self) -> SpaceReport {
+        let slot_count = self.slots.borrow().resident_count + self.pages.borrow().resident_count;
+        SpaceReport {
+            used_bytes: slot_count * SLOT_BYTES + self.metadata_files.borrow().total_bytes,
+            is_full: self.get_pressure() == Pressure::Full,
+        }
+    }
+}

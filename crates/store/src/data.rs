@@ -1,0 +1,66 @@
+//! Reads block data from the segments.
+
+use pipevol_protocol::{BLOCK_SIZE, BlockData, BlockRun, Checksum};
+use smallvec::SmallVec;
+
+use crate::Result;
+use crate::context::Context;
+use crate::disk::FileKind;
+use crate::index::entry::Location;
+use crate::slot::{Slot, read_extent, read_slots};
+
+/// The time to read and hash one block, where the driver reads inline.
+pub const BLOCK_COST_NS: usize = 1000;
+/// The most blocks that background work reads at once.
+pub const CHUNK_BLOCKS: usize = 128;
+
+/// Returns the blocks at `locations` with their stored checksums, unverified.
+pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<[BlockRun; 1]> {
+    let is_same_extent = |location: &Location, next: &Location| {
+        location.slot.precedes(next.slot, 1)
+            || (location.slot == next.slot && !next.slot.has_data())
+    };
+    let start_read = |extent: &[Location]| {
+        let (directory, first) = (context.directory(), extent[0].slot);
+        first.has_data().then(|| read_extent(directory, FileKind::Segment, first, extent.len()))
+    };
+    let reads: SmallVec<[_; 1]> = locations.chunk_by(is_same_extent).map(start_read).collect();
+    let mut runs = SmallVec::new();
+    for (extent, read) in locations.chunk_by(is_same_extent).zip(reads) {
+        let block_count = extent.len() as u32;
+        let Some(read) = read else {
+            runs.push(match extent[0].slot {
+                Slot::ZERO => BlockRun::Zero(block_count),
+                Slot::LOST => BlockRun::Lost(block_count),
+                _ => BlockRun::Absent(block_count),
+            });
+            continue;
+        };
+        // The controller reads another replica after an error, and repairs this one.
+        let mut bytes = read.await.unwrap_or_default();
+        let read_count = bytes.len() / BLOCK_SIZE;
+        bytes.truncate(read_count * BLOCK_SIZE);
+        if read_count > 0 {
+            let checksums = extent[..read_count].iter().map(|location| location.checksum).collect();
+            runs.push(BlockRun::Data(BlockData { checksums, bytes }));
+        }
+        if read_count < extent.len() {
+            runs.push(BlockRun::Absent(block_count - read_count as u32));
+        }
+    }
+    runs
+}
+
+/// Whether each of `locations`, which all have data, holds bytes that match its checksum.
+pub async fn verify_blocks(context: &Context, locations: &[Location]) -> Vec<Result<bool>> {
+    let mut results = Vec::with_capacity(locations.len());
+    for chunk in locations.chunks(CHUNK_BLOCKS) {
+        let slots: Vec<_> = chunk.iter().map(|location| location.slot).collect();
+        let blocks = read_slots(context.directory(), FileKind::Segment, &slots).await;
+        results.extend(std::iter::zip(chunk, blocks).map(|(location, block)| {
+            Ok(block?.is_some_and(|bytes| Checksum::compute(&bytes) == location.checksum))
+        }));
+        context.scheduler.charge_work(chunk.len() * BLOCK_COST_NS).await;
+    }
+    results
+}

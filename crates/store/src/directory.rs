@@ -1,0 +1,129 @@
+//! File operations on one store's directory, with errors that name the operation.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use pipevol_protocol::{StoreError, VolumeId};
+use smallvec::smallvec;
+
+use crate::Result;
+use crate::disk::{DiskError, DiskOperation, DiskOutput, FileId, FileInfo};
+use crate::scheduler::{Completion, Scheduler};
+
+pub fn build_io_error(action: &str, error: &DiskError) -> StoreError {
+    StoreError::Io(format!("{action}: {error}"))
+}
+
+/// What a missing file means to an operation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AbsentFile {
+    Fail,
+    /// A deleted segment makes its blocks unreadable, and must not stop the store.
+    Ignore,
+}
+
+/// Awaits every request. `action` names them in an error.
+pub async fn await_all(
+    action: &str,
+    requests: Vec<Completion<'_>>,
+    absent: AbsentFile,
+) -> Result<()> {
+    for request in requests {
+        match request.await {
+            Err(DiskError::NotFound) if absent == AbsentFile::Ignore => {}
+            Err(error) => return Err(build_io_error(action, &error)),
+            Ok(_) => {}
+        }
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy)]
+pub struct Directory<'a> {
+    pub scheduler: &'a Scheduler,
+    pub volume: VolumeId,
+    /// The files whose names are known to survive power loss.
+    pub durable_names: &'a RefCell<BTreeSet<FileId>>,
+}
+
+impl<'a> Directory<'a> {
+    pub fn start_request(self, operation: DiskOperation) -> Completion<'a> {
+        self.scheduler.start_request(self.volume, operation)
+    }
+
+    /// Executes any number of independent operations, a bounded number at a time.
+    pub async fn execute_all(
+        self,
+        action: &str,
+        operations: impl IntoIterator<Item = DiskOperation>,
+        absent: AbsentFile,
+    ) -> Result<()> {
+        let mut operations = operations.into_iter().peekable();
+        loop {
+            let chunk = operations.by_ref().take(32);
+            let requests = chunk.map(|operation| self.start_request(operation)).collect();
+            await_all(action, requests, absent).await?;
+            if operations.peek().is_none() {
+                return Ok(());
+            }
+            self.scheduler.charge_work(30_000).await;
+        }
+    }
+
+    pub async fn list_files(self) -> Result<Vec<FileInfo>> {
+        match self.start_request(DiskOperation::List).await {
+            Ok(DiskOutput::Files(files)) => Ok(files),
+            Ok(_) => unreachable!("a listing returns files"),
+            Err(error) => Err(build_io_error("list directory", &error)),
+        }
+    }
+
+    /// Starts the read at once. An absent file reads as an empty one.
+    pub fn read_file(
+        self,
+        file: FileId,
+        offset: u64,
+        length: usize,
+    ) -> impl Future<Output = Result<Bytes>> {
+        let completion = self.start_request(DiskOperation::Read { file, offset, length });
+        async move {
+            match completion.await {
+                Ok(DiskOutput::Data(bytes)) => Ok(bytes),
+                Ok(_) => unreachable!("a read returns data"),
+                Err(DiskError::NotFound) => Ok(Bytes::new()),
+                Err(error) => Err(build_io_error(&format!("read {}", file.to_file_name()), &error)),
+            }
+        }
+    }
+
+    /// Writes at the start of `file`.
+    pub async fn write_file(self, file: FileId, bytes: Vec<u8>) -> Result<()> {
+        let operation = DiskOperation::Write { file, offset: 0, buffers: smallvec![bytes.into()] };
+        let result = self.start_request(operation).await.map(drop);
+        result.map_err(|error| build_io_error(&format!("write {}", file.to_file_name()), &error))
+    }
+
+    /// Makes the contents and the names of `files` durable.
+    pub async fn sync_files(self, files: &[FileId]) -> Result<()> {
+        let has_new_name = files.iter().any(|file| !self.durable_names.borrow().contains(file));
+        let syncs = files.iter().map(|file| DiskOperation::Sync { file: *file });
+        let directory_sync = has_new_name.then_some(DiskOperation::SyncDirectory);
+        self.execute_all("sync", syncs.chain(directory_sync), AbsentFile::Fail).await?;
+        self.durable_names.borrow_mut().extend(files);
+        Ok(())
+    }
+
+    /// Removes `files` durably, so that their names can be used again.
+    pub async fn remove_files(self, files: &[FileId]) -> Result<()> {
+        if files.is_empty() {
+            return Ok(());
+        }
+        for file in files {
+            self.durable_names.borrow_mut().remove(file);
+        }
+        let removals = files.iter().map(|file| DiskOperation::Remove { file: *file });
+        self.execute_all("remove file", removals, AbsentFile::Fail).await?;
+        self.execute_all("sync directory", [DiskOperation::SyncDirectory], AbsentFile::Fail).await
+    }
+}

@@ -1,0 +1,52 @@
+//! An append-only array that grows by chunks, so that no append copies megabytes.
+
+use std::ops::{Index, IndexMut};
+
+const CHUNK_LENGTH: usize = 512;
+
+pub struct Arena<T> {
+    chunks: Vec<Vec<T>>,
+    length: u32,
+}
+
+impl<T> Default for Arena<T> {
+    fn default() -> Self {
+        Self { chunks: Vec::new(), length: 0 }
+    }
+}
+
+impl<T> Arena<T> {
+    pub fn len(&self) -> u32 {
+        self.length
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.length as usize * size_of::<T>()
+    }
+
+    /// Returns the index of `value`.
+    pub fn push(&mut self, value: T) -> u32 {
+        let chunk_index = self.length as usize / CHUNK_LENGTH;
+        if chunk_index == self.chunks.len() {
+            // The first chunk grows on demand, which keeps an almost idle store small.
+            self.chunks.push(Vec::with_capacity(CHUNK_LENGTH * chunk_index.min(1)));
+        }
+        self.chunks[chunk_index].push(value);
+        self.length += 1;
+        self.length - 1
+    }
+}
+
+impl<T> Index<u32> for Arena<T> {
+    type Output = T;
+
+    fn index(&self, index: u32) -> &T {
+        &self.chunks[index as usize / CHUNK_LENGTH][index as usize % CHUNK_LENGTH]
+    }
+}
+
+impl<T> IndexMut<u32> for Arena<T> {
+    fn index_mut(&mut self, index: u32) -> &mut T {
+        &mut self.chunks[index as usize / CHUNK_LENGTH][index as usize % CHUNK_LENGTH]
+    }
+}

@@ -1,0 +1,215 @@
+//! The changes since a checkpoint started. A memtable only grows, so a reader pins an exact cut
+//! by remembering its lengths.
+
+use std::cell::{Ref, RefCell};
+use std::ops::{ControlFlow, Range};
+use std::rc::Rc;
+
+use pipevol_protocol::{Generation, Sequence};
+
+use super::arena::Arena;
+use super::entry::{Entry, Garbage};
+use super::overlay::{Change, Overlay, RangeAction, RangeChange};
+use super::trie::Trie;
+use super::visibility::Visibility;
+use super::{Block, StampedRange, intersect_ranges};
+use crate::cache::Reservation;
+
+const NO_RECORD: u32 = u32::MAX;
+
+struct Record {
+    entry: Entry,
+    /// The highest stamp of the block so far.
+    stamp: Sequence,
+    /// The block's preceding record.
+    previous: u32,
+    /// The same, but it skips the records that this one overwrote, so a hot block stays cheap.
+    previous_effective: u32,
+}
+
+/// The partitions that a sweep merges although they may have no new entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SweepScope {
+    /// Those in which a block may have several versions.
+    MultiVersion,
+    All,
+}
+
+pub struct Memtable {
+    records: Arena<Record>,
+    /// The latest record of each block.
+    latest: Trie,
+    range_changes: Vec<RangeChange>,
+    stamped_ranges: Vec<StampedRange>,
+    /// The record count at the latest prune, which must see the records before it.
+    prune_order: u32,
+    reservation: Reservation,
+    /// The slots that were both written and replaced in this memtable.
+    pub garbage: Garbage,
+    pub trimmed_blocks: u64,
+    pub sweep: Option<SweepScope>,
+}
+
+impl Memtable {
+    pub fn new(reservation: Reservation) -> Self {
+        Self {
+            records: Arena::default(),
+            latest: Trie::default(),
+            range_changes: Vec::new(),
+            stamped_ranges: Vec::new(),
+            prune_order: 0,
+            reservation,
+            garbage: Garbage::default(),
+            trimmed_blocks: 0,
+            sweep: None,
+        }
+    }
+
+    pub fn get_entry_count(&self) -> u64 {
+        self.records.len().into()
+    }
+
+    /// A measure of the lists that are searched linearly. Reads do not search the stamps.
+    pub fn get_range_count(&self) -> usize {
+        self.range_changes.len().max(self.stamped_ranges.len().div_ceil(8))
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        (self.records.get_memory_bytes()
+            + self.latest.get_memory_bytes()
+            + size_of_val(&*self.range_changes)
+            + size_of_val(&*self.stamped_ranges)
+            + size_of_val(&*self.garbage.slots)) as u64
+    }
+
+    pub fn update_reservation(&mut self) {
+        self.reservation.set_size(self.get_memory_bytes());
+    }
+
+    pub fn insert_entry(&mut self, entry: Entry, stamp: Sequence) {
+        let records = &self.records;
+        let replaced =
+            self.latest.insert(entry.block, records.len(), |index| records[index].entry.block);
+        let previous = replaced.unwrap_or(NO_RECORD);
+        let mut record = Record { entry, stamp, previous, previous_effective: previous };
+        if let Some(replaced) = replaced.map(|index| &records[index]) {
+            record.stamp = stamp.max(replaced.stamp);
+            if replaced.entry.generation == entry.generation && previous >= self.prune_order {
+                record.previous_effective = replaced.previous_effective;
+                self.garbage.add_entry(&replaced.entry, !entry.location.slot.has_data());
+            }
+        }
+        self.records.push(record);
+    }
+
+    pub fn trim_range(&mut self, range: Range<Block>, generation: Generation, stamp: Sequence) {
+        self.stamp_range(range.clone(), stamp);
+        let action = RangeAction::Trim { generation, stamp };
+        self.range_changes.push(RangeChange { range, order: self.records.len(), action });
+    }
+
+    /// Drops the versions in `range` that are not canonical now, whenever they are merged.
+    pub fn prune_range(&mut self, range: Range<Block>, visibility: Rc<Visibility>) {
+        self.prune_order = self.records.len();
+        let action = RangeAction::Prune(visibility);
+        self.range_changes.push(RangeChange { range, order: self.prune_order, action });
+    }
+
+    pub fn stamp_range(&mut self, range: Range<Block>, stamp: Sequence) {
+        self.stamped_ranges.push(StampedRange { range, stamp });
+    }
+
+    /// The stamped ranges that overlap `range`, clipped to it.
+    pub fn iter_stamped_ranges(&self, range: &Range<Block>) -> impl Iterator<Item = StampedRange> {
+        self.stamped_ranges.iter().filter_map(|stamped| {
+            let range = intersect_ranges(&stamped.range, range);
+            (!range.is_empty()).then_some(StampedRange { range, stamp: stamped.stamp })
+        })
+    }
+
+    /// Visits the latest entry and the stamp of at most `limit` blocks. Returns where it stopped.
+    pub fn visit_stamps(
+        &self,
+        range: &Range<Block>,
+        limit: usize,
+        mut visitor: impl FnMut(&Entry, Sequence),
+    ) -> Block {
+        self.visit_blocks(range, limit, |_, record| visitor(&record.entry, record.stamp))
+    }
+
+    fn visit_blocks(
+        &self,
+        range: &Range<Block>,
+        mut limit: usize,
+        mut visitor: impl FnMut(u32, &Record),
+    ) -> Block {
+        let outcome = self.latest.visit_range(range, |index| {
+            let record = &self.records[index];
+            if range.contains(&record.entry.block) {
+                if limit == 0 {
+                    return ControlFlow::Break(record.entry.block);
+                }
+                limit -= 1;
+                visitor(index, record);
+            }
+            ControlFlow::Continue(())
+        });
+        outcome.break_value().unwrap_or(range.end)
+    }
+}
+
+/// A memtable as it was when the cut was taken.
+#[derive(Clone)]
+pub struct MemtableCut {
+    memtable: Rc<RefCell<Memtable>>,
+    record_count: u32,
+    range_change_count: usize,
+}
+
+impl MemtableCut {
+    pub fn new(memtable: &Rc<RefCell<Memtable>>) -> Self {
+        let Memtable { records, range_changes, .. } = &*memtable.borrow();
+        Self {
+            memtable: memtable.clone(),
+            record_count: records.len(),
+            range_change_count: range_changes.len(),
+        }
+    }
+
+    /// The memtable with its later changes too.
+    pub fn borrow_current(&self) -> Ref<'_, Memtable> {
+        self.memtable.borrow()
+    }
+
+    /// Returns the changes of at most `limit` blocks, and shortens `range` to what they cover.
+    pub fn read_overlay(&self, range: &mut Range<Block>, limit: usize) -> Overlay {
+        let memtable = &*self.memtable.borrow();
+        let mut overlay = Overlay::default();
+        range.end = memtable.visit_blocks(range, limit, |mut order, latest| {
+            overlay.highest_stamp = overlay.highest_stamp.max(latest.stamp);
+            while order != NO_RECORD && order >= self.record_count {
+                order = memtable.records[order].previous;
+            }
+            let start = overlay.changes.len();
+            while order != NO_RECORD {
+                let record = &memtable.records[order];
+                overlay.changes.push(Change { entry: record.entry, order });
+                order = record.previous_effective;
+            }
+            overlay.changes[start..].reverse();
+        });
+        overlay.range_changes = self.list_range_changes(range);
+        for change in &overlay.range_changes {
+            if let RangeAction::Trim { stamp, .. } = change.action {
+                overlay.highest_stamp = overlay.highest_stamp.max(stamp);
+            }
+        }
+        overlay
+    }
+
+    pub fn list_range_changes(&self, range: &Range<Block>) -> Vec<RangeChange> {
+        let changes = &self.memtable.borrow().range_changes[..self.range_change_count];
+        let overlaps = |change: &&RangeChange| !intersect_ranges(&change.range, range).is_empty();
+        changes.iter().filter(overlaps).cloned().collect()
+    }
+}

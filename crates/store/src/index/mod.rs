@@ -1,0 +1,102 @@
+//! The index from `(block, generation)` to slot and checksum.
+//!
+//! The block space is cut into partitions. Each has a base run and up to two delta runs, which
+//! are immutable, sorted and paged; newer changes are in the memtables. A write looks nothing up:
+//! the slot that it replaces is found when the two entries meet in a merge.
+
+mod arena;
+pub mod entry;
+pub mod memtable;
+pub mod object;
+pub mod overlay;
+pub mod page;
+pub mod run;
+pub mod run_builder;
+mod trie;
+pub mod visibility;
+pub mod window;
+
+use std::ops::Range;
+
+use pipevol_protocol::{BLOCK_SIZE, MAX_VOLUME_BYTES, Sequence};
+use serde::{Deserialize, Serialize};
+
+use self::object::ObjectRef;
+use self::run::Run;
+use crate::space::bitmap::Bitmap;
+
+/// A validated block index.
+pub type Block = u32;
+pub const BLOCK_LIMIT: Block = (MAX_VOLUME_BYTES / BLOCK_SIZE as u64) as Block;
+
+pub fn intersect_ranges(first: &Range<Block>, second: &Range<Block>) -> Range<Block> {
+    first.start.max(second.start)..first.end.min(second.end)
+}
+
+/// No block in `range` has a change above `stamp` in the layer that this value came from.
+#[derive(Clone, Debug)]
+pub struct StampedRange {
+    pub range: Range<Block>,
+    pub stamp: Sequence,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Partition {
+    pub range: Range<Block>,
+    /// The base, then the deltas from oldest to newest.
+    pub runs: Vec<Run>,
+    /// Stamps all of `range`. It is the highest stamp of the runs when they last became empty.
+    pub floor_stamp: Sequence,
+    /// A sweep has yet to merge this partition.
+    pub needs_sweep: bool,
+}
+
+/// Which slots of a segment the index refers to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SegmentUsage {
+    pub used_count: u32,
+    /// The highest used offset plus one.
+    pub used_end: u32,
+    /// `None` if no slot is used.
+    pub bitmap: Option<ObjectRef>,
+}
+
+/// The result of a checkpoint. Its pages and slots are not reused while a reader holds it.
+#[derive(Debug)]
+pub struct Index {
+    /// They cover all blocks, in ascending order.
+    pub partitions: Vec<Partition>,
+    pub segments: Vec<SegmentUsage>,
+    /// For each index file, the pages that this index occupies.
+    pub used_pages: Vec<Bitmap>,
+}
+
+impl Default for Index {
+    fn default() -> Self {
+        let partition = Partition { range: 0..BLOCK_LIMIT, ..Partition::default() };
+        Self { partitions: vec![partition], segments: Vec::new(), used_pages: Vec::new() }
+    }
+}
+
+impl Index {
+    pub fn find_partition(&self, block: Block) -> &Partition {
+        &self.partitions[self.partitions.partition_point(|partition| partition.range.end <= block)]
+    }
+
+    pub fn needs_sweep(&self) -> bool {
+        self.partitions.iter().any(|partition| partition.needs_sweep)
+    }
+
+    /// An upper bound on the used slots whose replacement no merge has found yet.
+    pub fn count_delta_entries(&self) -> u64 {
+        let deltas = self.partitions.iter().flat_map(|partition| partition.runs.iter().skip(1));
+        deltas.map(|run| run.entry_count).sum()
+    }
+
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        let partition_bytes = size_of::<Partition>() + 3 * size_of::<Run>();
+        let bitmap_bytes: usize = self.used_pages.iter().map(|pages| pages.as_bytes().len()).sum();
+        (self.partitions.len() * partition_bytes + size_of_val(&*self.segments) + bitmap_bytes)
+            as u64
+    }
+}

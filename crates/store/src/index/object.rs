@@ -1,0 +1,138 @@
+//! Index objects (entry pages, run descriptors and slot bitmaps): immutable envelopes in one or
+//! more pages of the index files, read through the cache.
+
+use bytes::Bytes;
+use pipevol_protocol::{BLOCK_SIZE, Checksum};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Result;
+use crate::context::Context;
+use crate::directory::{AbsentFile, await_all};
+use crate::disk::FileKind;
+use crate::envelope::{HEADER_BYTES, Structure};
+use crate::scheduler::Completion;
+use crate::slot::{Slot, WriteBatch, read_slots};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ObjectRef {
+    pub pages: SmallVec<[Slot; 4]>,
+    /// The envelope's checksum, which tells the object from an earlier one in the same pages.
+    pub checksum: Checksum,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CachePolicy {
+    Use,
+    /// Reads the disk, so that a scrub finds damage behind a cached copy.
+    Bypass,
+}
+
+pub type Payloads = SmallVec<[Bytes; 3]>;
+
+/// Returns the payloads of `objects`. Those that are not cached are read concurrently.
+pub async fn read_objects(
+    context: &Context,
+    structure: Structure,
+    objects: impl Iterator<Item = ObjectRef>,
+    policy: CachePolicy,
+) -> Result<Payloads> {
+    let mut payloads = Payloads::new();
+    let mut misses = Vec::new();
+    for (index, object) in objects.enumerate() {
+        let cached = match policy {
+            CachePolicy::Use => context.cache.get_object(object.pages[0], object.checksum),
+            CachePolicy::Bypass => None,
+        };
+        if cached.is_none() {
+            misses.push((index, object));
+        }
+        payloads.push(cached.unwrap_or_default());
+    }
+    if !misses.is_empty() {
+        Box::pin(load_objects(context, structure, misses, policy, &mut payloads)).await?;
+    }
+    Ok(payloads)
+}
+
+async fn load_objects(
+    context: &Context,
+    structure: Structure,
+    misses: Vec<(usize, ObjectRef)>,
+    policy: CachePolicy,
+    payloads: &mut [Bytes],
+) -> Result<()> {
+    let slots: Vec<_> = misses.iter().flat_map(|miss| miss.1.pages.iter().copied()).collect();
+    let mut pages = read_slots(context.directory(), FileKind::Index, &slots).await.into_iter();
+    for (index, object) in misses {
+        // The copy keeps the cache from pinning the driver's buffer.
+        let mut buffer = Vec::with_capacity(object.pages.len() * BLOCK_SIZE);
+        for page in pages.by_ref().take(object.pages.len()) {
+            buffer.extend_from_slice(&page?.unwrap_or_default());
+        }
+        let buffer = Bytes::from(buffer);
+        let (payload, checksum) = structure.open_envelope(&buffer)?;
+        if checksum != object.checksum {
+            return Err(structure.build_damage_error("is not the one that the index refers to"));
+        }
+        payloads[index] = buffer.slice_ref(payload);
+        if policy == CachePolicy::Use {
+            context.cache.insert_object(object.pages[0], checksum, payloads[index].clone());
+        }
+    }
+    Ok(())
+}
+
+/// Writes objects to free pages, with at most two groups of writes in flight.
+pub struct ObjectWriter<'a> {
+    context: &'a Context,
+    batch: WriteBatch,
+    batched_page_count: usize,
+    in_flight: Vec<Completion<'a>>,
+}
+
+impl<'a> ObjectWriter<'a> {
+    pub fn new(context: &'a Context) -> Self {
+        Self { context, batch: WriteBatch::default(), batched_page_count: 0, in_flight: Vec::new() }
+    }
+
+    /// `buffer` is an envelope that is not sealed yet.
+    pub fn add_object(&mut self, structure: Structure, mut buffer: Vec<u8>) -> ObjectRef {
+        let payload_range = HEADER_BYTES..buffer.len();
+        let checksum = structure.seal_envelope(&mut buffer);
+        buffer.resize(buffer.len().next_multiple_of(BLOCK_SIZE), 0);
+        let mut buffer = Bytes::from(buffer.into_boxed_slice());
+        let payload = buffer.slice(payload_range);
+        let mut pages = SmallVec::<[Slot; 4]>::new();
+        while !buffer.is_empty() {
+            let page = self.context.pages.borrow_mut().allocate_page(&self.context.tuning);
+            self.batch.add_write(page, buffer.split_to(BLOCK_SIZE));
+            pages.push(page);
+        }
+        self.batched_page_count += pages.len();
+        self.context.cache.insert_object(pages[0], checksum, payload);
+        ObjectRef { pages, checksum }
+    }
+
+    pub async fn flush_if_full(&mut self) -> Result<()> {
+        if self.batched_page_count >= self.context.tuning.window_pages {
+            self.start_writes().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn finish_writes(mut self) -> Result<()> {
+        self.start_writes().await?;
+        self.start_writes().await
+    }
+
+    /// Starts the batched writes, and awaits the previous group.
+    async fn start_writes(&mut self) -> Result<()> {
+        let directory = self.context.directory();
+        let writes = self.batch.drain_writes(FileKind::Index);
+        let started = writes.map(|(_, write)| directory.start_request(write)).collect();
+        self.batched_page_count = 0;
+        await_all("write index", std::mem::replace(&mut self.in_flight, started), AbsentFile::Fail)
+            .await
+    }
+}

@@ -1,0 +1,119 @@
+//! Applies a newer layer of the index (a delta run or a memtable) to the entries below it.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use pipevol_protocol::{Generation, Sequence};
+
+use super::Block;
+use super::entry::{Entry, Garbage};
+use super::visibility::Visibility;
+use crate::slot::Slot;
+
+#[derive(Clone, Copy)]
+pub struct Change {
+    pub entry: Entry,
+    pub order: u32,
+}
+
+#[derive(Clone)]
+pub enum RangeAction {
+    Trim { generation: Generation, stamp: Sequence },
+    Prune(Rc<Visibility>),
+}
+
+#[derive(Clone)]
+pub struct RangeChange {
+    pub range: Range<Block>,
+    /// It takes effect just before the [`Change`] of this order.
+    pub order: u32,
+    pub action: RangeAction,
+}
+
+#[derive(Default)]
+pub struct Overlay {
+    /// Sorted by block, then by order.
+    pub changes: Vec<Change>,
+    /// Sorted by order.
+    pub range_changes: Vec<RangeChange>,
+    pub highest_stamp: Sequence,
+}
+
+impl Overlay {
+    /// `lower` and the result are sorted by key.
+    pub fn apply_to(&self, lower: Vec<Entry>, garbage: &mut Garbage) -> Vec<Entry> {
+        if self.changes.is_empty() && self.range_changes.is_empty() {
+            return lower;
+        }
+        let mut output = Vec::with_capacity(lower.len() + self.changes.len());
+        let (mut lower, mut changes) = (&lower[..], &self.changes[..]);
+        loop {
+            // Without range changes, the blocks between two changes are copied in bulk.
+            let lower_block = lower.first().filter(|_| !self.range_changes.is_empty());
+            let candidates = lower_block.into_iter().chain(changes.first().map(|next| &next.entry));
+            let Some(block) = candidates.map(|entry| entry.block).min() else { break };
+            let copied = take_prefix(&mut lower, |entry| entry.block <= block);
+            output.extend_from_slice(copied);
+            let version_count = copied.iter().rev().take_while(|old| old.block == block).count();
+            let start = output.len() - version_count;
+            let mut versions = Versions { entries: &mut output, start, garbage };
+            let mut range_changes =
+                self.range_changes.iter().filter(|change| change.range.contains(&block)).peekable();
+            for change in take_prefix(&mut changes, |change| change.entry.block == block) {
+                while let Some(earlier) = range_changes.next_if(|next| next.order <= change.order) {
+                    versions.apply_action(&earlier.action);
+                }
+                versions.set_version(change.entry);
+            }
+            range_changes.for_each(|later| versions.apply_action(&later.action));
+        }
+        output.extend_from_slice(lower);
+        output
+    }
+}
+
+fn take_prefix<'a, T>(items: &mut &'a [T], predicate: impl Fn(&T) -> bool) -> &'a [T] {
+    let length = items.iter().position(|item| !predicate(item)).unwrap_or(items.len());
+    let (prefix, remainder) = items.split_at(length);
+    *items = remainder;
+    prefix
+}
+
+/// The versions of one block: `entries[start..]`.
+struct Versions<'a> {
+    entries: &'a mut Vec<Entry>,
+    start: usize,
+    garbage: &'a mut Garbage,
+}
+
+impl Versions<'_> {
+    fn set_version(&mut self, entry: Entry) {
+        let versions = &self.entries[self.start..];
+        let index = self.start + versions.partition_point(|old| old.generation < entry.generation);
+        let is_removal = entry.location.slot == Slot::ABSENT;
+        match self.entries.get_mut(index).filter(|old| old.generation == entry.generation) {
+            Some(old) => {
+                self.garbage.add_entry(old, !entry.location.slot.has_data());
+                *old = entry;
+                if is_removal {
+                    self.entries.remove(index);
+                }
+            }
+            None if is_removal => {}
+            None => self.entries.insert(index, entry),
+        }
+    }
+
+    fn apply_action(&mut self, action: &RangeAction) {
+        // A block without versions already reads as zeros.
+        let Some(block) = self.entries.get(self.start).map(|entry| entry.block) else { return };
+        match action {
+            RangeAction::Trim { generation, .. } => {
+                self.set_version(Entry::new_zero(block, *generation));
+            }
+            RangeAction::Prune(visibility) => {
+                visibility.retain_canonical(self.entries, self.start, self.garbage);
+            }
+        }
+    }
+}

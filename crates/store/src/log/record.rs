@@ -1,0 +1,72 @@
+//! The contents of log records.
+//!
+//! A record's payload is the checksum of the preceding record, then operations. The chain ends a
+//! log at the first record that is left over from an earlier use of the file.
+
+use std::ops::Range;
+
+use pipevol_protocol::{CatalogChange, Fence, Lineage, ShardState};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::disk::{FileId, FileKind};
+use crate::index::Block;
+use crate::index::entry::{Entry, Location};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// Each memtable has its own log.
+    pub number: u64,
+    pub offset: u64,
+}
+
+impl LogPosition {
+    pub fn at_start(number: u64) -> Self {
+        Self { number, offset: 0 }
+    }
+}
+
+/// Two files take turns, because rewriting a file is much cheaper than extending one.
+pub fn get_log_file(log_number: u64) -> FileId {
+    FileId { kind: FileKind::Log, number: log_number % 2 }
+}
+
+pub type Locations = SmallVec<[Location; 1]>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LogOperation {
+    /// A write, or the marking of lost blocks.
+    Write {
+        first_block: Block,
+        locations: Locations,
+    },
+    Trim(Range<Block>),
+    ChangeCatalog(CatalogChange),
+    Repair {
+        ranges: Vec<Range<Block>>,
+        entries: Vec<Entry>,
+    },
+    Reset(Box<ShardState>),
+    SetLineage(Box<Lineage>),
+    SetFence(Box<Fence>),
+    /// The first record after each recovery, durable before the store opens. It differs from any
+    /// torn record that it overwrites, so the records behind that one can never join the chain.
+    Open,
+    /// Gives a sync a record to cover.
+    Padding,
+    /// The last operation of a log. It freezes the memtable for a checkpoint.
+    SwitchLog,
+}
+
+impl LogOperation {
+    /// The locations of the data that this operation wrote.
+    pub fn iter_data(&self) -> impl Iterator<Item = Location> {
+        let (locations, entries): (&[Location], &[Entry]) = match self {
+            Self::Write { locations, .. } => (locations, &[]),
+            Self::Repair { entries, .. } => (&[], entries),
+            _ => (&[], &[]),
+        };
+        let all = locations.iter().copied().chain(entries.iter().map(|entry| entry.location));
+        all.filter(|location| location.slot.has_data())
+    }
+}

@@ -1,0 +1,211 @@
+//! Decides when to checkpoint and when to return space. One round runs at a time.
+
+use crate::Result;
+use crate::checkpoint::run_checkpoint;
+use crate::context::Context;
+use crate::index::memtable::SweepScope;
+use crate::log::record::get_log_file;
+use crate::manifest::get_manifest_file;
+use crate::space::monitor::Pressure;
+use crate::space::release::{
+    observe_files, release_index_pages, release_segment, remove_empty_segments,
+};
+use crate::superblock::{Persistence, save_superblock};
+
+/// While a checkpoint is stalled, the active memtable may grow to this multiple of its usual size.
+const STALL_FACTOR: u64 = 8;
+
+/// Maintenance that is waiting for the next round.
+#[derive(Default)]
+pub struct Backlog {
+    pub needs_review: bool,
+    /// No request has changed the store for the idle delay.
+    pub is_idle: bool,
+    /// This idle period has had no compaction yet.
+    pub may_compact: bool,
+    pub needs_sweep: bool,
+    /// The unfinished clones. Each takes the place of a round.
+    pub clone_count: usize,
+    release_slot_count: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MemtableLevel {
+    Normal,
+    NeedsCheckpoint,
+    /// Changes must wait for the next checkpoint to start.
+    Full,
+}
+
+pub fn get_memtable_level(context: &Context) -> MemtableLevel {
+    let (tables, tuning) = (context.tables.borrow(), &context.tuning);
+    let active = tables.active.borrow();
+    let frozen_bytes =
+        tables.frozen.as_ref().map_or(0, |frozen| frozen.memtable.borrow().get_memory_bytes());
+    let active_bytes = active.get_memory_bytes();
+    let limit_bytes = context.cache.get_memtable_limit_bytes(active_bytes + frozen_bytes);
+    let log_bytes = context.log.borrow().appended.log.offset;
+    let exceeds = |entry_limit: u64, limit_bytes: u64, factor: u64| {
+        active.get_entry_count() >= factor * entry_limit
+            || active_bytes >= limit_bytes
+            || active.get_range_count() >= factor as usize * tuning.memtable_range_count
+            || log_bytes >= factor * tuning.log_bytes
+    };
+    if !exceeds(get_entry_limit(context), limit_bytes / 4 * 3, 1) {
+        MemtableLevel::Normal
+    } else if exceeds(tuning.memtable_entries.1, limit_bytes, STALL_FACTOR) {
+        MemtableLevel::Full
+    } else {
+        MemtableLevel::NeedsCheckpoint
+    }
+}
+
+/// Each entry holds a replaced slot back until the checkpoint, so the limit follows the data.
+fn get_entry_limit(context: &Context) -> u64 {
+    let divisor = if context.get_pressure() == Pressure::Normal { 8 } else { 64 };
+    let (min_entries, max_entries) = context.tuning.memtable_entries;
+    (context.tables.borrow().indexed_blocks / divisor).clamp(min_entries, max_entries)
+}
+
+pub fn needs_round(context: &Context) -> bool {
+    let backlog = context.backlog.borrow();
+    backlog.clone_count == 0
+        && (backlog.needs_review || backlog.release_slot_count > 0 || needs_checkpoint(context))
+}
+
+fn needs_checkpoint(context: &Context) -> bool {
+    context.backlog.borrow().needs_sweep
+        || context.tables.borrow().frozen.is_some()
+        || get_memtable_level(context) >= MemtableLevel::NeedsCheckpoint
+}
+
+pub async fn run_round(context: &Context) -> Result<()> {
+    let needs_review = std::mem::take(&mut context.backlog.borrow_mut().needs_review);
+    // A full store gets no writes, so it has no use for spare space either.
+    let is_idle = context.backlog.borrow().is_idle || context.get_pressure() == Pressure::Full;
+    if needs_review && is_idle {
+        remove_inactive_files(context).await?;
+    }
+    if needs_checkpoint(context) || (needs_review && is_checkpoint_worthwhile(context, is_idle)) {
+        run_checkpoint_with_sweep(context).await?;
+    }
+    if needs_review {
+        // A flush only writes the marker. This bounds how much of it power loss can undo.
+        save_superblock(context, Persistence::Synced).await?;
+        review_space(context, is_idle).await?;
+    }
+    release_next_segment(context).await
+}
+
+/// A checkpoint costs a few pages for each partition that it touches, however few the entries.
+fn is_checkpoint_worthwhile(context: &Context, is_idle: bool) -> bool {
+    let (tables, tuning) = (context.tables.borrow(), &context.tuning);
+    let active = tables.active.borrow();
+    let log_file = get_log_file(context.log.borrow().appended.log.number);
+    let log_file_bytes = context.metadata_files.borrow().get_size_bytes(log_file);
+    let (min_trimmed_blocks, min_entries) = match is_idle {
+        true => (0, tables.indexed_blocks / 256),
+        false => (
+            tables.indexed_blocks / 1024,
+            get_entry_limit(context) / 8 + tables.indexed_blocks / 64,
+        ),
+    };
+    active.sweep.is_some()
+        || active.trimmed_blocks > min_trimmed_blocks
+        || active.get_entry_count() > min_entries
+        || (is_idle && log_file_bytes > tuning.log_bytes / 256)
+}
+
+async fn run_checkpoint_with_sweep(context: &Context) -> Result<()> {
+    let needed_count = 2 * get_entry_limit(context);
+    start_evacuation(
+        context,
+        &context.consult_policy(|policy| policy.list_compaction_victims(needed_count)),
+    );
+    let was_sweeping = context.backlog.borrow().needs_sweep;
+    run_checkpoint(context).await?;
+    let backlog = &mut *context.backlog.borrow_mut();
+    if was_sweeping && !backlog.needs_sweep {
+        let segments = &mut context.slots.borrow_mut().segments;
+        segments.iter_mut().for_each(|segment| segment.is_evacuating = false);
+        backlog.needs_review = true;
+    }
+    Ok(())
+}
+
+/// Makes the next checkpoints merge every partition. Returns false if a sweep is unfinished.
+fn start_sweep(context: &Context) -> bool {
+    let (tables, mut backlog) = (context.tables.borrow(), context.backlog.borrow_mut());
+    let can_start = !backlog.needs_sweep && tables.frozen.is_none();
+    if can_start {
+        tables.active.borrow_mut().sweep = Some(SweepScope::All);
+        backlog.needs_sweep = true;
+    }
+    can_start
+}
+
+fn start_evacuation(context: &Context, victims: &[usize]) {
+    if !victims.is_empty() && start_sweep(context) {
+        let slots = &mut *context.slots.borrow_mut();
+        victims.iter().for_each(|number| slots.segments[*number].is_evacuating = true);
+        slots.close_unwritable_segments();
+    }
+}
+
+async fn review_space(context: &Context, is_idle: bool) -> Result<()> {
+    // Sizes are estimates and other links may be gone, so ask the host before acting on them.
+    let has_work = context.consult_policy(|policy| {
+        policy.count_excess_slots(is_idle) > 0 || !policy.list_shared_victims().is_empty()
+    });
+    if is_idle || has_work {
+        observe_files(context, &context.directory().list_files().await?).await;
+    }
+    if is_idle {
+        remove_inactive_files(context).await?;
+    }
+    remove_empty_segments(context, is_idle).await?;
+    let used_page_count = context.pages.borrow().count_used_pages();
+    let spare_page_limit = 2 * used_page_count + u64::from(context.tuning.index_file_pages / 64);
+    let has_excess_pages = context.pages.borrow().count_spare_pages(false) > spare_page_limit;
+    release_index_pages(context, is_idle || has_excess_pages).await?;
+
+    let mut victims = context.consult_policy(|policy| policy.list_shared_victims());
+    if std::mem::take(&mut context.backlog.borrow_mut().may_compact) {
+        victims.extend(context.consult_policy(|policy| policy.list_idle_victims()));
+    }
+    start_evacuation(context, &victims);
+    if context.pages.borrow().count_spare_pages(true) > spare_page_limit {
+        start_sweep(context);
+    }
+    let excess_count = context.consult_policy(|policy| policy.count_excess_slots(is_idle));
+    context.backlog.borrow_mut().release_slot_count = excess_count;
+    Ok(())
+}
+
+/// Releases one segment in each round, so that a long release does not hold back checkpoints.
+async fn release_next_segment(context: &Context) -> Result<()> {
+    let slot_count = std::mem::take(&mut context.backlog.borrow_mut().release_slot_count);
+    if slot_count == 0 {
+        return Ok(());
+    }
+    match context.consult_policy(|policy| policy.select_release()) {
+        Some(number) => {
+            let released_count = release_segment(context, number).await?.into();
+            context.backlog.borrow_mut().release_slot_count =
+                slot_count.saturating_sub(released_count);
+        }
+        None => context.slots.borrow_mut().deleted_count = 0,
+    }
+    Ok(())
+}
+
+/// Removes the log and the manifest that the next checkpoint would overwrite.
+async fn remove_inactive_files(context: &Context) -> Result<()> {
+    if context.tables.borrow().frozen.is_some() {
+        return Ok(());
+    }
+    let next_number = context.log.borrow().appended.log.number + 1;
+    let mut files = vec![get_log_file(next_number), get_manifest_file(next_number)];
+    files.retain(|file| context.metadata_files.borrow_mut().forget_file(*file));
+    context.directory().remove_files(&files).await
+}

@@ -1,0 +1,92 @@
+//! The manifest: the state of a store at a checkpoint. Two files take turns to hold it.
+
+use pipevol_protocol::{Checksum, Fence, ShardState};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::directory::Directory;
+use crate::disk::{FileId, FileKind};
+use crate::envelope::{Structure, append_value, start_envelope};
+use crate::index::Index;
+use crate::scheduler::Scheduler;
+
+const ITEM_COST_NS: usize = 500;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestRef {
+    pub size_bytes: u64,
+    checksum: Checksum,
+}
+
+/// Everything that a store persists apart from its blocks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Label {
+    pub state: ShardState,
+    pub fence: Fence,
+}
+
+/// The file of the manifest that precedes log `log_number`.
+pub fn get_manifest_file(log_number: u64) -> FileId {
+    FileId { kind: FileKind::Manifest, number: 1 + log_number % 2 }
+}
+
+/// Writes the manifest, and does not sync it.
+pub async fn write_manifest(
+    directory: Directory<'_>,
+    log_number: u64,
+    label: &Label,
+    index: &Index,
+) -> Result<ManifestRef> {
+    let mut buffer = start_envelope(1024 + index.estimate_memory_bytes() as usize);
+    append_value(&mut buffer, label);
+    append_items(directory.scheduler, &mut buffer, &index.partitions).await;
+    append_items(directory.scheduler, &mut buffer, &index.segments).await;
+    append_items(directory.scheduler, &mut buffer, &index.used_pages).await;
+    let checksum = Structure::Manifest.seal_envelope(&mut buffer);
+    let size_bytes = buffer.len() as u64;
+    directory.write_file(get_manifest_file(log_number), buffer).await?;
+    Ok(ManifestRef { size_bytes, checksum })
+}
+
+pub async fn read_manifest(
+    directory: Directory<'_>,
+    log_number: u64,
+    manifest: ManifestRef,
+) -> Result<(Label, Index)> {
+    let file = get_manifest_file(log_number);
+    let bytes = directory.read_file(file, 0, manifest.size_bytes as usize).await?;
+    let (mut payload, checksum) = Structure::Manifest.open_envelope(&bytes)?;
+    if checksum != manifest.checksum {
+        return Err(Structure::Manifest.build_damage_error("is not the committed one"));
+    }
+    let label = Structure::Manifest.take_value(&mut payload)?;
+    let index = Index {
+        partitions: take_items(directory.scheduler, &mut payload).await?,
+        segments: take_items(directory.scheduler, &mut payload).await?,
+        used_pages: take_items(directory.scheduler, &mut payload).await?,
+    };
+    Ok((label, index))
+}
+
+/// Encodes a list in slices, because a 4 TiB store has tens of thousands of items.
+async fn append_items(scheduler: &Scheduler, buffer: &mut Vec<u8>, items: &[impl Serialize]) {
+    append_value(buffer, &items.len());
+    for item in items {
+        append_value(buffer, item);
+        scheduler.charge_work(ITEM_COST_NS).await;
+    }
+}
+
+async fn take_items<T: DeserializeOwned>(
+    scheduler: &Scheduler,
+    payload: &mut &[u8],
+) -> Result<Vec<T>> {
+    let item_count: usize = Structure::Manifest.take_value(payload)?;
+    let mut items = Vec::with_capacity(item_count.min(payload.len()));
+    for _ in 0..item_count {
+        items.push(Structure::Manifest.take_value(payload)?);
+        scheduler.charge_work(ITEM_COST_NS).await;
+    }
+    Ok(items)
+}

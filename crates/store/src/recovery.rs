@@ -1,0 +1,80 @@
+//! Opens a store. It reads the superblock, the manifest, the log and the unsynced data, and no
+//! index page.
+
+use pipevol_protocol::{Checksum, StoreError};
+
+use crate::Result;
+use crate::checkpoint::free_unused_space;
+use crate::context::Context;
+use crate::disk::FileKind;
+use crate::log::record::LogOperation;
+use crate::log::replay::replay_log;
+use crate::log::sync::sync_all_batches;
+use crate::manifest::read_manifest;
+use crate::slot::build_file_id;
+use crate::space::release::observe_files;
+use crate::superblock::{
+    Persistence, SUPERBLOCK_FILE, Status, Superblock, clear_directory, save_superblock,
+};
+use crate::tables::Tables;
+
+/// Returns once the recovered state is durable.
+pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: u64) -> Result<()> {
+    let files = context.directory().list_files().await?;
+    let recovered = async {
+        let superblock = Superblock::read_from(context.directory(), context.key, &files).await?;
+        if let Some(superblock) = &superblock {
+            observe_files(context, &files).await;
+            load_state(context, superblock).await?;
+        }
+        Ok(superblock)
+    };
+    let recovered = match recovered.await {
+        Err(StoreError::Damaged(_)) if discards_damaged => {
+            forget_state(context);
+            None
+        }
+        result => result?,
+    };
+    if recovered.is_none() {
+        clear_directory(context.directory(), context.key, &files).await?;
+    }
+    context.superblock.borrow_mut().current = recovered.unwrap_or_else(|| {
+        let log_checksum = Checksum(random_seed);
+        context.log.borrow_mut().checksum = log_checksum;
+        Superblock { status: Status::Complete, log_checksum, ..Superblock::default() }
+    });
+    context.metadata_files.borrow_mut().extend_file(SUPERBLOCK_FILE, 1);
+    context.execute_operation(&LogOperation::Open);
+    sync_all_batches(context).await;
+    save_superblock(context, Persistence::Synced).await
+}
+
+async fn load_state(context: &Context, superblock: &Superblock) -> Result<()> {
+    if superblock.status == Status::Damaged {
+        return Err(StoreError::Damaged("an index object failed verification earlier".to_owned()));
+    }
+    if let Some(manifest) = superblock.manifest {
+        let (label, index) =
+            read_manifest(context.directory(), superblock.log_number, manifest).await?;
+        context.tables.replace(Tables::new(label, index, &context.cache));
+        free_unused_space(context);
+    }
+    let truncated =
+        context.pages.borrow().files.iter().position(|file| file.length < file.used.get_end());
+    if let Some(number) = truncated {
+        let name = build_file_id(FileKind::Index, number).to_file_name();
+        return Err(StoreError::Damaged(format!("{name} is missing or truncated")));
+    }
+    replay_log(context, superblock).await
+}
+
+fn forget_state(context: &Context) {
+    context.tables.replace(Tables::new(Default::default(), Default::default(), &context.cache));
+    context.log.take();
+    context.slots.take();
+    context.pages.take();
+    context.backlog.take();
+    context.metadata_files.take();
+    free_unused_space(context);
+}

@@ -1,0 +1,8 @@
+//! Allocation and release of slots and index pages.
+
+pub mod bitmap;
+pub mod monitor;
+pub mod pages;
+pub mod policy;
+pub mod release;
+pub mod slots;

@@ -1,0 +1,151 @@
+//! Decides when a store grows, which segment it refills, and which ones it empties or releases.
+
+use super::slots::{Segment, SlotAllocator};
+use crate::{FreeSpaceStrategy, StoreTuning};
+
+/// With the index, this keeps a store within 1.25 times its data.
+const MAX_OVERHEAD_PERCENT: u64 = 24;
+/// A segment with this share of free slots has runs long enough to prefer it to growth.
+const REUSE_PERMILLE: u32 = 750;
+
+fn to_permille(count: u32, segment: &Segment) -> u32 {
+    count * 1000 / segment.length.max(1)
+}
+
+fn get_free_permille(segment: &Segment) -> u32 {
+    to_permille(segment.length.saturating_sub(segment.get_busy_count()), segment)
+}
+
+fn get_spare_permille(segment: &Segment) -> u32 {
+    to_permille(segment.get_spare_count(), segment)
+}
+
+pub struct SpacePolicy<'a> {
+    slots: &'a SlotAllocator,
+    tuning: &'a StoreTuning,
+    /// The host is short of space, so the store keeps no spare slots for speed.
+    is_space_low: bool,
+    /// Totals of the segments that are not shared.
+    resident_count: u64,
+    live_count: u64,
+}
+
+impl<'a> SpacePolicy<'a> {
+    pub fn new(slots: &'a SlotAllocator, tuning: &'a StoreTuning, is_space_low: bool) -> Self {
+        let (mut resident_count, mut used_count) = (0, 0);
+        for segment in slots.segments.iter().filter(|segment| !segment.is_shared) {
+            resident_count += u64::from(segment.resident_count);
+            used_count += u64::from(segment.committed.used_count);
+        }
+        let live_count = used_count.saturating_sub(slots.delta_count);
+        Self { slots, tuning, is_space_low, resident_count, live_count }
+    }
+
+    /// The next segment to refill, or `None` to append.
+    pub fn select_segment(&self) -> Option<usize> {
+        let find_best = |get_permille: fn(&Segment) -> u32, min_permille| {
+            self.iter_segments()
+                .filter(|(number, segment)| segment.is_writable() && !self.slots.is_open(*number))
+                .map(|(number, segment)| (get_permille(segment), std::cmp::Reverse(number)))
+                .max()
+                .filter(|best| best.0 >= min_permille)
+                .map(|best| best.1.0)
+        };
+        let mut limit = self.get_growth_limit();
+        if self.tuning.free_space_strategy == FreeSpaceStrategy::Compact {
+            // Compaction needs room to copy into. Holes are filled only if it falls behind.
+            limit += self.tuning.spare_slots;
+        }
+        if self.is_space_low || self.resident_count >= limit {
+            return find_best(get_spare_permille, 10);
+        }
+        find_best(get_spare_permille, REUSE_PERMILLE)
+            .or_else(|| find_best(get_free_permille, REUSE_PERMILLE))
+    }
+
+    /// How many spare slots to give back to the host.
+    pub fn count_excess_slots(&self, is_idle: bool) -> u64 {
+        if is_idle && self.is_space_low {
+            return self.resident_count;
+        }
+        let reserve = if is_idle { 0 } else { 2 * self.tuning.spare_slots };
+        let min_deleted_count = if is_idle { 0 } else { self.tuning.min_segment_slots / 8 };
+        let deleted_count =
+            Some(self.slots.deleted_count).filter(|count| *count >= min_deleted_count.into());
+        let excess_count = self.resident_count.saturating_sub(self.get_idle_limit() + reserve);
+        excess_count.max(deleted_count.unwrap_or(0))
+    }
+
+    /// The segment whose spare slots are released with the fewest holes for each slot.
+    pub fn select_release(&self) -> Option<usize> {
+        self.iter_segments()
+            .filter(|(_, segment)| segment.is_writable() && segment.get_spare_count() > 0)
+            .max_by_key(|(_, segment)| get_spare_permille(segment))
+            .map(|(number, _)| number)
+    }
+
+    /// Mostly unused shared segments, whose space returns only when every store has unlinked them.
+    pub fn list_shared_victims(&self) -> Vec<usize> {
+        self.list_victims(|segment| {
+            segment.is_shared && segment.get_busy_count() <= segment.resident_count / 4
+        })
+    }
+
+    /// The segments that an idle store compacts.
+    pub fn list_idle_victims(&self) -> Vec<usize> {
+        self.list_victims(|segment| {
+            self.tuning.free_space_strategy != FreeSpaceStrategy::FillHoles
+                && !segment.is_shared
+                && get_free_permille(segment) >= 250
+        })
+    }
+
+    /// The sparsest segments, enough of them to make room for `needed_count` slots.
+    pub fn list_compaction_victims(&self, needed_count: u64) -> Vec<usize> {
+        if self.tuning.free_space_strategy != FreeSpaceStrategy::Compact {
+            return Vec::new();
+        }
+        let segments = &self.slots.segments;
+        let is_occupied =
+            |segment: &Segment| !segment.is_shared && get_free_permille(segment) < REUSE_PERMILLE;
+        let occupied = segments.iter().filter(|segment| is_occupied(segment));
+        let mut occupied_count: u64 = occupied.map(|segment| u64::from(segment.length)).sum();
+        let mut victims =
+            self.list_victims(|segment| is_occupied(segment) && get_free_permille(segment) >= 125);
+        victims.sort_by_key(|number| std::cmp::Reverse(get_free_permille(&segments[*number])));
+        victims.retain(|number| {
+            let is_needed = occupied_count + needed_count > self.get_growth_limit();
+            occupied_count -= u64::from(segments[*number].get_spare_count());
+            is_needed
+        });
+        victims
+    }
+
+    /// An evacuation merges the whole index, so it must gain more than a few slots.
+    fn list_victims(&self, is_victim: impl Fn(&Segment) -> bool) -> Vec<usize> {
+        let (mut victims, mut gained_count, mut busy_count) = (Vec::new(), 0, 0);
+        for (number, segment) in self.iter_segments() {
+            busy_count += u64::from(segment.get_busy_count());
+            if segment.get_busy_count() > 0 && !segment.is_unreadable && is_victim(segment) {
+                victims.push(number);
+                gained_count += u64::from(segment.get_spare_count());
+            }
+        }
+        if self.is_space_low || gained_count <= busy_count / 64 {
+            victims.clear();
+        }
+        victims
+    }
+
+    fn iter_segments(&self) -> impl Iterator<Item = (usize, &'a Segment)> {
+        self.slots.segments.iter().enumerate()
+    }
+
+    fn get_idle_limit(&self) -> u64 {
+        self.live_count + self.live_count * MAX_OVERHEAD_PERCENT / 100
+    }
+
+    fn get_growth_limit(&self) -> u64 {
+        self.get_idle_limit() + self.tuning.spare_slots.min(self.live_count)
+    }
+}

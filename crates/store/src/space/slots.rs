@@ -1,0 +1,262 @@
+//! The allocator of data slots.
+//!
+//! A slot is free if neither the committed index nor a memtable has it. The committed bitmaps are
+//! index objects, and only those of the next few segments are loaded, ahead of need. When none is
+//! loaded the allocator appends to a segment, so a write never waits.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use super::bitmap::Bitmap;
+use crate::context::Context;
+use crate::disk::FileInfo;
+use crate::envelope::Structure;
+use crate::index::SegmentUsage;
+use crate::index::object::{CachePolicy, read_objects};
+use crate::slot::{MAX_FILE_COUNT, MAX_FILE_SLOTS, SLOT_BYTES, Slot};
+use crate::{Result, StoreTuning};
+
+const MAX_OPEN_SEGMENTS: usize = 3;
+/// The segment numbers that are kept for the writes in flight once a store reports itself full.
+const RESERVED_SEGMENT_COUNT: usize = 512;
+
+/// The slots of a segment that were allocated for one memtable.
+#[derive(Default)]
+pub struct Allocations {
+    pub slots: Bitmap,
+    count: u32,
+}
+
+/// The memtable whose checkpoint records an allocation.
+#[derive(Clone, Copy)]
+pub enum Owner {
+    Active,
+    Frozen,
+}
+
+#[derive(Default)]
+pub struct Segment {
+    pub committed: SegmentUsage,
+    active: Allocations,
+    pub frozen: Allocations,
+    pub length: u32,
+    /// The slots that occupy host space. It is an estimate while punched holes are refilled.
+    pub resident_count: u32,
+    /// The file has other links, so it is read-only.
+    pub is_shared: bool,
+    /// A sweep is moving the segment's blocks to other segments.
+    pub is_evacuating: bool,
+    /// Holes are being punched, or the file is being removed.
+    pub is_releasing: bool,
+    /// An evacuation could not read a slot, so another one would not empty the segment either.
+    pub is_unreadable: bool,
+}
+
+impl Segment {
+    pub fn get_busy_count(&self) -> u32 {
+        self.committed.used_count + self.active.count + self.frozen.count
+    }
+
+    /// The free slots that occupy host space.
+    pub fn get_spare_count(&self) -> u32 {
+        self.resident_count.saturating_sub(self.get_busy_count())
+    }
+
+    pub fn is_writable(&self) -> bool {
+        !(self.is_shared || self.is_evacuating || self.is_releasing)
+    }
+
+    /// Adds the memtables' slots to `committed`, the segment's committed bitmap.
+    pub fn add_allocations(&self, mut committed: Bitmap) -> Bitmap {
+        committed.insert_all(&self.active.slots);
+        committed.insert_all(&self.frozen.slots);
+        committed
+    }
+}
+
+/// A segment whose free slots are being handed out in ascending order.
+struct OpenSegment {
+    number: usize,
+    busy: Bitmap,
+    remaining: Range<u32>,
+    free_count: u32,
+}
+
+#[derive(Default)]
+pub struct SlotAllocator {
+    pub segments: Vec<Segment>,
+    open: VecDeque<OpenSegment>,
+    /// No segment below this number can be appended to.
+    tail: usize,
+    /// The slots to allocate before the next search for a segment to open.
+    selection_countdown: u32,
+    file_count: usize,
+    pub resident_count: u64,
+    /// How many slots allocations have ever made resident.
+    pub growth_count: u64,
+    /// The committed slots that may have been replaced, by entries in delta runs.
+    pub delta_count: u64,
+    /// The slots freed by deletion, whose space goes back to the host.
+    pub deleted_count: u64,
+}
+
+impl SlotAllocator {
+    /// Returns the first and the number of at most `max_count` consecutive slots.
+    pub fn allocate_slots(
+        &mut self,
+        max_count: u32,
+        owner: Owner,
+        tuning: &StoreTuning,
+    ) -> (Slot, u32) {
+        let (number, offsets) =
+            self.take_gap(max_count).unwrap_or_else(|| self.find_tail(max_count, tuning));
+        let count = offsets.len() as u32;
+        self.mark_allocated(number, offsets.clone(), owner);
+        self.selection_countdown = self.selection_countdown.saturating_sub(count);
+        let segment = &mut self.segments[number];
+        let growth = count.min(segment.length - segment.resident_count);
+        segment.resident_count += growth;
+        self.resident_count += u64::from(growth);
+        self.growth_count += u64::from(growth);
+        (Slot::new(number, offsets.start), count)
+    }
+
+    pub fn mark_allocated(&mut self, number: usize, offsets: Range<u32>, owner: Owner) {
+        let segment = self.extend_segment(number, offsets.end);
+        let allocations = match owner {
+            Owner::Active => &mut segment.active,
+            Owner::Frozen => &mut segment.frozen,
+        };
+        allocations.count += offsets.len() as u32;
+        offsets.for_each(|offset| allocations.slots.insert(offset));
+    }
+
+    pub fn freeze_allocations(&mut self) {
+        for segment in self.segments.iter_mut().filter(|segment| segment.active.count > 0) {
+            segment.frozen = std::mem::take(&mut segment.active);
+        }
+    }
+
+    /// Frees the slots of segment `number` that neither `usage` nor the active memtable has.
+    pub fn commit_usage(&mut self, number: usize, usage: &SegmentUsage) {
+        let segment = self.extend_segment(number, usage.used_end);
+        segment.committed = usage.clone();
+        segment.frozen = Allocations::default();
+        self.selection_countdown = 0;
+    }
+
+    pub fn observe_file(&mut self, info: &FileInfo) {
+        let number = info.file.number as usize;
+        let to_slots = |bytes: u64| bytes.div_ceil(SLOT_BYTES).min(MAX_FILE_SLOTS.into()) as u32;
+        let segment = self.extend_segment(number, to_slots(info.size_bytes).max(1));
+        segment.is_shared = info.link_count > 1;
+        let resident_count =
+            to_slots(info.allocated_bytes).max(segment.get_busy_count()).min(segment.length);
+        self.set_resident_count(number, resident_count);
+    }
+
+    pub fn set_resident_count(&mut self, number: usize, resident_count: u32) {
+        self.resident_count -= u64::from(self.segments[number].resident_count);
+        self.resident_count += u64::from(resident_count);
+        self.segments[number].resident_count = resident_count;
+        self.tail = self.tail.min(number);
+    }
+
+    /// Forgets a segment whose file was removed.
+    pub fn reset_segment(&mut self, number: usize) {
+        self.set_resident_count(number, 0);
+        self.segments[number] = Segment::default();
+        self.file_count -= 1;
+    }
+
+    /// Whether nearly all slot addresses, about 15 TiB, are taken.
+    pub fn is_nearly_exhausted(&self) -> bool {
+        self.file_count + RESERVED_SEGMENT_COUNT >= MAX_FILE_COUNT
+    }
+
+    /// Whether the next request might find no slot address.
+    pub fn is_exhausted(&self) -> bool {
+        self.file_count + RESERVED_SEGMENT_COUNT / 2 >= MAX_FILE_COUNT
+    }
+
+    /// Whether to look for another segment to open. The search is linear, so it is rationed.
+    pub fn take_selection_turn(&mut self, tuning: &StoreTuning) -> bool {
+        if self.selection_countdown > 0 {
+            return false;
+        }
+        self.selection_countdown = tuning.min_segment_slots / 8;
+        let free_count: u32 = self.open.iter().map(|open| open.free_count).sum();
+        self.open.len() < MAX_OPEN_SEGMENTS && free_count < tuning.min_segment_slots / 4
+    }
+
+    pub fn is_open(&self, number: usize) -> bool {
+        self.open.iter().any(|open| open.number == number)
+    }
+
+    /// Stops allocating from the open segments that are no longer writable.
+    pub fn close_unwritable_segments(&mut self) {
+        self.open.retain(|open| self.segments[open.number].is_writable());
+        self.selection_countdown = 0;
+    }
+
+    fn open_segment(&mut self, number: usize, committed: Bitmap) {
+        let segment = &self.segments[number];
+        if segment.is_writable() {
+            let busy = segment.add_allocations(committed);
+            let free_count = segment.length - busy.count_members();
+            let remaining = 0..segment.length;
+            self.open.push_back(OpenSegment { number, busy, remaining, free_count });
+        }
+        self.selection_countdown = 0;
+    }
+
+    fn take_gap(&mut self, max_count: u32) -> Option<(usize, Range<u32>)> {
+        loop {
+            let open = self.open.front_mut()?;
+            if let Some(gap) = open.busy.find_gap(open.remaining.clone(), max_count) {
+                open.remaining.start = gap.end;
+                open.free_count -= gap.len() as u32;
+                return Some((open.number, gap));
+            }
+            self.open.pop_front();
+            self.selection_countdown = 0;
+        }
+    }
+
+    fn find_tail(&mut self, max_count: u32, tuning: &StoreTuning) -> (usize, Range<u32>) {
+        loop {
+            // Small stores get small segments, and large stores few files.
+            let number = self.tail;
+            let capacity = (tuning.min_segment_slots << (number / 16).min(13)).min(MAX_FILE_SLOTS);
+            let segment = self.extend_segment(number, 0);
+            if segment.is_writable() && segment.length < capacity {
+                return (number, segment.length..capacity.min(segment.length + max_count));
+            }
+            self.tail += 1;
+        }
+    }
+
+    fn extend_segment(&mut self, number: usize, length: u32) -> &mut Segment {
+        if number >= self.segments.len() {
+            self.segments.resize_with(number + 1, Segment::default);
+        }
+        let segment = &mut self.segments[number];
+        self.file_count += usize::from(segment.length == 0 && length > 0);
+        segment.length = segment.length.max(length);
+        segment
+    }
+}
+
+pub async fn read_bitmap(context: &Context, usage: &SegmentUsage) -> Result<Bitmap> {
+    let objects = usage.bitmap.iter().cloned();
+    let payloads = read_objects(context, Structure::SlotBitmap, objects, CachePolicy::Use).await?;
+    Ok(payloads.first().map_or_else(Bitmap::default, |payload| Bitmap::from_bytes(payload)))
+}
+
+/// Loads a segment's bitmap for the allocator. A checkpoint frees no slots meanwhile.
+pub async fn prefetch_segment(context: &Context, number: usize) -> Result<()> {
+    let usage = context.slots.borrow().segments[number].committed.clone();
+    let committed = read_bitmap(context, &usage).await?;
+    context.slots.borrow_mut().open_segment(number, committed);
+    Ok(())
+}

@@ -1,0 +1,133 @@
+//! The superblock: one sector, rewritten in place, that commits checkpoints and holds the durable
+//! marker. It is outside the log, so a truncated log cannot pass for a shorter one.
+
+use pipevol_protocol::{Checksum, ShardKey};
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::context::Context;
+use crate::directory::Directory;
+use crate::disk::{FileId, FileInfo, FileKind};
+use crate::envelope::{Structure, append_value, start_envelope};
+use crate::log::record::LogPosition;
+use crate::manifest::ManifestRef;
+
+pub const SUPERBLOCK_FILE: FileId = FileId { kind: FileKind::Manifest, number: 0 };
+/// A disk writes one sector atomically.
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Status {
+    /// The directory holds the remains of an unfinished clone or discard, and no store.
+    #[default]
+    Incomplete,
+    Complete,
+    /// Damage was found after the store had opened.
+    Damaged,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Superblock {
+    pub status: Status,
+    /// `None` until the first checkpoint.
+    pub manifest: Option<ManifestRef>,
+    /// The log that follows the manifest, and the checksum that its first record refers to.
+    pub log_number: u64,
+    pub log_checksum: Checksum,
+    /// The records below this position, and their data, are on stable storage.
+    pub durable_marker: LogPosition,
+}
+
+impl Superblock {
+    /// Returns `None` if the directory, whose listing is `files`, holds no store.
+    pub async fn read_from(
+        directory: Directory<'_>,
+        key: ShardKey,
+        files: &[FileInfo],
+    ) -> Result<Option<Self>> {
+        if files.is_empty() {
+            return Ok(None);
+        }
+        let bytes = directory.read_file(SUPERBLOCK_FILE, 0, SECTOR_BYTES).await?;
+        // The superblock is durable before any other file is created.
+        let is_only_file = files.iter().all(|info| info.file == SUPERBLOCK_FILE);
+        if is_only_file && bytes.iter().all(|byte| *byte == 0) {
+            return Ok(None);
+        }
+        let structure = Structure::Superblock;
+        let (mut payload, _) = structure.open_envelope(&bytes)?;
+        let (stored_key, superblock): (ShardKey, Self) = structure.take_value(&mut payload)?;
+        if stored_key != key {
+            return Err(structure.build_damage_error(&format!("belongs to {stored_key:?}")));
+        }
+        Ok((superblock.status != Status::Incomplete).then_some(superblock))
+    }
+
+    async fn write_to(self, directory: Directory<'_>, key: ShardKey) -> Result<()> {
+        let mut buffer = start_envelope(SECTOR_BYTES);
+        append_value(&mut buffer, &(key, self));
+        Structure::Superblock.seal_envelope(&mut buffer);
+        buffer.resize(SECTOR_BYTES, 0);
+        directory.write_file(SUPERBLOCK_FILE, buffer).await
+    }
+
+    /// Writes the superblock of a store that is not open.
+    pub async fn write_durably(self, directory: Directory<'_>, key: ShardKey) -> Result<()> {
+        self.write_to(directory, key).await?;
+        directory.sync_files(&[SUPERBLOCK_FILE]).await
+    }
+}
+
+/// Leaves only an `Incomplete` superblock in the directory whose listing is `files`.
+pub async fn clear_directory(
+    directory: Directory<'_>,
+    key: ShardKey,
+    files: &[FileInfo],
+) -> Result<()> {
+    Superblock::default().write_durably(directory, key).await?;
+    let others = files.iter().map(|info| info.file).filter(|file| *file != SUPERBLOCK_FILE);
+    directory.remove_files(&others.collect::<Vec<_>>()).await
+}
+
+/// The superblock of an open store. Tasks change `current`, and take turns to write it.
+#[derive(Default)]
+pub struct SuperblockWriter {
+    pub current: Superblock,
+    written: Superblock,
+    synced: Superblock,
+    is_locked: bool,
+}
+
+impl SuperblockWriter {
+    pub fn needs_write(&self) -> bool {
+        self.current.durable_marker != self.written.durable_marker
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Persistence {
+    Written,
+    Synced,
+}
+
+pub async fn save_superblock(context: &Context, persistence: Persistence) -> Result<()> {
+    let writer = &context.superblock;
+    context.scheduler.wait_until(|| !writer.borrow().is_locked).await;
+    writer.borrow_mut().is_locked = true;
+    let SuperblockWriter { current, written, synced, .. } = *writer.borrow();
+    let result = async {
+        if current != written {
+            current.write_to(context.directory(), context.key).await?;
+            writer.borrow_mut().written = current;
+        }
+        if current != synced && persistence == Persistence::Synced {
+            context.directory().sync_files(&[SUPERBLOCK_FILE]).await?;
+            writer.borrow_mut().synced = current;
+        }
+        Ok(())
+    }
+    .await;
+    writer.borrow_mut().is_locked = false;
+    context.scheduler.notify_change();
+    result
+}

@@ -1,0 +1,192 @@
+//! The logical state of a store, and the effect of each log operation on it. Requests and recovery
+//! both go through [`Tables::apply_operation`].
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use pipevol_protocol::{Catalog, Checksum, Generation, Sequence};
+use smallvec::SmallVec;
+
+use crate::StoreTuning;
+use crate::cache::{CacheClient, Reservation};
+use crate::index::entry::Entry;
+use crate::index::memtable::{Memtable, MemtableCut, SweepScope};
+use crate::index::visibility::Visibility;
+use crate::index::{BLOCK_LIMIT, Block, Index};
+use crate::log::record::LogOperation;
+use crate::manifest::Label;
+use crate::slot::Slot;
+
+const ENTRY_COST_NS: usize = 100;
+const CATALOG_COST_NS: usize = 10_000;
+
+/// A memtable that a checkpoint is merging, with the state at its end.
+#[derive(Clone)]
+pub struct FrozenState {
+    pub memtable: Rc<RefCell<Memtable>>,
+    pub label: Label,
+    pub visibility: Rc<Visibility>,
+    pub next_log_number: u64,
+    pub log_checksum: Checksum,
+}
+
+pub struct Tables {
+    pub label: Label,
+    pub visibility: Rc<Visibility>,
+    pub index: Rc<Index>,
+    /// The slots that `index` refers to.
+    pub indexed_blocks: u64,
+    pub frozen: Option<FrozenState>,
+    pub active: Rc<RefCell<Memtable>>,
+    reservation: Reservation,
+}
+
+impl Tables {
+    pub fn new(label: Label, index: Index, cache: &CacheClient) -> Self {
+        let mut tables = Self {
+            visibility: Rc::new(Visibility::new(label.state.catalog.clone())),
+            label,
+            index: Rc::default(),
+            indexed_blocks: 0,
+            frozen: None,
+            active: Rc::new(RefCell::new(Memtable::new(cache.create_reservation()))),
+            reservation: cache.create_reservation(),
+        };
+        tables.replace_index(index);
+        tables
+    }
+
+    /// Installs the result of a checkpoint, and returns the previous index.
+    pub fn replace_index(&mut self, index: Index) -> Rc<Index> {
+        // The allocators and the next checkpoint keep tables of about the same size.
+        self.reservation.set_size(3 * index.estimate_memory_bytes());
+        self.indexed_blocks = index.segments.iter().map(|usage| u64::from(usage.used_count)).sum();
+        self.frozen = None;
+        std::mem::replace(&mut self.index, Rc::new(index))
+    }
+
+    pub fn freeze_memtable(
+        &mut self,
+        next_log_number: u64,
+        log_checksum: Checksum,
+        cache: &CacheClient,
+    ) {
+        let empty = Rc::new(RefCell::new(Memtable::new(cache.create_reservation())));
+        self.frozen = Some(FrozenState {
+            memtable: std::mem::replace(&mut self.active, empty),
+            label: self.label.clone(),
+            visibility: self.visibility.clone(),
+            next_log_number,
+            log_checksum,
+        });
+    }
+
+    /// From oldest to newest.
+    pub fn cut_memtables(&self) -> SmallVec<[MemtableCut; 2]> {
+        let frozen = self.frozen.iter().map(|frozen| &frozen.memtable);
+        frozen.chain([&self.active]).map(MemtableCut::new).collect()
+    }
+
+    /// Returns the estimated time that it took.
+    pub fn apply_operation(&mut self, operation: &LogOperation, tuning: &StoreTuning) -> usize {
+        let generation = self.label.state.catalog.head;
+        let active = self.active.clone();
+        let memtable = &mut *active.borrow_mut();
+        let (initial_entry_count, mut cost_ns) = (memtable.get_entry_count(), ENTRY_COST_NS);
+        match operation {
+            LogOperation::Write { first_block, locations } => {
+                let stamp = self.advance_sequence();
+                for (block, &location) in (*first_block..).zip(locations) {
+                    memtable.insert_entry(Entry { block, generation, location }, stamp);
+                }
+            }
+            LogOperation::Trim(range) => {
+                let stamp = self.advance_sequence();
+                memtable.trimmed_blocks += range.len() as u64;
+                if range.len() > tuning.short_trim_blocks as usize {
+                    memtable.trim_range(range.clone(), generation, stamp);
+                } else {
+                    for block in range.clone() {
+                        memtable.insert_entry(Entry::new_zero(block, generation), stamp);
+                    }
+                }
+            }
+            LogOperation::ChangeCatalog(change) => {
+                let sequence = self.advance_sequence();
+                self.label.state.catalog.apply_change(*change, sequence);
+                self.update_visibility(memtable);
+                cost_ns = CATALOG_COST_NS;
+            }
+            LogOperation::Repair { ranges, entries } => {
+                self.apply_repair(memtable, ranges, entries)
+            }
+            LogOperation::Reset(state) => {
+                self.label.state = (**state).clone();
+                let previous = self.update_visibility(memtable);
+                // Whether a version is collected yet must not be observable. Any that the new
+                // catalog could expose, now or when its head advances, is dropped at this point.
+                if !only_hides_versions(&previous.catalog, &state.catalog) {
+                    memtable.prune_range(0..BLOCK_LIMIT, previous);
+                    memtable.prune_range(0..BLOCK_LIMIT, self.visibility.clone());
+                }
+                cost_ns = CATALOG_COST_NS;
+            }
+            LogOperation::SetLineage(lineage) => self.label.state.lineage = (**lineage).clone(),
+            LogOperation::SetFence(fence) => self.label.fence = **fence,
+            LogOperation::Open | LogOperation::Padding | LogOperation::SwitchLog => {}
+        }
+        memtable.update_reservation();
+        cost_ns.max((memtable.get_entry_count() - initial_entry_count) as usize * ENTRY_COST_NS)
+    }
+
+    fn apply_repair(&self, memtable: &mut Memtable, ranges: &[Range<Block>], entries: &[Entry]) {
+        let (stamp, head) = (self.label.state.position.sequence, self.label.state.catalog.head);
+        // A removal, or a new ancestor, could make an uncollected version canonical again.
+        let blocks = (entries.iter())
+            .filter(|entry| entry.generation != head || entry.location.slot == Slot::ABSENT)
+            .map(|entry| entry.block);
+        if let (Some(first), Some(last)) = (blocks.clone().min(), blocks.max()) {
+            memtable.prune_range(first..last + 1, self.visibility.clone());
+        }
+        for entry in entries {
+            memtable.trimmed_blocks += u64::from(!entry.location.slot.has_data());
+            memtable.insert_entry(*entry, stamp);
+        }
+        ranges.iter().for_each(|range| memtable.stamp_range(range.clone(), stamp));
+    }
+
+    fn advance_sequence(&mut self) -> Sequence {
+        let sequence = &mut self.label.state.position.sequence;
+        *sequence = sequence.successor();
+        *sequence
+    }
+
+    /// Follows a change of the catalog, and asks for a sweep if a view is gone. Returns the
+    /// previous visibility.
+    fn update_visibility(&mut self, memtable: &mut Memtable) -> Rc<Visibility> {
+        let catalog = &self.label.state.catalog;
+        let previous =
+            std::mem::replace(&mut self.visibility, Rc::new(Visibility::new(catalog.clone())));
+        for view in previous.catalog.iter_views().filter(|view| !has_snapshot(catalog, *view)) {
+            let scope = match catalog.is_ancestor(view, catalog.head) {
+                true if view == previous.catalog.head => None,
+                true => Some(SweepScope::MultiVersion),
+                false => Some(SweepScope::All),
+            };
+            memtable.sweep = memtable.sweep.max(scope);
+        }
+        previous
+    }
+}
+
+fn has_snapshot(catalog: &Catalog, generation: Generation) -> bool {
+    catalog.snapshots.binary_search_by_key(&generation, |snapshot| snapshot.1).is_ok()
+}
+
+/// Whether every view of `next` sees the same existing versions as some view of `previous`.
+fn only_hides_versions(previous: &Catalog, next: &Catalog) -> bool {
+    next.branches == previous.branches
+        && next.head >= previous.head
+        && next.iter_views().all(|view| view >= previous.head || has_snapshot(previous, view))
+}

@@ -1,0 +1,60 @@
+//! The futures that a store polls. See [`crate::scheduler`].
+
+use std::pin::Pin;
+use std::task::{self, Poll, Waker};
+
+use pipevol_protocol::{StoreError, StoreReply, Tag};
+
+use crate::Result;
+use crate::context::{Context, Job};
+use crate::scheduler::TaskId;
+
+pub enum Outcome {
+    Opened,
+    Reply(Tag, StoreReply),
+    Finished(Job),
+    DamageRecorded(StoreError),
+}
+
+type Task = Pin<Box<dyn Future<Output = Result<Outcome>>>>;
+
+#[derive(Default)]
+pub struct Tasks {
+    tasks: Vec<Option<Task>>,
+    free_ids: Vec<TaskId>,
+}
+
+impl Tasks {
+    pub fn len(&self) -> usize {
+        self.tasks.len() - self.free_ids.len()
+    }
+
+    pub fn spawn_task(
+        &mut self,
+        context: &Context,
+        task: impl Future<Output = Result<Outcome>> + 'static,
+    ) {
+        let id = self.free_ids.pop().unwrap_or_else(|| {
+            self.tasks.push(None);
+            TaskId(self.tasks.len() - 1)
+        });
+        self.tasks[id.0] = Some(Box::pin(task));
+        context.scheduler.wake_task(id);
+    }
+
+    /// Polls the ready tasks until one ends. Returns `None` when no task is ready.
+    pub fn poll_outcome(&mut self, context: &Context) -> Option<Result<Outcome>> {
+        loop {
+            let id = context.scheduler.select_task()?;
+            let Some(task) = &mut self.tasks[id.0] else { continue };
+            if let Poll::Ready(result) =
+                task.as_mut().poll(&mut task::Context::from_waker(Waker::noop()))
+            {
+                self.tasks[id.0] = None;
+                self.free_ids.push(id);
+                context.scheduler.notify_change();
+                return Some(result);
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Connects one store to an in-memory disk and a virtual clock.
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+use std::time::Instant;
+
+use pipevol_protocol::*;
+
+use crate::disk::{DiskOperation, DiskOutput, FileId, FileKind};
+use crate::memory_disk::{MemoryDisk, PendingRequest};
+use crate::{IndexCache, Result, Store, StoreEvent, StoreOptions, StoreTuning};
+
+pub const KEY: ShardKey = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
+pub const ALL_BLOCKS: BlockRange = 0..MAX_VOLUME_BYTES / BLOCK_SIZE as u64;
+pub const TAG: Tag = Tag(0);
+
+/// One of 509 blocks, in each of which every sector differs from that of the others.
+pub fn get_block(value: u64) -> BlockData {
+    static BLOCKS: LazyLock<Vec<BlockData>> = LazyLock::new(|| {
+        let build = |value: u64| BlockData::new(value.to_le_bytes().repeat(BLOCK_SIZE / 8).into());
+        (1..=509).map(build).collect()
+    });
+    BLOCKS[value as usize % BLOCKS.len()].clone()
+}
+
+pub fn build_write(block: BlockIndex, value: u64) -> Mutation {
+    Mutation::Write { first_block: block, data: get_block(value) }
+}
+
+pub fn build_options(tuning: StoreTuning, budget_bytes: u64) -> StoreOptions {
+    let cache = IndexCache::new(budget_bytes);
+    StoreOptions { key: KEY, tuning, cache, discards_damaged: false, random_seed: 7 }
+}
+
+/// One content for each block of `runs`, or `None` for one that is absent or corrupt.
+pub fn list_contents(runs: &[BlockRun]) -> Vec<Option<Content>> {
+    let list_run = |run: &BlockRun| match run {
+        BlockRun::Data(data) => (0..data.checksums.len())
+            .map(|index| data.slice_block(index))
+            .map(|block| block.is_intact().then_some(Content::Data(block.checksums[0])))
+            .collect(),
+        BlockRun::Zero(count) => vec![Some(Content::Zero); *count as usize],
+        BlockRun::Lost(count) => vec![Some(Content::Lost); *count as usize],
+        BlockRun::Absent(count) => vec![None; *count as usize],
+    };
+    runs.iter().flat_map(list_run).collect()
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct IoCounts {
+    pub read_count: u64,
+    pub read_bytes: u64,
+    pub write_count: u64,
+    pub written_bytes: u64,
+}
+
+pub struct Driver {
+    pub disk: MemoryDisk,
+    pub store: Store,
+    pub options: StoreOptions,
+    pub now: Instant,
+    pub pending: Vec<PendingRequest>,
+    pub events: VecDeque<StoreEvent>,
+    /// Selects the requests that `complete_requests` leaves pending.
+    pub is_stalled: fn(&DiskOperation) -> bool,
+    /// Indexed by [`FileKind`].
+    pub io_counts: [IoCounts; 4],
+}
+
+impl Driver {
+    /// Starts recovery, and executes none of its requests.
+    pub fn new(disk: MemoryDisk, options: StoreOptions) -> Self {
+        let (now, (pending, events, io_counts)) = (Instant::now(), Default::default());
+        let store = Store::open(options.clone(), now);
+        Self { disk, store, options, now, pending, events, is_stalled: |_| false, io_counts }
+    }
+
+    pub fn open(disk: MemoryDisk, options: StoreOptions) -> Result<Self> {
+        let mut driver = Self::new(disk, options);
+        driver.complete_requests();
+        match driver.events.pop_front() {
+            Some(StoreEvent::Opened) => Ok(driver),
+            Some(StoreEvent::Failed(error)) => Err(error),
+            other => panic!("recovery ended with {other:?}"),
+        }
+    }
+
+    pub fn collect_outputs(&mut self) {
+        while let Some(request) = self.store.poll_disk_request(self.now) {
+            self.pending.push(self.disk.start_request(KEY.shard, request));
+        }
+        self.events.extend(std::iter::from_fn(|| self.store.poll_event()));
+    }
+
+    pub fn complete_request(&mut self, request: PendingRequest) {
+        let (id, mut read_kind) = (request.id, None);
+        match &request.operation {
+            DiskOperation::Read { file, .. } => read_kind = Some(file.kind),
+            DiskOperation::Write { file, buffers, .. } => {
+                let counts = &mut self.io_counts[file.kind as usize];
+                counts.write_count += 1;
+                counts.written_bytes += buffers.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
+            }
+            _ => {}
+        }
+        let result = self.disk.complete_request(request);
+        if let (Some(kind), Ok(DiskOutput::Data(bytes))) = (read_kind, &result) {
+            self.io_counts[kind as usize].read_count += 1;
+            self.io_counts[kind as usize].read_bytes += bytes.len() as u64;
+        }
+        self.store.handle_disk_completion(self.now, id, result);
+    }
+
+    /// Advances the clock to the store's timeout. Returns false if it has none.
+    pub fn fire_timeout(&mut self) -> bool {
+        let Some(timeout) = self.store.poll_timeout() else { return false };
+        self.now = self.now.max(timeout);
+        self.store.handle_timeout(self.now);
+        true
+    }
+
+    /// Does all the work that needs no time to pass.
+    pub fn complete_requests(&mut self) {
+        loop {
+            self.collect_outputs();
+            let is_stalled = self.is_stalled;
+            let ready: Vec<_> =
+                self.pending.extract_if(.., |request| !is_stalled(&request.operation)).collect();
+            if self.store.poll_timeout().is_some_and(|timeout| timeout <= self.now) {
+                self.fire_timeout();
+            } else if ready.is_empty() {
+                return;
+            }
+            ready.into_iter().for_each(|request| self.complete_request(request));
+        }
+    }
+
+    pub fn wait_until_idle(&mut self) {
+        self.complete_requests();
+        while self.fire_timeout() {
+            self.complete_requests();
+        }
+    }
+
+    /// Returns the last reply that has arrived, if any.
+    pub fn send_request(&mut self, request: StoreRequest) -> Result<Option<StoreReply>> {
+        self.store.handle_request(self.now, request);
+        self.take_reply()
+    }
+
+    pub fn take_reply(&mut self) -> Result<Option<StoreReply>> {
+        self.complete_requests();
+        self.events.drain(..).try_fold(None, |last, event| match event {
+            StoreEvent::Response(StoreResponse::Reply { reply, .. }) => Ok(Some(reply)),
+            StoreEvent::Failed(error) => Err(error),
+            _ => Ok(last),
+        })
+    }
+
+    pub fn apply_mutations(&mut self, mutations: impl IntoIterator<Item = Mutation>) {
+        let first_sequence = self.store.get_state().position.sequence.successor();
+        let mutations = mutations.into_iter().collect();
+        self.send_request(StoreRequest::Mutate { first_sequence, mutations }).unwrap();
+    }
+
+    /// Verifies the data too.
+    pub fn scan_all(&mut self) -> Result<Vec<ScanEntry>> {
+        let (mut all, mut range) = (Vec::new(), ALL_BLOCKS);
+        while !range.is_empty() {
+            let (ranges, limit) = (vec![range.clone()], MAX_LIST_LENGTH);
+            let request = StoreRequest::Scan { tag: TAG, ranges, limit, verifies_data: true };
+            let Some(StoreReply::Entries { entries, end }) = self.send_request(request)? else {
+                panic!("the scan was not answered");
+            };
+            all.extend(entries);
+            range.start = end;
+        }
+        Ok(all)
+    }
+
+    pub fn list_files(&self, kind: FileKind) -> Vec<FileId> {
+        let files = self.disk.list_files(self.options.key).into_iter().map(|info| info.file);
+        files.filter(|file| file.kind == kind).collect()
+    }
+}

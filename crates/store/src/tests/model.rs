@@ -1,0 +1,195 @@
+//! The store's contract, written as directly as possible.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pipevol_protocol::*;
+
+use super::driver::list_contents;
+
+#[derive(Clone, Debug, Default)]
+pub struct Model {
+    pub state: ShardState,
+    pub fence: Fence,
+    /// Only the canonical versions.
+    pub versions: BTreeMap<VersionKey, Content>,
+    /// The latest stamp of each changed block, and of the ends of each changed range.
+    pub stamps: BTreeMap<BlockIndex, Sequence>,
+}
+
+fn to_keys(range: &BlockRange) -> std::ops::Range<VersionKey> {
+    let to_key = |block| VersionKey { block, generation: Generation(0) };
+    to_key(range.start)..to_key(range.end)
+}
+
+impl Model {
+    pub fn apply_mutation(&mut self, mutation: &Mutation) {
+        self.state.position.sequence.0 += 1;
+        let generation = self.state.catalog.head;
+        let to_key = |block| VersionKey { block, generation };
+        match mutation {
+            Mutation::Write { first_block, data } => {
+                self.set_versions(to_key(*first_block), &BlockRun::Data(data.clone()));
+                return self.drop_hidden_versions(*first_block..first_block + data.block_count());
+            }
+            Mutation::MarkLost(range) => {
+                self.set_versions(
+                    to_key(range.start),
+                    &BlockRun::Lost(range.clone().count() as u32),
+                );
+            }
+            Mutation::Trim(range) => {
+                for block in self.list_blocks(range) {
+                    self.set_versions(to_key(block), &BlockRun::Zero(1));
+                }
+                self.stamp_range(range);
+            }
+            Mutation::ChangeCatalog(change) => {
+                self.state.catalog.apply_change(*change, self.state.position.sequence);
+            }
+        }
+        self.drop_hidden_versions(0..u64::MAX);
+    }
+
+    /// Applies a request other than `Mutate`. Returns whether it changes a store.
+    pub fn apply_request(&mut self, request: &StoreRequest) -> bool {
+        match request {
+            StoreRequest::Repair { ranges, versions, .. } => {
+                versions.iter().for_each(|(key, run)| self.set_versions(*key, run));
+                ranges.iter().for_each(|range| self.stamp_range(range));
+            }
+            StoreRequest::Reset(state) => self.state = (**state).clone(),
+            StoreRequest::SetLineage(lineage) => self.state.lineage = lineage.clone(),
+            StoreRequest::SetFence(fence) => self.fence = *fence,
+            _ => return false,
+        }
+        self.drop_hidden_versions(0..u64::MAX);
+        true
+    }
+
+    pub fn derive_clone(&self, snapshot: SnapshotId) -> Self {
+        let mut clone = Self { versions: self.versions.clone(), ..Self::default() };
+        clone.state.position.sequence = self.state.position.sequence;
+        clone.state.catalog = self.state.catalog.derive_clone(snapshot).unwrap();
+        clone.drop_hidden_versions(0..u64::MAX);
+        clone
+    }
+
+    /// Whether `reply` is a right answer to `request`.
+    pub fn allows_reply(&self, request: &StoreRequest, reply: &StoreReply) -> bool {
+        match (request, reply) {
+            (StoreRequest::Read { view, range, .. }, StoreReply::Blocks(runs)) => {
+                range.clone().map(|block| self.read_block(*view, block)).eq(list_contents(runs))
+            }
+            (StoreRequest::ReadVersions { keys, .. }, StoreReply::Blocks(runs)) => {
+                keys.iter().map(|key| self.versions.get(key).copied()).eq(list_contents(runs))
+            }
+            (
+                StoreRequest::ListAllocated { view, range, .. },
+                StoreReply::Ranges { ranges, end },
+            ) => {
+                let mut blocks = self.list_blocks(range);
+                blocks.retain(|block| self.read_block(*view, *block) != Some(Content::Zero));
+                let is_exact = match self.state.catalog.get_generation(*view) {
+                    Some(_) => blocks.into_iter().eq(ranges.iter().cloned().flatten()),
+                    None => ranges == std::slice::from_ref(range),
+                };
+                is_exact && *end == range.end
+            }
+            (
+                StoreRequest::ListChanged { since, range, .. },
+                StoreReply::Ranges { ranges, end },
+            ) => {
+                let mut changed = self.stamps.range(range.clone()).filter(|stamp| stamp.1 > since);
+                changed.all(|(block, _)| ranges.iter().any(|listed| listed.contains(block)))
+                    && ranges.is_sorted_by(|listed, next| listed.end <= next.start)
+                    && ranges
+                        .iter()
+                        .all(|listed| range.start <= listed.start && listed.end <= range.end)
+                    && *end == range.end
+            }
+            (StoreRequest::Scan { ranges, limit, .. }, reply) => {
+                *reply == self.scan(ranges, *limit)
+            }
+            (StoreRequest::GetUsage { .. }, StoreReply::Usage(usage)) => {
+                let snapshots = self.state.catalog.snapshots.iter();
+                snapshots.map(|(id, _)| (*id, self.measure_usage(*id))).eq(usage.iter().copied())
+            }
+            (
+                StoreRequest::SyncAll { .. }
+                | StoreRequest::Repair { .. }
+                | StoreRequest::Clone { .. },
+                StoreReply::Done,
+            ) => true,
+            _ => false,
+        }
+    }
+
+    pub fn list_entries(&self, range: &BlockRange) -> impl Iterator<Item = ScanEntry> + use<'_> {
+        let versions = self.versions.range(to_keys(range));
+        versions.map(|(&key, &content)| ScanEntry { key, content, is_corrupt: false })
+    }
+
+    fn scan(&self, ranges: &[BlockRange], limit: u32) -> StoreReply {
+        let mut entries: Vec<_> =
+            ranges.iter().flat_map(|range| self.list_entries(range)).collect();
+        let last = entries.get(limit as usize - 1);
+        let end = last.map_or(ranges[ranges.len() - 1].end, |entry| entry.key.block + 1);
+        entries.retain(|entry| entry.key.block < end);
+        StoreReply::Entries { entries, end }
+    }
+
+    fn measure_usage(&self, snapshot: SnapshotId) -> u64 {
+        let count_data = |model: &Self| {
+            model.versions.values().filter(|content| matches!(content, Content::Data(_))).count()
+        };
+        let mut without = self.clone();
+        without.apply_mutation(&Mutation::ChangeCatalog(CatalogChange::DeleteSnapshot(snapshot)));
+        ((count_data(self) - count_data(&without)) * BLOCK_SIZE) as u64
+    }
+
+    fn read_block(&self, view: View, block: BlockIndex) -> Option<Content> {
+        let key = self.find_visible(block, self.state.catalog.get_generation(view)?);
+        Some(key.map_or(Content::Zero, |key| self.versions[&key]))
+    }
+
+    fn find_visible(&self, block: BlockIndex, view: Generation) -> Option<VersionKey> {
+        let mut keys = self.versions.range(to_keys(&(block..block + 1))).map(|version| *version.0);
+        keys.rfind(|key| self.state.catalog.is_ancestor(key.generation, view))
+    }
+
+    fn list_blocks(&self, range: &BlockRange) -> BTreeSet<BlockIndex> {
+        self.list_entries(range).map(|entry| entry.key.block).collect()
+    }
+
+    fn set_versions(&mut self, first: VersionKey, run: &BlockRun) {
+        for (block, content) in (first.block..).zip(list_contents(std::slice::from_ref(run))) {
+            let key = VersionKey { block, ..first };
+            self.versions.remove(&key);
+            self.versions.extend(content.map(|content| (key, content)));
+            self.stamp_range(&(block..block + 1));
+        }
+    }
+
+    fn stamp_range(&mut self, range: &BlockRange) {
+        self.stamps.extend(
+            [range.start, range.end - 1].map(|block| (block, self.state.position.sequence)),
+        );
+    }
+
+    fn drop_hidden_versions(&mut self, range: BlockRange) {
+        let catalog = &self.state.catalog;
+        for block in self.list_blocks(&range) {
+            let seen: Vec<_> =
+                (catalog.iter_views().filter_map(|view| self.find_visible(block, view)))
+                    .map(|key| (key.generation, self.versions[&key]))
+                    .collect();
+            let is_hidden = |key: &VersionKey, content: &mut Content| {
+                let is_content_ancestor = |(generation, content): &(Generation, Content)| {
+                    *content != Content::Zero && catalog.is_ancestor(*generation, key.generation)
+                };
+                !seen.contains(&(key.generation, *content)) || !seen.iter().any(is_content_ancestor)
+            };
+            self.versions.extract_if(to_keys(&(block..block + 1)), is_hidden).for_each(drop);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Sizes and intervals that trade speed against space and memory. None of them is part of the
+//! format, so a store can be opened with other values than it was written with.
+
+use std::time::Duration;
+
+/// How a store at its space limit finds free slots. `journal/free-space.md` compares them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FreeSpaceStrategy {
+    /// Writes into the free slots of used segments. It copies nothing, and its runs are short.
+    #[default]
+    FillHoles,
+    /// Empties segments under load, which lengthens the runs. Off by default, because it copies
+    /// several blocks for each one written. Use it where small writes are far dearer than reads.
+    Compact,
+    /// Fills holes under load and empties sparse segments when idle, so that a burst finds long
+    /// runs. Off by default, because it gains nothing under sustained load. Use it for bursts.
+    Adaptive,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoreTuning {
+    pub free_space_strategy: FreeSpaceStrategy,
+    /// Slots that a busy store may occupy beyond 1.24 times its data, for longer runs.
+    pub spare_slots: u64,
+    /// A store is full when the host has less than this, plus the size of the index, available.
+    pub full_reserve_bytes: u64,
+    /// The capacity of the first segments. It doubles after every 16 segments.
+    pub(crate) min_segment_slots: u32,
+    pub(crate) index_file_pages: u32,
+    /// A checkpoint starts at an eighth of the store's block count, within these bounds.
+    pub(crate) memtable_entries: (u64, u64),
+    pub(crate) memtable_range_count: usize,
+    pub(crate) log_bytes: u64,
+    /// A trim up to this length becomes one entry per block, and forces no merge.
+    pub(crate) short_trim_blocks: u32,
+    pub(crate) page_entries: usize,
+    pub(crate) partition_pages: usize,
+    /// Deltas merge into their base before they reach its size divided by this.
+    pub(crate) delta_divisor: u64,
+    /// The most pages of one run that a merge or a listing processes in one step.
+    pub(crate) window_pages: usize,
+    /// The most partitions that one checkpoint merges for a sweep.
+    pub(crate) sweep_partitions: usize,
+    /// The estimated background work between two calls of `handle_timeout`.
+    pub(crate) slice_ns: usize,
+    /// A store syncs unprompted after this many blocks or this delay.
+    pub(crate) sync_blocks: u64,
+    pub(crate) sync_delay: Duration,
+    /// How often a busy store looks for space to release.
+    pub(crate) review_interval: Duration,
+    pub(crate) idle_delay: Duration,
+}
+
+impl Default for StoreTuning {
+    fn default() -> Self {
+        Self {
+            free_space_strategy: FreeSpaceStrategy::default(),
+            spare_slots: 65_536,
+            full_reserve_bytes: 96 << 20,
+            min_segment_slots: 8192,
+            index_file_pages: 16_384,
+            memtable_entries: (4096, 262_144),
+            memtable_range_count: 1024,
+            log_bytes: 16 << 20,
+            short_trim_blocks: 255,
+            page_entries: crate::index::page::MAX_PAGE_ENTRIES,
+            partition_pages: 252,
+            delta_divisor: 9,
+            window_pages: 16,
+            sweep_partitions: 64,
+            slice_ns: 100_000,
+            sync_blocks: 8192,
+            sync_delay: Duration::from_secs(1),
+            review_interval: Duration::from_secs(2),
+            idle_delay: Duration::from_secs(8),
+        }
+    }
+}
+
+impl StoreTuning {
+    /// Makes checkpoints, merges, splits and slot reuse happen within tens of writes.
+    pub fn tiny() -> Self {
+        Self {
+            free_space_strategy: FreeSpaceStrategy::default(),
+            spare_slots: 16,
+            full_reserve_bytes: 2 << 20,
+            min_segment_slots: 16,
+            index_file_pages: 32,
+            memtable_entries: (16, 256),
+            memtable_range_count: 8,
+            log_bytes: 16 << 10,
+            short_trim_blocks: 3,
+            page_entries: 8,
+            partition_pages: 8,
+            delta_divisor: 1,
+            window_pages: 2,
+            sweep_partitions: 2,
+            slice_ns: 20_000,
+            sync_blocks: 48,
+            sync_delay: Duration::from_millis(200),
+            review_interval: Duration::from_millis(400),
+            idle_delay: Duration::from_secs(1),
+        }
+    }
+
+    #[must_use]
+    pub fn with_strategy(self, free_space_strategy: FreeSpaceStrategy) -> Self {
+        Self { free_space_strategy, ..self }
+    }
+}
