@@ -30,8 +30,8 @@ impl Client {
         Ok(Self { transport, completion_timeout: DEFAULT_COMPLETION_TIMEOUT })
     }
 
-    /// Sets how long a call waits for an accepted request before it fails with
-    /// [`ErrorCode::Pending`]. The request then continues in the cluster.
+    /// Sets how long a call waits before it fails with [`ErrorCode::Pending`]. A request that the
+    /// manager has recorded by then continues in the cluster.
     #[must_use]
     pub fn with_completion_timeout(self, completion_timeout: Duration) -> Self {
         Self { completion_timeout, ..self }

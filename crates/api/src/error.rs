@@ -19,7 +19,7 @@ pub enum ErrorCode {
     PlacementRefused,
     /// The node must register with this manager first.
     NotRegistered,
-    /// The request is accepted and not complete. Repeat it with the same request id to keep waiting.
+    /// The request is not complete. Repeat it with the same request id to keep waiting.
     Pending,
     /// No manager can answer now. The request may or may not have taken effect.
     Unavailable,

@@ -146,8 +146,10 @@ impl Manager {
                 self.nodes.insert(record.name.clone(), Node::new(record, now));
             }
             Record::Disk(record) => {
-                self.get_node_mut(&record.node).disks.insert(record.id);
-                self.disks.insert(record.id, Disk::new(record));
+                let id = record.id;
+                self.get_node_mut(&record.node).disks.insert(id);
+                self.disks.insert(id, Disk::new(record));
+                self.rank_disk(id);
             }
             Record::Volume(record) => self.insert_volume(now, *record),
             Record::Tombstone(record) => {

@@ -23,6 +23,13 @@ pub(super) struct DiskRank {
     tie_breaker: u64,
 }
 
+/// Hashes of a disk's labels. A refused placement compares them for every disk of the cluster.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DomainHashes {
+    host: Checksum,
+    rack: Option<Checksum>,
+}
+
 impl Disk {
     /// The most that one replica of `size_bytes` adds to the load, which is when it is full.
     pub fn get_max_replica_load(&self, size_bytes: u64) -> u64 {
@@ -50,11 +57,18 @@ impl Disk {
 }
 
 impl Manager {
-    /// Updates the disk's entry in `disks_by_load`.
+    /// Updates the disk's failure domains and its entry in `disks_by_load`.
     pub(super) fn rank_disk(&mut self, id: DiskId) {
-        let accepts_volumes = self.get_disk_node(id).accepts_volumes();
+        let node = self.get_disk_node(id);
+        let (accepts_volumes, labels) = (node.accepts_volumes(), &node.record.registration);
+        let hash_label = |label: &String| Checksum::compute(label.as_bytes());
+        let domains = DomainHashes {
+            host: hash_label(&labels.host),
+            rack: labels.rack.as_ref().map(hash_label),
+        };
         let min_available_bytes = self.options.policy.min_available_bytes;
         let disk = self.get_disk_mut(id);
+        disk.domains = domains;
         let rank = disk.compute_rank(min_available_bytes).filter(|_| accepts_volumes);
         match std::mem::replace(&mut disk.indexed_rank, rank) {
             previous if previous == rank => return,
@@ -127,12 +141,12 @@ impl Manager {
         peers: &[DiskId],
         disk: DiskId,
     ) -> bool {
-        let labels = &self.get_disk_node(disk).record.registration;
-        let compares_racks = domain == FailureDomain::Rack && labels.rack.is_some();
-        peers.iter().any(|peer| {
-            let peer_labels = &self.get_disk_node(*peer).record.registration;
-            labels.host == peer_labels.host || (compares_racks && labels.rack == peer_labels.rack)
-        })
+        let own = self.disks[&disk].domains;
+        let compares_racks = domain == FailureDomain::Rack && own.rack.is_some();
+        peers
+            .iter()
+            .map(|peer| self.disks[peer].domains)
+            .any(|peer| own.host == peer.host || (compares_racks && own.rack == peer.rack))
     }
 
     pub(super) fn choose_shard_count(&self, controller: &str, disks: &[DiskId]) -> u16 {

@@ -7,7 +7,7 @@ use pipevol_api::{ApiError, DiskReport, ErrorCode, IoCounters, IoRates, VolumeRe
 use pipevol_protocol::{DiskId, ReplicaStatus, VolumeId, VolumeState, VolumeStatus};
 
 use super::Manager;
-use super::placement::DiskRank;
+use super::placement::{DiskRank, DomainHashes};
 use super::queries::ActiveQuery;
 use super::records::{DiskRecord, NodeMode, NodeRecord, VolumeRecord};
 use super::sessions::Session;
@@ -73,6 +73,7 @@ pub(super) struct Disk {
     /// The count and total size of the placed replicas that are not moving away.
     pub replica_count: u64,
     pub provisioned_bytes: u64,
+    pub domains: DomainHashes,
     /// The disk's key in `disks_by_load`.
     pub indexed_rank: Option<DiskRank>,
 }
@@ -85,6 +86,7 @@ impl Disk {
             volumes: BTreeSet::new(),
             replica_count: 0,
             provisioned_bytes: 0,
+            domains: DomainHashes::default(),
             indexed_rank: None,
         }
     }

@@ -1,5 +1,7 @@
 //! The rules on virtual time, with nodes that follow their assignments and hold no data.
 
+mod fake_nodes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -9,7 +11,6 @@ use pipevol_protocol::*;
 
 const STEP_DURATION: Duration = Duration::from_millis(250);
 const STEPS_PER_HEARTBEAT: u64 = 4;
-const REBUILD_STEP_COUNT: u64 = 6;
 pub const DISK_BYTES: u64 = 40 << 40;
 
 pub struct FakeNode {
@@ -168,6 +169,11 @@ impl Fleet {
         while let Some(name) = self.manager.poll_changed_node() {
             self.deliver_assignments(&name);
         }
+        let finishing = self
+            .nodes
+            .iter()
+            .filter(|(_, node)| node.rebuilds.values().any(|end| *end <= self.step_count));
+        self.active_controllers.extend(finishing.map(|(name, _)| name.clone()));
         for name in std::mem::take(&mut self.active_controllers) {
             self.run_controller(&name);
         }
@@ -281,195 +287,6 @@ impl Fleet {
                 assert_eq!(found, (VolumeState::Healthy, count, count), "{volume:#?}");
             }
             next_query = page.next_after.map(|name| PageQuery { after: Some(name), limit: None });
-        }
-    }
-
-    fn activate_controllers(&mut self) {
-        let controllers =
-            self.nodes.iter().filter(|(_, node)| !node.assignments.volumes.is_empty());
-        if self.step_count > 0 {
-            self.active_controllers.extend(controllers.map(|(name, _)| name.clone()));
-        }
-    }
-
-    fn send_heartbeats(&mut self) {
-        let is_due = self.step_count.is_multiple_of(STEPS_PER_HEARTBEAT);
-        let mut registered_names = Vec::new();
-        for node in
-            self.nodes.values_mut().filter(|node| node.is_running && (is_due || node.has_changed))
-        {
-            let heartbeat = Heartbeat {
-                incarnation: node.registration.incarnation,
-                sequence: self.step_count,
-                report: node.has_changed.then(|| node.report.clone()),
-                first_event_index: 0,
-                events: Vec::new(),
-            };
-            node.has_changed =
-                self.manager.handle_heartbeat(self.now, &node.identity, heartbeat).is_err();
-            if node.has_changed
-                && self
-                    .manager
-                    .handle_registration(self.now, &node.identity, node.registration.clone())
-                    .is_ok()
-            {
-                registered_names.push(node.identity.name.clone());
-            }
-        }
-        registered_names.iter().for_each(|name| self.deliver_assignments(name));
-    }
-
-    fn deliver_assignments(&mut self, name: &str) {
-        let node = &self.nodes[name];
-        let assignments = self.manager.get_assignments(&node.identity, node.assignments.version);
-        let Some(assignments) = assignments.ok().flatten().filter(|_| node.is_running) else {
-            return;
-        };
-        for deletion in &assignments.deletions {
-            self.store_writes();
-            let record = self.records.get(&format!("volumes/{}", deletion.volume));
-            assert!(
-                record.is_none_or(|json| !json.contains(&format!("\"disk\":\"{}", deletion.disk))),
-                "{deletion:?} names a placed replica"
-            );
-        }
-        let node = self.get_node_mut(name);
-        for disk in &mut node.report.disks {
-            disk.volumes.retain(|volume| {
-                !assignments.deletions.contains(&ReplicaDeletion { disk: disk.id, volume: *volume })
-            });
-        }
-        node.report
-            .volumes
-            .retain(|id, _| assignments.volumes.iter().any(|volume| volume.spec.id == *id));
-        node.rebuilds.retain(|(id, _), _| node.report.volumes.contains_key(id));
-        node.report.applied_version = assignments.version;
-        node.assignments = assignments;
-        self.active_controllers.insert(name.into());
-    }
-
-    fn run_controller(&mut self, name: &str) {
-        let mut node = self.nodes.remove(name).unwrap();
-        let mut volumes = std::mem::take(&mut node.assignments.volumes);
-        for volume in &mut volumes {
-            let mut membership = self.advance_membership(&mut node, volume);
-            if membership != volume.membership {
-                membership.revision = membership.revision.successor();
-                let request = CommitRequest {
-                    volume: volume.spec.id,
-                    expected_revision: volume.membership.revision,
-                    membership,
-                };
-                if let Ok(CommitOutcome::Current(stored)) =
-                    self.manager.handle_commit(self.now, &node.identity, request)
-                {
-                    volume.membership = stored;
-                }
-            }
-            let report = self.build_volume_report(&node, volume);
-            node.has_changed |= node.report.volumes.get(&volume.spec.id) != Some(&report);
-            node.report.volumes.insert(volume.spec.id, report);
-        }
-        self.active_controllers.extend((!node.rebuilds.is_empty()).then(|| name.into()));
-        node.assignments.volumes = volumes;
-        self.nodes.insert(name.into(), node);
-    }
-
-    /// Takes over, evicts, retires, rebuilds and completes the intent, as a controller would.
-    fn advance_membership(&mut self, node: &mut FakeNode, volume: &VolumeAssignment) -> Membership {
-        let (spec, mut membership) = (&volume.spec, volume.membership.clone());
-        if !node.report.volumes.contains_key(&spec.id) {
-            membership.epoch = membership.epoch.successor();
-        }
-        let is_usable = |replica: &&ReplicaSpec| {
-            replica.directive != ReplicaDirective::Lost
-                && self.running_disks.contains_key(&replica.disk)
-        };
-        let usable = BTreeMap::from_iter(
-            spec.replicas.iter().filter(is_usable).map(|replica| (replica.disk, replica.directive)),
-        );
-        node.rebuilds.retain(|(id, disk), _| *id != spec.id || usable.contains_key(disk));
-        if !membership.healthy_set.iter().any(|disk| usable.contains_key(disk)) {
-            return membership;
-        }
-        let members = &mut membership.healthy_set;
-        members.retain(|disk| usable.contains_key(disk));
-        for (disk, directive) in usable {
-            let key = (spec.id, disk);
-            if directive == ReplicaDirective::Retiring && members.len() > spec.replica_count.into()
-            {
-                members.retain(|member| *member != disk);
-            } else if directive == ReplicaDirective::Active {
-                self.create_store(disk, spec.id);
-                if !members.contains(&disk) {
-                    node.rebuilds.entry(key).or_insert(self.step_count + REBUILD_STEP_COUNT);
-                }
-            }
-            if node.rebuilds.get(&key).is_some_and(|end| *end <= self.step_count) {
-                node.rebuilds.remove(&key);
-                members.push(disk);
-            }
-        }
-        if let Some(intent) = spec.intent.filter(|intent| intent.id > membership.completed_intent) {
-            membership.completed_intent = intent.id;
-            if let IntentAction::Clone { volume, .. } = intent.action {
-                membership.healthy_set.iter().for_each(|disk| self.create_store(*disk, volume));
-            }
-        }
-        membership
-    }
-
-    fn create_store(&mut self, id: DiskId, volume: VolumeId) {
-        let node = self.nodes.get_mut(&self.running_disks[&id]).unwrap();
-        let disk = node.report.disks.iter_mut().find(|disk| disk.id == id).unwrap();
-        node.has_changed |= disk.volumes.insert(volume);
-    }
-
-    fn build_volume_report(&self, node: &FakeNode, volume: &VolumeAssignment) -> VolumeReport {
-        let is_healthy = |disk: &DiskId| {
-            volume.membership.healthy_set.contains(disk) && self.running_disks.contains_key(disk)
-        };
-        let disks = volume.spec.replicas.iter().map(|replica| replica.disk);
-        let replica_count = disks.clone().filter(is_healthy).count();
-        let replicas = disks.map(|disk| {
-            let state = match node.rebuilds.contains_key(&(volume.spec.id, disk)) {
-                true => ReplicaState::Rebuilding,
-                false if is_healthy(&disk) => ReplicaState::Healthy,
-                false => ReplicaState::Stale,
-            };
-            ReplicaStatus { disk, state, rebuild_percent: None, statistics: Default::default() }
-        });
-        let state = match replica_count {
-            0 => VolumeState::Unavailable,
-            count if count < volume.spec.replica_count.into() => VolumeState::Degraded,
-            _ => VolumeState::Healthy,
-        };
-        let exports = volume.exports.iter().map(|export| {
-            let state = match export.frontend {
-                Frontend::Nbd => ExportState::Listening {
-                    uri: format!("{}/{}", node.identity.name, export.name),
-                },
-                Frontend::VhostUserBlk => ExportState::Failed { reason: "cannot bind".into() },
-            };
-            ExportReport { id: export.id, state }
-        });
-        let query_results = volume.queries.iter().map(|query| match query.kind {
-            QueryKind::Verify => (
-                query.id,
-                QueryResult::Verified(VerifyReport { replica_count, ..Default::default() }),
-            ),
-            QueryKind::Usage => (query.id, QueryResult::Usage(vec![(SnapshotId(1), 4096)])),
-        });
-        VolumeReport {
-            status: VolumeStatus {
-                state,
-                reason: None,
-                revision: volume.membership.revision,
-                replicas: replicas.collect(),
-            },
-            counters: IoCounters::default(),
-            exports: exports.collect(),
-            query_results: query_results.collect(),
         }
     }
 }
