@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pipevol_api::ErrorCode::*;
 use pipevol_api::*;
+use pipevol_manager::store::{MetadataStore, Transaction, TransactionOutcome};
 use pipevol_manager::{ManagerError, restore_backup, run_manager};
 use pipevol_protocol::*;
 use reqwest::Method;
@@ -195,10 +196,7 @@ async fn check_commits_survive_leader_loss(deployment: &mut Deployment) -> (Node
             assert_ne!(client.get_status().await.unwrap().leader, leader.to_string());
         }
         let config = &deployment.configs[leader];
-        wait_until("the store is closed", async || {
-            pipevol_manager::store::MetadataStore::open(config).is_ok()
-        })
-        .await;
+        wait_until("the store is closed", async || MetadataStore::open(config).is_ok()).await;
         deployment.start_manager(leader).await;
         commit_revision(&controller, volume, revision).await;
     }
@@ -382,4 +380,29 @@ async fn idle_connections_and_malformed_requests_do_not_disturb_the_api() {
         request.bearer_auth(deployment.credentials.admin_token.expose()).body(r#"{"nmae":1}"#);
     let error: ApiError = request.send().await.unwrap().json().await.unwrap();
     assert_refused::<()>(Err(error), InvalidArgument, "unknown field `nmae`");
+}
+
+#[tokio::test]
+async fn deposed_leader_cannot_answer_a_commit_from_its_stale_state() {
+    let etcd = EtcdCluster::start().await;
+    let mut deployment = Deployment::new(1, Some(&etcd));
+    let (controller, volume) = deployment.start_with_volume().await;
+    commit_revision(&controller, volume, 1).await;
+
+    // This is what another leader would write, while the first still trusts its lease.
+    let store = MetadataStore::open(&deployment.configs[0]).unwrap();
+    wait_until("the other leader has written", async || {
+        let records = store.load_snapshot().await.unwrap().records;
+        let key = format!("volumes/{volume}");
+        let writes = [
+            ("leader".into(), Some(format!("{} ", records["leader"]))),
+            (key.clone(), Some(records[&key].replace("\"revision\":1", "\"revision\":2"))),
+        ];
+        let expected_value = records.get("leader").cloned();
+        let transaction =
+            Transaction { guard_key: "leader", expected_value, writes: writes.into() };
+        store.commit_transaction(&transaction).await.unwrap() == TransactionOutcome::Committed
+    })
+    .await;
+    commit_revision(&controller, volume, 3).await;
 }

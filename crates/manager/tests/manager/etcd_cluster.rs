@@ -62,10 +62,10 @@ impl EtcdCluster {
         cluster
     }
 
-    /// Calls the last member, without a credential.
+    /// Calls the member that a store tries first, without a credential.
     pub async fn call_method(&self, path: &str, body: &Value) -> reqwest::Result<Value> {
         let request =
-            build_http_client().unwrap().post(format!("{}/v3/{path}", self.config.endpoints[2]));
+            build_http_client().unwrap().post(format!("{}/v3/{path}", self.config.endpoints[0]));
         request
             .json(body)
             .timeout(Duration::from_secs(20))

@@ -22,6 +22,13 @@ fn run_without_degradation(fleet: &mut Fleet, step_count: usize) {
     }
 }
 
+fn build_update(replica_count: u8) -> VolumeAction {
+    VolumeAction::Update(UpdateVolumeRequest {
+        replica_count: Some(replica_count),
+        ..Default::default()
+    })
+}
+
 fn count_events(fleet: &Fleet, kind: EventKind) -> usize {
     fleet
         .manager
@@ -118,7 +125,10 @@ fn unavailable_volume_gets_no_replacements() {
     let mut fleet = Fleet::new(1, 6, 6);
     create_volumes(&mut fleet, 1);
     let nodes = fleet.list_replica_nodes("v0");
-    nodes.iter().for_each(|node| fleet.stop_node(node));
+    for node in &nodes {
+        fleet.stop_node(node);
+        fleet.run_seconds(1);
+    }
     fleet.run_seconds(60);
     assert_eq!(fleet.list_replica_nodes("v0"), nodes);
 }
@@ -265,12 +275,6 @@ fn last_healthy_copy_blocks_removal_and_a_removed_node_needs_a_new_credential() 
 fn replica_count_changes_in_both_directions() {
     let mut fleet = Fleet::new(1, 4, 4);
     create_volumes(&mut fleet, 1);
-    let build_update = |count| {
-        VolumeAction::Update(UpdateVolumeRequest {
-            replica_count: Some(count),
-            ..Default::default()
-        })
-    };
     assert_refused(fleet.change_volume("v0", build_update(5)), PlacementRefused, "replica 5");
     for count in [4, 1, 3] {
         fleet.change_volume("v0", build_update(count)).unwrap();
@@ -293,4 +297,23 @@ fn rebalancing_fills_new_nodes_and_then_stops() {
     let counts = Vec::from_iter((0..6).map(|index| fleet.count_stores(&format!("r{index}"))));
     assert!(counts.iter().all(|count| (11..=13).contains(count)), "{counts:?}");
     assert_eq!(count_events(&fleet, EventKind::ReplicaPlaced), counts[3..].iter().sum::<usize>());
+}
+
+#[test]
+fn disk_is_not_reused_while_a_deletion_order_is_outstanding() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    create_volumes(&mut fleet, 1);
+    fleet.change_volume("v0", build_update(2)).unwrap();
+    let has_order = (0..20).any(|_| {
+        fleet.run_step();
+        fleet.nodes.values().any(|node| !node.assignments.deletions.is_empty())
+    });
+    assert!(has_order);
+    assert_refused(
+        fleet.change_volume("v0", build_update(3)),
+        PlacementRefused,
+        "1 holding an earlier replica",
+    );
+    fleet.run_seconds(1);
+    fleet.change_volume("v0", build_update(3)).unwrap();
 }
