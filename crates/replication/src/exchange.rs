@@ -213,7 +213,7 @@ pub(crate) enum Failure {
     Slow,
     #[error("its disk is full")]
     Full,
-    #[error("it restarted without writes that it had acknowledged")]
+    #[error("it may lack acknowledged writes after a reboot, a disk error or a restore")]
     Regressed,
     #[error("it sent an invalid response")]
     InvalidResponse,

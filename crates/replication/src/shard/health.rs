@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{OpenedShard, Progress, ReplicaStatistics, Request};
+use pipevol_protocol::{Continuity, OpenedShard, Progress, ReplicaStatistics, Request};
 
 use super::peer::{Peer, Ping, Role, Suspicion};
 use super::{Phase, ShardController};
@@ -51,8 +51,13 @@ impl ShardController {
 
         let resumable = self.log.committed()..=self.log.last_sequence();
         let is_current = is_complete && position.epoch == self.replicas.outbox.fence.epoch;
-        if !is_current || !resumable.contains(&position.sequence) {
-            tracing::debug!("member returned without acknowledged writes");
+        // An unproven store may be an image from before another owner fenced it. Evicting it and
+        // taking over both need a commit, which reveals that owner.
+        if continuity == Continuity::Unproven
+            || !is_current
+            || !resumable.contains(&position.sequence)
+        {
+            tracing::debug!("member returned unproven or without acknowledged writes");
             return Err(Failure::Regressed);
         }
         tracing::debug!("member resumed after a reconnect");

@@ -1,5 +1,7 @@
 //! Decides which replicas a takeover starts from.
 
+use std::cmp::Ordering;
+
 use pipevol_protocol::{Continuity, DiskId, Position};
 
 use crate::exchange::OpenedSummary;
@@ -70,12 +72,16 @@ pub(super) fn select_healthy_set(
         return Err(Obstacle::NoCurrentMember);
     }
 
-    // A complete replica that is ahead of every member has a longer prefix of the same log. That
-    // happens when the members lost power after its eviction, or when the metadata is old.
+    // A complete replica that is ahead of every member, and behind in no shard, has a longer prefix
+    // of the same log. That happens when the members lost power after its eviction, or when the
+    // metadata is old.
     let is_ahead = |shards: &[OpenedSummary]| {
-        let exceeds_members =
-            |index: usize| members.iter().all(|member| member.1[index].rank < shards[index].rank);
-        shards.iter().all(|shard| shard.is_complete) && (0..shards.len()).any(exceeds_members)
+        let mut orderings = shards.iter().enumerate().map(|(index, shard)| {
+            Some(shard.rank).cmp(&members.iter().map(|member| member.1[index].rank).max())
+        });
+        shards.iter().all(|shard| shard.is_complete)
+            && orderings.clone().all(Ordering::is_ge)
+            && orderings.any(Ordering::is_gt)
     };
     let ahead = others.iter().filter(|(_, shards)| is_ahead(shards));
     Ok(members.iter().chain(ahead).map(|(replica, _)| replica.disk).collect())
