@@ -1,0 +1,67 @@
+//! Placement, replacement, drain and removal.
+
+use pipevol_protocol::ReplicaState;
+
+use crate::harness::*;
+
+#[test]
+fn drain_moves_a_replica_under_load() {
+    let cluster = TestCluster::start_with_options("replica_count = 4");
+    let volume = cluster.create_volume_without_node("replica-4");
+    let load = volume.start_load();
+    assert_contains(cluster.run_command("node drain replica-1"), "Drained replica-1");
+    assert_eq!(cluster.build_command("node show replica-1").expect_json()["state"], "drained");
+    volume.wait_for_replica_deletion("replica-1");
+    cluster.run_command("node remove replica-1 --yes");
+    assert!(!cluster.run_command("node list").contains("replica-1"));
+    load.stop_without_errors();
+    volume.assert_converged();
+}
+
+#[test]
+fn lost_replica_is_replaced_and_released_when_its_node_returns() {
+    let options = "replica_count = 4\noverrides.manager.policy.replacement_grace_ms = 1000";
+    let cluster = TestCluster::start_with_options(options);
+    let volume = cluster.create_volume_without_node("replica-4");
+    let load = volume.start_load();
+    cluster.kill_node("replica-1").unwrap();
+    volume.wait_for_members(&["replica-2", "replica-3", "replica-4"]);
+    assert!(volume.get_replica_directory("replica-1").exists());
+    cluster.start_stopped_nodes();
+    volume.wait_for_replica_deletion("replica-1");
+    load.stop_without_errors();
+    volume.assert_converged();
+}
+
+#[test]
+fn node_with_the_last_healthy_replica_cannot_be_removed_or_drained() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    cluster.kill_nodes(&REPLICAS[..2]).unwrap();
+    volume.start_load().stop_without_errors();
+    for arguments in ["node remove replica-3 --yes", "node drain replica-3 --no-wait"] {
+        cluster.build_command(arguments).expect_failure("last healthy replica of volume db");
+    }
+    cluster.start_stopped_nodes();
+    volume.assert_converged();
+    cluster.build_command("node drain replica-3").expect_failure("is blocked");
+    cluster.run_command("node remove replica-3 --yes");
+    volume.wait_for_members(&REPLICAS[..2]);
+    volume.assert_content();
+}
+
+#[test]
+fn replica_count_changes_under_load() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_named_volume("db", "--size 1G --replicas 1");
+    let load = volume.start_load();
+    for replica_count in [3, 2] {
+        cluster.run_command(&format!("volume set db --replicas {replica_count}"));
+        wait_until(
+            || volume.list_nodes(ReplicaState::Healthy),
+            |nodes| nodes.len() == replica_count,
+        );
+    }
+    load.stop_without_errors();
+    volume.assert_converged();
+}

@@ -1,0 +1,88 @@
+//! Runs `pipevol` and the client tools.
+
+use std::path::Path;
+use std::process::{Child, Command};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use super::{EXECUTABLE, WAIT_TIMEOUT, assert_contains, wait_until};
+
+/// `arguments` is split at whitespace. The program gets SIGTERM after [`WAIT_TIMEOUT`].
+pub fn build_command(program: &str, arguments: &str) -> Command {
+    let mut command = Command::new("timeout");
+    command.args(["--foreground", "--verbose", &WAIT_TIMEOUT.as_secs().to_string(), program]);
+    command.args(arguments.split_whitespace()).env_remove("PIPEVOL_CONFIG");
+    command
+}
+
+/// With `home_directory` as its home, the command cannot find the user's own cluster.
+pub fn build_pipevol_command(home_directory: &Path, arguments: &str) -> Command {
+    let mut command = build_command(EXECUTABLE, arguments);
+    command.env("HOME", home_directory).current_dir(home_directory);
+    command
+}
+
+pub trait CommandAssertions {
+    /// Returns stdout without its final newline.
+    #[track_caller]
+    fn expect_success(&mut self) -> String;
+
+    #[track_caller]
+    fn expect_failure(&mut self, expected_cause: &str);
+
+    /// Adds `--json`.
+    #[track_caller]
+    fn expect_json(&mut self) -> Value;
+}
+
+impl CommandAssertions for Command {
+    fn expect_success(&mut self) -> String {
+        let output = self.output().unwrap();
+        assert!(output.status.success(), "{self:?} failed: {output:#?}");
+        String::from_utf8(output.stdout).unwrap().trim_end_matches('\n').to_owned()
+    }
+
+    fn expect_failure(&mut self, expected_cause: &str) {
+        let output = self.output().unwrap();
+        assert!(matches!(output.status.code(), Some(1 | 2)), "{self:?} gave {output:#?}");
+        assert_contains(String::from_utf8_lossy(&output.stderr), expected_cause);
+    }
+
+    fn expect_json(&mut self) -> Value {
+        serde_json::from_str(&self.arg("--json").expect_success()).unwrap()
+    }
+}
+
+/// Builds one qemu-io session that runs `commands` on `uri`.
+pub fn build_qemu_io_command(uri: &str, commands: &[&str]) -> Command {
+    let mut command = build_command("qemu-io", "--format raw --discard unmap");
+    command.args(commands.iter().flat_map(|command| ["-c", command])).arg(uri);
+    command
+}
+
+pub fn send_signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// Killed when dropped.
+pub struct ChildProcess(pub Child);
+
+impl ChildProcess {
+    #[track_caller]
+    pub fn spawn(command: &mut Command) -> Self {
+        Self(command.spawn().unwrap_or_else(|error| panic!("cannot run {command:?}: {error}")))
+    }
+
+    #[track_caller]
+    pub fn wait_for_success(&mut self) {
+        let status = wait_until(|| self.0.try_wait().unwrap(), Option::is_some).unwrap();
+        assert!(status.success(), "{status}");
+    }
+}
+
+impl Drop for ChildProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}

@@ -1,0 +1,17 @@
+//! Tests of the `pipevol` binary on real processes, with real clients.
+//!
+//! The clusters keep their data in `TMPDIR`, so `TMPDIR=/dev/shm` runs the same tests on tmpfs.
+
+mod clients;
+mod commands;
+mod daemons;
+mod fleet;
+mod harness;
+mod integrity;
+mod local_cluster;
+mod managers;
+mod rebuild;
+mod replica_faults;
+mod snapshots;
+mod space;
+mod takeover;

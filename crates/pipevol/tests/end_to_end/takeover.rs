@@ -1,0 +1,192 @@
+//! The controller fails or moves, alone or together with replicas.
+
+use pipevol_bench::BlockClient;
+use pipevol_protocol::ReplicaState;
+
+use crate::harness::*;
+
+const DATA: std::ops::Range<u64> = LOAD_BYTES..LOAD_BYTES + 2 * MIB;
+
+/// Leaves pattern 1 on replica-1, pattern 2 on replica-2 and pattern 3 on replica-3, the only member.
+fn reduce_to_one_replica(cluster: &TestCluster, volume: &TestVolume) {
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    cluster.kill_node("replica-1").unwrap();
+    write_pattern(&volume.uri, DATA, Pattern(2));
+    cluster.kill_node("replica-2").unwrap();
+    write_pattern(&volume.uri, DATA, Pattern(3));
+}
+
+#[test]
+fn killing_every_process_loses_no_acknowledged_write() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    let load = volume.start_load();
+    for _ in 0..3 {
+        cluster.kill_all_nodes().unwrap();
+        cluster.start_stopped_nodes();
+        load.wait_for_progress();
+    }
+    load.stop_after_disconnects();
+    volume.assert_converged();
+}
+
+#[test]
+fn half_replicated_writes_are_reconciled_after_a_controller_kill() {
+    let cluster = TestCluster::start_with_options("has_proxies = true");
+    let network = cluster.get_network();
+    let volume = cluster.create_volume();
+    let load = volume.start_load();
+    // The first cut prevents an eviction, so the outstanding writes stay on only two members.
+    network.cut("controller-1", "manager-1");
+    network.cut("controller-1", "replica-1");
+    let mut client = BlockClient::connect(&volume.uri).unwrap();
+    let block = Pattern(1).generate_bytes(DATA.start..DATA.start + BLOCK_BYTES);
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert!(client.write_at(DATA.start, &block).is_err()));
+        wait_until(|| volume.find_stored_blocks("replica-2", &block), |found| !found.is_empty());
+        cluster.kill_node("controller-1").unwrap();
+    });
+    network.reset("controller-1", "manager-1");
+    network.reset("controller-1", "replica-1");
+    network.heal();
+    load.0.abort().unwrap();
+    cluster.start_stopped_nodes();
+    volume.assert_converged();
+}
+
+/// Moves the volume while `isolate_controller` keeps the old controller unaware of that.
+fn check_forced_takeover(
+    cluster: &TestCluster,
+    isolate_controller: impl Fn(),
+    resume_controller: impl Fn(),
+) {
+    cluster.run_command("volume create db --size 1G --shards 2");
+    cluster.run_command("volume attach db --node controller-1");
+    let mut volume = cluster.attach_volume("db");
+    volume.start_load().stop_without_errors();
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    volume.assert_converged();
+    cluster.build_command("volume attach db --node controller-2").expect_failure("--force");
+    let [mut reader, mut writer] = [(); 2].map(|()| BlockClient::connect(&volume.uri).unwrap());
+    reader.read_at(DATA.start, 4096).unwrap();
+    cluster.run_command("volume set db --io-timeout 1s");
+
+    isolate_controller();
+    volume.uri = cluster.run_command("volume attach db --node controller-2 --force");
+    cluster.run_command("volume set db --io-timeout 30s");
+    write_pattern(&volume.uri, DATA, Pattern(2));
+    resume_controller();
+    assert!(reader.read_at(DATA.start, 4096).is_err());
+    assert!(writer.write_at(DATA.start, &[3; 4096]).is_err());
+
+    cluster.get_network().heal();
+    volume.start_load().stop_without_errors();
+    volume.assert_converged();
+    assert_pattern(&volume.uri, DATA, Pattern(2));
+    assert_eq!(volume.get_info().controller, "controller-2");
+}
+
+#[test]
+fn controller_cut_off_with_one_replica_serves_no_old_data() {
+    let cluster = TestCluster::start_with_options("controller_count = 2\nhas_proxies = true");
+    let partition_network = || {
+        for node in ["manager-1", "controller-2", "replica-2", "replica-3"] {
+            cluster.get_network().cut("controller-1", node);
+            cluster.get_network().cut("replica-1", node);
+        }
+    };
+    check_forced_takeover(&cluster, partition_network, || {});
+}
+
+#[test]
+fn paused_controller_serves_no_old_data() {
+    let cluster = TestCluster::start_with_options("controller_count = 2\nhas_proxies = true");
+    let pause_controller = || {
+        cluster.pause_node("controller-1").unwrap();
+        cluster.get_network().cut("controller-1", "manager-1");
+    };
+    let resume_controller = || cluster.resume_node("controller-1").unwrap();
+    check_forced_takeover(&cluster, pause_controller, resume_controller);
+}
+
+#[test]
+fn volume_waits_for_the_last_survivor() {
+    for stale_nodes in [["replica-1", "replica-2"], ["replica-2", "replica-1"]] {
+        let cluster = TestCluster::start();
+        let volume = cluster.create_volume();
+        reduce_to_one_replica(&cluster, &volume);
+        cluster.kill_all_nodes().unwrap();
+        for node in stale_nodes {
+            cluster.run_command(&format!("up --detach --only manager-1,controller-1,{node}"));
+            volume.assert_waits_for_node("replica-3");
+        }
+        cluster.start_stopped_nodes();
+        assert_pattern(&volume.uri, DATA, Pattern(3));
+        volume.assert_converged();
+    }
+}
+
+#[test]
+fn salvage_continues_from_the_best_remaining_replica() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    reduce_to_one_replica(&cluster, &volume);
+    cluster.kill_node("replica-3").unwrap();
+    cluster.run_command("up --detach --only replica-1,replica-2");
+    volume.assert_waits_for_node("replica-3");
+    cluster.run_command("volume salvage db --yes");
+    assert_pattern(&volume.uri, DATA, Pattern(2));
+    cluster.start_stopped_nodes();
+    volume.assert_converged();
+    assert_pattern(&volume.uri, DATA, Pattern(2));
+}
+
+#[test]
+fn flushed_writes_survive_a_reboot_that_destroys_any_two_disks() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    for (survivor, number) in REPLICAS.into_iter().zip(1..) {
+        write_pattern(&volume.uri, DATA, Pattern(number));
+        volume.assert_converged();
+        cluster.simulate_reboot();
+        REPLICAS
+            .into_iter()
+            .filter(|node| *node != survivor)
+            .for_each(|node| cluster.wipe_node(node));
+        cluster.start_stopped_nodes();
+        assert_pattern(&volume.uri, DATA, Pattern(number));
+    }
+    volume.assert_converged();
+}
+
+#[test]
+fn old_disk_image_that_starts_first_does_not_displace_its_peers() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    cluster.save_disk_image("replica-1");
+    volume.assert_converged();
+    write_pattern(&volume.uri, DATA, Pattern(2));
+    cluster.kill_all_nodes().unwrap();
+    cluster.restore_disk_image("replica-1");
+    cluster.run_command("up --detach --only manager-1,controller-1,replica-1");
+    volume.assert_waits_for_node("replica-2");
+    cluster.start_stopped_nodes();
+    assert_pattern(&volume.uri, DATA, Pattern(2));
+    volume.assert_converged();
+}
+
+#[test]
+fn replica_that_shut_down_cleanly_during_a_cut_is_rebuilt() {
+    let cluster = TestCluster::start_with_options("has_proxies = true");
+    let volume = cluster.create_volume();
+    volume.start_load().stop_without_errors();
+    cluster.get_network().isolate("replica-1");
+    cluster.stop().unwrap();
+    cluster.run_command("up --detach --only manager-1,controller-1,replica-2,replica-3");
+    volume.start_load().stop_without_errors();
+    assert_eq!(volume.list_nodes(ReplicaState::Stale), ["replica-1"]);
+    cluster.get_network().heal();
+    cluster.start_stopped_nodes();
+    volume.assert_converged();
+}
