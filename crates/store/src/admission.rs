@@ -140,7 +140,7 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
             let batch = context.log.borrow_mut().request_full_sync();
             reply_later!(tag, context = context.clone(), {
                 wait_until_durable(&context, batch).await;
-                save_superblock(&context, Persistence::Written).await.map(|()| StoreReply::Done)
+                save_superblock(&context, Persistence::Synced).await.map(|()| StoreReply::Done)
             });
         }
         StoreRequest::Read { tag, view, range } => {

@@ -23,6 +23,10 @@ pub fn get_block(value: u64) -> BlockData {
     BLOCKS[value as usize % BLOCKS.len()].clone()
 }
 
+pub fn get_content(value: u64) -> Option<Content> {
+    Some(Content::Data(get_block(value).checksums[0]))
+}
+
 pub fn build_write(block: BlockIndex, value: u64) -> Mutation {
     Mutation::Write { first_block: block, data: get_block(value) }
 }
@@ -161,6 +165,13 @@ impl Driver {
         let first_sequence = self.store.get_state().position.sequence.successor();
         let mutations = mutations.into_iter().collect();
         self.send_request(StoreRequest::Mutate { first_sequence, mutations }).unwrap();
+    }
+
+    pub fn read_blocks(&mut self, range: BlockRange) -> Vec<Option<Content>> {
+        match self.send_request(StoreRequest::Read { tag: TAG, view: View::Head, range }) {
+            Ok(Some(StoreReply::Blocks(runs))) => list_contents(&runs),
+            other => panic!("the read ended with {other:?}"),
+        }
     }
 
     /// Verifies the data too.

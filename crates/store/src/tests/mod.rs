@@ -1,6 +1,10 @@
 //! Tests of the whole store on a [`crate::memory_disk::MemoryDisk`], in virtual time.
 
+mod bounds;
 mod crashes;
+mod damage;
 mod driver;
+mod format;
 mod model;
+mod requests;
 mod workload;

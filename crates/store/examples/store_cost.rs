@@ -1,0 +1,215 @@
+//! Measures a store's own CPU time and its disk requests on a full volume in steady state.
+//! Metadata goes to a `MemoryDisk`. Block data is counted and discarded, so no answer is checked.
+//!
+//! Usage: `store_cost SIZE_MIB BUDGET_MIB SPARE_MIB fill-holes|compact|adaptive uniform|zipf WRITES`
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use pipevol_protocol::*;
+use pipevol_store::disk::{DiskOperation, DiskOutput, DiskRequest, DiskResult, FileKind};
+use pipevol_store::memory_disk::MemoryDisk;
+use pipevol_store::{FreeSpaceStrategy, IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const KEY: ShardKey = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
+const BATCH_LENGTH: u64 = 64;
+/// The virtual time between two batches, for 200,000 requests per second.
+const BATCH_INTERVAL: Duration = Duration::from_micros(5 * BATCH_LENGTH);
+static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
+
+#[derive(Default)]
+struct Totals {
+    store_time: Duration,
+    call_count: u64,
+    slow_call_count: u64,
+    longest_call: Duration,
+    peak_used_bytes: u64,
+    /// Requests and bytes, indexed by `FileKind`.
+    writes: [(u64, u64); 4],
+    reads: [(u64, u64); 4],
+}
+
+struct Bench {
+    store: Store,
+    disk: MemoryDisk,
+    now: Instant,
+    last_sequence: Sequence,
+    totals: Totals,
+}
+
+impl Bench {
+    fn time_calls<T>(&mut self, calls: impl FnOnce(&mut Store, Instant) -> T) -> T {
+        let start = Instant::now();
+        let output = calls(&mut self.store, self.now);
+        let (elapsed, totals) = (start.elapsed(), &mut self.totals);
+        totals.store_time += elapsed;
+        totals.call_count += 1;
+        totals.slow_call_count += u64::from(elapsed > Duration::from_micros(200));
+        totals.longest_call = totals.longest_call.max(elapsed);
+        output
+    }
+
+    fn execute_request(&mut self, request: DiskRequest) -> DiskResult {
+        let (file, counter, length) = match &request.operation {
+            DiskOperation::Read { file, length, .. } => {
+                (file, Some(&mut self.totals.reads), *length)
+            }
+            DiskOperation::Write { file, buffers, .. } => {
+                (file, Some(&mut self.totals.writes), buffers.iter().map(Bytes::len).sum())
+            }
+            DiskOperation::Sync { file } => (file, None, 0),
+            _ => return self.disk.execute_request(KEY.shard, request),
+        };
+        if let Some(counter) = counter {
+            counter[file.kind as usize].0 += 1;
+            counter[file.kind as usize].1 += length as u64;
+        }
+        match (file.kind, &request.operation) {
+            (FileKind::Segment, DiskOperation::Read { .. }) => {
+                Ok(DiskOutput::Data(ZEROS[..length].into()))
+            }
+            (FileKind::Segment, _) => Ok(DiskOutput::Done),
+            _ => self.disk.execute_request(KEY.shard, request),
+        }
+    }
+
+    /// One turn of an event loop. Returns whether more work is ready.
+    fn run_turn(&mut self) -> bool {
+        loop {
+            let requests: Vec<_> = self.time_calls(|store, now| {
+                while let Some(event) = store.poll_event() {
+                    assert!(!matches!(event, StoreEvent::Failed(_)), "{event:?}");
+                }
+                std::iter::from_fn(|| store.poll_disk_request(now)).collect()
+            });
+            if requests.is_empty() {
+                break;
+            }
+            let results: Vec<_> = requests
+                .into_iter()
+                .map(|request| (request.id, self.execute_request(request)))
+                .collect();
+            self.time_calls(|store, now| {
+                results
+                    .into_iter()
+                    .for_each(|(id, result)| store.handle_disk_completion(now, id, result));
+            });
+        }
+        let used_bytes = self.store.get_progress().space.used_bytes;
+        self.totals.peak_used_bytes = self.totals.peak_used_bytes.max(used_bytes);
+        let is_due = self.store.poll_timeout().is_some_and(|timeout| timeout <= self.now);
+        if is_due {
+            self.time_calls(Store::handle_timeout);
+        }
+        is_due
+    }
+
+    /// Background work finishes before the next batch, as it does below saturation.
+    fn send_batch(&mut self, requests: Vec<StoreRequest>) {
+        self.now += BATCH_INTERVAL;
+        self.time_calls(|store, now| {
+            requests.into_iter().for_each(|request| store.handle_request(now, request))
+        });
+        while self.run_turn() {}
+    }
+
+    fn write_blocks(&mut self, first_blocks: impl Iterator<Item = BlockIndex>, data: &BlockData) {
+        let mutations: Vec<_> = first_blocks
+            .map(|first_block| Mutation::Write { first_block, data: data.clone() })
+            .collect();
+        let first_sequence = self.last_sequence.successor();
+        self.last_sequence.0 += mutations.len() as u64;
+        self.send_batch(vec![StoreRequest::Mutate { first_sequence, mutations }]);
+    }
+
+    fn wait_until_idle(&mut self) {
+        while let Some(timeout) = self.store.poll_timeout() {
+            self.now = self.now.max(timeout);
+            while self.run_turn() {}
+        }
+    }
+
+    fn print_totals(&mut self, phase: &str, request_count: u64, block_count: u64) {
+        let totals = std::mem::take(&mut self.totals);
+        let [.., index_reads, data_reads] = totals.reads;
+        let [manifest_writes, log_writes, index_writes, data_writes] = totals.writes;
+        let divide =
+            |bytes: u64, count: u64| bytes as f64 / (count.max(1) * BLOCK_SIZE as u64) as f64;
+        println!(
+            "{phase:6} run {:5.2}  data written {:.2} read {:.2}  metadata written {:.3}  index reads {:.3}  \
+             space {:.3}  {:4} ns  calls over 200 us {}/{} longest {:.0?}",
+            divide(data_writes.1, data_writes.0),
+            divide(data_writes.1, request_count),
+            divide(data_reads.1, request_count),
+            divide(manifest_writes.1 + log_writes.1 + index_writes.1, request_count),
+            index_reads.0 as f64 / request_count as f64,
+            divide(totals.peak_used_bytes, block_count),
+            totals.store_time.as_nanos() / u128::from(request_count),
+            totals.slow_call_count,
+            totals.call_count,
+            totals.longest_call,
+        );
+    }
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let [size_mib, budget_mib, spare_mib, strategy, distribution, write_count] = &arguments[..]
+    else {
+        return Err("expected SIZE_MIB BUDGET_MIB SPARE_MIB STRATEGY DISTRIBUTION WRITES".into());
+    };
+    let (block_count, write_count) = (size_mib.parse::<u64>()? * 256, write_count.parse::<u64>()?);
+    let mut tuning = StoreTuning::default().with_strategy(match strategy.as_str() {
+        "fill-holes" => FreeSpaceStrategy::FillHoles,
+        "compact" => FreeSpaceStrategy::Compact,
+        "adaptive" => FreeSpaceStrategy::Adaptive,
+        _ => return Err(format!("unknown strategy {strategy}").into()),
+    });
+    tuning.spare_slots = spare_mib.parse::<u64>()? * 256;
+    let choose_block: fn(&mut SmallRng, u64) -> BlockIndex = match distribution.as_str() {
+        "uniform" => |random, count| random.random_range(0..count),
+        // A log-uniform rank approximates an exponent of 1. The prime scatters the ranks.
+        "zipf" => {
+            |random, count| (count as f64).powf(random.random()) as u64 * 2_654_435_761 % count
+        }
+        _ => return Err(format!("unknown distribution {distribution}").into()),
+    };
+    let (cache, now) = (IndexCache::new(budget_mib.parse::<u64>()? << 20), Instant::now());
+    let store = Store::open(
+        StoreOptions { key: KEY, tuning, cache, discards_damaged: false, random_seed: 1 },
+        now,
+    );
+    let (disk, last_sequence, totals) = Default::default();
+    let mut bench = Bench { store, disk, now, last_sequence, totals };
+    let mut random = SmallRng::seed_from_u64(1);
+
+    while bench.run_turn() {}
+    let stripe = BlockData::new(ZEROS[..].into());
+    for first_block in (0..block_count).step_by(256) {
+        bench.write_blocks([first_block].into_iter(), &stripe);
+    }
+    bench.print_totals("fill", block_count, block_count);
+    for (phase, write_count) in
+        [("warmup", write_count), ("steady", write_count), ("burst", write_count / 16)]
+    {
+        if phase == "burst" {
+            bench.wait_until_idle();
+        }
+        for _ in 0..write_count / BATCH_LENGTH {
+            let blocks = (0..BATCH_LENGTH).map(|_| choose_block(&mut random, block_count));
+            bench.write_blocks(blocks, &stripe.slice_block(0));
+        }
+        bench.print_totals(phase, write_count, block_count);
+    }
+    let read_count = 1 << 17;
+    for _ in 0..read_count / BATCH_LENGTH {
+        let blocks = (0..BATCH_LENGTH).map(|_| choose_block(&mut random, block_count));
+        let to_read =
+            |block| StoreRequest::Read { tag: Tag(0), view: View::Head, range: block..block + 1 };
+        bench.send_batch(blocks.map(to_read).collect());
+    }
+    bench.print_totals("read", read_count, block_count);
+    Ok(())
+}

@@ -1,0 +1,304 @@
+//! The space, memory and I/O bounds of the production tuning, counted in bytes and requests.
+
+use std::time::Duration;
+
+use pipevol_protocol::CatalogChange::{CreateSnapshot, DeleteSnapshot};
+use pipevol_protocol::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::driver::*;
+use crate::disk::{DiskOperation, FileKind};
+use crate::memory_disk::MemoryDisk;
+use crate::{FreeSpaceStrategy, IndexCache, StoreOptions, StoreTuning};
+
+const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
+const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+const EMPTY_STORE_BYTES: u64 = 16 << 10;
+const SNAPSHOT: SnapshotId = SnapshotId(1);
+
+fn open_filled(size_bytes: u64, options: StoreOptions) -> Driver {
+    let mut driver = Driver::open(MemoryDisk::default(), options).unwrap();
+    write_sequentially(&mut driver, size_bytes);
+    driver
+}
+
+fn get_default_options() -> StoreOptions {
+    build_options(StoreTuning::default(), 256 * MIB)
+}
+
+fn write_sequentially(driver: &mut Driver, size_bytes: u64) {
+    let data = BlockData::new(vec![1; MIB as usize].into());
+    for first_block in (0..size_bytes / BLOCK_BYTES).step_by(data.checksums.len()) {
+        driver.apply_mutations([Mutation::Write { first_block, data: data.clone() }]);
+    }
+}
+
+/// Writes `total_bytes` in random blocks below `size_bytes`. `check` runs after each batch.
+fn write_randomly(driver: &mut Driver, size_bytes: u64, total_bytes: u64, check: impl Fn(&Driver)) {
+    let mut random = SmallRng::seed_from_u64(driver.store.get_state().position.sequence.0);
+    for _ in 0..total_bytes / BLOCK_BYTES / 128 {
+        driver.apply_mutations(
+            (0..128)
+                .map(|value| build_write(random.random_range(0..size_bytes / BLOCK_BYTES), value)),
+        );
+        assert_eq!(driver.store.get_progress().held, driver.store.get_state().position);
+        check(driver);
+    }
+}
+
+/// The index reads for each of many random reads below `size_bytes`.
+fn measure_index_reads(driver: &mut Driver, size_bytes: u64) -> f64 {
+    let mut random = SmallRng::seed_from_u64(1);
+    driver.io_counts = Default::default();
+    for _ in 0..2000 {
+        let block = random.random_range(0..size_bytes / BLOCK_BYTES);
+        assert!(matches!(driver.read_blocks(block..block + 1)[..], [Some(Content::Data(_))]));
+    }
+    driver.io_counts[FileKind::Index as usize].read_count as f64 / 2000.0
+}
+
+/// The same after a process crash, with an empty cache.
+fn reopen_store(driver: Driver, budget_bytes: u64) -> Driver {
+    Driver::open(
+        driver.disk,
+        StoreOptions { cache: IndexCache::new(budget_bytes), ..driver.options },
+    )
+    .unwrap()
+}
+
+#[test]
+fn an_empty_store_costs_a_few_pages_and_no_timer() {
+    let mut driver = open_filled(0, get_default_options());
+    driver.apply_mutations([Mutation::Trim(ALL_BLOCKS)]);
+    driver.wait_until_idle();
+    assert!(driver.disk.get_used_bytes() <= EMPTY_STORE_BYTES);
+    assert!(driver.options.cache.get_used_bytes() <= BLOCK_BYTES);
+    assert_eq!(driver.store.get_progress().space.used_bytes, driver.disk.get_used_bytes());
+}
+
+#[test]
+fn five_random_overwrites_stay_within_the_space_bound_and_a_trim_returns_everything() {
+    let mut driver = open_filled(GIB, get_default_options());
+    let limit_bytes = GIB / 4 * 5 + 256 * MIB + 32 * MIB;
+    write_randomly(&mut driver, GIB, 5 * GIB, |driver| {
+        assert!(driver.disk.get_used_bytes() <= limit_bytes)
+    });
+    driver.wait_until_idle();
+    assert!(driver.disk.get_used_bytes() <= GIB / 4 * 5);
+    assert_eq!(driver.store.get_progress().space.used_bytes, driver.disk.get_used_bytes());
+    let metadata =
+        driver.disk.list_files(KEY).into_iter().filter(|info| info.file.kind != FileKind::Segment);
+    assert!(metadata.map(|info| info.allocated_bytes).sum::<u64>() < GIB / 200);
+
+    let trimmed_at = driver.now;
+    driver.apply_mutations([Mutation::Trim(ALL_BLOCKS)]);
+    driver.wait_until_idle();
+    assert!(driver.now - trimmed_at < Duration::from_secs(15));
+    assert!(driver.disk.get_used_bytes() <= EMPTY_STORE_BYTES);
+}
+
+#[test]
+fn the_copying_strategies_are_bounded_too() {
+    for strategy in [FreeSpaceStrategy::Compact, FreeSpaceStrategy::Adaptive] {
+        let mut tuning = StoreTuning::default().with_strategy(strategy);
+        (tuning.spare_slots, tuning.min_segment_slots) = (32 * MIB / BLOCK_BYTES, 1024);
+        let mut driver = open_filled(128 * MIB, build_options(tuning, 256 * MIB));
+        write_randomly(&mut driver, 128 * MIB, 400 * MIB, |driver| {
+            assert!(driver.disk.get_used_bytes() <= (160 + 3 * 32) * MIB);
+        });
+        driver.wait_until_idle();
+        assert!(driver.io_counts[FileKind::Segment as usize].read_count > 0, "nothing was copied");
+        assert!(driver.disk.get_used_bytes() <= 160 * MIB);
+    }
+}
+
+#[test]
+fn scattered_writes_take_little_more_than_their_size() {
+    let mut driver = open_filled(0, get_default_options());
+    write_randomly(&mut driver, 500_000_000_000, GIB, |driver| {
+        assert!(driver.disk.get_used_bytes() < GIB + 32 * MIB);
+    });
+}
+
+#[test]
+fn snapshot_deletion_and_short_trims_return_space() {
+    let mut driver = open_filled(256 * MIB, get_default_options());
+    driver.apply_mutations([Mutation::ChangeCatalog(CreateSnapshot(SNAPSHOT))]);
+    write_sequentially(&mut driver, 32 * MIB);
+    driver.wait_until_idle();
+    assert!(driver.disk.get_used_bytes() >= 288 * MIB);
+    driver.apply_mutations([Mutation::ChangeCatalog(DeleteSnapshot(SNAPSHOT))]);
+    driver.wait_until_idle();
+    assert!(driver.disk.get_used_bytes() < 258 * MIB);
+    driver.apply_mutations((0..4096).map(|index| Mutation::Trim(index * 16..index * 16 + 2)));
+    driver.wait_until_idle();
+    assert!(driver.disk.get_used_bytes() < 226 * MIB);
+}
+
+#[test]
+fn an_index_of_ten_times_the_budget_stays_within_it() {
+    let (size_bytes, budget_bytes) = (4 * GIB, 4 * GIB / BLOCK_BYTES * 16 / 10);
+    let mut driver = open_filled(size_bytes, build_options(StoreTuning::default(), budget_bytes));
+    driver.io_counts = Default::default();
+    write_randomly(&mut driver, size_bytes, GIB, |driver| {
+        assert!(driver.options.cache.get_used_bytes() <= budget_bytes);
+    });
+    let written_bytes: u64 = driver.io_counts.iter().map(|counts| counts.written_bytes).sum();
+    assert!(written_bytes < GIB / 100 * 115, "{written_bytes} bytes were written");
+    assert!(measure_index_reads(&mut reopen_store(driver, budget_bytes), size_bytes) < 1.1);
+}
+
+#[test]
+fn many_busy_stores_share_one_budget() {
+    let options = build_options(StoreTuning::default(), 6 * MIB);
+    let mut drivers: Vec<_> = (0..45).map(|_| open_filled(0, options.clone())).collect();
+    for _ in 0..8 {
+        for driver in &mut drivers {
+            write_randomly(driver, MAX_VOLUME_BYTES, 2 * MIB, |driver| {
+                assert!(driver.options.cache.get_used_bytes() <= 6 * MIB);
+            });
+        }
+    }
+}
+
+#[test]
+fn recovery_reads_no_more_at_ten_times_the_data() {
+    for size_bytes in [256 * MIB, 2560 * MIB] {
+        let mut driver = open_filled(size_bytes, get_default_options());
+        write_randomly(&mut driver, size_bytes, 95 * MIB, |_| {});
+        let state = driver.store.get_state();
+        let driver = reopen_store(driver, 256 * MIB);
+        assert_eq!(driver.store.get_state(), state);
+        let [manifest, log, index, segment] = driver.io_counts.map(|counts| counts.read_bytes);
+        assert!(
+            manifest + log < 4 * MIB && index == 0 && segment <= 32 * MIB,
+            "{:?}",
+            driver.io_counts
+        );
+    }
+}
+
+#[test]
+fn writes_continue_through_a_stalled_sync_and_the_reserve_returns() {
+    let mut driver = open_filled(64 * MIB, get_default_options());
+    driver.is_stalled =
+        |operation| matches!(operation, DiskOperation::Sync { .. } | DiskOperation::SyncDirectory);
+    let durable = driver.store.get_progress().durable;
+    write_randomly(&mut driver, 64 * MIB, 1536 * MIB, |driver| {
+        assert_eq!(driver.store.get_progress().durable, durable);
+    });
+    driver.is_stalled = |_| false;
+    driver.wait_until_idle();
+    assert!(driver.disk.get_used_bytes() <= 80 * MIB);
+}
+
+#[test]
+fn a_full_memtable_delays_writes_until_the_stall_ends() {
+    let mut driver = open_filled(0, build_options(StoreTuning::default(), MIB));
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { .. });
+    write_sequentially(&mut driver, 256 * MIB);
+    assert!(driver.store.get_progress().held < driver.store.get_state().position);
+    assert!(driver.options.cache.get_used_bytes() <= MIB);
+    driver.is_stalled = |_| false;
+    driver.complete_requests();
+    assert_eq!(driver.store.get_progress().held, driver.store.get_state().position);
+}
+
+#[test]
+fn snapshots_cost_one_log_write_and_do_not_slow_reads() {
+    let mut driver = open_filled(256 * MIB, get_default_options());
+    for id in 0..256 {
+        driver.io_counts = Default::default();
+        driver.apply_mutations([Mutation::ChangeCatalog(CreateSnapshot(SnapshotId(id)))]);
+        assert_eq!(
+            driver.io_counts.map(|counts| counts.write_count + counts.read_count),
+            [0, 1, 0, 0]
+        );
+        write_randomly(&mut driver, 256 * MIB, MIB, |_| {});
+    }
+    driver.wait_until_idle();
+    assert!(measure_index_reads(&mut reopen_store(driver, MIB / 4), 256 * MIB) < 1.1);
+}
+
+#[test]
+fn listing_changes_costs_what_differs() {
+    let mut driver = open_filled(2 * GIB, get_default_options());
+    driver.wait_until_idle();
+    let since = driver.store.get_state().position.sequence;
+    let count_listed = |driver: &mut Driver| match driver.send_request(StoreRequest::ListChanged {
+        tag: TAG,
+        since,
+        range: ALL_BLOCKS,
+    }) {
+        Ok(Some(StoreReply::Ranges { ranges, .. })) => ranges.into_iter().flatten().count(),
+        other => panic!("{other:?}"),
+    };
+    driver.apply_mutations((0..20).map(|index| build_write(index * 25_000, index)));
+    assert_eq!(count_listed(&mut driver), 20);
+    // Long trims force the changes into the bases, whose stamps cover a page each.
+    driver.apply_mutations(
+        (0..20).map(|index| Mutation::Trim(index * 25_000 + 9000..index * 25_000 + 9300)),
+    );
+    driver.wait_until_idle();
+    assert!((20 * 301..=20 * 4 * 254).contains(&count_listed(&mut driver)));
+}
+
+#[test]
+fn a_clone_copies_no_data_and_both_sides_return_shared_space() {
+    let mut source = open_filled(256 * MIB, get_default_options());
+    source.apply_mutations([Mutation::ChangeCatalog(CreateSnapshot(SNAPSHOT))]);
+    let key = ShardKey { volume: VolumeId(2), ..KEY };
+    let reply = source.send_request(StoreRequest::Clone {
+        tag: TAG,
+        snapshot: SNAPSHOT,
+        volume: key.volume,
+    });
+    assert_eq!(reply, Ok(Some(StoreReply::Done)));
+    assert!(source.disk.get_used_bytes() < 260 * MIB);
+    source.apply_mutations([Mutation::ChangeCatalog(DeleteSnapshot(SNAPSHOT))]);
+
+    // Each side keeps one block in 512, so no segment becomes empty by itself.
+    let trim_most_blocks = |driver: &mut Driver| {
+        driver.apply_mutations(
+            (0..128).map(|index| Mutation::Trim(index * 512 + 1..(index + 1) * 512)),
+        );
+        driver.wait_until_idle();
+        assert_eq!(
+            driver.scan_all().unwrap().iter().filter(|entry| !entry.is_corrupt).count(),
+            128
+        );
+    };
+    trim_most_blocks(&mut source);
+    let mut clone = Driver::open(source.disk, StoreOptions { key, ..source.options }).unwrap();
+    trim_most_blocks(&mut clone);
+    assert!(clone.disk.get_used_bytes() < 2 * MIB);
+}
+
+#[test]
+fn a_full_store_finishes_its_writes_and_recovers_by_itself() {
+    let mut driver = Driver::open(MemoryDisk::new(400 * MIB), get_default_options()).unwrap();
+    let report_space = |driver: &mut Driver| {
+        driver.store.set_available_bytes(driver.now, driver.disk.get_available_bytes());
+        driver.store.get_progress().space.is_full
+    };
+    assert!(!report_space(&mut driver));
+    write_sequentially(&mut driver, 128 * MIB);
+    driver.apply_mutations([Mutation::ChangeCatalog(CreateSnapshot(SNAPSHOT))]);
+    // No further report arrives, so the store must count its own growth.
+    while !driver.store.get_progress().space.is_full {
+        write_randomly(&mut driver, MAX_VOLUME_BYTES, MIB, |_| {});
+    }
+    assert!(driver.disk.get_available_bytes() < 100 * MIB);
+    write_sequentially(&mut driver, 64 * MIB);
+    driver.wait_until_idle();
+    assert!(report_space(&mut driver));
+    assert!(matches!(driver.read_blocks(0..1)[..], [Some(Content::Data(_))]));
+    driver.apply_mutations([
+        Mutation::ChangeCatalog(DeleteSnapshot(SNAPSHOT)),
+        Mutation::Trim(0..8192),
+    ]);
+    driver.wait_until_idle();
+    assert!(!report_space(&mut driver));
+}

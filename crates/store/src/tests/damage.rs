@@ -1,0 +1,176 @@
+//! Bit flips, truncation and deletion in the files of a store whose writes were all flushed.
+
+use pipevol_protocol::*;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use super::driver::*;
+use crate::disk::{DiskOperation, FileKind};
+use crate::memory_disk::MemoryDisk;
+use crate::{Result, StoreOptions, StoreTuning};
+
+const BLOCK_COUNT: u64 = 40;
+
+/// The store has a checkpoint and a log tail.
+fn open_flushed() -> Driver {
+    let mut driver =
+        Driver::open(MemoryDisk::default(), build_options(StoreTuning::tiny(), 1 << 20)).unwrap();
+    (0..BLOCK_COUNT).for_each(|block| driver.apply_mutations([build_write(block, block)]));
+    driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
+    driver
+}
+
+fn is_damaged<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(StoreError::Damaged(_)))
+}
+
+#[test]
+fn damaged_metadata_never_passes_for_another_state() {
+    let mut driver = open_flushed();
+    let expected = Ok((driver.store.get_state(), driver.scan_all().unwrap()));
+    let mut detection_counts = [0; 3];
+    for info in
+        driver.disk.list_files(KEY).into_iter().filter(|info| info.file.kind != FileKind::Segment)
+    {
+        let mut check_damage = |damage: &dyn Fn(&mut MemoryDisk)| {
+            let mut disk = driver.disk.clone();
+            damage(&mut disk);
+            let result = Driver::open(disk, driver.options.clone())
+                .and_then(|mut copy| Ok((copy.store.get_state(), copy.scan_all()?)));
+            assert!(is_damaged(&result) || result == expected, "{info:?}: {result:?}");
+            detection_counts[info.file.kind as usize] += usize::from(is_damaged(&result));
+        };
+        check_damage(&|disk| disk.delete_file(KEY, info.file));
+        for offset in
+            (0..info.size_bytes).step_by(if info.file.kind == FileKind::Index { 61 } else { 1 })
+        {
+            check_damage(&|disk| disk.flip_bit(KEY, info.file, offset * 8 + offset % 8));
+            check_damage(&|disk| disk.truncate_file(KEY, info.file, offset));
+        }
+    }
+    assert!(detection_counts.iter().all(|count| *count > 100), "{detection_counts:?}");
+}
+
+#[test]
+fn damage_found_at_run_time_is_reported_until_the_store_is_discarded() {
+    let mut driver = open_flushed();
+    for file in driver.list_files(FileKind::Index) {
+        (0..32).for_each(|page| driver.disk.flip_bit(KEY, file, (page * 4096 + 20) * 8));
+    }
+    assert!(is_damaged(&driver.scan_all()));
+    driver.disk.lose_power(&mut SmallRng::seed_from_u64(0));
+    assert!(is_damaged(&Driver::open(driver.disk.clone(), driver.options.clone())));
+    let options = StoreOptions { discards_damaged: true, ..driver.options };
+    let mut driver = Driver::open(driver.disk, options).unwrap();
+    assert_eq!(
+        (driver.store.get_state(), driver.scan_all()),
+        (ShardState::default(), Ok(Vec::new()))
+    );
+    assert_eq!(driver.list_files(FileKind::Segment), []);
+}
+
+#[test]
+fn an_interrupted_discard_leaves_a_damaged_or_an_empty_store() {
+    let mut damaged = open_flushed();
+    damaged
+        .list_files(FileKind::Log)
+        .into_iter()
+        .for_each(|file| damaged.disk.delete_file(KEY, file));
+    for step_count in 0..40 {
+        let options = StoreOptions { discards_damaged: true, ..damaged.options.clone() };
+        let mut driver = Driver::new(damaged.disk.clone(), options);
+        for _ in 0..step_count {
+            driver.store.handle_timeout(driver.now);
+            driver.collect_outputs();
+            driver.pending.pop().into_iter().for_each(|request| driver.complete_request(request));
+        }
+        driver.disk.lose_power(&mut SmallRng::seed_from_u64(step_count));
+        let result =
+            Driver::open(driver.disk, damaged.options.clone()).and_then(|mut copy| copy.scan_all());
+        assert!(result == Ok(Vec::new()) || (is_damaged(&result) && step_count < 20), "{result:?}");
+    }
+}
+
+#[test]
+fn damaged_data_is_never_zeros_and_can_be_repaired() {
+    let mut driver = open_flushed();
+    let expected = driver.read_blocks(0..BLOCK_COUNT);
+    let [first, second, third] = driver.list_files(FileKind::Segment)[..] else { panic!() };
+    driver.disk.flip_bit(KEY, first, 5);
+    driver.disk.truncate_file(KEY, second, 10 * 4096 + 7);
+    driver.disk.delete_file(KEY, third);
+    let damaged_blocks: Vec<_> = [0].into_iter().chain(26..BLOCK_COUNT).collect();
+    let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+    // The second pass follows writes that create the deleted file again, with a hole.
+    for _ in 0..2 {
+        let unreadable =
+            (0..).zip(driver.read_blocks(0..BLOCK_COUNT)).filter(|block| block.1.is_none());
+        assert!(unreadable.map(|block| block.0).eq(damaged_blocks.iter().copied()));
+        let corrupt = driver.scan_all().unwrap().into_iter().filter(|entry| entry.is_corrupt);
+        assert!(corrupt.map(|entry| entry.key.block).eq(damaged_blocks.iter().copied()));
+        driver.apply_mutations((100..120).map(|block| build_write(block, block)));
+        driver.wait_until_idle();
+    }
+    let to_version =
+        |block| (VersionKey { block, generation: Generation(0) }, BlockRun::Data(get_block(block)));
+    let versions = damaged_blocks.into_iter().map(to_version).collect();
+    driver.send_request(StoreRequest::Repair { tag: TAG, ranges: Vec::new(), versions }).unwrap();
+    assert_eq!(driver.read_blocks(0..BLOCK_COUNT), expected);
+}
+
+/// Sends `request`, and fails the disk requests that it causes first.
+fn send_with_io_error(
+    driver: &mut Driver,
+    request: StoreRequest,
+    seed: u64,
+) -> Result<Option<StoreReply>> {
+    driver.store.handle_request(driver.now, request);
+    driver.collect_outputs();
+    let mut random = SmallRng::seed_from_u64(seed);
+    for pending in std::mem::take(&mut driver.pending) {
+        assert!(matches!(
+            pending.operation,
+            DiskOperation::Read { .. } | DiskOperation::Sync { .. }
+        ));
+        driver.store.handle_disk_completion(
+            driver.now,
+            pending.id,
+            driver.disk.fail_request(pending, &mut random),
+        );
+    }
+    driver.take_reply()
+}
+
+#[test]
+fn a_failed_data_read_affects_only_its_blocks() {
+    let mut driver = open_flushed();
+    let reply = send_with_io_error(
+        &mut driver,
+        StoreRequest::Read { tag: TAG, view: View::Head, range: 1..3 },
+        0,
+    );
+    assert_eq!(reply, Ok(Some(StoreReply::Blocks([BlockRun::Absent(2)].into()))));
+    assert_eq!(driver.read_blocks(1..2), [get_content(1)]);
+}
+
+#[test]
+fn a_failed_sync_stops_the_store_and_recovery_ignores_the_page_cache() {
+    let mut lost_count = 0;
+    for seed in 0..20 {
+        let mut driver = open_flushed();
+        let durable = driver.store.get_progress().durable;
+        driver.apply_mutations([build_write(0, 99)]);
+        let result = send_with_io_error(&mut driver, StoreRequest::SyncAll { tag: TAG }, seed);
+        assert!(matches!(result, Err(StoreError::Io(_))));
+        assert_eq!(driver.send_request(StoreRequest::SyncAll { tag: TAG }), Ok(None));
+        assert_eq!(driver.store.get_progress().durable, durable);
+
+        let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+        let is_lost = driver.store.get_state().position == durable;
+        driver.disk.lose_power(&mut SmallRng::seed_from_u64(seed));
+        let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+        assert_eq!(driver.read_blocks(0..1), [get_content(if is_lost { 0 } else { 99 })]);
+        lost_count += usize::from(is_lost);
+    }
+    assert!(lost_count > 0);
+}

@@ -1,0 +1,186 @@
+//! Ordering, batching and validation of single requests.
+
+use pipevol_protocol::*;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use super::driver::*;
+use crate::StoreTuning;
+use crate::disk::{DiskOperation, FileKind};
+use crate::memory_disk::MemoryDisk;
+
+fn open_empty(tuning: StoreTuning) -> Driver {
+    Driver::open(MemoryDisk::default(), build_options(tuning, 1 << 24)).unwrap()
+}
+
+#[test]
+fn a_batch_is_one_data_write_and_one_log_write() {
+    let mut driver = open_empty(StoreTuning::default());
+    driver.io_counts = Default::default();
+    for index in 0..100 {
+        let (first_sequence, mutations) =
+            (Sequence(index + 1), vec![build_write(index * 999, index)]);
+        driver.store.handle_request(driver.now, StoreRequest::Mutate { first_sequence, mutations });
+    }
+    driver.complete_requests();
+    assert_eq!(driver.io_counts.map(|counts| counts.write_count + counts.read_count), [0, 1, 0, 1]);
+    assert_eq!(
+        (driver.events.len(), driver.store.get_progress().held.sequence),
+        (1, Sequence(100))
+    );
+}
+
+#[test]
+fn writes_take_effect_in_sequence_order_whatever_their_completion_order() {
+    let mut driver = open_empty(StoreTuning::default());
+    driver.is_stalled = |_| true;
+    (1..=2).for_each(|value| driver.apply_mutations([build_write(7, value)]));
+    assert_eq!(driver.pending.len(), 4, "writes to one block must be pipelined");
+    while let Some(request) = driver.pending.pop() {
+        assert_eq!(driver.store.get_progress().held.sequence, Sequence(0));
+        driver.complete_request(request);
+    }
+    assert_eq!(driver.store.get_progress().held.sequence, Sequence(2));
+    assert_eq!(
+        Driver::open(driver.disk, driver.options).unwrap().read_blocks(7..8),
+        [get_content(2)]
+    );
+}
+
+#[test]
+fn a_read_or_a_sync_does_not_wait_for_an_unrelated_write() {
+    let mut driver = open_empty(StoreTuning::default());
+    driver.apply_mutations([build_write(1, 1), build_write(2, 2)]);
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { .. });
+    driver.apply_mutations([build_write(3, 3)]);
+    assert_eq!(driver.read_blocks(1..2), [get_content(1)]);
+    driver.send_request(StoreRequest::Sync { through: Sequence(2) }).unwrap();
+    assert_eq!(driver.store.get_progress().durable.sequence, Sequence(2));
+}
+
+#[test]
+fn a_slot_is_not_reused_while_a_read_is_in_flight() {
+    let mut driver = open_empty(StoreTuning::tiny());
+    driver.apply_mutations([build_write(0, 0)]);
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Read { file, .. } if file.kind == FileKind::Segment);
+    assert_eq!(
+        driver.send_request(StoreRequest::Read { tag: TAG, view: View::Head, range: 0..1 }),
+        Ok(None)
+    );
+    (1..200).for_each(|value| driver.apply_mutations([build_write(0, value)]));
+    driver.wait_until_idle();
+    driver.is_stalled = |_| false;
+    assert_eq!(
+        driver.take_reply(),
+        Ok(Some(StoreReply::Blocks([BlockRun::Data(get_block(0))].into())))
+    );
+}
+
+#[test]
+fn power_loss_leaves_a_whole_version_no_older_than_the_flushed_one() {
+    let mut driver = open_empty(StoreTuning::tiny());
+    for value in 1..200 {
+        driver.apply_mutations([build_write(0, value)]);
+        let mut disk = driver.disk.clone();
+        disk.lose_power(&mut SmallRng::seed_from_u64(value));
+        let mut copy = Driver::open(disk, driver.options.clone()).unwrap();
+        let position = copy.store.get_state().position;
+        assert!(position >= driver.store.get_progress().durable);
+        assert_eq!(
+            copy.read_blocks(0..1),
+            [if position.sequence.0 == 0 {
+                Some(Content::Zero)
+            } else {
+                get_content(position.sequence.0)
+            }]
+        );
+    }
+    assert!(driver.list_files(FileKind::Segment).len() <= 3, "slots were not reused");
+}
+
+#[test]
+fn long_listings_continue_where_they_stopped() {
+    let mut driver = open_empty(StoreTuning::default());
+    let expected: Vec<_> = (0..10_000).map(|index| index * 3).collect();
+    driver.apply_mutations(expected.iter().map(|block| build_write(*block, 0)));
+    let (mut listed, mut range) = (Vec::new(), 0..u64::MAX);
+    while !range.is_empty() {
+        let request =
+            StoreRequest::ListAllocated { tag: TAG, view: View::Head, range: range.clone() };
+        let Ok(Some(StoreReply::Ranges { ranges, end })) = driver.send_request(request) else {
+            panic!()
+        };
+        assert!(ranges.len() <= MAX_LIST_LENGTH as usize);
+        listed.extend(ranges.into_iter().flatten());
+        range.start = end;
+    }
+    assert_eq!(listed, expected);
+    assert!(driver.scan_all().unwrap().iter().map(|entry| entry.key.block).eq(expected));
+}
+
+#[test]
+fn invalid_requests_are_refused_and_change_nothing() {
+    let mutate = |mutations: &[Mutation]| StoreRequest::Mutate {
+        first_sequence: Sequence(1),
+        mutations: [&[build_write(0, 0)], mutations].concat(),
+    };
+    let repair = |block, generation, run| StoreRequest::Repair {
+        tag: TAG,
+        ranges: Vec::new(),
+        versions: vec![(VersionKey { block, generation: Generation(generation) }, run)],
+    };
+    let scan = |ranges: [BlockRange; 2], limit| StoreRequest::Scan {
+        tag: TAG,
+        ranges: ranges.into(),
+        limit,
+        verifies_data: false,
+    };
+    let reset = |change: fn(&mut ShardState)| {
+        let mut state = ShardState::default();
+        change(&mut state);
+        StoreRequest::Reset(Box::new(state))
+    };
+    let reversed = BlockRange { start: 5, end: 4 };
+    let snapshots =
+        (0..=MAX_SNAPSHOT_COUNT as u64).map(|id| CatalogChange::CreateSnapshot(SnapshotId(id)));
+    let last_key = VersionKey { block: u64::MAX, generation: Generation(0) };
+    let requests = [
+        StoreRequest::Mutate { first_sequence: Sequence(2), mutations: vec![build_write(0, 0)] },
+        mutate(&[build_write(ALL_BLOCKS.end, 0)]),
+        mutate(&[build_write(u64::MAX, 0)]),
+        mutate(&[Mutation::Write {
+            first_block: 0,
+            data: BlockData { bytes: vec![0; 9].into(), ..get_block(0) },
+        }]),
+        mutate(&[Mutation::Trim(reversed.clone())]),
+        mutate(&[Mutation::Trim(0..u64::MAX)]),
+        mutate(&[Mutation::MarkLost(0..MAX_TRANSFER_BLOCKS + 1)]),
+        mutate(&[Mutation::ChangeCatalog(CatalogChange::AdvanceHead(Generation(u32::MAX)))]),
+        mutate(&snapshots.map(Mutation::ChangeCatalog).collect::<Vec<_>>()),
+        StoreRequest::Read { tag: TAG, view: View::Head, range: ALL_BLOCKS },
+        StoreRequest::ListChanged { tag: TAG, since: Sequence(0), range: reversed },
+        StoreRequest::ReadVersions { tag: TAG, keys: vec![last_key] },
+        scan([0..5, 4..9], 1),
+        scan([0..4, 5..9], 0),
+        scan([0..4, 5..9], u32::MAX),
+        repair(0, 1, BlockRun::Zero(1)),
+        repair(0, 0, BlockRun::Zero(u32::MAX)),
+        repair(u64::MAX, 0, BlockRun::Lost(1)),
+        reset(|state| state.position.sequence = Sequence(u64::MAX)),
+        reset(|state| state.catalog.snapshots.push((SnapshotId(1), Generation(3)))),
+        reset(|state| {
+            state.catalog.branches.push(Branch { first: Generation(0), parent: Generation(0) })
+        }),
+        StoreRequest::Clone { tag: TAG, snapshot: SnapshotId(1), volume: KEY.volume },
+        StoreRequest::Clone { tag: TAG, snapshot: SnapshotId(1), volume: VolumeId(2) },
+    ];
+    for request in requests {
+        let mut driver = open_empty(StoreTuning::default());
+        let result = driver.send_request(request.clone());
+        assert!(matches!(result, Err(StoreError::InvalidRequest(_))), "{request:?} got {result:?}");
+        assert_eq!(
+            Driver::open(driver.disk, driver.options).unwrap().store.get_state(),
+            ShardState::default()
+        );
+    }
+}
