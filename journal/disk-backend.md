@@ -45,6 +45,10 @@ The first draft of the file cache gave stores `Weak` references, and evicted a f
 had one strong reference. A store could upgrade its reference between that check and the eviction,
 and then write through a descriptor that was about to close. Each entry now has its own lock.
 
+A second wrong guess was that a store lists its directory only during recovery, so `List` closed all
+its descriptors. Stores also list while they run, and that would have closed dirty files. The
+descriptors are now closed together with the report of a failed sync.
+
 ## Fault injection
 
 Latency holds a request in a FIFO queue before it starts, so it costs no thread and serializes

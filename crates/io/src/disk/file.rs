@@ -141,3 +141,19 @@ impl AsFd for OpenFile {
         self.file.as_fd()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_sync_is_never_retried() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("fifo");
+        // `fdatasync` fails on a FIFO.
+        rustix::fs::mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+        let file = OpenFile::open(&path, false, false).unwrap();
+        assert_eq!(file.sync_data().unwrap_err().kind(), io::ErrorKind::InvalidInput);
+        assert_eq!(file.sync_data().unwrap_err().to_string(), "an earlier sync of the file failed");
+    }
+}

@@ -130,8 +130,11 @@ impl DiskQueue {
         };
         let request = PendingRequest { shared: self.shared.clone(), id, volume };
         pool.spawn_job(move || {
-            let result = request.shared.files.execute_operation(volume, operation);
-            request.complete_with(result);
+            let is_sync = matches!(operation, DiskOperation::Sync { .. });
+            match request.shared.files.execute_operation(volume, operation) {
+                Err(error) if is_sync => request.fail_sync(&error),
+                result => request.complete_with(result),
+            }
         });
     }
 
@@ -157,13 +160,17 @@ impl DiskQueue {
     }
 }
 
+fn convert_error(error: &io::Error) -> DiskError {
+    match error.kind() {
+        io::ErrorKind::NotFound => DiskError::NotFound,
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => DiskError::NoSpace,
+        _ => DiskError::Other(error.to_string()),
+    }
+}
+
 impl Shared {
     fn push_completion(&self, id: DiskRequestId, result: io::Result<DiskOutput>) {
-        let result = result.map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => DiskError::NotFound,
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => DiskError::NoSpace,
-            _ => DiskError::Other(error.to_string()),
-        });
+        let result = result.map_err(|error| convert_error(&error));
         lock_mutex(&self.completions).push((id, result));
     }
 }
@@ -171,6 +178,15 @@ impl Shared {
 impl PendingRequest {
     pub fn complete_with(self, result: io::Result<DiskOutput>) {
         self.shared.push_completion(self.id, result);
+        self.shared.waker.wake_by_ref();
+    }
+
+    /// The store's recovery needs new descriptors. A sync on one of them could succeed, so the
+    /// files are closed under the lock, which keeps that success behind this failure.
+    fn fail_sync(self, error: &io::Error) {
+        let mut completions = lock_mutex(&self.shared.completions);
+        completions.push((self.id, Err(convert_error(error))));
+        self.shared.files.close_files();
         self.shared.waker.wake_by_ref();
     }
 

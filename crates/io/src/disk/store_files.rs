@@ -107,7 +107,7 @@ impl StoreFiles {
         Ok(file)
     }
 
-    fn close_files(&self) {
+    pub fn close_files(&self) {
         let cached_files = std::mem::take(&mut *lock_mutex(&self.cached_files));
         self.disk.file_cache.remove_files(cached_files.into_values());
     }
@@ -125,10 +125,6 @@ impl StoreFiles {
     }
 
     fn list_files(&self, volume: VolumeId) -> io::Result<Vec<FileInfo>> {
-        if volume == self.key.volume {
-            // Recovery starts here, and must see the files that the names refer to now.
-            self.close_files();
-        }
         let directory = self.get_directory(volume);
         create_store_directory(&self.disk.get_volume_directory(volume))?;
         create_store_directory(&directory)?;

@@ -142,7 +142,6 @@ fn every_engine_notices_a_truncated_or_deleted_file() {
         assert!(matches!(result, Ok(DiskOutput::Data(bytes)) if bytes == build_pattern(0, 100)));
         fs::remove_file(driver.get_path(file)).unwrap();
         assert_eq!(driver.execute_operation(build_sync(0)).unwrap_err(), DiskError::NotFound);
-        driver.execute_operation(DiskOperation::List).unwrap();
         driver.execute_operation(build_write(0)).unwrap();
         assert!(driver.get_path(file).exists());
     }
@@ -156,6 +155,7 @@ fn file_cache_is_bounded_and_keeps_dirty_files_open() {
         driver.execute_operation(build_write(number)).unwrap();
         driver.execute_operation(build_sync(number)).unwrap();
     }
+    driver.execute_operation(DiskOperation::List).unwrap();
     let dirty_path = driver.get_path(build_segment_id(0));
     let open_paths: Vec<_> = fs::read_dir("/proc/self/fd")
         .unwrap()
@@ -218,16 +218,5 @@ fn unsupported_direct_io_falls_back_to_the_page_cache() {
     run_with_failing_call(libc::SYS_openat, rules, libc::EINVAL, || {
         let explicit = DiskOptions { uses_direct_io: Some(true), ..DEFAULT_OPTIONS };
         check_fallback((get_device_engine(), false), explicit);
-    });
-}
-
-#[test]
-fn failed_sync_is_never_retried() {
-    run_with_failing_call(libc::SYS_fdatasync, Vec::new(), libc::ENOSPC, || {
-        let driver = DiskDriver::start(create_memory_directory(), DEFAULT_OPTIONS);
-        driver.execute_operation(build_write(0)).unwrap();
-        assert_eq!(driver.execute_operation(build_sync(0)).unwrap_err(), DiskError::NoSpace);
-        let error = driver.execute_operation(build_sync(0)).unwrap_err();
-        assert_eq!(error.to_string(), "an earlier sync of the file failed");
     });
 }
