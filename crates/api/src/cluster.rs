@@ -93,7 +93,7 @@ pub struct DiskInfo {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DrainProgress {
-    /// The volumes that still use the node. The drain is complete at 0.
+    /// The volumes that still use the node or have data on it. The drain is complete at 0.
     pub remaining_count: usize,
     /// Why some volume cannot move now, and what to do.
     pub blocked_reason: Option<String>,

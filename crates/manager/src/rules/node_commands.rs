@@ -27,7 +27,7 @@ impl Manager {
                 volume.placement_refusal.clone().or(unavailability.map(|error| error.message))
             })
         });
-        Ok(DrainProgress { remaining_count: volumes.len(), blocked_reason })
+        Ok(DrainProgress { remaining_count: self.count_remaining_volumes(node), blocked_reason })
     }
 
     pub(super) fn execute_node_action(

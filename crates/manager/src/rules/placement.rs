@@ -177,8 +177,16 @@ impl Manager {
         count_excluded(&format!("with under {min_available_bytes} bytes of free space"), &|disk| {
             disk.indexed_rank.is_none()
         });
-        count_excluded("holding an earlier replica of the volume", &|_| true);
-        ErrorCode::PlacementRefused.with_message(format!(
+        count_excluded("holding a failed replica of the volume", &|disk| {
+            record.is_placed(disk.record.id)
+        });
+        let code = if remaining.is_empty() {
+            ErrorCode::PlacementRefused
+        } else {
+            causes.push(format!("{} deleting an earlier replica of the volume", remaining.len()));
+            ErrorCode::Pending
+        };
+        code.with_message(format!(
             "cannot place replica {} of volume {}: no eligible disk in a separate {domain} (disks: \
              {}); add, start or uncordon a replica node in another {domain}, or lower --replicas",
             peers.len() + 1,

@@ -76,6 +76,14 @@ impl Manager {
             .collect()
     }
 
+    /// The volumes that use `node`, or that still have a store there awaiting deletion.
+    pub(super) fn count_remaining_volumes(&self, node: &Node) -> usize {
+        let tombstones =
+            node.disks.iter().flat_map(|disk| self.tombstones.range(get_disk_range(*disk)));
+        let undeleted = tombstones.filter(|((disk, id), _)| self.disks[disk].reports_store(*id));
+        self.list_node_volumes(node).len() + undeleted.count()
+    }
+
     /// The stores on `disk` that are neither placed nor awaiting deletion.
     pub(super) fn list_orphans(&self, disk: &Disk) -> Vec<VolumeId> {
         let unplaced =

@@ -238,7 +238,7 @@ impl Manager {
         let state = match node.record.mode {
             _ if !node.is_up() => NodeState::Down,
             NodeMode::Cordoned => NodeState::Cordoned,
-            NodeMode::Draining if volume_count == 0 => NodeState::Drained,
+            NodeMode::Draining if self.count_remaining_volumes(node) == 0 => NodeState::Drained,
             NodeMode::Draining => NodeState::Draining,
             NodeMode::Active | NodeMode::Removed => NodeState::Up,
         };

@@ -232,8 +232,11 @@ fn drain_waits_for_a_target_and_adds_each_copy_before_dropping_one() {
         progress.remaining_count == 6 && progress.blocked_reason.unwrap().contains("cannot place")
     );
     fleet.add_node("r3", NodeRole::Replica, 0);
-    run_without_degradation(&mut fleet, 40);
-    assert_eq!(fleet.manager.get_node("r0").unwrap().state, NodeState::Drained);
+    let is_drained = (0..40).any(|_| {
+        run_without_degradation(&mut fleet, 1);
+        fleet.manager.get_node("r0").unwrap().state == NodeState::Drained
+    });
+    assert!(is_drained);
     assert_eq!(["r0", "r3"].map(|node| fleet.count_stores(node)), [0, 6]);
 }
 
@@ -309,11 +312,13 @@ fn disk_is_not_reused_while_a_deletion_order_is_outstanding() {
         fleet.nodes.values().any(|node| !node.assignments.deletions.is_empty())
     });
     assert!(has_order);
+    let operation =
+        pipevol_manager::rules::Operation::Volume { volume: "v0".into(), action: build_update(3) };
+    let command = Command { request_id: None, actor: "test".into(), operation };
     assert_refused(
-        fleet.change_volume("v0", build_update(3)),
-        PlacementRefused,
-        "1 holding an earlier replica",
+        fleet.manager.handle_command(fleet.now, &command),
+        Pending,
+        "1 deleting an earlier replica",
     );
-    fleet.run_seconds(1);
-    fleet.change_volume("v0", build_update(3)).unwrap();
+    fleet.execute_operation(command.operation).unwrap();
 }
