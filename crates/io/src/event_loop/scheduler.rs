@@ -150,8 +150,7 @@ impl Scheduler {
             self.trim_deadline = Some(Instant::now() + BUFFER_TRIM_INTERVAL);
         }
         let inbox = &self.event_loop.0.inbox;
-        let is_sleeping = self.yielded.is_empty() && {
-            self.timers.arm_timer(self.trim_deadline);
+        let is_sleeping = self.yielded.is_empty() && self.timers.arm_timer(self.trim_deadline) && {
             let mut inbox = lock_mutex(inbox);
             inbox.is_sleeping =
                 inbox.ready.is_empty() && inbox.spawned.is_empty() && !inbox.is_stopped;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
@@ -43,14 +43,19 @@ impl Timers {
     }
 
     /// Makes the timerfd readable by the first deadline of any task, and by `extra_deadline`.
-    pub fn arm_timer(&mut self, extra_deadline: Option<Instant>) {
+    /// Returns false if the caller must not sleep, because that time has passed.
+    pub fn arm_timer(&mut self, extra_deadline: Option<Instant>) -> bool {
         let first_deadline = self.deadlines.first().map(|(deadline, _)| *deadline);
-        let Some(deadline) = first_deadline.into_iter().chain(extra_deadline).min() else { return };
+        let Some(deadline) = first_deadline.into_iter().chain(extra_deadline).min() else {
+            return true;
+        };
         if self.armed_deadline.is_some_and(|armed| armed <= deadline) {
-            return;
+            return true;
         }
-        // A delay of zero would disarm the timer.
-        let delay = deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
+        let delay = deadline.saturating_duration_since(Instant::now());
+        if delay.is_zero() {
+            return false;
+        }
         let setting = Itimerspec {
             it_interval: Timespec::default(),
             it_value: delay.try_into().expect("a difference of instants fits a timespec"),
@@ -58,6 +63,7 @@ impl Timers {
         timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)
             .expect("cannot set the timerfd of an event loop");
         self.armed_deadline = Some(deadline);
+        true
     }
 }
 
