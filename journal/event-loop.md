@@ -29,6 +29,24 @@ The options below were compared by counting calls. None of the rejected ones was
 - **Panics** are caught around each turn. A replica shard that panicked is started again only after
   its disk requests have ended, and then assumes that it granted a lease, as a restarted process does.
 
+## System calls of a replica
+
+`strace -c` on one replica's event loop, while fio wrote 6,144 random 4 KiB blocks at depth 64. This
+was one run of a debug build on a busy 2-core VM, so the batches of about 40 writes are not typical.
+
+| | `recvfrom` | `sendto` | `epoll_wait` | Disk writes | `timerfd_settime` | `futex` |
+|---|---|---|---|---|---|---|
+| tmpfs | 153 | 154 | 158 | 305 `pwritev` | 13 | 19 |
+| ext4 | 155 | 164 | 209 | 168 `io_uring_enter` | 21 | 74 |
+
+So a batch costs five calls on tmpfs, and no socket call returned `EAGAIN`. The tmpfs trace also had
+516 `pread` calls, probably from the background scrub. A second trace showed two wasted calls:
+
+- A store asks for its next background slice with a deadline in the past, and the loop set the timerfd
+  to 1 ns and slept. It now polls without sleeping.
+- An io_uring completion can end `epoll_wait` with `EINTR`, and only the next call reports the ring.
+  This remains.
+
 ## Receive buffers
 
 A write is copied from the socket into a pooled buffer of just over 1 MiB, and travels on as a

@@ -27,8 +27,7 @@ pub const DEFAULT_OPTIONS: DiskOptions = DiskOptions {
 pub fn get_device_engine() -> DiskEngine {
     let Err(error) = io_uring::IoUring::new(1) else { return DiskEngine::IoUring };
     // The test harness would capture `eprintln!`.
-    writeln!(std::io::stderr(), "WARNING: the io_uring engine is NOT TESTED here: {error}")
-        .unwrap();
+    let _ = writeln!(std::io::stderr(), "WARNING: the io_uring engine is NOT TESTED here: {error}");
     DiskEngine::Threads
 }
 

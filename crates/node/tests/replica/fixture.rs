@@ -20,11 +20,13 @@ use tokio::time::timeout;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
+type DaemonHandle = JoinHandle<Result<(), ReplicaError>>;
+
 pub struct Fixture {
     pub config: ReplicaConfig,
     assignments: watch::Sender<Assignments>,
     report: watch::Sender<NodeReport>,
-    daemon: Option<(oneshot::Sender<()>, JoinHandle<Result<(), ReplicaError>>)>,
+    daemon: Option<(oneshot::Sender<()>, DaemonHandle)>,
     controller_loops: EventLoopPool,
     /// Bound without listening, so that no other test gets the daemon's port.
     _port_reservation: TcpSocket,
