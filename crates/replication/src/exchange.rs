@@ -167,6 +167,8 @@ pub(crate) enum Report {
     Reconciled {
         lost_write_count: usize,
     },
+    /// None of these sources of a reconciliation can read a version that another member lacks.
+    SourcesUnreadable(Vec<DiskId>),
     CutSequenced,
     IntentDurable,
     Verified {

@@ -54,7 +54,7 @@ pub(super) struct Context<'a> {
 #[derive(Default)]
 pub(super) struct Findings {
     pub summary: CheckSummary,
-    first_unreadable_at: Option<Instant>,
+    pub first_unreadable_at: Option<Instant>,
 }
 
 struct LiveMutation {

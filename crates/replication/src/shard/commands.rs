@@ -132,6 +132,7 @@ impl ShardController {
         (self.catalog, self.lineage) = (source.catalog.clone(), derive_lineage(source));
         for state in &states {
             if state.catalog.head > self.catalog.head {
+                tracing::debug!("takeover source is in an earlier generation than a member");
                 self.catalog.apply_change(CatalogChange::AdvanceHead(state.catalog.head), start);
             }
         }
@@ -159,6 +160,7 @@ impl ShardController {
         // Flushes that arrived during the takeover name sequences of no epoch.
         self.durability.restart(self.get_state().position);
         while let Some(entry) = self.replayed_entries.pop_front() {
+            tracing::debug!("new epoch repeats or marks a mutation of the previous one");
             self.sequence_mutation(entry);
         }
         self.durability.defer_waiters(self.log.last_sequence());

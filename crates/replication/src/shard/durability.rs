@@ -52,6 +52,10 @@ impl Durability {
         self.sync_target > self.durable.sequence
     }
 
+    pub fn has_waiting_flush(&self) -> bool {
+        self.waiters.iter().any(|waiter| waiter.is_flush)
+    }
+
     pub fn require_sync(&mut self, through: Sequence) {
         self.sync_target = self.sync_target.max(through);
     }
@@ -69,14 +73,17 @@ impl Durability {
         }
     }
 
-    /// `durable` is committed, and on stable storage on every required replica.
-    pub fn advance(&mut self, durable: Sequence, outbox: &mut Outbox) {
+    /// `durable` is committed, and on stable storage on every required replica. A flush also needs
+    /// the lease, because it covers the writes of every connection, those to a successor included.
+    pub fn advance(&mut self, durable: Sequence, has_lease: bool, outbox: &mut Outbox) {
         if durable > self.durable.sequence {
             self.unsynced.drain(..(durable.0 - self.durable.sequence.0) as usize);
             self.durable.sequence = durable;
         }
         let fails_flush = self.fails_next_flush;
-        while let Some(waiter) = self.waiters.pop_front_if(|waiter| waiter.through <= durable) {
+        let is_ready =
+            |waiter: &mut Waiter| waiter.through <= durable && (has_lease || !waiter.is_flush);
+        while let Some(waiter) = self.waiters.pop_front_if(is_ready) {
             self.fails_next_flush &= !waiter.is_flush;
             let is_failed = fails_flush && waiter.is_flush;
             let result =
@@ -100,6 +107,7 @@ impl Durability {
         self.waiters.retain(|waiter| {
             let is_failed = !waiter.is_flush && is_lost(waiter.through);
             if is_failed {
+                tracing::debug!("every member lost a FUA write before its sync");
                 outbox.send_reply(waiter.requester, Err(OperationError::DataLost));
             }
             !is_failed

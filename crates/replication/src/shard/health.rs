@@ -185,9 +185,13 @@ impl ShardController {
         self.phase >= Phase::Reconciled && peer.role >= Role::Joining
     }
 
+    fn needs_lease(&self) -> bool {
+        !self.reads.is_empty() || self.durability.has_waiting_flush()
+    }
+
     fn has_waiting_request(&self) -> bool {
         self.log.entry_count() > 0
-            || !self.reads.is_empty()
+            || self.needs_lease()
             || !self.queued_changes.is_empty()
             || self.durability.has_pending_sync()
     }
@@ -230,7 +234,7 @@ impl ShardController {
     fn send_pings(&mut self, now: Instant, is_active: bool, suspected_at: Option<Instant>) {
         let interval = if is_active { ACTIVE_PING_INTERVAL } else { IDLE_PING_INTERVAL };
         let needs_lease = self.phase == Phase::Serving
-            && (!self.reads.is_empty() || is_recent(self.last_read_at, now, LEASE_DURATION));
+            && (self.needs_lease() || is_recent(self.last_lease_use_at, now, LEASE_DURATION));
         for peer in &mut self.replicas.peers {
             let requests_lease = needs_lease && peer.is_required();
             let link = peer.link.as_mut();

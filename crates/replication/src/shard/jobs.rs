@@ -269,6 +269,13 @@ impl ShardController {
         let summary = &mut traversal.findings.summary;
         match purpose {
             Purpose::Rebuild(target) if is_finished => self.finish_copy(target),
+            Purpose::Rebuild(_)
+                if self.phase == Phase::Reconciling
+                    && traversal.findings.first_unreadable_at.is_some() =>
+            {
+                let sources = self.replicas.iter_required().map(|peer| peer.disk).collect();
+                self.replicas.outbox.send_report(Report::SourcesUnreadable(sources));
+            }
             Purpose::Verify(id) if is_finished => {
                 self.jobs.needs_urgent_scrub |= summary.mismatch_count > 0;
                 self.replicas

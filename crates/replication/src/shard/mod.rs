@@ -96,7 +96,7 @@ pub struct ShardController {
     unsynced_cut: Option<Sequence>,
     is_stopping: bool,
     last_request_at: Option<Instant>,
-    last_read_at: Option<Instant>,
+    last_lease_use_at: Option<Instant>,
     next_check_at: Option<Instant>,
     next_status_at: Option<Instant>,
     reported_status: ShardStatus,
@@ -123,7 +123,7 @@ impl ShardController {
             unsynced_cut: None,
             is_stopping: false,
             last_request_at: None,
-            last_read_at: None,
+            last_lease_use_at: None,
             next_check_at: None,
             next_status_at: None,
             reported_status: ShardStatus::default(),
@@ -140,10 +140,11 @@ impl ShardController {
                 self.queued_changes.push_back(QueuedChange { requester, change, is_durable });
             }
             ShardOperation::Read { kind, view, range } => {
-                self.last_read_at = Some(now);
+                self.last_lease_use_at = Some(now);
                 self.reads.insert(Reader::Client(requester), kind, view, range);
             }
             ShardOperation::Flush => {
+                self.last_lease_use_at = Some(now);
                 let through = self.durability.get_flush_target(self.log.committed());
                 self.durability.add_waiter(through, requester, true);
             }
@@ -216,8 +217,9 @@ impl ShardController {
             self.jobs.wake();
         }
         if self.phase == Phase::Serving {
-            self.commit_mutations();
-            self.finish_reads(now);
+            let has_lease = self.replicas.has_lease(now);
+            self.commit_mutations(has_lease);
+            self.finish_reads(now, has_lease);
             self.admit_changes(now);
             self.transmit_mutations(now);
             self.replicas.request_syncs(now, self.durability.sync_target());
@@ -268,8 +270,7 @@ impl ShardController {
         Ok(())
     }
 
-    fn finish_reads(&mut self, now: Instant) {
-        let has_lease = self.replicas.has_lease(now);
+    fn finish_reads(&mut self, now: Instant, has_lease: bool) {
         for _ in 0..self.reads.answered_count() {
             match self.reads.poll_answered(self.log.committed(), has_lease) {
                 Some(FinishedRead { reader: Reader::Client(requester), result, .. }) => {

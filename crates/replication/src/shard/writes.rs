@@ -89,7 +89,7 @@ impl ShardController {
     }
 
     /// Acknowledges the mutations that every required replica holds, and the finished flushes.
-    pub(super) fn commit_mutations(&mut self) {
+    pub(super) fn commit_mutations(&mut self, has_lease: bool) {
         let held = self.replicas.iter_required().map(|peer| peer.held).min().unwrap_or_default();
         let limit = self.unreleased_cut.map_or(held, |cut| held.min(cut));
         while let Some(entry) = self.log.commit_next(limit) {
@@ -107,7 +107,7 @@ impl ShardController {
         }
         let durable = self.replicas.iter_required().map(|peer| peer.durable).min();
         let durable = durable.unwrap_or_default().min(self.log.committed());
-        self.durability.advance(durable, &mut self.replicas.outbox);
+        self.durability.advance(durable, has_lease, &mut self.replicas.outbox);
     }
 
     fn start_merge(&mut self, block: BlockIndex, queued: QueuedChange) {

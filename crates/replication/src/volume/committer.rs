@@ -106,6 +106,7 @@ impl Committer {
                     request.membership.revision =
                         request.membership.revision.max(stored.revision.successor());
                 } else {
+                    tracing::debug!("commit conflicts with another owner");
                     self.membership = stored;
                     return Some(Settlement::Conflict);
                 }

@@ -33,14 +33,22 @@ impl VolumeController {
     ) {
         if !self.committer.may_be_member(disk) {
             if self.get_attempt(disk).is_some_and(|attempt| attempt.stage >= Stage::Promoting) {
+                tracing::debug!("replica failed between its promotion and its join");
                 self.fail_attempt(now, disk, failure);
             }
             return;
         }
         let is_new =
             self.get_tracker(disk).last_failure.replace(failure.clone()).as_ref() != Some(&failure);
-        let survivor_count =
-            responsive.iter().filter(|disk| self.committer.is_member(**disk)).count();
+        // The report is from one shard, and a survivor must hold the writes of all.
+        let is_survivor = |disk: &&DiskId| {
+            self.committer.is_member(**disk)
+                && !matches!(
+                    self.find_failure(**disk),
+                    Some(Failure::Regressed | Failure::Refused(_))
+                )
+        };
+        let survivor_count = responsive.iter().filter(is_survivor).count();
         let needed_count = if matches!(failure, Failure::Slow | Failure::Full) { 2 } else { 1 };
         match failure {
             Failure::Refused(Refusal::Fenced(epoch)) => self.handle_higher_fence(now, epoch),
@@ -48,7 +56,7 @@ impl VolumeController {
             _ if !self.committer.is_idle() => {}
             _ if survivor_count >= needed_count => self.propose_removal(now, disk, true),
             Failure::Regressed | Failure::Refused(Refusal::Store(StoreError::Damaged(_)))
-                if responsive.is_empty() =>
+                if survivor_count == 0 =>
             {
                 tracing::debug!("controller takes over from itself");
                 self.restart_takeover(now);

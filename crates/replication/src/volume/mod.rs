@@ -72,6 +72,8 @@ pub struct VolumeController {
     has_served: bool,
     /// The highest epoch that a replica has seen and the metadata store has not.
     unexplained_fence: Option<Epoch>,
+    /// Replicas that the current takeover treats as empty.
+    unreadable_sources: Vec<DiskId>,
     trackers: BTreeMap<DiskId, ReplicaTracker>,
     last_attempt: AttemptId,
     shard_statuses: Vec<ShardStatus>,
@@ -93,6 +95,7 @@ impl VolumeController {
             last_proposal_at: now,
             has_served: false,
             unexplained_fence: None,
+            unreadable_sources: Vec::new(),
             trackers: BTreeMap::new(),
             last_attempt: AttemptId(0),
             shard_statuses: vec![ShardStatus::default(); spec.shard_count.into()],
@@ -175,6 +178,9 @@ impl VolumeController {
             (Report::Reconciled { lost_write_count }, Phase::Reconciling(reconciliation), _) => {
                 reconciliation.report_count += 1;
                 reconciliation.lost_write_count += lost_write_count;
+            }
+            (Report::SourcesUnreadable(sources), Phase::Reconciling(_), _) => {
+                self.handle_unreadable_sources(now, sources);
             }
             (Report::CutSequenced, _, Some(intent)) => {
                 intent.sequenced_count += 1;

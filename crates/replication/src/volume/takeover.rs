@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    DiskId, Epoch, Fence, Refusal, ReplicaDirective, StoreError, VolumeEventKind,
+    Continuity, DiskId, Epoch, Fence, Refusal, ReplicaDirective, StoreError, VolumeEventKind,
 };
 
 use super::attempt::Stage;
@@ -36,8 +36,25 @@ impl VolumeController {
         if self.has_served {
             return self.relinquish_volume();
         }
+        tracing::debug!("takeover found a higher fence");
         self.unexplained_fence = self.unexplained_fence.max(Some(epoch));
         self.restart_takeover(now + MAX_REDIAL_INTERVAL);
+    }
+
+    /// If another member holds every acknowledged write, the unreadable version was never
+    /// acknowledged. Marking it as lost would destroy that member's intact, older version.
+    pub(super) fn handle_unreadable_sources(&mut self, now: Instant, sources: Vec<DiskId>) {
+        let members = self.committer.membership.healthy_set.iter();
+        let mut others = members
+            .filter(|disk| !sources.contains(disk))
+            .filter_map(|disk| self.get_attempt(*disk));
+        if others.any(|attempt| {
+            attempt.summaries.iter().all(|(_, summary)| summary.continuity > Continuity::Unproven)
+        }) {
+            tracing::debug!("takeover drops a source with an unreadable, unacknowledged write");
+            self.unreadable_sources.extend(sources);
+            self.restart_takeover(now);
+        }
     }
 
     pub(super) fn acquire_epoch(&mut self, now: Instant) {
@@ -84,6 +101,11 @@ impl VolumeController {
             }
             _ => select_healthy_set(&replicas, &self.committer.membership.watermarks),
         };
+        let is_last_resort =
+            selection == Err(Obstacle::NoCurrentMember) || (selection.is_err() && may_salvage);
+        if is_last_resort && !std::mem::take(&mut self.unreadable_sources).is_empty() {
+            return self.advance_fencing(now, started_at);
+        }
         let is_incomplete =
             selection.is_err() || unreached.clone().any(|replica| replica.is_member);
         if is_incomplete && !self.wait_until(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
@@ -101,6 +123,7 @@ impl VolumeController {
 
     fn observe_replicas(&self) -> Vec<ObservedReplica> {
         let observe = |disk, directive| match self.trackers.get(&disk) {
+            _ if self.unreadable_sources.contains(&disk) => Observation::Empty,
             Some(tracker)
                 if let Some(attempt) = &tracker.attempt
                     && attempt.stage == Stage::Opened =>
@@ -143,7 +166,10 @@ impl VolumeController {
             for disk in &omitted {
                 let tracker = self.get_tracker(**disk);
                 if tracker.attempt.as_ref().is_some_and(|attempt| attempt.stage == Stage::Opened) {
+                    tracing::debug!("takeover evicts a member that it reached");
                     tracker.last_failure = Some(Failure::Regressed);
+                } else {
+                    tracing::debug!("takeover evicts an unreached or empty member");
                 }
             }
             return self.committer.propose(now, |membership| {
@@ -174,6 +200,7 @@ impl VolumeController {
         }
 
         (self.phase, self.has_served, self.unexplained_fence) = (Phase::Serving, true, None);
+        self.unreadable_sources.clear();
         for disk in self.committer.membership.healthy_set.clone() {
             let tracker = self.get_tracker(disk);
             (tracker.attempt, tracker.last_failure) = (None, None);
