@@ -146,6 +146,7 @@ fn start_sweep(context: &Context) -> bool {
 
 fn start_evacuation(context: &Context, victims: &[usize]) {
     if !victims.is_empty() && start_sweep(context) {
+        tracing::debug!("store evacuates segments");
         let slots = &mut *context.slots.borrow_mut();
         victims.iter().for_each(|number| slots.segments[*number].is_evacuating = true);
         slots.close_unwritable_segments();

@@ -31,6 +31,7 @@ pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: 
     };
     let recovered = match recovered.await {
         Err(StoreError::Damaged(_)) if discards_damaged => {
+            tracing::debug!("store discarded its damaged files");
             forget_state(context);
             None
         }

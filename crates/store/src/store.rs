@@ -282,6 +282,7 @@ impl Store {
 
     /// Recovery reads no index page, so only this record makes the next open report the damage.
     fn record_damage(&mut self, error: StoreError) {
+        tracing::debug!("store found damage after it had opened");
         self.phase = Phase::RecordingDamage;
         let context = self.context.clone();
         context.superblock.borrow_mut().current.status = Status::Damaged;

@@ -48,7 +48,7 @@ impl EventLog {
                 self.executed_requests.remove(&(request_id, oldest.message));
             }
         }
-        tracing::info!(volume = event.volume, node = event.node, "{}", event.message);
+        tracing::info!(kind = ?event.kind, volume = event.volume, node = event.node, "{}", event.message);
         write_queue.put_record(&event);
         self.insert_event(event);
     }

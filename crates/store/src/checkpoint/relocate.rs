@@ -38,6 +38,7 @@ impl Checkpoint<'_> {
             let (allocator, usage) =
                 (&mut *context.slots.borrow_mut(), &mut *self.usage.borrow_mut());
             let Ok(Some(bytes)) = block else {
+                tracing::debug!("store could not read a block to relocate it");
                 allocator.segments[slot.file_number()].is_unreadable = true;
                 continue;
             };

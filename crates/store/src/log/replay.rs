@@ -137,6 +137,7 @@ async fn replay_tail_group(reader: &mut LogReader<'_>) -> Result<bool> {
     for record in &records {
         for is_intact in results.by_ref().take(record.iter_data().count()) {
             if !is_intact? {
+                tracing::debug!("store recovery ended at a record with torn data");
                 return Ok(false);
             }
         }
@@ -159,6 +160,7 @@ async fn apply_record(context: &Context, record: &Record) {
     let position = context.tables.borrow().label.state.position;
     context.log.borrow_mut().resume_at(position, record.end, record.checksum);
     if record.end.number > record.start.number {
+        tracing::debug!("store recovered during a checkpoint");
         context.freeze_memtable();
     }
 }

@@ -46,6 +46,7 @@ pub async fn release_segment(context: &Context, number: usize) -> Result<u32> {
     start_release(context, number);
     let committed = read_bitmap(context, &usage).await?;
     let busy = context.slots.borrow().segments[number].add_allocations(committed);
+    tracing::debug!("store punches holes in a used segment");
     punch_gaps(context, build_file_id(FileKind::Segment, number), &busy, length).await?;
     let slots = &mut *context.slots.borrow_mut();
     slots.segments[number].is_releasing = false;

@@ -1,0 +1,205 @@
+//! Sends administrators' requests to the manager, one at a time, and tells the checkers their effect.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use pipevol_api::{ApiError, AttachRequest, CreateVolumeRequest, ErrorCode};
+use pipevol_checker::OperationId;
+use pipevol_manager::rules::{
+    Command, Manager, NodeAction, Operation, SnapshotAction, VolumeAction,
+};
+use pipevol_protocol::{SnapshotId, VerifyReport, VolumeId};
+
+use crate::checkers::{CheckResult, identity};
+use crate::cluster::Cluster;
+use crate::environment::Time;
+use crate::message::NodeId;
+use crate::simulation::VolumeConfig;
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub enum AdminRequest {
+    CreateVolume(VolumeId, VolumeConfig),
+    Volume(VolumeId, VolumeAction),
+    /// Names the snapshot.
+    Snapshot(VolumeId, String, SnapshotAction),
+    Node(NodeId, NodeAction),
+    Verify(VolumeId),
+    ListSnapshots(VolumeId),
+}
+
+/// Only [`AdminRequest::Verify`] returns a report.
+pub type AdminResult = Result<Option<VerifyReport>, ApiError>;
+
+/// The volumes that exist, each with its snapshots by name.
+pub(crate) type Inventory = BTreeMap<VolumeId, BTreeMap<String, SnapshotId>>;
+
+fn get_volume_name(volume: VolumeId) -> String {
+    format!("volume-{}", volume.0)
+}
+
+impl AdminRequest {
+    /// Takes the volume from its controller node if `node` is another one.
+    pub fn for_attach(volume: VolumeId, node: Option<NodeId>) -> Self {
+        let (force, node) = (node.is_some(), node.map(|node| node.to_string()));
+        Self::Volume(
+            volume,
+            VolumeAction::Attach(AttachRequest { node, force, ..Default::default() }),
+        )
+    }
+
+    pub fn for_clone(source: VolumeId, snapshot: &str, id: VolumeId) -> Self {
+        Self::Snapshot(
+            source,
+            snapshot.into(),
+            SnapshotAction::Clone { id, name: get_volume_name(id) },
+        )
+    }
+
+    /// Repeating the call with the same `id` executes the request once.
+    fn poll_result(&self, manager: &mut Manager, now: Instant, id: u64) -> AdminResult {
+        let operation = match self.clone() {
+            Self::Verify(volume) => {
+                return manager.poll_verify(now, &get_volume_name(volume), id).map(Some);
+            }
+            Self::ListSnapshots(volume) => {
+                return manager.poll_snapshot_list(now, &get_volume_name(volume), id).map(|_| None);
+            }
+            Self::CreateVolume(id, config) => {
+                let request = CreateVolumeRequest {
+                    name: get_volume_name(id),
+                    size_bytes: config.size_bytes,
+                    replica_count: Some(config.replica_count),
+                    shard_count: Some(config.shard_count),
+                    io_timeout_ms: Some(config.io_timeout.as_millis() as u64),
+                    failure_domain: None,
+                };
+                Operation::CreateVolume { id, request }
+            }
+            Self::Volume(volume, action) => {
+                Operation::Volume { volume: get_volume_name(volume), action }
+            }
+            Self::Snapshot(volume, snapshot, action) => {
+                Operation::Snapshot { volume: get_volume_name(volume), snapshot, action }
+            }
+            Self::Node(node, action) => Operation::Node { node: node.to_string(), action },
+        };
+        let command =
+            Command { request_id: Some(id.to_string()), actor: "admin".into(), operation };
+        manager.handle_command(now, &command)?;
+        manager.get_outcome(now, &command.operation).map(|_| None)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    /// Unique among equal requests, so it also serves as the request id.
+    started_at: Time,
+    snapshot_creation: Option<OperationId>,
+}
+
+#[derive(Default)]
+pub(crate) struct AdminClient {
+    requests: VecDeque<AdminRequest>,
+    /// The state of the first request, once it has been sent.
+    attempt: Option<Attempt>,
+    next_poll_at: Time,
+    pub last_result: Option<AdminResult>,
+}
+
+impl AdminClient {
+    pub fn queue_request(&mut self, request: AdminRequest) {
+        self.requests.push_back(request);
+    }
+
+    pub fn iter_requests(&self) -> impl Iterator<Item = &AdminRequest> {
+        self.requests.iter()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        if self.is_idle() { Time::MAX } else { self.next_poll_at }
+    }
+
+    pub fn handle_timeout(
+        &mut self,
+        cluster: &mut Cluster,
+        inventory: &mut Inventory,
+    ) -> CheckResult {
+        let now = cluster.get_time();
+        let Some(request) = self.requests.front().filter(|_| self.next_poll_at <= now) else {
+            return Ok(());
+        };
+        let attempt = *self.attempt.get_or_insert_with(|| begin_request(cluster, request));
+        let id = attempt.started_at.as_nanos() as u64;
+        self.next_poll_at =
+            now + ((now - attempt.started_at) / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        let result =
+            match cluster.call_manager(|manager, now| request.poll_result(manager, now, id)) {
+                None | Some(Err(ApiError { code: ErrorCode::Pending, .. })) => return Ok(()),
+                Some(result) => result,
+            };
+        tracing::trace!("admin: {request:?} returned {result:?}");
+        if let Ok(Some(report)) = &result {
+            identity::check_verify_report(cluster.get_checkers(), attempt.started_at, report)?;
+        }
+        if let (AdminRequest::Snapshot(volume, name, _), Some(creation)) =
+            (request, attempt.snapshot_creation)
+        {
+            // A snapshot has the id of the intent that created it.
+            let id = SnapshotId(cluster.get_membership(*volume).completed_intent.0);
+            let snapshot = result.is_ok().then_some(id);
+            cluster.get_checkers().history.model.end_snapshot(*volume, creation, snapshot);
+            inventory.entry(*volume).or_default().extend(snapshot.map(|id| (name.clone(), id)));
+        } else if result.is_ok() {
+            record_success(cluster, inventory, request);
+        }
+        self.requests.pop_front();
+        (self.attempt, self.last_result) = (None, Some(result));
+        Ok(())
+    }
+}
+
+fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
+    tracing::trace!("admin: {request:?} starts");
+    let mut attempt = Attempt { started_at: cluster.get_time(), snapshot_creation: None };
+    let checkers = cluster.get_checkers();
+    match *request {
+        AdminRequest::CreateVolume(id, config) => checkers.register_volume(id, config.shard_count),
+        AdminRequest::Volume(volume, VolumeAction::Salvage) => {
+            checkers.losses.record_salvage(volume)
+        }
+        AdminRequest::Snapshot(volume, _, SnapshotAction::Create) => {
+            attempt.snapshot_creation = Some(checkers.history.model.begin_snapshot(volume));
+        }
+        AdminRequest::Snapshot(source, _, SnapshotAction::Clone { id, .. }) => {
+            checkers.register_volume(id, checkers.observations.get_shard_count(source));
+        }
+        _ => {}
+    }
+    attempt
+}
+
+fn record_success(cluster: &mut Cluster, inventory: &mut Inventory, request: &AdminRequest) {
+    let checkers = cluster.get_checkers();
+    match request {
+        AdminRequest::CreateVolume(id, _) => drop(inventory.insert(*id, BTreeMap::new())),
+        AdminRequest::Snapshot(volume, name, SnapshotAction::Delete) => {
+            inventory.entry(*volume).or_default().remove(name);
+        }
+        AdminRequest::Snapshot(volume, name, SnapshotAction::Revert) => {
+            checkers.history.model.record_revert(*volume, inventory[volume][name]);
+        }
+        AdminRequest::Snapshot(source, name, SnapshotAction::Clone { id, .. }) => {
+            checkers.history.model.record_clone(*source, inventory[source][name], *id);
+            checkers.losses.record_clone(*source, *id);
+            inventory.insert(*id, BTreeMap::new());
+        }
+        _ => {}
+    }
+}

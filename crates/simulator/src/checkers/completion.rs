@@ -1,0 +1,69 @@
+//! Every request is answered exactly once, within the I/O timeout, and fails only for a cause that
+//! an injected fault explains.
+
+use std::time::{Duration, Instant};
+
+use pipevol_checker::{OperationId, Request};
+use pipevol_protocol::{DiskId, OperationError};
+
+use super::{CheckResult, CheckerKind, Checkers, Invocation};
+
+const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
+/// A partial write shares the read of its block with earlier ones, which may be this old.
+const SHARED_READ_AGE: Duration = Duration::from_secs(10);
+
+/// `deadline` is absent if `id` is not outstanding. A paused process answers when it resumes.
+pub(crate) fn check_reply_time(
+    id: OperationId,
+    now: Instant,
+    deadline: Option<Instant>,
+    resumed_at: Instant,
+) -> CheckResult {
+    let problem = match deadline.map(|deadline| now - deadline.max(resumed_at)) {
+        Some(delay) if delay <= TIMER_TOLERANCE => return Ok(()),
+        Some(delay) => format!("{delay:?} after its deadline"),
+        None => "although it is not outstanding".to_owned(),
+    };
+    CheckerKind::Completion.report_violation(format!("operation {id} was answered {problem}"))
+}
+
+pub(crate) fn check_all_answered(checkers: &Checkers) -> CheckResult {
+    let result = checkers.history.model.check_all_answered();
+    result.or_else(|violation| CheckerKind::Completion.report_violation(violation.to_string()))
+}
+
+pub(super) fn check_error(
+    checkers: &Checkers,
+    invocation: &Invocation,
+    error: OperationError,
+) -> CheckResult {
+    let Checkers { observations, losses, .. } = checkers;
+    let allowances = losses.get_allowances(invocation.volume);
+    let since = invocation.invoked_at.saturating_sub(SHARED_READ_AGE);
+    let commits = observations.list_commits(invocation.volume);
+    let first_index = commits.partition_point(|(time, _)| *time <= since).saturating_sub(1);
+    let mut healthy_sets = commits[first_index..].iter().map(|(_, commit)| &commit.healthy_set);
+    let is_unreadable = |disk: &DiskId| {
+        let record = losses.get_disk(*disk);
+        record.has_damaged_data || record.read_failed_at >= Some(since)
+    };
+    let is_explained = match (error, invocation.request) {
+        (OperationError::TimedOut, _) => true,
+        (OperationError::NoSpace, Request::Write { .. } | Request::Zero { .. }) => {
+            losses.has_full_disk()
+        }
+        (OperationError::DataLost, Request::Flush) => allowances.lost_writes || allowances.old_data,
+        (OperationError::DataLost, _) => {
+            allowances.lost_writes
+                || allowances.old_data
+                || allowances.unreadable_blocks
+                || healthy_sets.any(|members| members.iter().all(is_unreadable))
+        }
+        _ => false,
+    };
+    if is_explained && !checkers.are_errors_forbidden {
+        return Ok(());
+    }
+    CheckerKind::Completion
+        .report_violation(format!("no fault explains {error:?} for {invocation:?}"))
+}

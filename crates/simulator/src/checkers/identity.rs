@@ -1,0 +1,114 @@
+//! Once writes go quiet, all members are byte-identical, in the head and in every snapshot.
+//!
+//! The same comparison runs under load after takeovers and joins. It then skips the blocks of the
+//! mutations that only some members hold yet.
+
+use pipevol_protocol::{DiskId, ShardKey, ShardState, StoreError, VerifyReport, View, VolumeId};
+
+use super::inspector::{Inspector, Interruption, ViewContents};
+use super::loss_model::Loss;
+use super::observations::Effect;
+use super::{CheckResult, CheckerKind, Checkers};
+use crate::environment::Time;
+
+struct StoreContents {
+    disk: DiskId,
+    state: ShardState,
+    views: Vec<(View, ViewContents)>,
+}
+
+pub(super) fn check_members(
+    checkers: &Checkers,
+    inspector: &Inspector,
+    volume: VolumeId,
+    is_quiet: bool,
+) -> CheckResult {
+    let Checkers { observations, losses, .. } = checkers;
+    let is_repaired = is_quiet && !losses.get_allowances(volume).unreadable_blocks;
+    for key in observations.iter_shards(volume) {
+        let mut stores = Vec::new();
+        for &disk in observations.list_members(volume) {
+            let record = losses.get_disk(disk);
+            if (record.has_damaged_data && !is_repaired)
+                || (losses.get_loss(disk, key) > Loss::None && !is_quiet)
+            {
+                continue;
+            }
+            match read_store(inspector, disk, key) {
+                Ok(store) => stores.push(store),
+                Err(StoreError::Damaged(_)) if record.has_damaged_metadata => {}
+                Err(error) => return report_violation(format!("{key:?} on {disk:?}: {error}")),
+            }
+        }
+        for pair in stores.windows(2) {
+            if let Some(difference) = find_difference(checkers, key, &pair[0], &pair[1], is_quiet) {
+                let disks = [pair[0].disk, pair[1].disk];
+                return report_violation(format!("{key:?} differs on {disks:?}: {difference}"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The product's own comparison must find no mismatch, unless a disk was made unreadable.
+pub(crate) fn check_verify_report(
+    checkers: &Checkers,
+    started_at: Time,
+    report: &VerifyReport,
+) -> CheckResult {
+    if report.mismatch_count == 0 || checkers.losses.has_unreadable_disk(started_at) {
+        return Ok(());
+    }
+    report_violation(format!("verify found mismatches: {report:?}"))
+}
+
+fn report_violation(message: String) -> CheckResult {
+    CheckerKind::Identity.report_violation(message)
+}
+
+fn read_store(
+    inspector: &Inspector,
+    disk: DiskId,
+    key: ShardKey,
+) -> Result<StoreContents, StoreError> {
+    let mut store = inspector.recover_store(disk, key, Interruption::ProcessCrash)?;
+    let state = store.get_state();
+    let views =
+        state.catalog.snapshots.iter().map(|(id, _)| View::Snapshot(*id)).chain([View::Head]);
+    let views = views.map(|view| Ok((view, store.read_view(view)?))).collect::<Result<_, _>>()?;
+    Ok(StoreContents { disk, state, views })
+}
+
+fn find_difference(
+    checkers: &Checkers,
+    key: ShardKey,
+    first: &StoreContents,
+    second: &StoreContents,
+    is_quiet: bool,
+) -> Option<String> {
+    let mut positions = [first.state.position, second.state.position];
+    positions.sort();
+    let in_flight = checkers.observations.iter_effects(key, positions[0], positions[1]);
+    if !is_quiet && in_flight.clone().any(|effect| matches!(effect, Effect::ChangeCatalog)) {
+        return None;
+    }
+    if (is_quiet && positions[0] != positions[1])
+        || positions[0].epoch != positions[1].epoch
+        || first.state.catalog != second.state.catalog
+        || first.state.lineage != second.state.lineage
+    {
+        return Some(format!("{:?} and {:?}", first.state, second.state));
+    }
+    first.views.iter().zip(&second.views).find_map(|((view, first), (_, second))| {
+        let block = first.keys().chain(second.keys()).find(|block| {
+            let is_in_flight =
+                || in_flight.clone().any(|effect| effect.find_content(**block).is_some());
+            first.get(block) != second.get(block) && !(*view == View::Head && is_in_flight())
+        })?;
+        Some(format!(
+            "block {block} of {view:?} is {:?} and {:?}",
+            first.get(block),
+            second.get(block)
+        ))
+    })
+}

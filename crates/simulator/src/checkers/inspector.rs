@@ -1,0 +1,140 @@
+//! Recovers a store from a copy of its disk, and reads its bytes.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use pipevol_protocol::{
+    BLOCK_SIZE, BlockIndex, BlockRange, BlockRun, Checksum, Content, DiskId, MAX_TRANSFER_BLOCKS,
+    MAX_VOLUME_BYTES, ShardKey, ShardState, StoreError, StoreReply, StoreRequest, StoreResponse,
+    Tag, View,
+};
+use pipevol_store::memory_disk::MemoryDisk;
+use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
+use rand::SeedableRng;
+
+use crate::environment::START_INSTANT;
+use crate::random::Random;
+
+const BLOCK_LIMIT: BlockIndex = MAX_VOLUME_BYTES / BLOCK_SIZE as u64;
+
+/// The blocks of a view that are not holes. Each checksum is computed from the bytes that were read.
+/// `None` is a block that cannot be read.
+pub(super) type ViewContents = BTreeMap<BlockIndex, Option<Content>>;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Interruption {
+    ProcessCrash,
+    PowerLoss { seed: u64 },
+}
+
+pub(crate) struct Inspector<'a> {
+    pub disks: BTreeMap<DiskId, &'a MemoryDisk>,
+    pub tuning: &'a StoreTuning,
+}
+
+impl Inspector<'_> {
+    pub(super) fn recover_store(
+        &self,
+        disk: DiskId,
+        key: ShardKey,
+        interruption: Interruption,
+    ) -> Result<RecoveredStore, StoreError> {
+        let missing = || StoreError::Io("no node has the disk".to_owned());
+        let mut disk = MemoryDisk::clone(self.disks.get(&disk).ok_or_else(missing)?);
+        disk.set_capacity_bytes(MemoryDisk::default().get_available_bytes());
+        if let Interruption::PowerLoss { seed } = interruption {
+            disk.lose_power(&mut Random::seed_from_u64(seed));
+        }
+        let (tuning, cache, now) = (self.tuning.clone(), IndexCache::new(16 << 20), *START_INSTANT);
+        let options = StoreOptions { key, tuning, cache, discards_damaged: false, random_seed: 0 };
+        let mut store = RecoveredStore { store: Store::open(options, now), disk, key, now };
+        while store.wait_for_event()? != StoreEvent::Opened {}
+        Ok(store)
+    }
+}
+
+pub(super) struct RecoveredStore {
+    store: Store,
+    disk: MemoryDisk,
+    key: ShardKey,
+    now: Instant,
+}
+
+impl RecoveredStore {
+    pub fn get_state(&self) -> ShardState {
+        self.store.get_state()
+    }
+
+    pub fn read_view(&mut self, view: View) -> Result<ViewContents, StoreError> {
+        let (mut contents, mut start, tag) = (ViewContents::new(), 0, Tag(0));
+        while start < BLOCK_LIMIT {
+            let request = StoreRequest::ListAllocated { tag, view, range: start..BLOCK_LIMIT };
+            let StoreReply::Ranges { ranges, end } = self.execute_query(request)? else {
+                panic!("a listing must return ranges");
+            };
+            for range in ranges {
+                for first in range.clone().step_by(MAX_TRANSFER_BLOCKS as usize) {
+                    let part = first..range.end.min(first + MAX_TRANSFER_BLOCKS);
+                    contents.extend(part.clone().zip(self.read_blocks(view, part)?));
+                }
+            }
+            start = end;
+        }
+        contents.retain(|_, content| *content != Some(Content::Zero));
+        Ok(contents)
+    }
+
+    fn read_blocks(
+        &mut self,
+        view: View,
+        range: BlockRange,
+    ) -> Result<Vec<Option<Content>>, StoreError> {
+        let StoreReply::Blocks(runs) =
+            self.execute_query(StoreRequest::Read { tag: Tag(0), view, range })?
+        else {
+            panic!("a read must return blocks");
+        };
+        let read_block = |run: &BlockRun, index: usize| match run {
+            BlockRun::Data(data) => {
+                Some(Content::Data(Checksum::compute(&data.slice_block(index).bytes)))
+            }
+            BlockRun::Zero(_) => Some(Content::Zero),
+            BlockRun::Lost(_) => Some(Content::Lost),
+            BlockRun::Absent(_) => None,
+        };
+        let blocks = runs
+            .iter()
+            .flat_map(|run| (0..run.block_count() as usize).map(move |index| (run, index)));
+        Ok(blocks.map(|(run, index)| read_block(run, index)).collect())
+    }
+
+    fn execute_query(&mut self, request: StoreRequest) -> Result<StoreReply, StoreError> {
+        self.store.handle_request(self.now, request);
+        loop {
+            if let StoreEvent::Response(StoreResponse::Reply { reply, .. }) =
+                self.wait_for_event()?
+            {
+                return Ok(reply);
+            }
+        }
+    }
+
+    fn wait_for_event(&mut self) -> Result<StoreEvent, StoreError> {
+        loop {
+            while let Some(request) = self.store.poll_disk_request(self.now) {
+                let id = request.id;
+                let result = self.disk.execute_request(self.key.shard, request);
+                self.store.handle_disk_completion(self.now, id, result);
+            }
+            match self.store.poll_event() {
+                Some(StoreEvent::Failed(error)) => return Err(error),
+                Some(event) => return Ok(event),
+                None => {
+                    let deadline = self.store.poll_timeout().expect("a busy store has a timeout");
+                    self.now = self.now.max(deadline);
+                    self.store.handle_timeout(self.now);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! Decides from the injected faults which losses the guarantees allow.
+//!
+//! A fault counts against a store until a controller confirms that store on a link that was opened
+//! after the fault. Nothing is allowed while, in every shard, some member has no fault against it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pipevol_protocol::{DiskId, Membership, OwnerId, Revision, ShardKey, ShardState, VolumeId};
+
+use super::Invocation;
+use super::observations::{LinkKey, Observations, is_serving};
+use crate::environment::Time;
+
+/// What one shard has received, its volume controller knows after this long.
+const REPORT_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum DiskFault {
+    PowerLoss,
+    FailedSync(ShardKey),
+    Wipe,
+    OldImage,
+    DamagedMetadata,
+    DamagedData,
+    ReadError,
+    Full,
+}
+
+impl DiskFault {
+    pub(super) fn loses_writes(self) -> bool {
+        !matches!(self, Self::DamagedData | Self::ReadError | Self::Full)
+    }
+}
+
+/// The acknowledged writes that a store may lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Loss {
+    None,
+    Unflushed,
+    Flushed,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct DiskRecord {
+    power_lost_at: Option<Time>,
+    replaced_at: Option<Time>,
+    pub read_failed_at: Option<Time>,
+    /// Damage can stay undetected for any time, so a confirmation does not clear it.
+    pub has_damaged_metadata: bool,
+    pub has_damaged_data: bool,
+    was_full: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct StoreRecord {
+    sync_failed_at: Option<Time>,
+    /// When the store sent the `Opened` that a controller last confirmed.
+    confirmed_at: Option<Time>,
+    /// When the store last opened at or above its watermark.
+    passed_watermark_at: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+struct OpenRecord {
+    sent_at: Time,
+    received_at: Option<Time>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Allowances {
+    /// Reads may return any version from the last flushed one on. Every member has lost unflushed
+    /// writes, and no controller survives that knows which.
+    pub rollback: bool,
+    /// Flushes, reads and partial writes may fail, because every member has lost unflushed writes.
+    pub lost_writes: bool,
+    /// Blocks may be unreadable for good, because no member had an intact copy.
+    pub unreadable_blocks: bool,
+    /// Reads may return any earlier version: the volume was salvaged, or its only copy was rolled
+    /// back to a point above the watermark while no controller was alive.
+    pub old_data: bool,
+}
+
+#[derive(Default)]
+struct VolumeRecord {
+    created_at: Time,
+    allowances: Allowances,
+    /// The end of the latest period in which every member of a shard lacked writes. Cleared once
+    /// the lost blocks are marked on stable storage, or a new owner has served.
+    unmarked_loss_until: Option<Time>,
+    /// When a takeover last added each disk to the healthy set without a rebuild.
+    adoption_times: BTreeMap<DiskId, Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct LossModel {
+    disks: BTreeMap<DiskId, DiskRecord>,
+    stores: BTreeMap<(DiskId, ShardKey), StoreRecord>,
+    volumes: BTreeMap<VolumeId, VolumeRecord>,
+    opens: BTreeMap<LinkKey, OpenRecord>,
+    proposal_times: BTreeMap<(OwnerId, Revision), Time>,
+}
+
+impl LossModel {
+    pub fn get_allowances(&self, volume: VolumeId) -> Allowances {
+        self.volumes[&volume].allowances
+    }
+
+    pub fn record_salvage(&mut self, volume: VolumeId) {
+        self.get_volume(volume).allowances.old_data = true;
+    }
+
+    pub fn record_clone(&mut self, source: VolumeId, clone: VolumeId) {
+        let inherited = self.get_allowances(source);
+        let allowances = &mut self.get_volume(clone).allowances;
+        allowances.lost_writes |= inherited.lost_writes;
+        allowances.unreadable_blocks |= inherited.unreadable_blocks;
+        allowances.old_data |= inherited.old_data;
+    }
+
+    /// The members that certainly have every flushed write. Without one, a salvage may be needed.
+    pub fn list_durable_members(
+        &self,
+        observations: &Observations,
+        volume: VolumeId,
+    ) -> Vec<DiskId> {
+        let is_durable = |disk: &DiskId| {
+            observations.iter_shards(volume).all(|key| self.get_loss(*disk, key) < Loss::Flushed)
+        };
+        observations.list_members(volume).iter().copied().filter(is_durable).collect()
+    }
+
+    /// Whether a controller has confirmed each member since its last fault.
+    pub fn are_members_confirmed(&self, observations: &Observations, volume: VolumeId) -> bool {
+        observations.list_members(volume).iter().all(|disk| {
+            self.get_disk(*disk).has_damaged_metadata
+                || observations
+                    .iter_shards(volume)
+                    .all(|key| self.get_loss(*disk, key) == Loss::None)
+        })
+    }
+
+    /// Whether any disk has been damaged, or has failed a read since `time`.
+    pub fn has_unreadable_disk(&self, time: Time) -> bool {
+        self.disks.values().any(|disk| disk.has_damaged_data || disk.read_failed_at >= Some(time))
+    }
+
+    pub(super) fn has_full_disk(&self) -> bool {
+        self.disks.values().any(|disk| disk.was_full)
+    }
+
+    pub(super) fn get_disk(&self, disk: DiskId) -> DiskRecord {
+        self.disks.get(&disk).copied().unwrap_or_default()
+    }
+
+    pub(super) fn get_loss(&self, disk: DiskId, key: ShardKey) -> Loss {
+        let (record, store) = (self.get_disk(disk), self.get_store(disk, key));
+        let volume = &self.volumes[&key.volume];
+        let confirmed_at = store.confirmed_at.or(Some(volume.created_at));
+        let adopted_at = volume.adoption_times.get(&disk).copied();
+        // The link that confirms an adopted replica was opened before the adoption.
+        let is_adopted = adopted_at.is_some() && store.confirmed_at.is_none();
+        if record.has_damaged_metadata || record.replaced_at >= confirmed_at || is_adopted {
+            Loss::Flushed
+        } else if record.power_lost_at.max(store.sync_failed_at) >= confirmed_at {
+            Loss::Unflushed
+        } else {
+            Loss::None
+        }
+    }
+
+    pub(super) fn register_volume(&mut self, now: Time, volume: VolumeId) {
+        self.get_volume(volume).created_at = now;
+    }
+
+    pub(super) fn record_fault(&mut self, now: Time, disk: DiskId, fault: DiskFault) {
+        let record = self.disks.entry(disk).or_default();
+        match fault {
+            DiskFault::PowerLoss => record.power_lost_at = Some(now),
+            DiskFault::Wipe | DiskFault::OldImage => record.replaced_at = Some(now),
+            DiskFault::DamagedMetadata => record.has_damaged_metadata = true,
+            DiskFault::DamagedData => record.has_damaged_data = true,
+            DiskFault::ReadError => record.read_failed_at = Some(now),
+            DiskFault::Full => record.was_full = true,
+            DiskFault::FailedSync(key) => {
+                self.stores.entry((disk, key)).or_default().sync_failed_at = Some(now);
+            }
+        }
+    }
+
+    pub(super) fn record_opened(
+        &mut self,
+        now: Time,
+        observations: &Observations,
+        link: LinkKey,
+        state: &ShardState,
+    ) {
+        self.opens.insert(link, OpenRecord { sent_at: now, received_at: None });
+        let marker = state.lineage.rebuild.as_ref();
+        let position = marker.map_or(state.position, |marker| marker.last_complete);
+        let membership = observations.get_membership(link.key.volume);
+        let watermark =
+            membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
+        if Some(&position) >= watermark {
+            self.stores.entry((link.disk, link.key)).or_default().passed_watermark_at = Some(now);
+        }
+    }
+
+    pub(super) fn record_opened_arrival(&mut self, now: Time, link: LinkKey) {
+        self.opens.entry(link).and_modify(|open| open.received_at = Some(now));
+    }
+
+    pub(super) fn record_confirmation(&mut self, link: LinkKey) {
+        let store = self.stores.entry((link.disk, link.key)).or_default();
+        store.confirmed_at = store.confirmed_at.max(Some(self.opens[&link].sent_at));
+    }
+
+    pub(super) fn record_proposal(&mut self, now: Time, membership: &Membership) {
+        self.proposal_times.entry((membership.owner, membership.revision)).or_insert(now);
+    }
+
+    pub(super) fn record_adoption(&mut self, now: Time, volume: VolumeId, disk: DiskId) {
+        self.get_volume(volume).adoption_times.insert(disk, now);
+        let stores =
+            self.stores.iter_mut().filter(|((id, key), _)| (*id, key.volume) == (disk, volume));
+        stores.for_each(|(_, store)| store.confirmed_at = None);
+    }
+
+    pub(super) fn record_flush(&mut self, flush: &Invocation) {
+        let volume = self.get_volume(flush.volume);
+        if !volume.allowances.rollback {
+            volume.unmarked_loss_until.take_if(|time| *time < flush.invoked_at);
+        }
+    }
+
+    /// Whether the latest commit keeps only members that its controller knew to have restarted, and
+    /// had not confirmed. A fault that merely races the commit excuses a loss; this does not.
+    pub(super) fn is_informed_eviction(
+        &self,
+        observations: &Observations,
+        volume: VolumeId,
+    ) -> bool {
+        let Some(membership) = observations.get_membership(volume) else { return false };
+        let proposed_at =
+            self.proposal_times.get(&(membership.owner, membership.revision)).copied();
+        let is_known = |disk: DiskId, key: ShardKey| {
+            let (record, store) = (self.get_disk(disk), self.get_store(disk, key));
+            self.opens.iter().any(|(link, open)| {
+                let store_failed_at = store.sync_failed_at.filter(|_| link.key == key);
+                let failed_at = record.power_lost_at.max(record.replaced_at).max(store_failed_at);
+                (link.disk, link.key.volume, link.epoch) == (disk, volume, membership.epoch)
+                    && (store.confirmed_at..Some(open.sent_at)).contains(&failed_at)
+                    && failed_at.is_some()
+                    && open.received_at.is_some_and(|time| Some(time + REPORT_DELAY) < proposed_at)
+            })
+        };
+        let members = &membership.healthy_set;
+        observations.iter_shards(volume).any(|key| members.iter().all(|disk| is_known(*disk, key)))
+    }
+
+    /// `is_excused` says whether the event that led to this call may widen the allowances.
+    pub(super) fn update_allowances(
+        &mut self,
+        now: Time,
+        observations: &Observations,
+        volume: VolumeId,
+        is_excused: bool,
+    ) {
+        let Some(Membership { healthy_set, owner, .. }) = observations.get_membership(volume)
+        else {
+            return;
+        };
+        let mut commits = observations.list_commits(volume).iter();
+        let has_served = commits.any(|(_, commit)| commit.owner == *owner && is_serving(commit));
+        let (mut lacks_writes, mut lacks_intact_copy, mut has_undetectable_image) =
+            (false, false, false);
+        for key in observations.iter_shards(volume) {
+            let is_damaged = |disk: &DiskId| {
+                self.get_disk(*disk).has_damaged_data || self.get_loss(*disk, key) > Loss::None
+            };
+            let passes_watermark = |disk: &DiskId| {
+                let (replaced_at, store) =
+                    (self.get_disk(*disk).replaced_at, self.get_store(*disk, key));
+                replaced_at.is_some()
+                    && (store.confirmed_at..store.passed_watermark_at).contains(&replaced_at)
+            };
+            let loss = healthy_set.iter().map(|disk| self.get_loss(*disk, key)).min();
+            lacks_writes |= loss > Some(Loss::None);
+            lacks_intact_copy |= healthy_set.iter().all(is_damaged)
+                && healthy_set.iter().any(|disk| self.get_disk(*disk).has_damaged_data);
+            has_undetectable_image |=
+                loss == Some(Loss::Flushed) && healthy_set.iter().any(passes_watermark);
+        }
+
+        let VolumeRecord { allowances, unmarked_loss_until, .. } = self.get_volume(volume);
+        if lacks_writes && is_excused {
+            (*unmarked_loss_until, allowances.lost_writes) = (Some(Time::MAX), true);
+        } else if !lacks_writes {
+            let has_rolled_back = allowances.rollback && has_served;
+            *unmarked_loss_until =
+                (*unmarked_loss_until).min(Some(now)).filter(|_| !has_rolled_back);
+        }
+        allowances.rollback = unmarked_loss_until.is_some() && !has_served;
+        allowances.old_data |= allowances.rollback && has_undetectable_image;
+        allowances.unreadable_blocks |= lacks_intact_copy;
+    }
+
+    fn get_store(&self, disk: DiskId, key: ShardKey) -> StoreRecord {
+        self.stores.get(&(disk, key)).copied().unwrap_or_default()
+    }
+
+    fn get_volume(&mut self, volume: VolumeId) -> &mut VolumeRecord {
+        self.volumes.entry(volume).or_default()
+    }
+}

@@ -1,0 +1,253 @@
+//! One checker for each guarantee, and one for progress.
+//!
+//! The checkers see only what crosses the network, what the metadata store has committed, the
+//! injected faults and the bytes on the disks. They read no state of a controller.
+
+mod acknowledgement;
+pub(crate) mod completion;
+mod history;
+pub(crate) mod identity;
+mod inspector;
+mod loss_model;
+mod observations;
+pub(crate) mod progress;
+mod staleness;
+
+use pipevol_checker::{OperationId, Request};
+use pipevol_protocol::{
+    DiskId, Membership, Operation, OperationResult, OwnerId, Response, View, VolumeId,
+};
+use rand::Rng;
+
+use self::acknowledgement::{AcknowledgementChecker, StorageClaim};
+use self::history::HistoryChecker;
+pub(crate) use self::inspector::Inspector;
+pub(crate) use self::loss_model::DiskFault;
+use self::loss_model::LossModel;
+pub(crate) use self::observations::LinkKey;
+use self::observations::Observations;
+use self::staleness::StalenessChecker;
+use crate::cluster::ClientInfo;
+use crate::environment::Time;
+use crate::random::Random;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckerKind {
+    Acknowledgement,
+    History,
+    Identity,
+    Staleness,
+    Completion,
+    Progress,
+    /// An assertion failed in the product or in the simulator.
+    Panic,
+}
+
+impl CheckerKind {
+    pub(crate) fn report_violation<T>(self, message: String) -> CheckResult<T> {
+        Err(Violation { checker: self, message })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{checker:?}: {message}")]
+pub struct Violation {
+    pub checker: CheckerKind,
+    pub message: String,
+}
+
+pub type CheckResult<T = ()> = Result<T, Violation>;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Invocation {
+    pub id: OperationId,
+    pub owner: OwnerId,
+    pub volume: VolumeId,
+    pub view: View,
+    pub request: Request,
+    pub invoked_at: Time,
+}
+
+/// A check that needs the disks. It runs before the next event.
+enum Inspection {
+    StoredData(StorageClaim),
+    IdenticalMembers(VolumeId),
+}
+
+pub(crate) struct Checkers {
+    pub now: Time,
+    pub are_errors_forbidden: bool,
+    pub observations: Observations,
+    pub losses: LossModel,
+    pub history: HistoryChecker,
+    acknowledgement: AcknowledgementChecker,
+    staleness: StalenessChecker,
+    inspections: Vec<Inspection>,
+    inspection_probability: f64,
+    random: Random,
+}
+
+impl Checkers {
+    pub fn new(random: Random, inspection_probability: f64) -> Self {
+        Self {
+            now: Time::ZERO,
+            are_errors_forbidden: false,
+            observations: Observations::default(),
+            losses: LossModel::default(),
+            history: HistoryChecker::default(),
+            acknowledgement: AcknowledgementChecker::default(),
+            staleness: StalenessChecker::default(),
+            inspections: Vec::new(),
+            inspection_probability,
+            random,
+        }
+    }
+
+    /// Call before the creation of `volume` is requested.
+    pub fn register_volume(&mut self, volume: VolumeId, shard_count: u16) {
+        self.observations.register_volume(volume, shard_count);
+        self.losses.register_volume(self.now, volume);
+    }
+
+    pub fn observe_invocation(
+        &mut self,
+        client: &ClientInfo,
+        request: Request,
+    ) -> (Invocation, Operation) {
+        let ClientInfo { owner, volume, view, .. } = *client;
+        let (id, operation) = self.history.model.invoke(volume, view, request);
+        let invocation = Invocation { id, owner, volume, view, request, invoked_at: self.now };
+        self.acknowledgement.record_invocation(&self.observations, &invocation, &operation);
+        (invocation, operation)
+    }
+
+    pub fn observe_completion(
+        &mut self,
+        invocation: &Invocation,
+        result: &OperationResult,
+    ) -> CheckResult {
+        let Self { observations, losses, .. } = self;
+        self.history.check_reply(losses, invocation, result)?;
+        if let Err(error) = result {
+            self.acknowledgement.forget_operation(invocation.id);
+            return completion::check_error(self, invocation, *error);
+        }
+        staleness::check_read_owner(observations, losses, invocation)?;
+        if (invocation.request, invocation.view) == (Request::Flush, View::Head) {
+            losses.record_flush(invocation);
+        }
+        for claim in self.acknowledgement.check_success(observations, invocation)? {
+            let share = if claim.is_durable { 1.0 } else { 0.1 };
+            if self.random.random_bool(share * self.inspection_probability) {
+                self.inspections.push(Inspection::StoredData(claim));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn observe_disconnect(&mut self, invocation: &Invocation) {
+        self.history.abandon_operation(invocation);
+        self.acknowledgement.forget_operation(invocation.id);
+    }
+
+    pub fn observe_request(
+        &mut self,
+        link: LinkKey,
+        request: &pipevol_protocol::Request,
+    ) -> CheckResult {
+        for (position, mutation) in self.observations.record_mutations(link, request) {
+            self.acknowledgement.record_mutation(link.key, position, mutation);
+        }
+        if *request == pipevol_protocol::Request::Confirm {
+            self.losses.record_confirmation(link);
+            self.update_allowances(link.key.volume, false);
+        }
+        self.staleness.check_request(&self.observations, link, request)
+    }
+
+    pub fn observe_sent_response(&mut self, link: LinkKey, response: &Response) {
+        self.observations.record_progress(link, response);
+        if let Response::Opened(opened) = response {
+            self.losses.record_opened(self.now, &self.observations, link, &opened.state);
+            self.update_allowances(link.key.volume, false);
+        }
+    }
+
+    pub fn observe_received_response(&mut self, link: LinkKey, response: &Response) {
+        if let Response::Opened(_) = response {
+            self.losses.record_opened_arrival(self.now, link);
+        }
+    }
+
+    pub fn observe_proposal(&mut self, membership: &Membership) {
+        self.losses.record_proposal(self.now, membership);
+    }
+
+    /// The metadata store holds `membership`, possibly since earlier.
+    pub fn observe_membership(&mut self, volume: VolumeId, membership: Membership) -> CheckResult {
+        let previous = self.observations.get_membership(volume).cloned();
+        if previous.as_ref() == Some(&membership) {
+            return Ok(());
+        }
+        tracing::trace!("committed for {volume:?}: {membership:?}");
+        self.observations.record_membership(self.now, volume, membership.clone());
+        let previous = previous.as_ref().unwrap_or(&membership);
+        let added =
+            membership.healthy_set.iter().filter(|disk| !previous.healthy_set.contains(disk));
+        let is_serving = observations::is_serving(&membership);
+        for disk in added.clone() {
+            if is_serving {
+                self.staleness.check_join(&self.observations, volume, membership.epoch, *disk)?;
+            } else {
+                self.losses.record_adoption(self.now, volume, *disk);
+            }
+        }
+        let is_excused = !self.losses.is_informed_eviction(&self.observations, volume);
+        self.update_allowances(volume, is_excused);
+        let has_new_members = added.count() > 0 || !observations::is_serving(previous);
+        if is_serving && has_new_members && self.random.random_bool(self.inspection_probability) {
+            self.inspections.push(Inspection::IdenticalMembers(volume));
+        }
+        Ok(())
+    }
+
+    pub fn observe_takeover(&mut self, volume: VolumeId, owner: OwnerId) {
+        if self.observations.get_membership(volume).is_some_and(|latest| latest.owner == owner) {
+            self.history.record_takeover(volume, owner);
+        }
+    }
+
+    pub fn observe_fault(&mut self, disk: DiskId, fault: DiskFault) {
+        self.losses.record_fault(self.now, disk, fault);
+        for volume in self.observations.list_volumes() {
+            let is_member = self.observations.list_members(volume).contains(&disk);
+            self.update_allowances(volume, is_member && fault.loses_writes());
+        }
+    }
+
+    pub fn has_inspections(&self) -> bool {
+        !self.inspections.is_empty()
+    }
+
+    pub fn run_inspections(&mut self, inspector: &Inspector) -> CheckResult {
+        std::mem::take(&mut self.inspections).into_iter().try_for_each(
+            |inspection| match inspection {
+                Inspection::StoredData(claim) => {
+                    acknowledgement::check_stored_data(self, inspector, claim)
+                }
+                Inspection::IdenticalMembers(volume) => {
+                    identity::check_members(self, inspector, volume, false)
+                }
+            },
+        )
+    }
+
+    pub fn check_identical_replicas(&self, inspector: &Inspector, volume: VolumeId) -> CheckResult {
+        identity::check_members(self, inspector, volume, true)
+    }
+
+    fn update_allowances(&mut self, volume: VolumeId, is_excused: bool) {
+        self.losses.update_allowances(self.now, &self.observations, volume, is_excused);
+        self.history.apply_allowances(&self.losses, volume);
+    }
+}

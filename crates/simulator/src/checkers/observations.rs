@@ -1,0 +1,163 @@
+//! What has crossed the network, and what the metadata store has committed.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Bound;
+
+use pipevol_protocol::{
+    BlockIndex, BlockRange, Checksum, Content, DiskId, Epoch, Membership, Mutation, Position,
+    Progress, Request, Response, Sequence, ShardIndex, ShardKey, StoreRequest, StoreResponse,
+    VolumeId,
+};
+
+use crate::environment::Time;
+use crate::message::Route;
+
+/// Names one connection in the same way at both of its ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LinkKey {
+    pub disk: DiskId,
+    pub key: ShardKey,
+    pub epoch: Epoch,
+    connection: u64,
+}
+
+impl LinkKey {
+    pub fn new(disk: DiskId, key: ShardKey, epoch: Epoch, route: Route) -> Self {
+        Self { disk, key, epoch, connection: route.connection }
+    }
+}
+
+/// A mutation without its data.
+pub(super) enum Effect {
+    Write(BlockIndex, Vec<Checksum>),
+    Fill(BlockRange, Content),
+    ChangeCatalog,
+}
+
+impl Effect {
+    pub fn find_content(&self, block: BlockIndex) -> Option<Content> {
+        match self {
+            Self::Write(first, checksums) => {
+                checksums.get(block.checked_sub(*first)? as usize).copied().map(Content::Data)
+            }
+            Self::Fill(range, content) => range.contains(&block).then_some(*content),
+            Self::ChangeCatalog => None,
+        }
+    }
+}
+
+impl From<&Mutation> for Effect {
+    fn from(mutation: &Mutation) -> Self {
+        match mutation {
+            Mutation::Write { first_block, data } => {
+                Self::Write(*first_block, data.checksums.to_vec())
+            }
+            Mutation::Trim(range) => Self::Fill(range.clone(), Content::Zero),
+            Mutation::MarkLost(range) => Self::Fill(range.clone(), Content::Lost),
+            Mutation::ChangeCatalog(_) => Self::ChangeCatalog,
+        }
+    }
+}
+
+/// A takeover ends by committing watermarks of its own epoch.
+pub(super) fn is_serving(membership: &Membership) -> bool {
+    membership.watermarks.first().is_some_and(|watermark| watermark.epoch == membership.epoch)
+}
+
+struct VolumeRecord {
+    shard_count: u16,
+    commits: Vec<(Time, Membership)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Observations {
+    volumes: BTreeMap<VolumeId, VolumeRecord>,
+    effects: BTreeMap<(ShardKey, Position), Effect>,
+    /// The highest positions that each store has ever reported.
+    progress: BTreeMap<(DiskId, ShardKey), Progress>,
+}
+
+impl Observations {
+    pub fn list_volumes(&self) -> Vec<VolumeId> {
+        self.volumes.keys().copied().collect()
+    }
+
+    pub fn get_shard_count(&self, volume: VolumeId) -> u16 {
+        self.volumes[&volume].shard_count
+    }
+
+    pub fn get_membership(&self, volume: VolumeId) -> Option<&Membership> {
+        Some(&self.list_commits(volume).last()?.1)
+    }
+
+    pub(super) fn register_volume(&mut self, volume: VolumeId, shard_count: u16) {
+        self.volumes.insert(volume, VolumeRecord { shard_count, commits: Vec::new() });
+    }
+
+    pub(super) fn iter_shards(&self, volume: VolumeId) -> impl Iterator<Item = ShardKey> + use<> {
+        (0..self.get_shard_count(volume))
+            .map(move |index| ShardKey { volume, shard: ShardIndex(index) })
+    }
+
+    pub(super) fn list_commits(&self, volume: VolumeId) -> &[(Time, Membership)] {
+        &self.volumes[&volume].commits
+    }
+
+    pub(super) fn list_members(&self, volume: VolumeId) -> &[DiskId] {
+        self.get_membership(volume).map_or(&[], |membership| &membership.healthy_set)
+    }
+
+    pub(super) fn get_progress(&self, disk: DiskId, key: ShardKey) -> Progress {
+        self.progress.get(&(disk, key)).copied().unwrap_or_default()
+    }
+
+    /// The mutations above `after` and up to `through`, newest first.
+    pub(super) fn iter_effects(
+        &self,
+        key: ShardKey,
+        after: Position,
+        through: Position,
+    ) -> impl Iterator<Item = &Effect> + Clone {
+        let range = (Bound::Excluded((key, after)), Bound::Included((key, through)));
+        self.effects.range(range).rev().map(|(_, effect)| effect)
+    }
+
+    pub(super) fn record_membership(
+        &mut self,
+        now: Time,
+        volume: VolumeId,
+        membership: Membership,
+    ) {
+        self.volumes.entry(volume).and_modify(|record| record.commits.push((now, membership)));
+    }
+
+    /// Returns the mutations in `request` that no earlier frame has carried.
+    pub(super) fn record_mutations<'a>(
+        &mut self,
+        link: LinkKey,
+        request: &'a Request,
+    ) -> Vec<(Position, &'a Mutation)> {
+        let mut new_mutations = Vec::new();
+        if let Request::Store(StoreRequest::Mutate { first_sequence, mutations }) = request {
+            for (mutation, sequence) in mutations.iter().zip(first_sequence.0..) {
+                let position = Position { epoch: link.epoch, sequence: Sequence(sequence) };
+                if let Entry::Vacant(entry) = self.effects.entry((link.key, position)) {
+                    entry.insert(mutation.into());
+                    new_mutations.push((position, mutation));
+                }
+            }
+        }
+        new_mutations
+    }
+
+    pub(super) fn record_progress(&mut self, link: LinkKey, response: &Response) {
+        let (held, durable) = match response {
+            Response::Opened(opened) => (opened.state.position, opened.state.position),
+            Response::Store(StoreResponse::Progress(progress)) => (progress.held, progress.durable),
+            _ => return,
+        };
+        let highest = self.progress.entry((link.disk, link.key)).or_default();
+        (highest.held, highest.durable) = (highest.held.max(held), highest.durable.max(durable));
+    }
+}

@@ -1,0 +1,116 @@
+//! After the faults stop, every request and command finishes, and every volume becomes healthy and
+//! serves I/O. An operator intervenes only where no member has every flushed write.
+
+use std::time::Duration;
+
+use pipevol_checker::Request;
+use pipevol_manager::rules::VolumeAction;
+use pipevol_protocol::{BLOCK_SIZE, VolumeId, VolumeState};
+use pipevol_replication::STRIPE_BYTES;
+
+use super::{CheckResult, CheckerKind};
+use crate::admin_client::AdminRequest;
+use crate::simulation::Simulation;
+
+/// Covers the longest probation of a flapping replica and the retries of an unreadable block.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(150);
+/// How long the operator lets a volume recover by itself before a salvage.
+const SALVAGE_DELAY: Duration = Duration::from_secs(15);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Waits for `condition`, and salvages the unavailable volumes that may need it.
+pub(crate) fn wait_with_salvage(
+    simulation: &mut Simulation,
+    description: &str,
+    mut condition: impl FnMut(&mut Simulation) -> bool,
+) -> CheckResult {
+    let deadline = simulation.cluster.get_time() + RECOVERY_TIMEOUT;
+    while !simulation.run_until(SALVAGE_DELAY, &mut condition)? {
+        if simulation.cluster.get_time() >= deadline {
+            return report_stall(simulation, description);
+        }
+        for volume in simulation.cluster.get_checkers().observations.list_volumes() {
+            let is_unavailable = get_state(simulation, volume) == Some(VolumeState::Unavailable);
+            let checkers = simulation.cluster.get_checkers();
+            if simulation.may_salvage
+                && is_unavailable
+                && checkers.losses.list_durable_members(&checkers.observations, volume).is_empty()
+            {
+                simulation
+                    .operator
+                    .queue_request(AdminRequest::Volume(volume, VolumeAction::Salvage));
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn wait_until_healthy(simulation: &mut Simulation) -> CheckResult {
+    wait_with_salvage(simulation, "healthy volumes", |simulation| {
+        simulation.administrator.is_idle()
+            && simulation.operator.is_idle()
+            && simulation.list_volumes().into_iter().all(|volume| is_settled(simulation, volume))
+    })
+}
+
+/// A write to every shard, a flush and a read of every shard must succeed in a row.
+pub(crate) fn check_serves_requests(simulation: &mut Simulation, volume: VolumeId) -> CheckResult {
+    let shard_count = simulation.cluster.get_checkers().observations.get_shard_count(volume);
+    let offsets = (0..u64::from(shard_count)).map(|shard| shard * STRIPE_BYTES);
+    let length = BLOCK_SIZE as u64;
+    let batches = [
+        offsets
+            .clone()
+            .map(|offset| Request::Write { offset, length, is_durable: false })
+            .collect(),
+        vec![Request::Flush],
+        offsets.map(|offset| Request::Read { offset, length }).collect(),
+    ];
+    let mut deadline = None;
+    loop {
+        let mut has_succeeded = true;
+        for batch in &batches {
+            let results =
+                simulation.execute_requests(volume, pipevol_protocol::View::Head, batch)?;
+            has_succeeded &= results.len() == batch.len() && results.iter().all(Result::is_ok);
+        }
+        if has_succeeded {
+            return Ok(());
+        }
+        simulation.run_for(Duration::from_millis(200))?;
+        wait_until_healthy(simulation)?;
+        let now = simulation.cluster.get_time();
+        if now > *deadline.get_or_insert(now + PROBE_TIMEOUT) {
+            return report_stall(simulation, "successful requests");
+        }
+    }
+}
+
+pub(crate) fn report_stall<T>(simulation: &mut Simulation, description: &str) -> CheckResult<T> {
+    let volumes = simulation.cluster.get_checkers().observations.list_volumes();
+    let describe = |volume| {
+        let status = simulation.cluster.get_volume_status(volume);
+        (volume, status.map(|status| (status.state, status.reason)))
+    };
+    CheckerKind::Progress.report_violation(format!(
+        "timeout at {:?} waiting for {description}; volumes: {:?}; commands: {:?}",
+        simulation.cluster.get_time(),
+        volumes.into_iter().map(describe).collect::<Vec<_>>(),
+        [&simulation.administrator, &simulation.operator]
+            .map(|client| client.iter_requests().next()),
+    ))
+}
+
+fn get_state(simulation: &Simulation, volume: VolumeId) -> Option<VolumeState> {
+    Some(simulation.cluster.get_volume_status(volume)?.state)
+}
+
+/// Whether the volume is healthy, and its members are exactly its placed replicas.
+fn is_settled(simulation: &mut Simulation, volume: VolumeId) -> bool {
+    let member_count = simulation.cluster.list_member_nodes(volume).len();
+    let is_healthy = simulation.cluster.get_volume_status(volume).is_some_and(|status| {
+        status.state == VolumeState::Healthy && status.replicas.len() == member_count
+    });
+    let checkers = simulation.cluster.get_checkers();
+    is_healthy && checkers.losses.are_members_confirmed(&checkers.observations, volume)
+}

@@ -1,0 +1,110 @@
+//! A node's connection to the manager: registration, heartbeats and assignments.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use pipevol_api::{
+    Assignments, AssignmentsVersion, HEARTBEAT_INTERVAL, Heartbeat, NodeReport, Registration,
+};
+use pipevol_protocol::ClusterId;
+
+use crate::environment::{Environment, Turn};
+use crate::message::{Endpoint, Message, NodeId, Route};
+
+const REGISTRATION_INTERVAL: Duration = Duration::from_millis(500);
+const URGENT_HEARTBEAT_DELAY: Duration = Duration::from_millis(5);
+
+pub(super) struct Agent {
+    /// Its connection is the incarnation, so a restarted process ignores earlier messages.
+    pub route: Route,
+    registration: Registration,
+    is_registered: bool,
+    heartbeat_count: u64,
+    next_send_at: Instant,
+    applied_version: AssignmentsVersion,
+    sent_report: Option<NodeReport>,
+}
+
+impl Agent {
+    pub fn start(environment: &mut Environment, node: NodeId, address: SocketAddr) -> Self {
+        let incarnation = environment.allocate_id();
+        let (from, now) = (Endpoint::for_control(node), environment.read_clock(node));
+        environment.set_timer(from, Some(now));
+        Self {
+            route: Route { connection: incarnation, from, to: Endpoint::MANAGER },
+            registration: Registration {
+                cluster_id: ClusterId::default(),
+                incarnation,
+                host: node.to_string(),
+                rack: Some(node.to_string()),
+                address,
+                pid: 1,
+                data_dir: "data".into(),
+                core_count: 1,
+            },
+            is_registered: false,
+            heartbeat_count: 0,
+            next_send_at: now,
+            applied_version: AssignmentsVersion::default(),
+            sent_report: None,
+        }
+    }
+
+    /// Returns the latest assignments in `turn`, which the caller must apply at once.
+    pub fn receive_assignments(&mut self, now: Instant, turn: Turn) -> Option<Assignments> {
+        let mut latest = None;
+        for message in turn.messages {
+            match message {
+                _ if turn.route.connection != self.route.connection => {}
+                Message::Registered => {
+                    (self.is_registered, self.sent_report, self.next_send_at) = (true, None, now);
+                }
+                Message::Assignments(assignments) => {
+                    self.applied_version = assignments.version;
+                    self.next_send_at = self.next_send_at.min(now + URGENT_HEARTBEAT_DELAY);
+                    latest = Some(*assignments);
+                }
+                Message::ConnectionClosed => self.is_registered = false,
+                message => unreachable!("an agent received {message:?}"),
+            }
+        }
+        latest
+    }
+
+    pub fn request_heartbeat(&mut self, environment: &mut Environment) {
+        let now = environment.read_clock(self.route.from.node);
+        self.next_send_at = self.next_send_at.min(now + URGENT_HEARTBEAT_DELAY);
+        environment.set_timer(self.route.from, Some(self.next_send_at));
+    }
+
+    pub fn send_heartbeat_if_due(
+        &mut self,
+        environment: &mut Environment,
+        build_report: impl FnOnce() -> NodeReport,
+    ) {
+        let now = environment.read_clock(self.route.from.node);
+        if self.next_send_at <= now {
+            let (message, interval) = if self.is_registered {
+                (self.build_heartbeat(build_report()), HEARTBEAT_INTERVAL)
+            } else {
+                (Message::Registration(self.registration.clone().into()), REGISTRATION_INTERVAL)
+            };
+            environment.send_message(self.route, message);
+            self.next_send_at = now + interval;
+        }
+        environment.set_timer(self.route.from, Some(self.next_send_at));
+    }
+
+    fn build_heartbeat(&mut self, report: NodeReport) -> Message {
+        let report = NodeReport { applied_version: self.applied_version, ..report };
+        let has_changed = self.sent_report.as_ref() != Some(&report);
+        self.heartbeat_count += 1;
+        Message::Heartbeat(Box::new(Heartbeat {
+            incarnation: self.registration.incarnation,
+            sequence: self.heartbeat_count,
+            report: has_changed.then(|| self.sent_report.insert(report).clone()),
+            first_event_index: 0,
+            events: Vec::new(),
+        }))
+    }
+}

@@ -1,0 +1,126 @@
+//! A virtual disk: latency, stalls and I/O errors in front of a [`MemoryDisk`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pipevol_protocol::{DiskId, ShardKey};
+use pipevol_store::disk::{DiskOperation, DiskRequest, DiskRequestId, DiskResult};
+use pipevol_store::memory_disk::{MemoryDisk, PendingRequest};
+use rand::Rng;
+
+use super::Context;
+use crate::checkers::DiskFault;
+use crate::environment::Environment;
+use crate::message::NodeId;
+use crate::random::{Random, RandomExt};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskFaults {
+    pub extra_latency: Duration,
+    pub stalls_all_requests: bool,
+    pub stalls_syncs: bool,
+    /// The requests that an ending stall has held complete newest first, not oldest first.
+    pub reverses_stalled_requests: bool,
+    pub read_error_probability: f64,
+    pub write_error_probability: f64,
+    pub sync_error_probability: f64,
+}
+
+/// The contents of a data directory, which include the disk's id.
+#[derive(Clone)]
+pub struct DiskImage {
+    pub id: DiskId,
+    pub files: MemoryDisk,
+}
+
+impl DiskImage {
+    pub(super) fn create_empty(environment: &mut Environment) -> Self {
+        Self { id: DiskId(environment.allocate_id().into()), files: MemoryDisk::default() }
+    }
+}
+
+pub(super) struct VirtualDisk {
+    pub image: DiskImage,
+    node: NodeId,
+    latency: Duration,
+    faults: DiskFaults,
+    /// Each request with the store that issued it.
+    requests: BTreeMap<u64, (ShardKey, PendingRequest)>,
+    stalled_ids: Vec<u64>,
+}
+
+impl VirtualDisk {
+    pub fn new(node: NodeId, latency: Duration, image: DiskImage) -> Self {
+        let (faults, requests, stalled_ids) = Default::default();
+        Self { image, node, latency, faults, requests, stalled_ids }
+    }
+
+    pub fn start_request(
+        &mut self,
+        environment: &mut Environment,
+        key: ShardKey,
+        request: DiskRequest,
+    ) {
+        let id = environment.allocate_id();
+        self.requests.insert(id, (key, self.image.files.start_request(key.shard, request)));
+        let delay = environment.random.sample_latency(self.latency + self.faults.extra_latency);
+        environment.schedule_disk_completion(self.node, id, delay);
+    }
+
+    /// Returns `None` if the request is stalled or was interrupted.
+    pub fn complete_request(
+        &mut self,
+        context: &mut Context,
+        id: u64,
+    ) -> Option<(ShardKey, DiskRequestId, DiskResult)> {
+        let (_, request) = self.requests.get(&id)?;
+        let faults = &self.faults;
+        let (is_sync, error_probability, fault) = match request.operation {
+            DiskOperation::Sync { .. } => {
+                (true, faults.sync_error_probability, Some(DiskFault::FailedSync(request.key)))
+            }
+            DiskOperation::SyncDirectory => (true, faults.sync_error_probability, None),
+            DiskOperation::Read { .. } => {
+                (false, faults.read_error_probability, Some(DiskFault::ReadError))
+            }
+            _ => (false, faults.write_error_probability, None),
+        };
+        if faults.stalls_all_requests || (is_sync && faults.stalls_syncs) {
+            self.stalled_ids.push(id);
+            return None;
+        }
+        let (key, request) = self.requests.remove(&id)?;
+        let (request_id, random) = (request.id, &mut context.environment.random);
+        let is_failed = random.random_bool(error_probability);
+        tracing::trace!("{} disk (failed: {is_failed}): {request:?}", self.node);
+        if !is_failed {
+            return Some((key, request_id, self.image.files.complete_request(request)));
+        }
+        if let Some(fault) = fault {
+            context.checkers.observe_fault(self.image.id, fault);
+        }
+        Some((key, request_id, self.image.files.fail_request(request, random)))
+    }
+
+    pub fn set_faults(&mut self, environment: &mut Environment, faults: DiskFaults) {
+        self.faults = faults;
+        self.stalled_ids.sort_unstable();
+        if faults.reverses_stalled_requests {
+            self.stalled_ids.reverse();
+        }
+        for (id, delay_us) in self.stalled_ids.drain(..).zip(1..) {
+            environment.schedule_disk_completion(self.node, id, Duration::from_micros(delay_us));
+        }
+    }
+
+    /// Ends the requests of the selected stores with all, some or none of their effect.
+    pub fn interrupt_requests(
+        &mut self,
+        random: &mut Random,
+        is_selected: impl Fn(ShardKey) -> bool,
+    ) {
+        for (_, (_, request)) in self.requests.extract_if(.., |_, (key, _)| is_selected(*key)) {
+            self.image.files.interrupt_request(request, random);
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! The faults that a script or the fault injector can apply to a cluster.
+
+use std::time::Duration;
+
+use pipevol_manager::rules::Records;
+use pipevol_protocol::ShardKey;
+use pipevol_store::disk::{FileId, FileKind};
+use pipevol_store::memory_disk::MemoryDisk;
+
+use super::controller_node::ControllerProcess;
+use super::{Cluster, DiskFaults, DiskImage};
+use crate::checkers::{CheckResult, DiskFault};
+use crate::environment::{HostState, NetworkFaults};
+use crate::message::{Message, NodeId, Route};
+use crate::random::RandomExt;
+
+/// The time in which a resumed process handles its overdue timers and messages, in any order.
+const RESUME_DURATION: Duration = Duration::from_millis(1);
+const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CommitFaults {
+    /// The manager executes the commit, and the controller sees a failure.
+    pub lost_reply_probability: f64,
+    /// The controller sees a failure, and the commit arrives `late_request_delay` later.
+    pub late_request_probability: f64,
+    pub late_request_delay: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Damage {
+    FlipBit { bit_offset: u64 },
+    Truncate { size_bytes: u64 },
+    Delete,
+}
+
+impl Cluster {
+    /// Starts or resumes the node's process, unless it is running.
+    pub fn start_node(&mut self, node: NodeId) {
+        let now = self.context.environment.read_clock(node);
+        let host = self.context.environment.get_host(node);
+        let previous_state = std::mem::replace(&mut host.state, HostState::Running);
+        match (previous_state, node) {
+            (HostState::Running, _) => return,
+            (HostState::Paused, _) => host.resumed_at = now,
+            (_, NodeId::Manager) => self.manager.start_process(&mut self.context),
+            (_, NodeId::Controller(_)) => {
+                self.controllers.insert(node, ControllerProcess::start(&mut self.context, node));
+            }
+            (_, NodeId::Replica(_)) => {
+                let (replica, context) = self.get_replica(node);
+                replica.start_process(context);
+            }
+        }
+        tracing::trace!("fault: {node} runs after being {previous_state:?}");
+        self.context.environment.release_events(RESUME_DURATION);
+    }
+
+    pub fn pause_node(&mut self, node: NodeId) {
+        let host = self.context.environment.get_host(node);
+        if host.state == HostState::Running {
+            tracing::trace!("fault: {node} pauses");
+            host.state = HostState::Paused;
+        }
+    }
+
+    /// SIGTERM: the process exits once it has stopped its volumes or stores, and starts again.
+    pub fn restart_node(&mut self, node: NodeId) -> CheckResult {
+        tracing::trace!("fault: {node} shuts down");
+        if let Some(replica) = self.replicas.get_mut(&node) {
+            replica.begin_shutdown(&mut self.context);
+        } else if let Some(process) = self.controllers.get_mut(&node) {
+            process.begin_shutdown(&mut self.context);
+        } else {
+            self.kill_node(node)?;
+            self.start_node(node);
+        }
+        Ok(())
+    }
+
+    /// SIGKILL: the page cache survives, and the kernel closes the connections.
+    pub fn kill_node(&mut self, node: NodeId) -> CheckResult {
+        for route in self.end_process(node, HostState::Crashed)? {
+            self.context.environment.send_message(route, Message::ConnectionClosed);
+        }
+        Ok(())
+    }
+
+    /// Keeps a random subset of the unsynced sectors, and closes no connection.
+    pub fn cut_power(&mut self, node: NodeId) -> CheckResult {
+        self.end_process(node, HostState::PoweredOff)?;
+        if let Some(replica) = self.replicas.get_mut(&node) {
+            replica.witnesses.clear();
+            replica.disk.image.files.lose_power(&mut self.context.environment.random);
+            self.context.checkers.observe_fault(replica.disk.image.id, DiskFault::PowerLoss);
+        }
+        Ok(())
+    }
+
+    pub fn cut_one_way(&mut self, from: NodeId, to: NodeId) {
+        tracing::trace!("fault: cut from {from} to {to}");
+        self.context.environment.cuts.insert((from, to));
+    }
+
+    /// Cuts `side` off from all other nodes, and returns the cuts.
+    pub fn partition_network(&mut self, side: &[NodeId]) -> Vec<(NodeId, NodeId)> {
+        let mut cuts = Vec::new();
+        for other in self.list_nodes().into_iter().filter(|node| !side.contains(node)) {
+            cuts.extend(side.iter().flat_map(|node| [(*node, other), (other, *node)]));
+        }
+        cuts.iter().for_each(|(from, to)| self.cut_one_way(*from, *to));
+        cuts
+    }
+
+    pub fn remove_cuts(&mut self, cuts: &[(NodeId, NodeId)]) {
+        tracing::trace!("fault: cuts end: {cuts:?}");
+        let environment = &mut self.context.environment;
+        environment.cuts.retain(|cut| !cuts.contains(cut));
+        let delay =
+            environment.random.sample_log_uniform(RESUME_DURATION, MAX_RETRANSMISSION_DELAY);
+        environment.release_events(delay);
+    }
+
+    /// Resets each data link to the replica node `node` for which `is_selected` returns true.
+    pub fn reset_links(&mut self, node: NodeId, mut is_selected: impl FnMut() -> bool) {
+        let links = self.controllers.values().flat_map(ControllerProcess::iter_links);
+        for link in links.filter(|link| link.to.node == node && is_selected()) {
+            tracing::trace!("fault: reset of the link from {} to {}", link.from, link.to);
+            for route in [link, link.to_reverse()] {
+                self.context.environment.truncate_route(route);
+                self.context.environment.send_message(route, Message::ConnectionClosed);
+            }
+        }
+    }
+
+    pub fn set_network_faults(&mut self, node: NodeId, faults: NetworkFaults) {
+        tracing::trace!("fault: {node} has {faults:?}");
+        self.context.environment.get_host(node).network_faults = faults;
+    }
+
+    pub fn set_commit_faults(&mut self, faults: CommitFaults) {
+        tracing::trace!("fault: {faults:?}");
+        self.context.commit_faults = faults;
+    }
+
+    pub fn set_disk_faults(&mut self, node: NodeId, faults: DiskFaults) {
+        tracing::trace!("fault: {node} has {faults:?}");
+        let (replica, context) = self.get_replica(node);
+        replica.disk.set_faults(&mut context.environment, faults);
+    }
+
+    /// Lets other files fill the disk up to `available_bytes`. `None` removes those files.
+    pub fn limit_free_space(&mut self, node: NodeId, available_bytes: Option<u64>) {
+        tracing::trace!("fault: {node} has {available_bytes:?} bytes available");
+        let (replica, context) = self.get_replica(node);
+        let DiskImage { id, files } = &mut replica.disk.image;
+        if available_bytes.is_some() {
+            context.checkers.observe_fault(*id, DiskFault::Full);
+        }
+        let available_bytes =
+            available_bytes.unwrap_or(MemoryDisk::default().get_available_bytes());
+        files.set_capacity_bytes(files.get_used_bytes() + available_bytes);
+    }
+
+    pub fn damage_file(&mut self, node: NodeId, key: ShardKey, file: FileId, damage: Damage) {
+        tracing::trace!("fault: {damage:?} in {file:?} of {key:?} on {node}");
+        let (replica, context) = self.get_replica(node);
+        let DiskImage { id, files } = &mut replica.disk.image;
+        match damage {
+            Damage::FlipBit { bit_offset } => files.flip_bit(key, file, bit_offset),
+            Damage::Truncate { size_bytes } => files.truncate_file(key, file, size_bytes),
+            Damage::Delete => files.delete_file(key, file),
+        }
+        let is_data = file.kind == FileKind::Segment;
+        let fault = if is_data { DiskFault::DamagedData } else { DiskFault::DamagedMetadata };
+        context.checkers.observe_fault(*id, fault);
+    }
+
+    /// Kills the process and empties its data directory.
+    pub fn wipe_disk(&mut self, node: NodeId) -> CheckResult {
+        let image = DiskImage::create_empty(&mut self.context.environment);
+        self.replace_disk(node, image)
+    }
+
+    /// Kills the process and restores an earlier copy of its data directory.
+    pub fn restore_disk(&mut self, node: NodeId, mut image: DiskImage) -> CheckResult {
+        let id = image.id;
+        image.files.set_capacity_bytes(MemoryDisk::default().get_available_bytes());
+        self.replace_disk(node, image)?;
+        self.context.checkers.observe_fault(id, DiskFault::OldImage);
+        Ok(())
+    }
+
+    /// Kills both processes. Each listens on the other's address when it starts again.
+    pub fn swap_addresses(&mut self, first: NodeId, second: NodeId) -> CheckResult {
+        let addresses = [second, first].map(|node| self.replicas[&node].address);
+        for (node, address) in [first, second].into_iter().zip(addresses) {
+            self.kill_node(node)?;
+            tracing::trace!("fault: {node} moves to {address}");
+            self.get_replica(node).0.address = address;
+            self.context.listeners.insert(address, node);
+        }
+        Ok(())
+    }
+
+    /// Kills the manager and replaces the contents of the metadata store.
+    pub fn restore_metadata(&mut self, records: Records) -> CheckResult {
+        self.kill_node(NodeId::Manager)?;
+        self.manager.records = records;
+        Ok(())
+    }
+
+    /// Ends every temporary fault, and starts every node.
+    pub fn remove_all_faults(&mut self) {
+        self.set_commit_faults(CommitFaults::default());
+        self.remove_cuts(&Vec::from_iter(self.context.environment.cuts.iter().copied()));
+        for node in self.list_replica_nodes() {
+            self.set_disk_faults(node, DiskFaults::default());
+            self.limit_free_space(node, None);
+        }
+        for node in self.list_nodes() {
+            self.set_network_faults(node, NetworkFaults::default());
+            self.start_node(node);
+        }
+    }
+
+    fn replace_disk(&mut self, node: NodeId, image: DiskImage) -> CheckResult {
+        self.kill_node(node)?;
+        tracing::trace!("fault: {node} gets an image of {:?}", image.id);
+        let previous = std::mem::replace(&mut self.get_replica(node).0.disk.image, image);
+        self.context.checkers.observe_fault(previous.id, DiskFault::Wipe);
+        Ok(())
+    }
+
+    /// Returns the connections that were open. Each has lost a suffix of what the process sent.
+    fn end_process(&mut self, node: NodeId, state: HostState) -> CheckResult<Vec<Route>> {
+        tracing::trace!("fault: {node} is {state:?}");
+        let routes = match (node, self.controllers.remove(&node)) {
+            (NodeId::Manager, _) => self.manager.end_process(&mut self.context)?,
+            (NodeId::Controller(_), None) => Vec::new(),
+            (NodeId::Controller(_), Some(process)) => process.end_process(&mut self.context),
+            (NodeId::Replica(_), _) => {
+                let (replica, context) = self.get_replica(node);
+                replica.end_process(context)
+            }
+        };
+        let environment = &mut self.context.environment;
+        environment.get_host(node).state = state;
+        environment.discard_messages(|route| route.from.node == node && route.to.node == node);
+        routes.iter().for_each(|route| environment.truncate_route(*route));
+        environment.release_events(RESUME_DURATION);
+        Ok(routes)
+    }
+}

@@ -1,0 +1,350 @@
+//! The simulated processes. Each module does for one production state machine what its daemon
+//! does, and tells the checkers what crosses the network.
+
+mod agent;
+mod client_task;
+mod controller_node;
+mod disk;
+mod faults;
+mod manager_node;
+mod replica_node;
+mod shard_task;
+mod volume_task;
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use pipevol_api::ManagerPolicy;
+use pipevol_checker::{OperationId, Request};
+use pipevol_manager::rules::{Manager, Records};
+use pipevol_protocol::{Membership, Operation, VolumeEventKind, VolumeId, VolumeStatus};
+use pipevol_replication::ShardLimits;
+use pipevol_store::StoreTuning;
+use rand::{Rng, SeedableRng};
+
+pub use self::client_task::{ClientInfo, Completion};
+use self::controller_node::ControllerProcess;
+use self::disk::VirtualDisk;
+pub use self::disk::{DiskFaults, DiskImage};
+pub use self::faults::{CommitFaults, Damage};
+use self::manager_node::ManagerNode;
+use self::replica_node::ReplicaNode;
+use crate::checkers::{CheckResult, Checkers, Inspector, Invocation};
+use crate::environment::{Environment, HostState, Step, Time, Turn};
+use crate::message::{Endpoint, Message, NodeId};
+use crate::random::{Random, RandomExt};
+use crate::recorder::set_trace_time;
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    pub seed: u64,
+    pub controller_node_count: usize,
+    pub replica_node_count: usize,
+    /// Mean latencies: one way between nodes, between the machines of a process, and of a disk.
+    pub network_latency: Duration,
+    pub thread_latency: Duration,
+    pub disk_latency: Duration,
+    /// Each node's clock runs faster or slower than true time by up to this much.
+    pub max_clock_drift_percent: u64,
+    /// The share of flushes, takeovers and joins after which the checkers recover copies of the
+    /// disks and read their bytes. A tenth of that share applies to writes.
+    pub inspection_probability: f64,
+    pub index_cache_bytes: u64,
+    pub shard_limits: ShardLimits,
+    pub store_tuning: StoreTuning,
+    pub manager_policy: ManagerPolicy,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            controller_node_count: 2,
+            replica_node_count: 3,
+            network_latency: Duration::from_micros(50),
+            thread_latency: Duration::from_micros(5),
+            disk_latency: Duration::from_micros(100),
+            max_clock_drift_percent: 0,
+            inspection_probability: 0.05,
+            index_cache_bytes: 64 << 20,
+            shard_limits: ShardLimits::default(),
+            store_tuning: StoreTuning::default(),
+            manager_policy: ManagerPolicy::default(),
+        }
+    }
+}
+
+/// What every simulated process shares.
+struct Context {
+    config: ClusterConfig,
+    environment: Environment,
+    checkers: Checkers,
+    listeners: BTreeMap<SocketAddr, NodeId>,
+    commit_faults: CommitFaults,
+    completions: Vec<Completion>,
+    volume_events: Vec<VolumeEventKind>,
+    client_change_count: u64,
+    transition_count: u64,
+}
+
+impl Context {
+    /// Answers network traffic for a connection that no process has open.
+    fn refuse_connection(&mut self, Turn { route, messages }: &Turn) {
+        let is_closed = messages.iter().any(|message| matches!(message, Message::ConnectionClosed));
+        if route.from.node != route.to.node && !messages.is_empty() && !is_closed {
+            self.environment.send_message(route.to_reverse(), Message::ConnectionClosed);
+        }
+    }
+}
+
+pub struct Cluster {
+    context: Context,
+    manager: ManagerNode,
+    /// The running processes.
+    controllers: BTreeMap<NodeId, ControllerProcess>,
+    replicas: BTreeMap<NodeId, ReplicaNode>,
+    step_count: u64,
+}
+
+impl Cluster {
+    /// Starts every node.
+    pub(crate) fn start(config: ClusterConfig) -> Self {
+        let mut random = Random::seed_from_u64(config.seed);
+        let checkers = Checkers::new(random.fork_generator(), config.inspection_probability);
+        let mut environment =
+            Environment::new(random, config.network_latency, config.thread_latency);
+        let mut replicas = BTreeMap::new();
+        for index in 0..config.replica_node_count {
+            let node = NodeId::Replica(index);
+            // No socket is opened: the address is only a key of `listeners`.
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, 7000 + index as u16));
+            let image = DiskImage::create_empty(&mut environment);
+            let disk = VirtualDisk::new(node, config.disk_latency, image);
+            let (witnesses, process) = Default::default();
+            replicas.insert(node, ReplicaNode { node, address, disk, witnesses, process });
+        }
+        let controllers = (0..config.controller_node_count).map(NodeId::Controller);
+        for node in replicas.keys().copied().chain(controllers).chain([NodeId::Manager]) {
+            let drift = config.max_clock_drift_percent;
+            let clock_rate_percent = environment.random.random_range(100 - drift..=100 + drift);
+            environment.add_host(node, clock_rate_percent);
+        }
+        let policy = config.manager_policy.clone();
+        let context = Context {
+            config,
+            environment,
+            checkers,
+            listeners: replicas.values().map(|replica| (replica.address, replica.node)).collect(),
+            commit_faults: CommitFaults::default(),
+            completions: Vec::new(),
+            volume_events: Vec::new(),
+            client_change_count: 0,
+            transition_count: 0,
+        };
+        let manager = ManagerNode { policy, records: Records::new(), process: None };
+        let mut cluster =
+            Self { context, manager, controllers: BTreeMap::new(), replicas, step_count: 0 };
+        cluster.list_nodes().into_iter().for_each(|node| cluster.start_node(node));
+        cluster
+    }
+
+    pub fn get_time(&self) -> Time {
+        self.context.environment.now
+    }
+
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.context.environment.list_nodes()
+    }
+
+    pub fn list_replica_nodes(&self) -> Vec<NodeId> {
+        self.replicas.keys().copied().collect()
+    }
+
+    pub fn list_controller_nodes(&self) -> Vec<NodeId> {
+        (0..self.context.config.controller_node_count).map(NodeId::Controller).collect()
+    }
+
+    /// The connections to every export, those of a deposed controller included.
+    pub fn iter_clients(&self) -> impl Iterator<Item = ClientInfo> {
+        let tasks = self.controllers.values().flat_map(|process| process.tasks.values());
+        tasks.flat_map(|task| task.clients.values()).map(|client| client.get_info())
+    }
+
+    pub fn count_outstanding_requests(&self) -> usize {
+        self.iter_clients().map(|client| client.outstanding_count).sum()
+    }
+
+    pub fn submit_request(&mut self, client: &ClientInfo, request: Request) -> OperationId {
+        let (invocation, operation) = self.context.checkers.observe_invocation(client, request);
+        tracing::trace!("{invocation:?}");
+        self.submit_operation(client, invocation.id, operation, Some(invocation));
+        invocation.id
+    }
+
+    /// Bypasses the history, which cannot hold gigabytes. Checked requests must avoid the range.
+    pub fn submit_unchecked_operation(&mut self, client: &ClientInfo, operation: Operation) {
+        let id = OperationId(u64::MAX - self.context.environment.allocate_id());
+        self.submit_operation(client, id, operation, None);
+    }
+
+    /// The replies to all checked requests, in order of arrival.
+    pub fn list_completions(&self) -> &[Completion] {
+        &self.context.completions
+    }
+
+    /// Whether a failed request is a violation, whichever faults are injected.
+    pub fn set_errors_forbidden(&mut self, are_errors_forbidden: bool) {
+        self.context.checkers.are_errors_forbidden = are_errors_forbidden;
+    }
+
+    pub fn count_events(&self, kind: VolumeEventKind) -> usize {
+        self.context.volume_events.iter().filter(|event| **event == kind).count()
+    }
+
+    /// The record in the metadata store, or the default before the first commit.
+    pub fn get_membership(&self, volume: VolumeId) -> Membership {
+        self.context.checkers.observations.get_membership(volume).cloned().unwrap_or_default()
+    }
+
+    /// The nodes whose disks are in the committed healthy set.
+    pub fn list_member_nodes(&self, volume: VolumeId) -> Vec<NodeId> {
+        let members = self.get_membership(volume).healthy_set;
+        let nodes = self.replicas.keys().copied();
+        nodes.filter(|node| members.contains(&self.get_disk(*node).id)).collect()
+    }
+
+    /// The status from the controller that the metadata store names, if it runs.
+    pub fn get_volume_status(&self, volume: VolumeId) -> Option<VolumeStatus> {
+        let owner = self.get_membership(volume).owner;
+        let task = self.controllers.values().find_map(|process| process.tasks.get(&owner))?;
+        Some(task.controller.get_status())
+    }
+
+    pub fn get_disk(&self, node: NodeId) -> &DiskImage {
+        &self.replicas[&node].disk.image
+    }
+
+    pub fn get_metadata(&self) -> &Records {
+        &self.manager.records
+    }
+
+    /// Compares the stored bytes of every view on all members. No mutation may be in flight.
+    pub fn check_identical_replicas(&self, volume: VolumeId) -> CheckResult {
+        let inspector = build_inspector(&self.replicas, &self.context.config);
+        self.context.checkers.check_identical_replicas(&inspector, volume)
+    }
+
+    pub(crate) fn get_checkers(&mut self) -> &mut Checkers {
+        &mut self.context.checkers
+    }
+
+    pub(crate) fn get_step_count(&self) -> u64 {
+        self.step_count
+    }
+
+    /// Increases when a client connects or completes a request.
+    pub(crate) fn get_client_change_count(&self) -> u64 {
+        self.context.client_change_count
+    }
+
+    /// Increases when a reconciliation, rebuild, join or intent starts.
+    pub(crate) fn get_transition_count(&self) -> u64 {
+        self.context.transition_count
+    }
+
+    /// Calls the manager's rules as an API request does. Returns `None` if the manager is down or
+    /// the result depends on writes that are not stored yet.
+    pub(crate) fn call_manager<T>(
+        &mut self,
+        call: impl FnOnce(&mut Manager, Instant) -> T,
+    ) -> Option<T> {
+        let environment = &mut self.context.environment;
+        let is_running = environment.get_host(NodeId::Manager).state == HostState::Running;
+        let process = self.manager.process.as_mut();
+        let process = process.filter(|process| is_running && process.has_stored_all_writes())?;
+        let now = environment.read_clock(NodeId::Manager);
+        let result = call(&mut process.rules, now);
+        environment.set_timer(Endpoint::MANAGER, Some(now));
+        process.has_stored_all_writes().then_some(result)
+    }
+
+    /// Executes the next event, or advances the time to `deadline` if there is none until then.
+    pub(crate) fn run_step(&mut self, deadline: Time) -> CheckResult {
+        let step = self.context.environment.poll_step(deadline);
+        self.context.checkers.now = self.get_time();
+        set_trace_time(self.get_time());
+        self.step_count += 1;
+        match step {
+            Some(Step::Turn(turn)) => self.run_turn(turn)?,
+            Some(Step::DiskCompletion { node, request_id }) => {
+                let (replica, context) = self.get_replica(node);
+                replica.complete_disk_request(context, request_id);
+            }
+            None => {}
+        }
+        if !self.context.checkers.has_inspections() {
+            return Ok(());
+        }
+        let inspector = build_inspector(&self.replicas, &self.context.config);
+        self.context.checkers.run_inspections(&inspector)
+    }
+
+    fn run_turn(&mut self, turn: Turn) -> CheckResult {
+        for message in &turn.messages {
+            let route = turn.route;
+            tracing::trace!("{} -> {} #{}: {message:?}", route.from, route.to, route.connection);
+        }
+        let node = turn.route.to.node;
+        let has_shut_down = match (node, self.controllers.get_mut(&node)) {
+            (NodeId::Manager, _) => return self.manager.run_turn(&mut self.context, turn),
+            (NodeId::Controller(_), None) => {
+                self.context.refuse_connection(&turn);
+                false
+            }
+            (NodeId::Controller(_), Some(process)) => {
+                process.run_turn(&mut self.context, turn)?;
+                process.has_shut_down()
+            }
+            (NodeId::Replica(_), _) => {
+                let (replica, context) = self.get_replica(node);
+                replica.run_turn(context, turn);
+                replica.has_shut_down()
+            }
+        };
+        if has_shut_down {
+            self.kill_node(node)?;
+            self.start_node(node);
+        }
+        Ok(())
+    }
+
+    fn submit_operation(
+        &mut self,
+        client: &ClientInfo,
+        id: OperationId,
+        operation: Operation,
+        invocation: Option<Invocation>,
+    ) {
+        let process = self.controllers.get_mut(&client.node);
+        let task = process.and_then(|process| process.tasks.get_mut(&client.owner));
+        let client = task.and_then(|task| task.clients.get_mut(&client.id));
+        let client = client.expect("the client is connected");
+        client.submit_operation(&mut self.context, id, operation, invocation);
+    }
+
+    fn get_replica(&mut self, node: NodeId) -> (&mut ReplicaNode, &mut Context) {
+        (self.replicas.get_mut(&node).expect("the node is a replica node"), &mut self.context)
+    }
+}
+
+fn build_inspector<'a>(
+    replicas: &'a BTreeMap<NodeId, ReplicaNode>,
+    config: &'a ClusterConfig,
+) -> Inspector<'a> {
+    let images = replicas.values().map(|replica| &replica.disk.image);
+    Inspector {
+        disks: images.map(|image| (image.id, &image.files)).collect(),
+        tuning: &config.store_tuning,
+    }
+}

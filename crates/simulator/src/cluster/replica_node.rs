@@ -1,0 +1,228 @@
+//! Drives the [`ReplicaShard`]s of one node with one disk.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use pipevol_api::{DiskReport, NodeReport};
+use pipevol_protocol::{DiskId, Frame, Position, Refusal, Request, Response, ShardKey, VolumeId};
+use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
+use pipevol_store::IndexCache;
+use rand::Rng;
+
+use super::Context;
+use super::agent::Agent;
+use super::disk::{DiskImage, VirtualDisk};
+use crate::checkers::LinkKey;
+use crate::environment::Turn;
+use crate::message::{Endpoint, Machine, Message, NodeId, Route};
+
+pub(super) struct ReplicaNode {
+    pub node: NodeId,
+    pub address: SocketAddr,
+    pub disk: VirtualDisk,
+    /// Memory that survives a process crash and not a reboot.
+    pub witnesses: BTreeMap<(DiskId, ShardKey), Option<Position>>,
+    pub process: Option<ReplicaProcess>,
+}
+
+pub(super) struct ReplicaProcess {
+    agent: Agent,
+    started_at: Instant,
+    cache: IndexCache,
+    shards: BTreeMap<ShardKey, ReplicaShard>,
+    /// The route to the controller of each link.
+    links: BTreeMap<LinkId, Route>,
+    is_stopping: bool,
+}
+
+impl ReplicaNode {
+    pub fn start_process(&mut self, context: &mut Context) {
+        self.process = Some(ReplicaProcess {
+            agent: Agent::start(&mut context.environment, self.node, self.address),
+            started_at: context.environment.read_clock(self.node),
+            cache: IndexCache::new(context.config.index_cache_bytes),
+            shards: BTreeMap::new(),
+            links: BTreeMap::new(),
+            is_stopping: false,
+        });
+    }
+
+    /// Returns the open connections.
+    pub fn end_process(&mut self, context: &mut Context) -> Vec<Route> {
+        let Some(process) = self.process.take() else { return Vec::new() };
+        self.disk.interrupt_requests(&mut context.environment.random, |_| true);
+        process.links.into_values().chain([process.agent.route]).collect()
+    }
+
+    pub fn begin_shutdown(&mut self, context: &mut Context) {
+        let Some(process) = &mut self.process else { return };
+        process.is_stopping = true;
+        process.agent.request_heartbeat(&mut context.environment);
+    }
+
+    pub fn has_shut_down(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| {
+            process.is_stopping && process.shards.values().all(ReplicaShard::is_stopped)
+        })
+    }
+
+    pub fn complete_disk_request(&mut self, context: &mut Context, request_id: u64) {
+        if let Some((key, id, result)) = self.disk.complete_request(context, request_id) {
+            let machine = Machine::Store(key.volume, key.shard);
+            let route = Route::for_machines(self.node, machine, machine);
+            context.environment.send_message(route, Message::DiskCompletion(id, result));
+        }
+    }
+
+    pub fn run_turn(&mut self, context: &mut Context, turn: Turn) {
+        let Machine::Store(volume, shard) = turn.route.to.machine else {
+            return self.run_control_turn(context, turn);
+        };
+        let key = ShardKey { volume, shard };
+        let link = self.find_or_accept_link(context, key, &turn);
+        if link.is_none() {
+            context.refuse_connection(&turn);
+        }
+        let Some(process) = &mut self.process else { return };
+        let Some(shard) = process.shards.get_mut(&key) else { return };
+        let now = context.environment.read_clock(self.node);
+        for message in turn.messages {
+            match (message, link) {
+                (Message::DiskCompletion(id, result), _) => {
+                    shard.handle_disk_completion(now, id, result);
+                }
+                (_, None) => {}
+                (Message::Request(frame), Some(link)) => shard.handle_request(now, link, frame),
+                (Message::ConnectionClosed, Some(link)) => {
+                    process.links.remove(&link);
+                    shard.handle_link_closed(link);
+                }
+                (message, _) => unreachable!("a replica received {message:?}"),
+            }
+        }
+        self.execute_actions(context, key);
+    }
+
+    fn find_or_accept_link(
+        &mut self,
+        context: &mut Context,
+        key: ShardKey,
+        turn: &Turn,
+    ) -> Option<LinkId> {
+        let process = self.process.as_mut().filter(|_| turn.route.from.node != self.node)?;
+        let reply_route = turn.route.to_reverse();
+        let Some(Message::Request(Frame { epoch, message: Request::Open(request) })) =
+            turn.messages.first()
+        else {
+            return Some(*process.links.iter().find(|(_, route)| **route == reply_route)?.0);
+        };
+        if request.disk != self.disk.image.id {
+            tracing::debug!("connection reached a node without the replica's disk");
+            let frame = Frame { epoch: *epoch, message: Response::Refused(Refusal::UnknownDisk) };
+            context.environment.send_message(reply_route, Message::Response(frame));
+            return None;
+        }
+        if process.is_stopping {
+            return None;
+        }
+        process.shards.entry(key).or_insert_with(|| {
+            ReplicaShard::new(ReplicaShardConfig {
+                key,
+                tuning: context.config.store_tuning.clone(),
+                cache: process.cache.clone(),
+                random_seed: context.environment.random.random(),
+                witness: self.witnesses.get(&(request.disk, key)).copied().flatten(),
+                process_started_at: process.started_at,
+            })
+        });
+        let link = LinkId(context.environment.allocate_id());
+        process.links.insert(link, reply_route);
+        Some(link)
+    }
+
+    fn execute_actions(&mut self, context: &mut Context, key: ShardKey) {
+        let Some(process) = &mut self.process else { return };
+        let Some(shard) = process.shards.get_mut(&key) else { return };
+        let Context { environment, checkers, .. } = context;
+        let (now, disk) = (environment.read_clock(self.node), self.disk.image.id);
+        shard.set_available_bytes(now, self.disk.image.files.get_available_bytes());
+        if process.is_stopping {
+            shard.stop(now);
+        }
+        if shard.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            shard.handle_timeout(now);
+        }
+        while let Some(action) = shard.poll_action(now) {
+            match action {
+                ReplicaAction::Send { link, frame } => {
+                    if let Some(&route) = process.links.get(&link) {
+                        let link = LinkKey::new(disk, key, frame.epoch, route);
+                        checkers.observe_sent_response(link, &frame.message);
+                        environment.send_message(route, Message::Response(frame));
+                    }
+                }
+                ReplicaAction::Close { link } => {
+                    if let Some(route) = process.links.remove(&link) {
+                        environment.send_message(route, Message::ConnectionClosed);
+                    }
+                }
+                ReplicaAction::Disk(request) => self.disk.start_request(environment, key, request),
+                ReplicaAction::RecordWitness(witness) => {
+                    self.witnesses.insert((disk, key), witness);
+                }
+            }
+        }
+        let endpoint = Endpoint { node: self.node, machine: Machine::Store(key.volume, key.shard) };
+        environment.set_timer(endpoint, shard.poll_timeout());
+    }
+
+    fn run_control_turn(&mut self, context: &mut Context, turn: Turn) {
+        let Some(process) = &mut self.process else { return };
+        let now = context.environment.read_clock(self.node);
+        let keys = Vec::from_iter(process.shards.keys().copied());
+        let assignments = process.agent.receive_assignments(now, turn);
+        for deletion in assignments.into_iter().flat_map(|assignments| assignments.deletions) {
+            if deletion.disk == self.disk.image.id {
+                self.delete_replica(context, deletion.volume);
+            }
+        }
+        keys.into_iter().for_each(|key| self.execute_actions(context, key));
+        if let Some(process) = &mut self.process {
+            let image = &self.disk.image;
+            process.agent.send_heartbeat_if_due(&mut context.environment, || build_report(image));
+        }
+    }
+
+    fn delete_replica(&mut self, context: &mut Context, volume: VolumeId) {
+        let Some(process) = &mut self.process else { return };
+        tracing::debug!(node = %self.node, ?volume, "manager ordered the deletion of a replica");
+        let environment = &mut context.environment;
+        let is_deleted = |endpoint: Endpoint| {
+            endpoint.node == self.node
+                && matches!(endpoint.machine, Machine::Store(id, _) if id == volume)
+        };
+        for (_, route) in process.links.extract_if(.., |_, route| is_deleted(route.from)) {
+            environment.send_message(route, Message::ConnectionClosed);
+        }
+        environment.discard_messages(|route| is_deleted(route.from) && is_deleted(route.to));
+        process.shards.retain(|key, _| key.volume != volume);
+        self.witnesses.retain(|(_, key), _| key.volume != volume);
+        self.disk.interrupt_requests(&mut environment.random, |key| key.volume == volume);
+        let files = &mut self.disk.image.files;
+        for key in files.list_directories().into_iter().filter(|key| key.volume == volume) {
+            files.delete_directory(key);
+        }
+    }
+}
+
+fn build_report(DiskImage { id, files }: &DiskImage) -> NodeReport {
+    let disk = DiskReport {
+        id: *id,
+        path: "data".into(),
+        capacity_bytes: files.get_used_bytes() + files.get_available_bytes(),
+        available_bytes: files.get_available_bytes(),
+        volumes: files.list_directories().into_iter().map(|key| key.volume).collect(),
+    };
+    NodeReport { disks: vec![disk], ..NodeReport::default() }
+}

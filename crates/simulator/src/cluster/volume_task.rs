@@ -1,0 +1,271 @@
+//! Drives one run of one volume's [`VolumeController`], and owns its shards and clients.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use pipevol_api::{
+    ExportReport, ExportSpec, ExportState, Query, QueryKind, QueryResult, VolumeAssignment,
+    VolumeReport,
+};
+use pipevol_protocol::{
+    CommitRequest, OwnerId, ShardIndex, ShardKey, VolumeEvent, VolumeEventKind, VolumeId,
+};
+use pipevol_replication::{ClientId, VolumeAction, VolumeController};
+use rand::Rng;
+
+use super::Context;
+use super::client_task::ClientTask;
+use super::shard_task::ShardTask;
+use crate::checkers::CheckResult;
+use crate::environment::Turn;
+use crate::message::{Endpoint, Machine, Message, NodeId, Route};
+
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
+const CLIENTS_PER_EXPORT: usize = 2;
+
+struct PendingCommit {
+    connection: u64,
+    deadline: Instant,
+}
+
+pub(super) struct VolumeTask {
+    pub volume: VolumeId,
+    pub controller: VolumeController,
+    pub clients: BTreeMap<ClientId, ClientTask>,
+    pub has_urgent_report: bool,
+    node: NodeId,
+    owner: OwnerId,
+    shards: BTreeMap<ShardIndex, ShardTask>,
+    export_ids: Vec<u64>,
+    pending_commit: Option<PendingCommit>,
+    /// `None` while the query runs.
+    query_results: BTreeMap<u64, Option<QueryResult>>,
+    is_stopping: bool,
+}
+
+impl VolumeTask {
+    pub fn start(
+        context: &mut Context,
+        node: NodeId,
+        owner: OwnerId,
+        assignment: &VolumeAssignment,
+    ) -> Self {
+        let VolumeAssignment { spec, membership, .. } = assignment;
+        let (now, limits) = (context.environment.read_clock(node), context.config.shard_limits);
+        let shards = (0..spec.shard_count).map(ShardIndex).map(|shard| {
+            (shard, ShardTask::new(node, owner, ShardKey { volume: spec.id, shard }, limits))
+        });
+        let mut task = Self {
+            volume: spec.id,
+            controller: VolumeController::new(owner, spec.clone(), membership.clone(), now),
+            clients: BTreeMap::new(),
+            has_urgent_report: false,
+            node,
+            owner,
+            shards: shards.collect(),
+            export_ids: Vec::new(),
+            pending_commit: None,
+            query_results: BTreeMap::new(),
+            is_stopping: false,
+        };
+        task.apply_assignment(context, Some(assignment));
+        task
+    }
+
+    pub fn has_exited(&self) -> bool {
+        self.shards.is_empty()
+    }
+
+    pub fn iter_links(&self) -> impl Iterator<Item = Route> {
+        self.shards.values().flat_map(ShardTask::iter_links)
+    }
+
+    /// `None` stops the controller.
+    pub fn apply_assignment(
+        &mut self,
+        context: &mut Context,
+        assignment: Option<&VolumeAssignment>,
+    ) {
+        let now = context.environment.read_clock(self.node);
+        if let Some(assignment) = assignment.filter(|_| !self.is_stopping) {
+            self.retain_exports(context, &assignment.exports);
+            self.open_exports(context, assignment);
+            self.controller.handle_spec(now, assignment.spec.clone());
+            self.controller.handle_recorded_membership(now, &assignment.membership);
+            self.start_queries(now, &assignment.queries);
+        } else {
+            self.is_stopping = true;
+            self.retain_exports(context, &[]);
+            self.controller.stop(now);
+        }
+        self.execute_actions(context);
+    }
+
+    /// Disconnects the clients of all other exports, without waiting for their requests.
+    pub fn retain_exports(&mut self, context: &mut Context, exports: &[ExportSpec]) {
+        self.export_ids.retain(|id| exports.iter().any(|export| export.id == *id));
+        let is_closed =
+            |_: &_, client: &mut ClientTask| !self.export_ids.contains(&client.export_id);
+        for (id, client) in self.clients.extract_if(.., is_closed) {
+            client.disconnect(context);
+            self.shards.values_mut().for_each(|shard| shard.controller.handle_client_closed(id));
+        }
+    }
+
+    pub fn build_report(&self) -> VolumeReport {
+        let build_export =
+            |&id| ExportReport { id, state: ExportState::Listening { uri: "uri".into() } };
+        let results = self.query_results.iter();
+        VolumeReport {
+            status: self.controller.get_status(),
+            counters: Default::default(),
+            exports: self.export_ids.iter().map(build_export).collect(),
+            query_results: results
+                .filter_map(|(id, result)| Some((*id, result.clone()?)))
+                .collect(),
+        }
+    }
+
+    pub fn run_turn(&mut self, context: &mut Context, turn: Turn) -> CheckResult {
+        match turn.route.to.machine {
+            Machine::Router(_, client) => match self.clients.get_mut(&client) {
+                Some(client) => client.run_turn(context, turn)?,
+                None => context.refuse_connection(&turn),
+            },
+            Machine::Shard(_, index) => match self.shards.get_mut(&index) {
+                Some(shard) => {
+                    if shard.run_turn(context, turn)?.is_break() {
+                        self.shards.remove(&index);
+                    }
+                }
+                None => context.refuse_connection(&turn),
+            },
+            _ => {
+                self.handle_messages(context.environment.read_clock(self.node), turn);
+                self.execute_actions(context);
+            }
+        }
+        Ok(())
+    }
+
+    fn open_exports(&mut self, context: &mut Context, assignment: &VolumeAssignment) {
+        let spec = &assignment.spec;
+        self.clients.values_mut().for_each(|client| client.set_head_size(spec.size_bytes));
+        for export in &assignment.exports {
+            if !self.export_ids.contains(&export.id) {
+                self.export_ids.push(export.id);
+                for _ in 0..CLIENTS_PER_EXPORT {
+                    let client = ClientTask::connect(context, self.node, self.owner, spec, export);
+                    self.clients.insert(client.get_info().id, client);
+                }
+            }
+        }
+    }
+
+    fn start_queries(&mut self, now: Instant, queries: &[Query]) {
+        self.query_results.retain(|id, _| queries.iter().any(|query| query.id == *id));
+        for &Query { id, kind } in queries {
+            self.query_results.entry(id).or_insert_with(|| {
+                match kind {
+                    QueryKind::Verify => self.controller.start_verify(now, id),
+                    QueryKind::Usage => self.controller.start_usage_query(now, id),
+                }
+                None
+            });
+        }
+    }
+
+    fn handle_messages(&mut self, now: Instant, Turn { route, messages }: Turn) {
+        for message in messages {
+            let outcome = match (message, route.from.machine) {
+                (Message::ShardReport(report), Machine::Shard(_, shard)) => {
+                    self.controller.handle_report(now, shard, report);
+                    continue;
+                }
+                (Message::CommitOutcome(outcome), _) => Some(*outcome),
+                (Message::ConnectionClosed, _) => None,
+                (message, _) => unreachable!("a volume controller received {message:?}"),
+            };
+            if self.pending_commit.take_if(|commit| commit.connection == route.connection).is_some()
+            {
+                self.has_urgent_report |= outcome.is_some();
+                self.controller.handle_commit_result(now, outcome);
+            }
+        }
+        if self.pending_commit.take_if(|commit| commit.deadline <= now).is_some() {
+            self.controller.handle_commit_result(now, None);
+        }
+        if self.controller.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.controller.handle_timeout(now);
+        }
+    }
+
+    fn execute_actions(&mut self, context: &mut Context) {
+        while let Some(action) = self.controller.poll_action() {
+            match action {
+                VolumeAction::Command { shard, command } => {
+                    self.send_to_shard(context, shard, Message::ShardCommand(command));
+                }
+                VolumeAction::Commit(request) => self.send_commit(context, request),
+                VolumeAction::Event(event) => self.record_event(context, event),
+                VolumeAction::Verified { id, result } => {
+                    let failure = |error| QueryResult::Failed(format!("{error}"));
+                    self.finish_query(id, result.map_or_else(failure, QueryResult::Verified));
+                }
+                VolumeAction::Usage { id, snapshots } => {
+                    self.finish_query(id, QueryResult::Usage(snapshots));
+                }
+                VolumeAction::Stopped => {
+                    self.is_stopping = true;
+                    self.retain_exports(context, &[]);
+                    for shard in self.shards.keys() {
+                        self.send_to_shard(context, *shard, Message::ShardExit);
+                    }
+                }
+            }
+        }
+        let commit_deadline = self.pending_commit.as_ref().map(|commit| commit.deadline);
+        context.environment.set_timer(self.get_endpoint(), commit_deadline);
+        context.environment.set_timer(self.get_endpoint(), self.controller.poll_timeout());
+    }
+
+    fn send_commit(&mut self, context: &mut Context, request: CommitRequest) {
+        let Context { environment, checkers, commit_faults, .. } = context;
+        checkers.observe_proposal(&request.membership);
+        let connection = environment.allocate_id();
+        let route = Route { connection, from: self.get_endpoint(), to: Endpoint::MANAGER };
+        let deadline = environment.read_clock(self.node) + COMMIT_TIMEOUT;
+        let previous = self.pending_commit.replace(PendingCommit { connection, deadline });
+        assert!(previous.is_none(), "the controller has two commits in flight");
+        let message = Message::Commit(request.into());
+        if environment.random.random_bool(commit_faults.late_request_probability) {
+            environment.send_delayed_message(route, message, commit_faults.late_request_delay);
+            environment.send_message(route.to_reverse(), Message::ConnectionClosed);
+        } else {
+            environment.send_message(route, message);
+        }
+    }
+
+    fn record_event(&mut self, context: &mut Context, event: VolumeEvent) {
+        tracing::debug!(kind = ?event.kind, volume = ?self.volume, "{}", event.message);
+        if event.kind == VolumeEventKind::TakeoverCompleted {
+            context.checkers.observe_takeover(self.volume, self.owner);
+        }
+        context.volume_events.push(event.kind);
+        self.has_urgent_report = true;
+    }
+
+    fn finish_query(&mut self, id: u64, result: QueryResult) {
+        self.query_results.entry(id).and_modify(|entry| *entry = Some(result));
+        self.has_urgent_report = true;
+    }
+
+    fn send_to_shard(&self, context: &mut Context, shard: ShardIndex, message: Message) {
+        let (from, to) = (Machine::Volume(self.owner), Machine::Shard(self.owner, shard));
+        context.environment.send_message(Route::for_machines(self.node, from, to), message);
+    }
+
+    fn get_endpoint(&self) -> Endpoint {
+        Endpoint { node: self.node, machine: Machine::Volume(self.owner) }
+    }
+}

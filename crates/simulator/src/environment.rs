@@ -1,0 +1,257 @@
+//! Virtual time, clocks and the network.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::{Frame, Request, Sequence, StoreRequest};
+use rand::Rng;
+
+use crate::message::{Endpoint, Message, NodeId, Route};
+use crate::random::{Random, RandomExt};
+
+/// True time since the start of the simulation. No simulated node can read it.
+pub type Time = Duration;
+
+/// Only differences between instants are used, so the value does not affect a simulation.
+pub(crate) static START_INSTANT: LazyLock<Instant> = LazyLock::new(Instant::now);
+const TIMER_RESOLUTION: Duration = Duration::from_micros(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HostState {
+    Running,
+    Paused,
+    /// The kernel refuses connections.
+    Crashed,
+    PoweredOff,
+}
+
+/// Faults of the network traffic that one node sends or receives.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NetworkFaults {
+    pub delay: Duration,
+    /// The probability that a mutation frame to the node passes the preceding one.
+    pub reorder_probability: f64,
+}
+
+pub(crate) struct Host {
+    pub state: HostState,
+    pub clock_rate_percent: u64,
+    pub network_faults: NetworkFaults,
+    pub resumed_at: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum Event {
+    Delivery(Route),
+    Timeout(Endpoint),
+    DiskCompletion { node: NodeId, request_id: u64 },
+}
+
+/// One batch of inputs for the machine at `route.to`. A timeout has no messages.
+pub(crate) struct Turn {
+    pub route: Route,
+    pub messages: Vec<Message>,
+}
+
+pub(crate) enum Step {
+    Turn(Turn),
+    DiskCompletion { node: NodeId, request_id: u64 },
+}
+
+pub(crate) struct Environment {
+    pub now: Time,
+    pub random: Random,
+    /// Traffic from the first node to the second is held, as TCP would retransmit it.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    network_latency: Duration,
+    thread_latency: Duration,
+    hosts: BTreeMap<NodeId, Host>,
+    events: BTreeMap<(Time, u64), Event>,
+    blocked_events: Vec<Event>,
+    timers: BTreeMap<Endpoint, Time>,
+    /// Each queue is non-empty and has a `Delivery` event.
+    queues: BTreeMap<Route, VecDeque<(Time, Message)>>,
+    last_id: u64,
+}
+
+impl Environment {
+    pub fn new(random: Random, network_latency: Duration, thread_latency: Duration) -> Self {
+        Self {
+            now: Time::ZERO,
+            random,
+            cuts: BTreeSet::new(),
+            network_latency,
+            thread_latency,
+            hosts: BTreeMap::new(),
+            events: BTreeMap::new(),
+            blocked_events: Vec::new(),
+            timers: BTreeMap::new(),
+            queues: BTreeMap::new(),
+            last_id: 0,
+        }
+    }
+
+    pub fn add_host(&mut self, node: NodeId, clock_rate_percent: u64) {
+        let (state, resumed_at) = (HostState::PoweredOff, *START_INSTANT);
+        let network_faults = NetworkFaults::default();
+        self.hosts.insert(node, Host { state, clock_rate_percent, network_faults, resumed_at });
+    }
+
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.hosts.keys().copied().collect()
+    }
+
+    pub fn get_host(&mut self, node: NodeId) -> &mut Host {
+        self.hosts.get_mut(&node).expect("the node exists")
+    }
+
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn read_clock(&self, node: NodeId) -> Instant {
+        let elapsed_ns = self.now.as_nanos() as u64 * self.hosts[&node].clock_rate_percent / 100;
+        *START_INSTANT + Duration::from_nanos(elapsed_ns)
+    }
+
+    /// Gives `endpoint` a turn at `deadline` on its own clock, or earlier.
+    pub fn set_timer(&mut self, endpoint: Endpoint, deadline: Option<Instant>) {
+        let Some(deadline) = deadline else { return };
+        let local_ns = (deadline - *START_INSTANT).as_nanos() as u64;
+        let true_ns = (local_ns * 100).div_ceil(self.hosts[&endpoint.node].clock_rate_percent);
+        let time = Time::from_nanos(true_ns).max(self.now + TIMER_RESOLUTION);
+        if self.timers.get(&endpoint).is_none_or(|armed_time| time < *armed_time) {
+            self.timers.insert(endpoint, time);
+            self.schedule_event(time, Event::Timeout(endpoint));
+        }
+    }
+
+    pub fn schedule_disk_completion(&mut self, node: NodeId, request_id: u64, delay: Duration) {
+        self.schedule_event(self.now + delay, Event::DiskCompletion { node, request_id });
+    }
+
+    pub fn send_message(&mut self, route: Route, message: Message) {
+        let get_delay = |endpoint: Endpoint| self.hosts[&endpoint.node].network_faults.delay;
+        let mean_latency = if route.from.node == route.to.node {
+            self.thread_latency
+        } else {
+            self.network_latency + get_delay(route.from) + get_delay(route.to)
+        };
+        let delay = self.random.sample_latency(mean_latency);
+        self.send_delayed_message(route, message, delay);
+    }
+
+    pub fn send_delayed_message(&mut self, route: Route, message: Message, delay: Duration) {
+        let due_time = self.now + delay;
+        let queue = self.queues.entry(route).or_default();
+        queue.push_back((due_time, message));
+        let length = queue.len();
+        if length == 1 {
+            return self.schedule_event(due_time, Event::Delivery(route));
+        }
+        let mut sequences = queue.iter().rev().map(|(_, message)| get_first_sequence(message));
+        // A frame that has been passed once keeps its index, which bounds the displacement.
+        if let (Some(_), Some(previous)) = (sequences.next().flatten(), sequences.next().flatten())
+            && sequences.next().flatten() < Some(previous)
+            && self
+                .random
+                .random_bool(self.hosts[&route.to.node].network_faults.reorder_probability)
+        {
+            queue.swap(length - 2, length - 1);
+        }
+    }
+
+    /// Loses a random suffix of the messages in transit on `route`.
+    pub fn truncate_route(&mut self, route: Route) {
+        let Some(queue) = self.queues.get_mut(&route) else { return };
+        queue.truncate(self.random.random_range(0..=queue.len()));
+        if queue.is_empty() {
+            self.queues.remove(&route);
+        }
+    }
+
+    pub fn discard_messages(&mut self, is_discarded: impl Fn(&Route) -> bool) {
+        self.queues.retain(|route, _| !is_discarded(route));
+    }
+
+    /// Reschedules the events that are no longer blocked, in random order within `max_delay`.
+    pub fn release_events(&mut self, max_delay: Duration) {
+        for event in std::mem::take(&mut self.blocked_events) {
+            if self.is_blocked(&event) {
+                self.blocked_events.push(event);
+            } else {
+                let delay = self.random.random_range(Duration::ZERO..=max_delay);
+                self.schedule_event(self.now + delay, event);
+            }
+        }
+    }
+
+    /// Advances the time to the next step, or to `deadline` if there is none until then.
+    pub fn poll_step(&mut self, deadline: Time) -> Option<Step> {
+        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= deadline)
+        {
+            let ((time, _), event) = entry.remove_entry();
+            self.now = time;
+            if self.is_blocked(&event) {
+                self.blocked_events.push(event);
+            } else if let Some(step) = self.build_step(event) {
+                return Some(step);
+            }
+        }
+        self.now = self.now.max(deadline);
+        None
+    }
+
+    fn build_step(&mut self, event: Event) -> Option<Step> {
+        match event {
+            Event::DiskCompletion { node, request_id } => {
+                Some(Step::DiskCompletion { node, request_id })
+            }
+            Event::Timeout(endpoint) => {
+                self.timers.get(&endpoint).filter(|time| **time <= self.now)?;
+                self.timers.remove(&endpoint);
+                let route = Route { connection: 0, from: endpoint, to: endpoint };
+                Some(Step::Turn(Turn { route, messages: Vec::new() }))
+            }
+            Event::Delivery(route) => {
+                let queue = self.queues.get_mut(&route)?;
+                let pop_due_message = || Some(queue.pop_front_if(|(time, _)| *time <= self.now)?.1);
+                let messages = std::iter::from_fn(pop_due_message).collect();
+                match queue.front() {
+                    Some(&(time, _)) => self.schedule_event(time, event),
+                    None => drop(self.queues.remove(&route)),
+                }
+                Some(Step::Turn(Turn { route, messages }))
+            }
+        }
+    }
+
+    fn is_blocked(&self, event: &Event) -> bool {
+        let is_silent =
+            |node| matches!(self.hosts[&node].state, HostState::Paused | HostState::PoweredOff);
+        match event {
+            Event::Delivery(Route { from, to, .. }) => {
+                is_silent(to.node) || self.cuts.contains(&(from.node, to.node))
+            }
+            Event::Timeout(endpoint) => is_silent(endpoint.node),
+            Event::DiskCompletion { .. } => false,
+        }
+    }
+
+    fn schedule_event(&mut self, time: Time, event: Event) {
+        let id = self.allocate_id();
+        self.events.insert((time, id), event);
+    }
+}
+
+fn get_first_sequence(message: &Message) -> Option<Sequence> {
+    match message {
+        Message::Request(Frame {
+            message: Request::Store(StoreRequest::Mutate { first_sequence, .. }),
+            ..
+        }) => Some(*first_sequence),
+        _ => None,
+    }
+}

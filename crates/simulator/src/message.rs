@@ -1,0 +1,121 @@
+//! The addresses of the simulated state machines, and the messages between them.
+
+use std::fmt;
+
+use pipevol_api::{Assignments, Heartbeat, NodeIdentity, NodeRole, Registration};
+use pipevol_checker::OperationId;
+use pipevol_protocol::{
+    CommitOutcome, CommitRequest, Frame, Operation, OwnerId, Request, Response, ShardIndex,
+    VolumeId,
+};
+use pipevol_replication::{ClientId, ShardCommand, ShardReply, ShardReport, ShardRequest};
+use pipevol_store::disk::{DiskRequestId, DiskResult};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NodeId {
+    Manager,
+    Controller(usize),
+    Replica(usize),
+}
+
+impl NodeId {
+    pub(crate) fn to_identity(self) -> NodeIdentity {
+        let role = match self {
+            Self::Manager => NodeRole::Manager,
+            Self::Controller(_) => NodeRole::Controller,
+            Self::Replica(_) => NodeRole::Replica,
+        };
+        NodeIdentity { role, name: self.to_string(), serial: 1 }
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Manager => write!(formatter, "manager"),
+            Self::Controller(index) => write!(formatter, "controller-{index}"),
+            Self::Replica(index) => write!(formatter, "replica-{index}"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Machine {
+    /// The manager's rules, or a node's connection to the manager.
+    Control,
+    Volume(OwnerId),
+    Shard(OwnerId, ShardIndex),
+    Router(OwnerId, ClientId),
+    Store(VolumeId, ShardIndex),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Endpoint {
+    pub node: NodeId,
+    pub machine: Machine,
+}
+
+impl Endpoint {
+    pub const MANAGER: Self = Self::for_control(NodeId::Manager);
+
+    pub const fn for_control(node: NodeId) -> Self {
+        Self { node, machine: Machine::Control }
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let node = self.node;
+        match self.machine {
+            Machine::Control => write!(formatter, "{node}"),
+            Machine::Volume(owner) => write!(formatter, "{node}/owner-{}", owner.0),
+            Machine::Shard(owner, shard) => write!(formatter, "{node}/shard-{}.{shard}", owner.0),
+            Machine::Router(_, client) => write!(formatter, "{node}/client-{client}"),
+            Machine::Store(volume, shard) => write!(formatter, "{node}/store-{}.{shard}", volume.0),
+        }
+    }
+}
+
+/// Messages on one route arrive in order. Different routes are independent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Route {
+    /// Distinguishes the connections between two endpoints.
+    pub connection: u64,
+    pub from: Endpoint,
+    pub to: Endpoint,
+}
+
+impl Route {
+    /// A route within one process.
+    pub fn for_machines(node: NodeId, from: Machine, to: Machine) -> Self {
+        let [from, to] = [from, to].map(|machine| Endpoint { node, machine });
+        Self { connection: 0, from, to }
+    }
+
+    pub fn to_reverse(self) -> Self {
+        Self { from: self.to, to: self.from, ..self }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Message {
+    Request(Frame<Request>),
+    Response(Frame<Response>),
+    ConnectionClosed,
+    DiskCompletion(DiskRequestId, DiskResult),
+
+    Submit(OperationId, Operation),
+    ShardRequest(ShardRequest),
+    ShardReply(ShardReply),
+    ShardCommand(ShardCommand),
+    ShardReport(ShardReport),
+    ShardExit,
+
+    Registration(Box<Registration>),
+    Registered,
+    Heartbeat(Box<Heartbeat>),
+    Assignments(Box<Assignments>),
+    Commit(Box<CommitRequest>),
+    CommitOutcome(Box<CommitOutcome>),
+    BatchStored,
+}

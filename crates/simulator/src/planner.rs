@@ -1,0 +1,139 @@
+//! Chooses the administrator's next random command.
+
+use pipevol_api::{AttachRequest, UpdateVolumeRequest};
+use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
+use pipevol_protocol::{View, VolumeId};
+use pipevol_replication::STRIPE_BYTES;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::admin_client::AdminRequest;
+use crate::message::NodeId;
+use crate::random::{Random, RandomExt};
+use crate::simulation::Simulation;
+
+const MAX_VOLUME_COUNT: usize = 2;
+const MAX_SNAPSHOT_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CommandKind {
+    CreateSnapshot,
+    DeleteSnapshot,
+    AttachSnapshot,
+    ListSnapshots,
+    Revert,
+    Clone,
+    Resize,
+    Verify,
+    SetReplicaCount,
+    Drain,
+}
+
+impl CommandKind {
+    pub const ALL: &[Self] = &[
+        Self::CreateSnapshot,
+        Self::CreateSnapshot,
+        Self::DeleteSnapshot,
+        Self::AttachSnapshot,
+        Self::ListSnapshots,
+        Self::Revert,
+        Self::Clone,
+        Self::Resize,
+        Self::Verify,
+        Self::SetReplicaCount,
+        Self::Drain,
+    ];
+}
+
+pub(crate) struct CommandPlanner {
+    kinds: Vec<CommandKind>,
+    random: Random,
+    /// Makes snapshot names and volume ids unique.
+    command_count: u128,
+    drained_node: Option<NodeId>,
+}
+
+impl CommandPlanner {
+    pub fn new(kinds: Vec<CommandKind>, random: Random) -> Self {
+        Self { kinds, random, command_count: 1, drained_node: None }
+    }
+
+    pub fn start_command(&mut self, simulation: &mut Simulation) {
+        if simulation.administrator.is_idle()
+            && simulation.operator.is_idle()
+            && let Some(&kind) = self.kinds.choose(&mut self.random)
+        {
+            self.command_count += 1;
+            for request in self.plan_requests(simulation, kind) {
+                simulation.start_admin_request(request);
+            }
+        }
+    }
+
+    /// Returns the request that ends the current drain.
+    pub fn take_uncordon_request(&mut self) -> Option<AdminRequest> {
+        Some(AdminRequest::Node(self.drained_node.take()?, NodeAction::Uncordon))
+    }
+
+    fn plan_requests(&mut self, simulation: &Simulation, kind: CommandKind) -> Vec<AdminRequest> {
+        let volume = self.random.choose_value(&simulation.list_volumes());
+        let (snapshots, nodes) =
+            (&simulation.inventory[&volume], simulation.cluster.list_replica_nodes());
+        let for_snapshot = |name: &str, action| AdminRequest::Snapshot(volume, name.into(), action);
+        let for_update =
+            |request| vec![AdminRequest::Volume(volume, VolumeAction::Update(request))];
+        let kind = match kind {
+            CommandKind::CreateSnapshot if snapshots.len() >= MAX_SNAPSHOT_COUNT => {
+                CommandKind::DeleteSnapshot
+            }
+            CommandKind::Clone if simulation.inventory.len() >= MAX_VOLUME_COUNT => {
+                return Vec::new();
+            }
+            kind => kind,
+        };
+        match (kind, snapshots.keys().choose(&mut self.random)) {
+            (CommandKind::Verify, _) => vec![AdminRequest::Verify(volume)],
+            (CommandKind::Resize, _) => {
+                let client = simulation.find_client(volume, View::Head);
+                let size_bytes = client.map(|client| client.size_bytes + STRIPE_BYTES / 2);
+                for_update(UpdateVolumeRequest { size_bytes, ..Default::default() })
+            }
+            (CommandKind::SetReplicaCount, _) => {
+                let replica_count = Some(self.random.random_range(1..=nodes.len().min(4) as u8));
+                for_update(UpdateVolumeRequest { replica_count, ..Default::default() })
+            }
+            (CommandKind::Drain, _) => vec![self.take_uncordon_request().unwrap_or_else(|| {
+                let node = *self.drained_node.insert(self.random.choose_value(&nodes));
+                AdminRequest::Node(node, NodeAction::Drain)
+            })],
+            (CommandKind::CreateSnapshot, _) | (_, None) => {
+                vec![for_snapshot(
+                    &format!("snapshot-{}", self.command_count),
+                    SnapshotAction::Create,
+                )]
+            }
+            (CommandKind::ListSnapshots, _) => vec![AdminRequest::ListSnapshots(volume)],
+            (CommandKind::DeleteSnapshot, Some(name)) => {
+                vec![
+                    for_snapshot(name, SnapshotAction::Detach),
+                    for_snapshot(name, SnapshotAction::Delete),
+                ]
+            }
+            (CommandKind::AttachSnapshot, Some(name)) => {
+                vec![for_snapshot(name, SnapshotAction::Attach(AttachRequest::default()))]
+            }
+            (CommandKind::Revert, Some(name)) => vec![
+                AdminRequest::Volume(volume, VolumeAction::Detach),
+                for_snapshot(name, SnapshotAction::Revert),
+                AdminRequest::for_attach(volume, None),
+            ],
+            (CommandKind::Clone, Some(name)) => {
+                let clone = VolumeId(self.command_count);
+                vec![
+                    AdminRequest::for_clone(volume, name, clone),
+                    AdminRequest::for_attach(clone, None),
+                ]
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Derives the configuration of one run from its seed.
+//!
+//! Each seed enables only a subset of the faults and operations. A run with few of them repeats
+//! each one often, and reaches states that a uniform mix almost never does.
+
+use std::time::Duration;
+
+use pipevol_api::ManagerPolicy;
+use pipevol_replication::{STRIPE_BYTES, ShardLimits};
+use pipevol_store::{FreeSpaceStrategy, StoreTuning};
+use rand::Rng;
+
+use crate::cluster::ClusterConfig;
+use crate::fault_injector::{FaultConfig, FaultKind};
+use crate::message::NodeId;
+use crate::planner::CommandKind;
+use crate::random::{Random, RandomExt};
+use crate::simulation::VolumeConfig;
+use crate::workload::WorkloadConfig;
+
+/// The fastest clock then runs 22% faster than the slowest, within the 25% that leases allow.
+const MAX_CLOCK_DRIFT_PERCENT: u64 = 10;
+
+#[derive(Debug)]
+pub(crate) struct RunConfig {
+    pub cluster: ClusterConfig,
+    pub volume: VolumeConfig,
+    pub workload: WorkloadConfig,
+    pub faults: FaultConfig,
+    pub command_kinds: Vec<CommandKind>,
+    /// Each round starts some of: a fault, a command and a burst of requests.
+    pub round_count: usize,
+    pub max_round_interval: Duration,
+}
+
+impl RunConfig {
+    pub fn generate(random: &mut Random) -> Self {
+        // One faulty replica node must cause no client error, even if it never recovers.
+        let only_node =
+            random.random_ratio(1, 8).then(|| NodeId::Replica(random.random_range(0..3)));
+        let shard_count = random.choose_value(&[1, 1, 2, 2, 2, 3, 4]);
+        let mut volume = VolumeConfig {
+            size_bytes: u64::from(shard_count).max(2) * STRIPE_BYTES,
+            shard_count,
+            ..VolumeConfig::default()
+        };
+        if only_node.is_none() {
+            volume.replica_count = random.choose_value(&[1, 2, 2, 3, 3, 3, 3, 3, 3, 4]);
+            volume.io_timeout =
+                Duration::from_millis(random.choose_value(&[200, 2000, 8000, 30_000]));
+        }
+        let mut fault_kinds = choose_subset(random, FaultKind::ALL);
+        let mut command_kinds = choose_subset(random, CommandKind::ALL);
+        if only_node.is_some() {
+            fault_kinds.retain(|kind| kind.affects_one_replica());
+            command_kinds.retain(|kind| *kind != CommandKind::SetReplicaCount);
+        }
+        Self {
+            cluster: generate_cluster(random, volume.replica_count.into()),
+            volume,
+            workload: generate_workload(random),
+            faults: FaultConfig {
+                kinds: fault_kinds,
+                only_node,
+                max_duration: Duration::from_millis(random.choose_value(&[100, 2000, 12_000])),
+                may_destroy_last_copy: random.random_ratio(1, 4),
+                reorder_probability: random.choose_value(&[0.0, 0.0, 0.1, 0.5]),
+            },
+            command_kinds,
+            round_count: random.random_range(20..=70),
+            max_round_interval: Duration::from_millis(random.choose_value(&[200, 2000, 4000])),
+        }
+    }
+}
+
+fn choose_subset<T: Copy>(random: &mut Random, values: &[T]) -> Vec<T> {
+    let probability = random.choose_value(&[0.15, 0.3, 0.5, 0.9]);
+    values.iter().copied().filter(|_| random.random_bool(probability)).collect()
+}
+
+fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig {
+    use FreeSpaceStrategy::{Adaptive, Compact, FillHoles};
+    let mut store_tuning =
+        if random.random_ratio(1, 8) { StoreTuning::default() } else { StoreTuning::tiny() };
+    store_tuning.free_space_strategy =
+        random.choose_value(&[FillHoles, FillHoles, Compact, Adaptive]);
+    store_tuning.spare_slots = random.choose_value(&[4, 16, 64]);
+    ClusterConfig {
+        seed: random.random(),
+        controller_node_count: random.random_range(2..=3),
+        replica_node_count: replica_count + random.choose_value(&[0, 0, 1, 2]),
+        network_latency: Duration::from_micros(random.choose_value(&[20, 100, 1000])),
+        thread_latency: Duration::from_micros(random.choose_value(&[0, 5, 100, 500])),
+        disk_latency: Duration::from_micros(random.choose_value(&[10, 100, 1000])),
+        max_clock_drift_percent: random.choose_value(&[0, MAX_CLOCK_DRIFT_PERCENT]),
+        inspection_probability: random.choose_value(&[0.0, 0.02, 0.1]),
+        index_cache_bytes: random.choose_value(&[0, 16 << 10, 16 << 20]),
+        shard_limits: ShardLimits {
+            max_mutation_count: random.choose_value(&[2, 16, 4096]),
+            max_block_count: random.choose_value(&[4, 64, 8192]),
+            frame_block_count: random.choose_value(&[1, 4, 32]),
+            max_target_lag_block_count: random.choose_value(&[8, 16384]),
+            scan_entry_count: random.choose_value(&[8, 32, 2048]),
+            copy_version_count: random.choose_value(&[1, 4, 64]),
+            scrub_interval: Duration::from_millis(random.choose_value(&[100, 2000, 2000])),
+        },
+        store_tuning,
+        manager_policy: ManagerPolicy {
+            node_timeout_ms: random.choose_value(&[2000, 5000]),
+            replacement_grace_ms: random.choose_value(&[0, 3000, 60_000]),
+            max_rebuilds_per_node: random.choose_value(&[1, 4]),
+            ..ManagerPolicy::default()
+        },
+    }
+}
+
+fn generate_workload(random: &mut Random) -> WorkloadConfig {
+    WorkloadConfig {
+        queue_depth: random.choose_value(&[1, 4, 16, 128]),
+        region_radius_blocks: random.choose_value(&[2, 6, 16]),
+        max_request_blocks: random.choose_value(&[1, 3, 8]),
+        hot_block_percent: random.choose_value(&[0, 10, 70]),
+        unaligned_percent: random.choose_value(&[0, 20, 80]),
+        force_unit_access_percent: random.choose_value(&[0, 0, 3, 20]),
+        read_weight: random.choose_value(&[10, 30, 80]),
+        write_weight: 50,
+        trim_weight: random.choose_value(&[0, 5, 40]),
+        flush_weight: random.choose_value(&[0, 2, 10]),
+        block_status_weight: random.choose_value(&[0, 5]),
+    }
+}

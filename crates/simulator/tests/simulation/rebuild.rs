@@ -1,0 +1,253 @@
+//! Rebuilds under load and under faults, and the replacement of replicas.
+
+use bytes::Bytes;
+use pipevol_api::{ErrorCode, ManagerPolicy, UpdateVolumeRequest};
+use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
+use pipevol_protocol::{Operation, ReplicaState, VolumeEventKind, VolumeId};
+
+use crate::support::*;
+
+const TARGET: NodeId = REPLICAS[0];
+
+/// Evicts [`TARGET`], and changes the volume without it.
+fn start_degraded_volume(config: ClusterConfig) -> CheckResult<Simulation> {
+    let mut simulation = start_used_volume(config)?;
+    simulation.cluster.kill_node(TARGET)?;
+    simulation.run_requests(60)?;
+    Ok(simulation)
+}
+
+fn start_rebuild(simulation: &mut Simulation) -> CheckResult {
+    simulation.cluster.start_node(TARGET);
+    simulation.wait_for_event(VolumeEventKind::RebuildStarted)
+}
+
+fn is_rebuilding(simulation: &Simulation) -> bool {
+    simulation.get_replica_status(TARGET).state == ReplicaState::Rebuilding
+}
+
+#[test]
+fn target_alone_serves_sub_block_writes_that_raced_its_rebuild() -> CheckResult {
+    let mut simulation = start_degraded_volume(build_small_config(0))?;
+    simulation.workload.config =
+        WorkloadConfig { unaligned_percent: 100, max_request_blocks: 1, ..Default::default() };
+    start_rebuild(&mut simulation)?;
+    assert_reaches_path("live mutation superseded a pending copy", || {
+        while is_rebuilding(&simulation) {
+            simulation.run_requests(30)?;
+        }
+        Ok(())
+    })?;
+    simulation.reduce_members(&[TARGET])?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn target_that_starts_first_after_a_total_crash_is_never_a_source() -> CheckResult {
+    let mut simulation = start_degraded_volume(build_small_config(0))?;
+    simulation.write_stripes(2)?;
+    start_rebuild(&mut simulation)?;
+    simulation.run_requests(20)?;
+    assert!(is_rebuilding(&simulation));
+    simulation.kill_all_nodes()?;
+    simulation.start_nodes(&[TARGET, NodeId::Manager, CONTROLLER]);
+    simulation.assert_unavailable()?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn disconnect_of_the_source_or_target_at_any_point_causes_no_hang() -> CheckResult {
+    for node in [TARGET, REPLICAS[1]] {
+        for step in 0.. {
+            let mut simulation =
+                start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+            simulation.cluster.kill_node(TARGET)?;
+            simulation.run_requests(20)?;
+            start_rebuild(&mut simulation)?;
+            simulation.run_for(step * 150 * MICROSECOND)?;
+            if !is_rebuilding(&simulation) {
+                assert!(step > 10, "the rebuild took only {step} steps");
+                break;
+            }
+            simulation.cluster.reset_links(node, || true);
+            simulation.run_requests(5)?;
+            simulation.wait_for_members(&REPLICAS)?;
+            simulation.check_recovery()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn rebuild_that_fails_300_times_finishes_and_leaks_nothing() -> CheckResult {
+    let mut config = build_small_config(0);
+    config.shard_limits.scan_entry_count = 1;
+    let mut simulation = start_degraded_volume(config)?;
+    simulation.write_stripes(4)?;
+    for failure_count in 0.. {
+        assert!(failure_count < 2000, "the rebuild makes no progress");
+        start_rebuild(&mut simulation)?;
+        simulation.run_for(if failure_count < 300 {
+            1200 * MICROSECOND
+        } else {
+            20 * MILLISECOND
+        })?;
+        simulation.cluster.reset_links(TARGET, || true);
+        simulation.run_for(10 * MILLISECOND)?;
+        if simulation.cluster.list_member_nodes(VOLUME) == REPLICAS {
+            break;
+        }
+    }
+    assert!(simulation.cluster.count_events(VolumeEventKind::RebuildFailed) >= 300);
+    simulation.check_recovery()?;
+    let size_bytes = VolumeConfig::default().size_bytes;
+    let copied_bytes = simulation.get_replica_status(TARGET).statistics.copied_bytes;
+    let used_bytes = simulation.cluster.get_disk(TARGET).files.get_used_bytes();
+    assert!(
+        copied_bytes < size_bytes * 3 / 2 && used_bytes < size_bytes * 3 / 2,
+        "{copied_bytes}, {used_bytes}"
+    );
+    Ok(())
+}
+
+#[test]
+fn snapshot_changes_reach_a_replica_that_is_away_or_rebuilding() -> CheckResult {
+    let for_snapshot = |name: &str, action| AdminRequest::Snapshot(VOLUME, name.into(), action);
+    let resize = UpdateVolumeRequest { size_bytes: Some(6 << 20), ..Default::default() };
+    for is_away in [true, false] {
+        let mut simulation = start_used_volume(build_small_config(0))?;
+        simulation.workload.config.trim_weight = 30;
+        simulation.execute_snapshot_action("first", SnapshotAction::Create)?;
+        simulation.reduce_members(&REPLICAS[1..])?;
+        simulation.write_stripes(2)?;
+        if !is_away {
+            let faults = NetworkFaults { delay: 5 * MILLISECOND, ..Default::default() };
+            simulation.cluster.set_network_faults(TARGET, faults);
+            start_rebuild(&mut simulation)?;
+        }
+        for requests in [
+            vec![for_snapshot("second", SnapshotAction::Create)],
+            vec![AdminRequest::Volume(VOLUME, VolumeAction::Update(resize.clone()))],
+            vec![for_snapshot("third", SnapshotAction::Create)],
+            vec![for_snapshot("first", SnapshotAction::Delete)],
+            vec![
+                AdminRequest::Volume(VOLUME, VolumeAction::Detach),
+                for_snapshot("second", SnapshotAction::Revert),
+                AdminRequest::for_attach(VOLUME, None),
+            ],
+        ] {
+            requests.into_iter().try_for_each(|request| simulation.execute_command(request))?;
+            simulation.run_requests(40)?;
+        }
+        assert_eq!(is_rebuilding(&simulation), !is_away);
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn node_with_the_last_healthy_replica_cannot_be_removed_or_drained() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.reduce_members(&REPLICAS[..1])?;
+    for action in [NodeAction::Drain, NodeAction::Remove] {
+        let error =
+            simulation.execute_admin_request(AdminRequest::Node(REPLICAS[0], action))?.unwrap_err();
+        assert_eq!(error.code, ErrorCode::FailedPrecondition, "{error}");
+    }
+    simulation.check_recovery()?;
+    simulation.execute_command(AdminRequest::Node(REPLICAS[0], NodeAction::Remove))?;
+    simulation.reduce_members(&REPLICAS[1..])
+}
+
+#[test]
+fn restarted_node_with_100_replicas_is_rebuilt_gradually() -> CheckResult {
+    let config = ClusterConfig { inspection_probability: 0.0, ..Default::default() };
+    let max_rebuild_count = config.manager_policy.max_rebuilds_per_node;
+    let volume = VolumeConfig { shard_count: 1, ..Default::default() };
+    let mut simulation = start_empty_volume(config, volume)?;
+    (2..=100).try_for_each(|id| simulation.create_volume(VolumeId(id), volume))?;
+    simulation.cluster.kill_node(TARGET)?;
+    simulation.run_requests(500)?;
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(simulation.cluster.count_events(VolumeEventKind::ReplicaEvicted), 100);
+
+    let first_index = simulation.cluster.list_completions().len();
+    let deadline = simulation.cluster.get_time() + 30 * SECOND;
+    simulation.cluster.start_node(TARGET);
+    while simulation.cluster.count_events(VolumeEventKind::ReplicaJoined) < 100 {
+        assert!(simulation.cluster.get_time() < deadline);
+        simulation.workload.add_requests(1);
+        simulation.run_for(MILLISECOND)?;
+        let [started_count, joined_count] =
+            [VolumeEventKind::RebuildStarted, VolumeEventKind::ReplicaJoined]
+                .map(|kind| simulation.cluster.count_events(kind));
+        assert!(started_count - joined_count <= max_rebuild_count);
+    }
+    let completions = &simulation.cluster.list_completions()[first_index..];
+    let slow_count =
+        completions.iter().filter(|completion| completion.latency > 2 * MILLISECOND).count();
+    assert!(slow_count * 100 < completions.len(), "{slow_count} of {}", completions.len());
+    Ok(())
+}
+
+#[test]
+fn replaced_replica_is_deleted_only_once_the_volume_is_healthy_elsewhere() -> CheckResult {
+    let manager_policy = ManagerPolicy { replacement_grace_ms: 2000, ..Default::default() };
+    let config = ClusterConfig { replica_node_count: 4, manager_policy, ..Default::default() };
+    let mut simulation = start_used_volume(config)?;
+    let mut members = simulation.cluster.list_replica_nodes();
+    let replaced_node = simulation.cluster.list_member_nodes(VOLUME)[0];
+    members.retain(|node| *node != replaced_node);
+    simulation.cluster.kill_node(replaced_node)?;
+    simulation.wait_for_members(&members)?;
+    simulation.execute_command(AdminRequest::Node(replaced_node, NodeAction::Cordon))?;
+
+    simulation.cluster.kill_node(members[0])?;
+    simulation.wait_for_members(&members[1..])?;
+    simulation.cluster.start_node(replaced_node);
+    simulation.run_for(20 * SECOND)?;
+    assert_ne!(simulation.cluster.get_disk(replaced_node).files.get_used_bytes(), 0);
+
+    simulation.check_recovery()?;
+    simulation.wait_until(5 * SECOND, "the deletion", |simulation| {
+        simulation.cluster.get_disk(replaced_node).files.get_used_bytes() == 0
+    })
+}
+
+/// Writes one buffer at each of `offsets`. The disks share the buffer, which saves memory.
+fn write_unchecked(
+    simulation: &mut Simulation,
+    data: Bytes,
+    offsets: impl Iterator<Item = u64>,
+) -> CheckResult {
+    let client = simulation.get_client();
+    for (index, offset) in offsets.enumerate() {
+        let operation = Operation::Write { offset, data: data.clone(), is_durable: false };
+        simulation.cluster.submit_unchecked_operation(&client, operation);
+        if index % 16 == 0 {
+            simulation.wait_for_replies()?;
+        }
+    }
+    simulation.wait_for_replies()
+}
+
+#[test]
+fn replica_that_missed_100_mib_of_a_500_gb_volume_copies_that_much() -> CheckResult {
+    const EXTENT_STRIDE_BYTES: u64 = 201 << 20;
+    let config = ClusterConfig { inspection_probability: 0.0, ..Default::default() };
+    let volume = VolumeConfig { size_bytes: 500_000_000_000, ..Default::default() };
+    let mut simulation = start_empty_volume(config, volume)?;
+    let offsets = (1..=2048).map(|index| index * EXTENT_STRIDE_BYTES);
+    write_unchecked(&mut simulation, vec![1; 1 << 20].into(), offsets.clone())?;
+    assert!(simulation.cluster.get_disk(TARGET).files.get_used_bytes() >= 2 << 30);
+    simulation.cluster.kill_node(TARGET)?;
+    write_unchecked(&mut simulation, vec![2; 64 << 10].into(), offsets.take(1600))?;
+
+    let restarted_at = simulation.cluster.get_time();
+    simulation.cluster.start_node(TARGET);
+    simulation.wait_for_event(VolumeEventKind::ReplicaJoined)?;
+    let duration = simulation.cluster.get_time() - restarted_at;
+    assert!(duration < 3 * SECOND, "{duration:?}");
+    assert_eq!(simulation.get_replica_status(TARGET).statistics.copied_bytes, 100 << 20);
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! Fixed seeds of the random simulation.
+
+use std::cell::RefCell;
+use std::hash::{DefaultHasher, Hasher};
+use std::rc::Rc;
+
+use pipevol_simulator::{SeedReport, run_seed, run_seeds};
+
+/// A change that makes one of these unreachable has weakened the simulation.
+const REQUIRED_PATHS: &[&str] = &[
+    "commit outcome is unknown",
+    "controller takes over from itself",
+    "event CorruptionRepaired",
+    "event DataLost",
+    "event OwnershipLost",
+    "event RebuildFailed",
+    "event ReplicaJoined",
+    "event ReplicaRetired",
+    "event VolumeSalvaged",
+    "live mutation superseded a pending copy",
+    "member resumed after a reconnect",
+    "member returned without acknowledged writes",
+    "mutations arrived before their predecessors",
+    "read hedged",
+    "replica refused a fenced controller",
+    "takeover reconciles members that differ",
+    "write refused for lack of space",
+];
+
+#[test]
+fn thousand_fixed_seeds_keep_every_guarantee() {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = run_seeds(0..1000, thread_count, |_, summary| summary.violations.is_empty());
+    assert!(
+        summary.violations.is_empty(),
+        "replay with `cargo run -p pipevol-simulator replay SEED`: {:#?}",
+        summary.violations
+    );
+    assert_eq!(summary.seed_count, 1000);
+    for path in REQUIRED_PATHS {
+        assert!(summary.paths.contains_key(*path), "no seed reached {path:?}");
+    }
+}
+
+fn run_traced_seed(seed: u64) -> (SeedReport, u64) {
+    let hasher = Rc::new(RefCell::new(DefaultHasher::new()));
+    let sink_hasher = hasher.clone();
+    let report =
+        run_seed(seed, Some(Box::new(move |line| sink_hasher.borrow_mut().write(line.as_bytes()))));
+    (report, hasher.take().finish())
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let (report, trace_hash) = run_traced_seed(0);
+    assert_eq!(
+        std::thread::spawn(|| run_traced_seed(0)).join().unwrap(),
+        (report.clone(), trace_hash)
+    );
+    assert_eq!(run_seed(0, None), report);
+    for seed in 1..12 {
+        let other_report = run_seed(seed, None);
+        assert_ne!(other_report, report);
+        assert_eq!(run_seed(seed, None), other_report, "seed {seed}");
+    }
+}

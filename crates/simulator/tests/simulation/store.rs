@@ -1,0 +1,264 @@
+//! Power loss, I/O errors, damage and full disks, and the loss of the manager's metadata.
+
+use pipevol_api::UpdateVolumeRequest;
+use pipevol_checker::Request;
+use pipevol_manager::rules::{Records, SnapshotAction, VolumeAction, prepare_restored_records};
+use pipevol_protocol::{OperationError, View, VolumeEventKind, VolumeId};
+use pipevol_store::disk::FileKind;
+
+use crate::support::*;
+
+fn start_single_copy(seed: u64) -> CheckResult<Simulation> {
+    let config = ClusterConfig {
+        replica_node_count: 1,
+        controller_node_count: 1,
+        ..build_small_config(seed)
+    };
+    start_empty_volume(
+        config,
+        VolumeConfig { replica_count: 1, shard_count: 1, ..Default::default() },
+    )
+}
+
+#[test]
+fn power_loss_leaves_a_whole_version_no_older_than_the_last_flush() -> CheckResult {
+    let mut rollback_count = 0;
+    for seed in 0..20 {
+        let mut simulation = start_single_copy(seed)?;
+        for index in 0..40 {
+            simulation
+                .execute_request(if index == 10 { Request::Flush } else { build_write(0) })?
+                .unwrap();
+        }
+        let latest = simulation.read_block(0)?;
+        simulation.cut_all_power()?;
+        simulation.cluster.remove_all_faults();
+        rollback_count += usize::from(simulation.read_block(0)? != latest);
+    }
+    assert_ne!(rollback_count, 0);
+    Ok(())
+}
+
+#[test]
+fn store_opens_whole_after_a_fault_during_maintenance_and_again_during_recovery() -> CheckResult {
+    let resize = UpdateVolumeRequest { size_bytes: Some(6 << 20), ..Default::default() };
+    let io_errors = DiskFaults {
+        write_error_probability: 0.3,
+        sync_error_probability: 0.3,
+        ..Default::default()
+    };
+    for step in 0..60 {
+        let mut simulation = start_single_copy(step.into())?;
+        simulation.cluster.set_errors_forbidden(false);
+        simulation.run_requests(40)?;
+        simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+        simulation.start_admin_request(AdminRequest::Snapshot(
+            VOLUME,
+            "old".into(),
+            SnapshotAction::Delete,
+        ));
+        simulation.start_admin_request(AdminRequest::Volume(
+            VOLUME,
+            VolumeAction::Update(resize.clone()),
+        ));
+        simulation.workload.config.queue_depth = 2;
+        simulation.workload.add_requests(100);
+        for delay in [step * 150 * MICROSECOND, step * 80 * MICROSECOND] {
+            simulation.run_for(delay)?;
+            if step % 2 == 0 {
+                simulation.cut_all_power()?;
+            } else {
+                simulation.cluster.set_disk_faults(REPLICAS[0], io_errors);
+                simulation.run_for(MILLISECOND)?;
+                simulation.kill_all_nodes()?;
+            }
+            simulation.cluster.remove_all_faults();
+        }
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn damaged_file_is_detected_served_from_a_peer_and_repaired() -> CheckResult {
+    let damages =
+        [Damage::FlipBit { bit_offset: 200 }, Damage::Truncate { size_bytes: 20 }, Damage::Delete];
+    for kind in [FileKind::Segment, FileKind::Index, FileKind::Log, FileKind::Manifest] {
+        for damage in damages {
+            let mut simulation =
+                start_empty_volume(build_small_config(0), VolumeConfig::default())?;
+            for request in (0..40).map(build_write).chain([Request::Flush]) {
+                simulation.execute_request(request)?.unwrap();
+            }
+            simulation.cluster.kill_node(REPLICAS[0])?;
+            let mut files = simulation.cluster.get_disk(REPLICAS[0]).files.list_files(FIRST_SHARD);
+            files.retain(|info| info.file.kind == kind);
+            assert!(!files.is_empty(), "the store has no {kind:?} file");
+            for info in files {
+                simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, info.file, damage);
+            }
+            simulation.check_recovery()?;
+            let repairs = [VolumeEventKind::CorruptionRepaired, VolumeEventKind::ReplicaJoined];
+            assert!(
+                repairs.iter().any(|event| simulation.cluster.count_events(*event) > 0),
+                "{kind:?}, {damage:?}"
+            );
+            simulation.reduce_members(&REPLICAS[..1])?;
+            (0..40).try_for_each(|block| simulation.read_block(block).map(drop))?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes block 0 and flushes, while the syncs of replica 0 fail. Later syncs succeed.
+fn flush_with_failed_sync(simulation: &mut Simulation) -> CheckResult<Result<(), OperationError>> {
+    simulation.execute_request(build_write(0))?.unwrap();
+    simulation.cluster.set_disk_faults(
+        REPLICAS[0],
+        DiskFaults { sync_error_probability: 1.0, ..Default::default() },
+    );
+    simulation.submit_request(Request::Flush);
+    simulation.run_for(5 * MILLISECOND)?;
+    simulation.cluster.set_disk_faults(REPLICAS[0], DiskFaults::default());
+    simulation.wait_for_replies()?;
+    Ok(simulation.cluster.list_completions().last().unwrap().result.clone().map(drop))
+}
+
+#[test]
+fn failed_sync_evicts_one_of_three_replicas() -> CheckResult {
+    let mut simulation =
+        start_used_volume(ClusterConfig { inspection_probability: 1.0, ..Default::default() })?;
+    assert_eq!(flush_with_failed_sync(&mut simulation)?, Ok(()));
+    assert_eq!(simulation.get_eviction_count(), 1);
+    simulation.check_recovery()
+}
+
+#[test]
+fn failed_sync_on_the_last_replica_fails_the_flush_unless_the_data_is_durable() -> CheckResult {
+    let mut failure_count = 0;
+    for seed in 0..10 {
+        let mut simulation = start_single_copy(seed)?;
+        simulation.cluster.set_errors_forbidden(false);
+        let flush_result = flush_with_failed_sync(&mut simulation)?;
+        failure_count += usize::from(flush_result == Err(OperationError::DataLost));
+        simulation.cut_all_power()?;
+        simulation.cluster.remove_all_faults();
+        assert_eq!(simulation.execute_request(build_read(0))?.map(drop), flush_result);
+        simulation.check_recovery()?;
+    }
+    assert_ne!(failure_count, 0);
+    Ok(())
+}
+
+#[test]
+fn full_disks_refuse_only_writes_and_recover() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+    simulation.cluster.limit_free_space(REPLICAS[0], Some(8 << 20));
+    simulation.run_with_load(3 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+
+    simulation.cluster.set_errors_forbidden(false);
+    REPLICAS.into_iter().for_each(|node| simulation.cluster.limit_free_space(node, Some(8 << 20)));
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(simulation.execute_request(build_write(0))?, Err(OperationError::NoSpace));
+    let trim = Request::Zero { offset: 0, length: 8 * BLOCK_BYTES, is_durable: false };
+    for request in [build_read(0), trim, Request::Flush, build_read(0)] {
+        simulation.execute_request(request)?.unwrap();
+    }
+    simulation.execute_snapshot_action("old", SnapshotAction::Delete)?;
+
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(2 * SECOND)?;
+    simulation.execute_request(build_write(0))?.unwrap();
+    simulation.check_recovery()
+}
+
+#[test]
+fn host_space_returns_after_snapshot_deletion_and_trim() -> CheckResult {
+    let size_bytes = VolumeConfig::default().size_bytes;
+    let get_used_bytes =
+        |simulation: &Simulation| simulation.cluster.get_disk(REPLICAS[0]).files.get_used_bytes();
+    let config = ClusterConfig { inspection_probability: 0.0, ..Default::default() };
+    let mut simulation = start_empty_volume(config, VolumeConfig::default())?;
+    simulation.write_stripes(4)?;
+    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+    simulation.write_stripes(4)?;
+    assert!(get_used_bytes(&simulation) >= 2 * size_bytes);
+
+    simulation.execute_snapshot_action("old", SnapshotAction::Delete)?;
+    simulation.wait_until(30 * SECOND, "the snapshot's space", |simulation| {
+        get_used_bytes(simulation) < size_bytes * 5 / 4
+    })?;
+    simulation
+        .execute_request(Request::Zero { offset: 0, length: size_bytes, is_durable: false })?
+        .unwrap();
+    simulation.wait_until(30 * SECOND, "the trimmed space", |simulation| {
+        get_used_bytes(simulation) < 256 << 10
+    })?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn unreadable_replica_does_not_affect_other_volumes_in_its_process() -> CheckResult {
+    let other_volume = VolumeId(2);
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.create_volume(other_volume, VolumeConfig::default())?;
+    simulation.run_requests(100)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    for info in simulation.cluster.get_disk(REPLICAS[0]).files.list_files(FIRST_SHARD) {
+        simulation.cluster.damage_file(
+            REPLICAS[0],
+            FIRST_SHARD,
+            info.file,
+            Damage::Truncate { size_bytes: 7 },
+        );
+    }
+    simulation.cluster.start_node(REPLICAS[0]);
+    assert_reaches_path("store failed", || simulation.run_for(SECOND))?;
+    simulation.run_requests(100)?;
+    assert_eq!(simulation.get_eviction_count(), 1);
+    assert_eq!(simulation.cluster.get_membership(other_volume).eviction_count, 0);
+    simulation.check_recovery()
+}
+
+#[test]
+fn manager_with_empty_metadata_deletes_no_replica() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let records = simulation.cluster.get_metadata().clone();
+    simulation.cluster.restore_metadata(Records::new())?;
+    simulation.cluster.start_node(NodeId::Manager);
+    simulation.run_for(200 * SECOND)?;
+    for node in REPLICAS {
+        assert_eq!(simulation.cluster.get_disk(node).files.list_directories().len(), 2);
+    }
+    simulation.cluster.restore_metadata(records)?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn manager_with_old_metadata_promotes_no_stale_replica() -> CheckResult {
+    for is_controller_alive in [true, false] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        simulation.reduce_members(&REPLICAS[..1])?;
+        let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+        simulation.check_recovery()?;
+        // The only member that the backup knows becomes stale.
+        simulation.reduce_members(&REPLICAS[1..])?;
+        simulation.run_requests(100)?;
+        simulation.run_for(2 * SECOND)?;
+        if !is_controller_alive {
+            simulation.kill_all_nodes()?;
+        }
+        simulation.cluster.restore_metadata(backup)?;
+        simulation.cluster.remove_all_faults();
+        let path = match is_controller_alive {
+            true => "metadata store has an old membership",
+            false => "takeover adopts a replica from outside the healthy set",
+        };
+        assert_reaches_path(path, || simulation.run_for(5 * SECOND))?;
+        simulation.read_regions(VOLUME, View::Head)?;
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}

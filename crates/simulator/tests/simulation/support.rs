@@ -1,0 +1,207 @@
+//! Steps that several scenarios share.
+
+use std::time::Duration;
+
+use pipevol_checker::Request;
+use pipevol_manager::rules::SnapshotAction;
+use pipevol_protocol::{
+    BLOCK_SIZE, OperationResult, Output, ReplicaStatus, ShardIndex, ShardKey, View,
+    VolumeEventKind, VolumeId, VolumeState,
+};
+use pipevol_replication::{STRIPE_BYTES, ShardLimits};
+pub use pipevol_simulator::*;
+use pipevol_store::StoreTuning;
+
+pub const VOLUME: VolumeId = VolumeId(1);
+pub const FIRST_SHARD: ShardKey = ShardKey { volume: VOLUME, shard: ShardIndex(0) };
+pub const REPLICAS: [NodeId; 3] = [NodeId::Replica(0), NodeId::Replica(1), NodeId::Replica(2)];
+pub const CONTROLLER: NodeId = NodeId::Controller(0);
+pub const OTHER_CONTROLLER: NodeId = NodeId::Controller(1);
+pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+pub const MICROSECOND: Duration = Duration::from_micros(1);
+pub const MILLISECOND: Duration = Duration::from_millis(1);
+pub const SECOND: Duration = Duration::from_secs(1);
+
+pub fn build_write(block: u64) -> Request {
+    Request::Write { offset: block * BLOCK_BYTES, length: BLOCK_BYTES, is_durable: false }
+}
+
+pub fn build_read(block: u64) -> Request {
+    Request::Read { offset: block * BLOCK_BYTES, length: BLOCK_BYTES }
+}
+
+/// Makes checkpoints frequent, and divides a rebuild into many steps.
+pub fn build_small_config(seed: u64) -> ClusterConfig {
+    let shard_limits =
+        ShardLimits { scan_entry_count: 8, copy_version_count: 4, ..Default::default() };
+    ClusterConfig { seed, shard_limits, store_tuning: StoreTuning::tiny(), ..Default::default() }
+}
+
+/// Starts a cluster with an empty [`VOLUME`] that is attached on [`CONTROLLER`].
+pub fn start_empty_volume(config: ClusterConfig, volume: VolumeConfig) -> CheckResult<Simulation> {
+    let mut simulation = Simulation::start(config, WorkloadConfig::default());
+    simulation.run_for(10 * MILLISECOND)?;
+    simulation.create_volume(VOLUME, volume)?;
+    assert_eq!(simulation.get_client().node, CONTROLLER);
+    simulation.cluster.set_errors_forbidden(true);
+    Ok(simulation)
+}
+
+/// As [`start_empty_volume`], followed by random requests and a flush.
+pub fn start_used_volume(config: ClusterConfig) -> CheckResult<Simulation> {
+    let mut simulation = start_empty_volume(config, VolumeConfig::default())?;
+    simulation.run_requests(100)?;
+    simulation.execute_request(Request::Flush)?.expect("the flush succeeds");
+    Ok(simulation)
+}
+
+pub trait Scenario {
+    fn get_client(&self) -> ClientInfo;
+    fn get_state(&self) -> Option<VolumeState>;
+    fn get_replica_status(&self, node: NodeId) -> ReplicaStatus;
+    fn get_eviction_count(&self) -> u64;
+    fn submit_request(&mut self, request: Request);
+    fn execute_request(&mut self, request: Request) -> CheckResult<OperationResult>;
+    fn read_block(&mut self, block: u64) -> CheckResult<Vec<u8>>;
+    fn write_stripes(&mut self, stripe_count: u64) -> CheckResult;
+    fn run_requests(&mut self, count: u64) -> CheckResult;
+    /// Submits 40 requests per second.
+    fn run_with_load(&mut self, duration: Duration) -> CheckResult;
+    fn execute_command(&mut self, request: AdminRequest) -> CheckResult;
+    fn execute_snapshot_action(&mut self, name: &str, action: SnapshotAction) -> CheckResult;
+    fn start_nodes(&mut self, nodes: &[NodeId]);
+    fn kill_all_nodes(&mut self) -> CheckResult;
+    fn cut_all_power(&mut self) -> CheckResult;
+    fn wait_for_members(&mut self, members: &[NodeId]) -> CheckResult;
+    /// Returns within 50 µs of the next such event.
+    fn wait_for_event(&mut self, kind: VolumeEventKind) -> CheckResult;
+    /// Kills the other replica nodes, and reads all data from `members`.
+    fn reduce_members(&mut self, members: &[NodeId]) -> CheckResult;
+    /// Asserts that a read stalls for 10 s, and that the healthy set does not change meanwhile.
+    fn assert_unavailable(&mut self) -> CheckResult;
+}
+
+impl Scenario for Simulation {
+    fn get_client(&self) -> ClientInfo {
+        self.find_client(VOLUME, View::Head).expect("the volume is attached")
+    }
+
+    fn get_state(&self) -> Option<VolumeState> {
+        Some(self.cluster.get_volume_status(VOLUME)?.state)
+    }
+
+    fn get_replica_status(&self, node: NodeId) -> ReplicaStatus {
+        let replicas = self.cluster.get_volume_status(VOLUME).unwrap().replicas;
+        replicas.into_iter().find(|replica| replica.disk == self.cluster.get_disk(node).id).unwrap()
+    }
+
+    fn get_eviction_count(&self) -> u64 {
+        self.cluster.get_membership(VOLUME).eviction_count
+    }
+
+    fn submit_request(&mut self, request: Request) {
+        self.cluster.submit_request(&self.get_client(), request);
+    }
+
+    fn execute_request(&mut self, request: Request) -> CheckResult<OperationResult> {
+        Ok(self
+            .execute_requests(VOLUME, View::Head, &[request])?
+            .pop()
+            .expect("the connection stays open"))
+    }
+
+    fn read_block(&mut self, block: u64) -> CheckResult<Vec<u8>> {
+        match self.execute_request(build_read(block))? {
+            Ok(Output::Data(buffers)) => Ok(buffers.concat()),
+            result => panic!("the read of block {block} returned {result:?}"),
+        }
+    }
+
+    fn write_stripes(&mut self, stripe_count: u64) -> CheckResult {
+        for offset in (0..stripe_count).map(|stripe| stripe * STRIPE_BYTES) {
+            let request = Request::Write { offset, length: STRIPE_BYTES, is_durable: true };
+            self.execute_request(request)?.expect("the write succeeds");
+        }
+        Ok(())
+    }
+
+    fn run_requests(&mut self, count: u64) -> CheckResult {
+        self.workload.add_requests(count);
+        self.wait_for_replies()
+    }
+
+    fn run_with_load(&mut self, duration: Duration) -> CheckResult {
+        for _ in 0..duration.as_millis() / 100 {
+            self.workload.add_requests(4);
+            self.run_for(100 * MILLISECOND)?;
+        }
+        Ok(())
+    }
+
+    fn execute_command(&mut self, request: AdminRequest) -> CheckResult {
+        self.execute_admin_request(request)?.expect("the command succeeds");
+        Ok(())
+    }
+
+    fn execute_snapshot_action(&mut self, name: &str, action: SnapshotAction) -> CheckResult {
+        self.execute_command(AdminRequest::Snapshot(VOLUME, name.into(), action))
+    }
+
+    fn start_nodes(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|node| self.cluster.start_node(*node));
+    }
+
+    fn kill_all_nodes(&mut self) -> CheckResult {
+        self.cluster.list_nodes().into_iter().try_for_each(|node| self.cluster.kill_node(node))
+    }
+
+    fn cut_all_power(&mut self) -> CheckResult {
+        self.cluster.list_nodes().into_iter().try_for_each(|node| self.cluster.cut_power(node))
+    }
+
+    fn wait_for_members(&mut self, members: &[NodeId]) -> CheckResult {
+        self.wait_until(10 * SECOND, &format!("the members {members:?}"), |simulation| {
+            simulation.cluster.list_member_nodes(VOLUME) == members
+                && simulation.cluster.get_membership(VOLUME).healthy_set.len() == members.len()
+        })
+    }
+
+    fn wait_for_event(&mut self, kind: VolumeEventKind) -> CheckResult {
+        let (count, deadline) =
+            (self.cluster.count_events(kind), self.cluster.get_time() + 10 * SECOND);
+        while self.cluster.count_events(kind) == count {
+            assert!(self.cluster.get_time() < deadline, "no {kind:?} event within 10 s");
+            self.run_for(50 * MICROSECOND)?;
+        }
+        Ok(())
+    }
+
+    fn reduce_members(&mut self, members: &[NodeId]) -> CheckResult {
+        for node in REPLICAS.into_iter().filter(|node| !members.contains(node)) {
+            self.cluster.kill_node(node)?;
+        }
+        self.wait_for_members(members)?;
+        assert!(self.read_regions(VOLUME, View::Head)?.iter().all(Result::is_ok));
+        Ok(())
+    }
+
+    fn assert_unavailable(&mut self) -> CheckResult {
+        let healthy_set = self.cluster.get_membership(VOLUME).healthy_set;
+        self.run_for(2 * SECOND)?;
+        let completion_count = self.cluster.list_completions().len();
+        self.submit_request(build_read(0));
+        self.run_for(10 * SECOND)?;
+        assert_eq!(self.cluster.list_completions().len(), completion_count);
+        assert_eq!(self.get_state(), Some(VolumeState::Unavailable));
+        assert_eq!(self.cluster.get_membership(VOLUME).healthy_set, healthy_set);
+        Ok(())
+    }
+}
+
+/// Runs `scenario`, and asserts that it reaches the rare path with `message`.
+pub fn assert_reaches_path(message: &str, scenario: impl FnOnce() -> CheckResult) -> CheckResult {
+    let (result, path_counts) = record_events(None, scenario);
+    result?;
+    assert!(path_counts.contains_key(message), "{message:?} is not among {path_counts:#?}");
+    Ok(())
+}
