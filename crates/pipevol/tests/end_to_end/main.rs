@@ -10,6 +10,7 @@ mod harness;
 mod integrity;
 mod local_cluster;
 mod managers;
+mod nbd;
 mod rebuild;
 mod replica_faults;
 mod snapshots;

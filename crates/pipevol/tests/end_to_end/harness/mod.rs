@@ -17,7 +17,7 @@ pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_pipevol");
 pub const MIB: u64 = 1 << 20;
 pub const REPLICAS: [&str; 3] = ["replica-1", "replica-2", "replica-3"];
 /// Detects a hang. It is no assertion about speed.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Returns the first result of `observe` that satisfies `is_expected`.
 #[track_caller]
