@@ -2,6 +2,7 @@
 //!
 //! The clusters keep their data in `TMPDIR`, so `TMPDIR=/dev/shm` runs the same tests on tmpfs.
 
+mod bench;
 mod clients;
 mod commands;
 mod daemons;
@@ -14,5 +15,6 @@ mod nbd;
 mod rebuild;
 mod replica_faults;
 mod snapshots;
+mod soak;
 mod space;
 mod takeover;

@@ -9,7 +9,6 @@ use anyhow::{Context, Result, ensure};
 use pipevol::block_on;
 use pipevol::cluster::ClusterOptions;
 use pipevol::units::format_size;
-use pipevol_api::AttachRequest;
 use pipevol_bench::{ClientGroup, Recorder, WorkloadOptions};
 use pipevol_protocol::{BLOCK_SIZE, SnapshotId, View, VolumeState};
 use rand::rngs::SmallRng;
@@ -34,9 +33,9 @@ pub struct Harness {
     pub volume: TemporaryVolume,
     pub recorder: Recorder,
     pub random: SmallRng,
-    size_bytes: u64,
+    pub size_bytes: u64,
     /// The only snapshot that exists between rounds.
-    snapshot: Option<SnapshotId>,
+    pub snapshot: Option<SnapshotId>,
 }
 
 impl Harness {
@@ -67,6 +66,9 @@ impl Harness {
     pub fn run_round(&mut self, scenario: Scenario) -> Result<Duration> {
         self.replace_clients()?;
         self.run_scenario(scenario)?;
+        self.check_nodes()?;
+        // Every node is running, so this only waits until all have registered.
+        self.volume.cluster.start()?;
         self.wait_for_progress()?;
         let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
         self.wait_until_healthy(deadline)?;
@@ -79,7 +81,7 @@ impl Harness {
             ensure!(report.mismatch_count == 0, "the healthy replicas differ: {report:?}");
             // The manager's status can precede an eviction that the round's faults caused.
             if report.replica_count >= REPLICA_COUNT {
-                return Ok(max_latency);
+                return self.check_nodes().map(|()| max_latency);
             }
             self.wait_until_healthy(deadline)?;
         }
@@ -120,21 +122,6 @@ impl Harness {
         Ok(())
     }
 
-    /// Creates a snapshot, and then deletes the previous one.
-    pub fn replace_snapshot(&mut self) -> Result<()> {
-        let (client, volume) = (&self.volume.client, self.recorder.get_volume());
-        let id = self.snapshot.unwrap_or_default().successor();
-        self.log_step(&format!("  create snapshot {id}"));
-        let creation = self.recorder.lock_checker().begin_snapshot(volume);
-        block_on(client.create_snapshot(VOLUME_NAME, &id.to_string()))?;
-        self.recorder.lock_checker().end_snapshot(volume, creation, Some(id));
-        if let Some(previous) = self.snapshot.replace(id) {
-            self.recorder.lock_checker().delete_snapshot(volume, previous);
-            block_on(client.delete_snapshot(VOLUME_NAME, &previous.to_string()))?;
-        }
-        Ok(())
-    }
-
     /// The timestamps match those of the nodes' logs.
     pub fn log_step(&self, message: &str) {
         eprintln!("{} {message}", humantime::format_rfc3339_millis(SystemTime::now()));
@@ -164,7 +151,7 @@ impl Harness {
     }
 
     /// No fault lasts as long as the I/O timeout, so no request may fail.
-    fn stop_clients(&mut self, allows_disconnects: bool) -> Result<Duration> {
+    pub fn stop_clients(&mut self, allows_disconnects: bool) -> Result<Duration> {
         let report = self.clients.take().context("no clients are running")?.stop()?;
         ensure!(
             report.error_count == 0 && (allows_disconnects || report.disconnect_count == 0),
@@ -176,12 +163,14 @@ impl Harness {
         Ok(report.max_latency)
     }
 
-    fn check_snapshot(&self) -> Result<()> {
-        let Some(id) = self.snapshot else { return Ok(()) };
-        let (client, name) = (&self.volume.client, id.to_string());
-        let request = AttachRequest::default();
-        let attachment = block_on(client.attach_snapshot(VOLUME_NAME, &name, &request))?;
-        self.recorder.check_content(&attachment.uri, View::Snapshot(id), self.size_bytes)?;
-        Ok(block_on(client.detach_snapshot(VOLUME_NAME, &name))?)
+    /// A node survives a panic in one of its tasks, so only its log shows that.
+    fn check_nodes(&self) -> Result<()> {
+        let cluster = &self.volume.cluster;
+        for node in self.iter_nodes() {
+            let log = fs::read_to_string(cluster.get_log_path(node))?;
+            ensure!(!log.contains("panicked at"), "{node} panicked");
+            ensure!(cluster.get_pid(node).is_some(), "{node} exited");
+        }
+        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 mod faults;
 mod harness;
 mod scenarios;
+mod snapshots;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -33,6 +33,8 @@ pub enum Scenario {
     InterruptedRebuild,
     /// Create and delete snapshots while a replica has a fault
     Snapshot,
+    /// Clone a snapshot and revert to it while a replica has a fault
+    Revert,
     /// Faults on the manager and on one replica at once
     Manager,
     /// Pause or cut off the controller
@@ -72,6 +74,14 @@ impl Harness {
                 self.replace_snapshot()?;
                 faults
             }
+            Scenario::Revert => {
+                self.replace_snapshot()?;
+                self.check_snapshot()?;
+                let faults = self.begin_tolerated_faults(&replicas[..1])?;
+                self.check_clone()?;
+                self.revert_volume()?;
+                faults
+            }
             Scenario::Manager => {
                 self.begin_random_faults(&[manager, replicas[0]], LOSSLESS_FAULTS)?
             }
@@ -87,8 +97,7 @@ impl Harness {
             Scenario::Takeover => return self.force_takeover(replicas[0], controller),
             Scenario::KillAll => self.kill_all(replicas, &[manager, controller])?,
         };
-        self.end_faults(faults)?;
-        self.volume.cluster.start()
+        self.end_faults(faults)
     }
 
     /// Gives each node a fault from a random one of `groups`.
