@@ -24,8 +24,6 @@ const MAX_SIZE_BYTES: u64 = 1 << 30;
 /// Covers the longest probation of a flapping replica and the grace period before a replacement.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// More than the queue depth, so that some of the requests were sent after the wait began.
-const PROGRESS_REQUEST_COUNT: u64 = 1000;
 
 pub struct Harness {
     /// The clients of the current attachment.
@@ -36,6 +34,7 @@ pub struct Harness {
     pub size_bytes: u64,
     /// The only snapshot that exists between rounds.
     pub snapshot: Option<SnapshotId>,
+    pub max_latency: Duration,
 }
 
 impl Harness {
@@ -59,11 +58,12 @@ impl Harness {
             random: SmallRng::seed_from_u64(!u64::from(seed)),
             size_bytes: size_bytes.next_multiple_of(BLOCK_SIZE as u64),
             snapshot: None,
+            max_latency: Duration::ZERO,
         })
     }
 
-    /// Starts and ends with a healthy volume. Returns the longest latency of a request.
-    pub fn run_round(&mut self, scenario: Scenario) -> Result<Duration> {
+    /// Starts and ends with a healthy volume.
+    pub fn run_round(&mut self, scenario: Scenario) -> Result<()> {
         self.replace_clients()?;
         self.run_scenario(scenario)?;
         self.check_nodes()?;
@@ -72,7 +72,7 @@ impl Harness {
         self.wait_for_progress()?;
         let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
         self.wait_until_healthy(deadline)?;
-        let max_latency = self.stop_clients(scenario.restarts_controller())?;
+        self.stop_clients(scenario.restarts_controller())?;
         self.recorder.check_content(&self.volume.attachment.uri, View::Head, self.size_bytes)?;
         self.check_snapshot()?;
         self.recorder.lock_checker().check_all_answered()?;
@@ -81,7 +81,7 @@ impl Harness {
             ensure!(report.mismatch_count == 0, "the healthy replicas differ: {report:?}");
             // The manager's status can precede an eviction that the round's faults caused.
             if report.replica_count >= REPLICA_COUNT {
-                return self.check_nodes().map(|()| max_latency);
+                return self.check_nodes();
             }
             self.wait_until_healthy(deadline)?;
         }
@@ -98,13 +98,13 @@ impl Harness {
         let options =
             WorkloadOptions { seed: self.random.random(), size_bytes: self.size_bytes, ..options };
         let clients = self.recorder.start_clients(&self.volume.attachment.uri, options);
-        clients.wait_for_progress(PROGRESS_REQUEST_COUNT)?;
+        wait_for_new_requests(&clients, options)?;
         Ok(clients)
     }
 
     pub fn wait_for_progress(&self) -> Result<()> {
         let clients = self.clients.as_ref().context("no clients are running")?;
-        Ok(clients.wait_for_progress(PROGRESS_REQUEST_COUNT)?)
+        wait_for_new_requests(clients, WorkloadOptions::default())
     }
 
     /// Log-uniform from 20 ms to 7 s, so that faults end on both sides of each protocol timeout.
@@ -151,7 +151,7 @@ impl Harness {
     }
 
     /// No fault lasts as long as the I/O timeout, so no request may fail.
-    pub fn stop_clients(&mut self, allows_disconnects: bool) -> Result<Duration> {
+    pub fn stop_clients(&mut self, allows_disconnects: bool) -> Result<()> {
         let report = self.clients.take().context("no clients are running")?.stop()?;
         ensure!(
             report.error_count == 0 && (allows_disconnects || report.disconnect_count == 0),
@@ -160,7 +160,8 @@ impl Harness {
             report.disconnect_count,
             report.first_error.unwrap_or_default()
         );
-        Ok(report.max_latency)
+        self.max_latency = self.max_latency.max(report.max_latency);
+        Ok(())
     }
 
     /// A node survives a panic in one of its tasks, so only its log shows that.
@@ -173,4 +174,9 @@ impl Harness {
         }
         Ok(())
     }
+}
+
+/// Waits for more successes than the queue holds, so that some are of requests sent from now on.
+fn wait_for_new_requests(clients: &ClientGroup, options: WorkloadOptions) -> Result<()> {
+    Ok(clients.wait_for_progress(4 * options.queue_depth as u64)?)
 }

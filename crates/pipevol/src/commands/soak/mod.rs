@@ -94,13 +94,13 @@ fn run_rounds(harness: &mut Harness, arguments: &Arguments, seed: u32) -> Result
         let name = get_variant_name(&scenario);
         let round = format!("round {} of seed {seed} ({name})", report.round_count);
         harness.log_step(&round);
-        let max_latency = harness.run_round(scenario).context(format!("{round} failed"))?;
-        report.max_latency_ms = report.max_latency_ms.max(max_latency.as_millis());
+        harness.run_round(scenario).context(format!("{round} failed"))?;
         if started_at.elapsed() >= arguments.duration {
             break;
         }
     }
     report.requests = harness.recorder.lock_checker().get_statistics();
+    report.max_latency_ms = harness.max_latency.as_millis();
     report.eviction_count = harness.volume.get_info()?.eviction_count;
     Ok(report)
 }

@@ -95,7 +95,7 @@ impl Harness {
                 faults
             }
             Scenario::Takeover => return self.force_takeover(replicas[0], controller),
-            Scenario::KillAll => self.kill_all(replicas, &[manager, controller])?,
+            Scenario::KillAll => self.kill_all(replicas)?,
         };
         self.end_faults(faults)
     }
@@ -172,13 +172,13 @@ impl Harness {
     fn kill_all(
         &mut self,
         [restored, others @ ..]: [&str; REPLICA_COUNT],
-        control_nodes: &[&str],
     ) -> Result<Vec<ActiveFault>> {
         self.save_image(restored)?;
         self.log_step("  kill every node");
         self.volume.cluster.kill_all_nodes()?;
         self.end_fault(self.begin_fault(restored, Fault::RestoreImage)?)?;
-        self.volume.cluster.start_nodes(control_nodes)?;
+        let nodes: Vec<_> = self.iter_nodes().filter(|node| !others.contains(node)).collect();
+        self.volume.cluster.start_nodes(&nodes)?;
         self.begin_random_faults(&others, &[&[Fault::Kill]])
     }
 
