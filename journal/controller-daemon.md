@@ -14,6 +14,18 @@ write path.
 The plan was the first option. The second was built, because a mailbox makes no system call unless
 the receiving thread sleeps, and its cost is per batch. The first was not built or timed.
 
+System calls of the event loop thread, from one `strace -c -p TID` run each of 100 batches of 4 KiB
+writes (one shard, one connection, dev profile, a heavily loaded 2-core VM):
+
+| Writes per batch | Receives | Sends | `epoll_wait` | Other | Total per batch | Per write |
+|---|---|---|---|---|---|---|
+| 1 | 4.6 | 4.6 | 3.4 | 0.8 | 13.4 | 13.4 |
+| 32 | 5.0 | 4.6 | 3.7 | 1.1 | 14.4 | 0.45 |
+
+One client and three links need at least four receives and four sends, and the totals include the
+pings and timers of these slow runs. The count hardly depends on the batch size, so only submitting
+several sockets in one call (io_uring) could lower it much.
+
 The handshake runs on Tokio and reads exactly one message at a time, so the event loop receives a
 bare socket with no buffered bytes. TLS can be added there without touching the transmission phase.
 
@@ -33,12 +45,16 @@ without changing its size. Two cases escaped the first design:
 
 On shutdown the specification suggests answering with `ESHUTDOWN`. The daemon instead stops reading,
 finishes the admitted requests and closes, so that a client that reconnects and resends sees no
-error during a restart.
+error during a restart. `qemu-io` with `reconnect-delay` wrote and read back 150 ranges without an
+error through one SIGTERM and one SIGKILL of the controller.
 
 Draining ends after 3 s, because a detach of an unavailable volume must not wait for the 30 s I/O
 timeout. That left unsequenced writes in the shards. A partial-block write among them waits for a
 read of its block, so a revert that followed the detach could be sequenced first, and the write
 would then change the reverted volume. Shards now drop the unsequenced writes of a closed connection.
+This was found by reading. Without the fix, the test
+`detach_of_an_unavailable_volume_discards_its_waiting_writes` shows a write that takes effect after
+the detach has returned.
 
 ## The cache of exports
 
