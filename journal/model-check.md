@@ -1,0 +1,57 @@
+# Model check of the membership protocol
+
+## Problem
+
+The eviction, join, lease and takeover rules had only been reviewed on paper, and their failures need
+ten or more particular steps in a row, which random simulation rarely produces.
+
+## Two bugs in the rules
+
+I found both while reading the code to write the model. The model then reproduced each, and passes with
+the fixes. They remain as `--weakness` variants.
+
+**A replica that is ahead in only one shard** (`adopts-partly-ahead-replica`). A takeover adopted a
+stale replica that was ahead of the members in any shard.
+
+1. Of members A and B, only B receives a write in shard 1, and only A one in shard 0.
+2. B is evicted. The write in shard 0 is acknowledged and flushed.
+3. A takeover commits {A, B}, because B is ahead in shard 1.
+
+B is now a member that lacks a flushed write and never restarted, so it may serve alone if A fails
+before reconciliation. The fix adopts only a replica that is behind in no shard.
+
+**An old image also restores the old fence** (`resumes-unproven-member`). A controller resumed any
+redialled member that held all that this controller had acknowledged.
+
+1. Controller 1 is cut off. An image of member A is taken.
+2. Controller 2 fences A, serves and flushes a write.
+3. A is restored. Controller 1 redials it, gets a lease and returns old data.
+
+The fix evicts an unproven member or starts a new epoch. Both need a commit, which reveals the owner.
+
+A wrong guess: I expected that the witness must also record the fence, or an image from just before
+the fence would pass as a process crash. The model found no counterexample with one write, proposal,
+takeover and fault. A new owner resets the position before it serves, so the witness exposes any image
+that matters.
+
+A miss: the simulator found that a superseded controller answered flushes. The model's flush covers
+only the writes of its own controller, so it had no property to break.
+
+## Size
+
+The model has no message queues. Replies that only add obligations (acknowledgements, leases) arrive
+at once, a lease expires only when a takeover waits for it, and reads are an invariant, not a step.
+States are counted after sorting the replicas.
+
+| Shards | Writes | Proposals | Takeovers | Faults | States | In the tests |
+|---|---|---|---|---|---|---|
+| 1 | 1 | 1 | 1 | 1 | 168,252 | yes |
+| 1 | 1 | 0 | 1 | 2 | 201,075 | yes |
+| 1 | 1 | 0 | 2 | 1 | 310,376 | yes |
+| 1 | 2 | 2 | 1 | 0 | 107,309 | yes |
+| 2 | 2 | 1 | 1 | 0 | 172,843 | yes |
+
+Those counts are from the version whose witness still had the fence. Erasing the state of a permanently
+fenced controller and dropping steps without effect together saved less than I expected: 208,349 to
+168,252 in the first row. Before that change, a second takeover made that row 4,493,472 states (15 s of
+CPU on a 2-core VM) and a second fault 2,345,650 (9 s). So the tests raise one bound at a time.
