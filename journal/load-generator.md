@@ -21,3 +21,6 @@ block into one for each connection. A shared table has four counters for each re
 Each turn makes one `send` for all new requests, one `ppoll` and one `recv`. A blocking client saves the
 `ppoll`, but cannot keep an open-loop schedule, and deadlocks when large replies fill the socket while
 it is sending.
+
+The generator's own CPU time in a release build has not been measured yet. Each run reports it as
+`client_cpu_us_per_request`.
