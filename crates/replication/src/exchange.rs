@@ -169,6 +169,8 @@ pub(crate) enum Report {
     },
     /// None of these sources of a reconciliation can read a version that another member lacks.
     SourcesUnreadable(Vec<DiskId>),
+    /// The current intent has no effect on this shard.
+    SnapshotMissing,
     CutSequenced,
     IntentDurable,
     Verified {

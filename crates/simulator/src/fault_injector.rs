@@ -41,6 +41,8 @@ pub(crate) enum FaultKind {
     ClusterCrash,
     ClusterPowerLoss,
     ControllerCrash,
+    /// The controller crashes when its latest mutations have reached only one replica.
+    PartialReplication,
     ManagerOutage,
     UnreliableCommits,
     ForcedTakeover,
@@ -53,7 +55,8 @@ impl FaultKind {
         Self::Shutdown, Self::PowerLoss, Self::IoErrors, Self::FailedSyncs, Self::SlowDisk,
         Self::StalledDisk, Self::FullDisk, Self::DataDamage, Self::MetadataDamage, Self::Wipe,
         Self::OldImage, Self::SwappedAddresses, Self::ClusterCrash, Self::ClusterPowerLoss,
-        Self::ControllerCrash, Self::ManagerOutage, Self::UnreliableCommits, Self::ForcedTakeover,
+        Self::ControllerCrash, Self::PartialReplication, Self::ManagerOutage,
+        Self::UnreliableCommits, Self::ForcedTakeover,
     ];
 
     pub fn affects_one_replica(self) -> bool {
@@ -75,6 +78,8 @@ pub(crate) struct FaultConfig {
 
 enum Repair {
     StartNode(NodeId),
+    /// Kills the nodes, and starts each after a random time.
+    RestartNodes(Vec<NodeId>),
     RemoveCuts(Vec<(NodeId, NodeId)>),
     RemoveDelay(NodeId),
     RemoveDiskFaults(NodeId),
@@ -110,7 +115,7 @@ impl FaultInjector {
         self.repairs.iter().map(|(time, _)| *time).min().unwrap_or(Time::MAX)
     }
 
-    pub fn handle_timeout(&mut self, cluster: &mut Cluster) {
+    pub fn handle_timeout(&mut self, cluster: &mut Cluster) -> CheckResult {
         let now = cluster.get_time();
         for (_, repair) in Vec::from_iter(self.repairs.extract_if(.., |(time, _)| *time <= now)) {
             match repair {
@@ -126,8 +131,15 @@ impl FaultInjector {
                 }
                 Repair::FreeSpace(node) => cluster.limit_free_space(node, None),
                 Repair::RemoveCommitFaults => cluster.set_commit_faults(CommitFaults::default()),
+                Repair::RestartNodes(nodes) => {
+                    for node in nodes {
+                        cluster.kill_node(node)?;
+                        self.schedule_repair(now, Repair::StartNode(node));
+                    }
+                }
             }
         }
+        Ok(())
     }
 
     pub fn inject_fault(&mut self, simulation: &mut Simulation) -> CheckResult {
@@ -152,6 +164,10 @@ impl FaultInjector {
                     .choose(&mut self.random)
                     .map_or(node, |client| client.node);
                 Vec::from_iter(self.inject_node_fault(cluster, FaultKind::Crash, controller)?)
+            }
+            FaultKind::PartialReplication => {
+                self.replicate_partially(cluster, replica);
+                Vec::new()
             }
             FaultKind::ManagerOutage => {
                 let kind = self.random.choose_value(&[
@@ -183,8 +199,7 @@ impl FaultInjector {
             _ => Vec::from_iter(self.destroy_data(cluster, kind, replica)?),
         };
         for repair in repairs {
-            let time = simulation.cluster.get_time() + self.sample_duration();
-            self.repairs.push((time, repair));
+            self.schedule_repair(simulation.cluster.get_time(), repair);
         }
         Ok(())
     }
@@ -334,6 +349,21 @@ impl FaultInjector {
             2 => Some(Repair::RemoveCuts(cluster.partition_network(&side[..1]))),
             _ => Some(Repair::RemoveCuts(cluster.partition_network(&side))),
         }
+    }
+
+    fn replicate_partially(&mut self, cluster: &mut Cluster, receiver: NodeId) {
+        let mut nodes = cluster.list_replica_nodes();
+        nodes.retain(|node| *node != receiver);
+        nodes.iter().for_each(|node| cluster.pause_node(*node));
+        nodes.extend(cluster.list_controller_nodes());
+        nodes.extend(self.random.random_bool(0.5).then_some(receiver));
+        let delay = self.random.sample_latency(Duration::from_millis(20));
+        self.repairs.push((cluster.get_time() + delay, Repair::RestartNodes(nodes)));
+    }
+
+    fn schedule_repair(&mut self, now: Time, repair: Repair) {
+        let time = now + self.sample_duration();
+        self.repairs.push((time, repair));
     }
 
     fn set_delay(&self, cluster: &mut Cluster, node: NodeId, delay: Duration) {

@@ -173,9 +173,11 @@ impl Simulation {
     /// and compares the replicas.
     pub fn check_recovery(&mut self) -> CheckResult {
         self.cluster.remove_all_faults();
+        let faults_ended_at = self.cluster.get_time();
         self.workload.remaining_count = 0;
         self.wait_for_replies()?;
         progress::wait_until_healthy(self)?;
+        progress::check_stable_members(self, faults_ended_at)?;
         for (volume, snapshots) in self.inventory.clone() {
             self.retry_admin_request(AdminRequest::for_attach(volume, None))?;
             self.read_regions(volume, View::Head)?;

@@ -276,7 +276,6 @@ impl Chunk {
             let replica_count = summary.min_replica_count.unwrap_or(usize::MAX).min(links.len());
             summary.min_replica_count = Some(replica_count);
             summary.version_count += damage.version_count;
-            summary.mismatch_count += mismatch_count;
             summary.mismatch_blocks.extend(damage.mismatches.iter().map(|key| key.block));
             summary.mismatch_blocks.truncate(MAX_LISTED_MISMATCH_COUNT);
             for (link, scan) in links.iter().zip(scans) {
@@ -286,6 +285,7 @@ impl Chunk {
                 });
             }
         }
+        summary.mismatch_count += mismatch_count.saturating_sub(self.unrepaired_count);
         summary.repaired_count += self.unrepaired_count.saturating_sub(mismatch_count);
         self.unrepaired_count = mismatch_count;
         let may_repair = self.mode == Mode::Repair && self.scan_count <= MAX_REPAIR_ROUND_COUNT;

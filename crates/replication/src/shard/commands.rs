@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use pipevol_protocol::{
     BlockIndex, CatalogChange, DiskId, IntentAction, Mutation, Position, Request, ShardState,
-    StoreRequest,
+    StoreRequest, View,
 };
 
 use super::jobs::{Broadcast, JobTable};
@@ -41,12 +41,7 @@ impl ShardController {
                 }
             }
             Command::Promote(disk) => self.promote_peer(disk),
-            Command::ExecuteIntent(IntentAction::ChangeCatalog(change)) => {
-                self.sequence_cut(change)
-            }
-            Command::ExecuteIntent(IntentAction::Clone { snapshot, volume }) => {
-                self.jobs.start_broadcast(Broadcast::Clone { snapshot, volume });
-            }
+            Command::ExecuteIntent(action) => self.execute_intent(action),
             Command::ReleaseCut => self.unreleased_cut = None,
             Command::Verify(id) => self.jobs.start_verify(now, id),
             Command::QueryUsage(id) => self.jobs.start_broadcast(Broadcast::Usage(id)),
@@ -218,6 +213,27 @@ impl ShardController {
             peer.role = Role::Promoting;
             self.replicas.outbox.send_request(link.id, Request::Confirm);
             self.jobs.start_broadcast(Broadcast::SyncPromoted(link.id));
+        }
+    }
+
+    fn execute_intent(&mut self, action: IntentAction) {
+        match action {
+            // A salvage can lose a snapshot that the manager still lists. A store would fail on the
+            // request, again after each restart. A clone without stores stays unavailable.
+            IntentAction::ChangeCatalog(CatalogChange::Revert(snapshot))
+            | IntentAction::Clone { snapshot, .. }
+                if self.catalog.get_generation(View::Snapshot(snapshot)).is_none() =>
+            {
+                tracing::debug!("intent names a snapshot that a salvage has lost");
+                for report in [Report::SnapshotMissing, Report::CutSequenced, Report::IntentDurable]
+                {
+                    self.replicas.outbox.send_report(report);
+                }
+            }
+            IntentAction::ChangeCatalog(change) => self.sequence_cut(change),
+            IntentAction::Clone { snapshot, volume } => {
+                self.jobs.start_broadcast(Broadcast::Clone { snapshot, volume });
+            }
         }
     }
 

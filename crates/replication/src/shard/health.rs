@@ -31,12 +31,15 @@ impl ShardController {
     ) -> Result<(), Failure> {
         let OpenedShard { state, continuity, foreign_lease_ms, space } = opened;
         let (position, rank) = (state.position, get_rank(&state));
+        let progress = Progress { held: position, durable: position, space };
         let is_complete = state.lineage.rebuild.is_none();
         let peer = &mut self.replicas.peers[index];
         let Some(link) = &mut peer.link else { return Ok(()) };
         link.is_open = true;
         if peer.role == Role::Candidate {
-            (peer.opened_state, peer.used_bytes) = (Some(state), space.used_bytes);
+            peer.opened_state = Some(state);
+            // A store reports only changes, and a rebuild of an idle volume changes no position.
+            self.record_progress(now, index, progress);
             let summary = OpenedSummary {
                 rank,
                 is_complete,
@@ -64,7 +67,7 @@ impl ShardController {
         link.sent = position.sequence;
         self.replicas.outbox.send_request(link.id, Request::Confirm);
         (peer.suspicion, peer.redial_interval) = (None, MIN_REDIAL_INTERVAL);
-        peer.record_progress(now, Progress { held: position, durable: position, space });
+        peer.record_progress(now, progress);
         self.has_link_change = true;
         self.report_status(now);
         Ok(())

@@ -182,6 +182,13 @@ impl VolumeController {
             (Report::SourcesUnreadable(sources), Phase::Reconciling(_), _) => {
                 self.handle_unreadable_sources(now, sources);
             }
+            (Report::SnapshotMissing, ..) => {
+                let message = format!(
+                    "shard {shard} lost a snapshot in a salvage, so it was not reverted or \
+                     cloned; delete that snapshot and the clone"
+                );
+                self.emit_event(VolumeEventKind::DataLost, message);
+            }
             (Report::CutSequenced, _, Some(intent)) => {
                 intent.sequenced_count += 1;
                 if intent.sequenced_count == shard_count {

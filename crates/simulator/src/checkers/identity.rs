@@ -3,11 +3,14 @@
 //! The same comparison runs under load after takeovers and joins. It then skips the blocks of the
 //! mutations that only some members hold yet.
 
-use pipevol_protocol::{DiskId, ShardKey, ShardState, StoreError, VerifyReport, View, VolumeId};
+use pipevol_protocol::{
+    BlockRun, DiskId, Response, ShardKey, ShardState, StoreError, StoreReply, StoreResponse,
+    VerifyReport, View, VolumeId,
+};
 
 use super::inspector::{Inspector, Interruption, ViewContents};
 use super::loss_model::Loss;
-use super::observations::Effect;
+use super::observations::{Effect, LinkKey};
 use super::{CheckResult, CheckerKind, Checkers};
 use crate::environment::Time;
 
@@ -60,6 +63,21 @@ pub(crate) fn check_verify_report(
         return Ok(());
     }
     report_violation(format!("verify found mismatches: {report:?}"))
+}
+
+/// A controller hides a damaged block by reading another member, so no client would see it.
+pub(super) fn check_returned_blocks(
+    checkers: &Checkers,
+    link: LinkKey,
+    response: &Response,
+) -> CheckResult {
+    if let Response::Store(StoreResponse::Reply { reply: StoreReply::Blocks(runs), .. }) = response
+        && !checkers.losses.get_disk(link.disk).has_damaged_data
+        && runs.iter().any(|run| matches!(run, BlockRun::Data(data) if !data.is_intact()))
+    {
+        return report_violation(format!("an undamaged disk returned a damaged block: {link:?}"));
+    }
+    Ok(())
 }
 
 fn report_violation(message: String) -> CheckResult {

@@ -4,6 +4,7 @@
 //! after the fault. Nothing is allowed while, in every shard, some member has no fault against it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use pipevol_protocol::{DiskId, Membership, OwnerId, Revision, ShardKey, ShardState, VolumeId};
@@ -29,7 +30,7 @@ pub(crate) enum DiskFault {
 
 impl DiskFault {
     pub(super) fn loses_writes(self) -> bool {
-        !matches!(self, Self::DamagedData | Self::ReadError | Self::Full)
+        !matches!(self, Self::ReadError | Self::Full)
     }
 }
 
@@ -43,7 +44,7 @@ pub(super) enum Loss {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct DiskRecord {
-    power_lost_at: Option<Time>,
+    unsynced_lost_at: Option<Time>,
     replaced_at: Option<Time>,
     pub read_failed_at: Option<Time>,
     /// Damage can stay undetected for any time, so a confirmation does not clear it.
@@ -145,6 +146,16 @@ impl LossModel {
         self.disks.values().any(|disk| disk.has_damaged_data || disk.read_failed_at >= Some(time))
     }
 
+    pub(super) fn was_opened_between(
+        &self,
+        disk: DiskId,
+        key: ShardKey,
+        times: Range<Time>,
+    ) -> bool {
+        let mut opens = self.opens.iter().filter(|(link, _)| (link.disk, link.key) == (disk, key));
+        opens.any(|(_, open)| times.contains(&open.sent_at))
+    }
+
     pub(super) fn has_full_disk(&self) -> bool {
         self.disks.values().any(|disk| disk.was_full)
     }
@@ -162,7 +173,7 @@ impl LossModel {
         let is_adopted = adopted_at.is_some() && store.confirmed_at.is_none();
         if record.has_damaged_metadata || record.replaced_at >= confirmed_at || is_adopted {
             Loss::Flushed
-        } else if record.power_lost_at.max(store.sync_failed_at) >= confirmed_at {
+        } else if record.unsynced_lost_at.max(store.sync_failed_at) >= confirmed_at {
             Loss::Unflushed
         } else {
             Loss::None
@@ -176,10 +187,13 @@ impl LossModel {
     pub(super) fn record_fault(&mut self, now: Time, disk: DiskId, fault: DiskFault) {
         let record = self.disks.entry(disk).or_default();
         match fault {
-            DiskFault::PowerLoss => record.power_lost_at = Some(now),
+            DiskFault::PowerLoss => record.unsynced_lost_at = Some(now),
             DiskFault::Wipe | DiskFault::OldImage => record.replaced_at = Some(now),
             DiskFault::DamagedMetadata => record.has_damaged_metadata = true,
-            DiskFault::DamagedData => record.has_damaged_data = true,
+            // Damage to an unsynced write cannot be told from a write that power loss has torn.
+            DiskFault::DamagedData => {
+                (record.has_damaged_data, record.unsynced_lost_at) = (true, Some(now));
+            }
             DiskFault::ReadError => record.read_failed_at = Some(now),
             DiskFault::Full => record.was_full = true,
             DiskFault::FailedSync(key) => {
@@ -247,7 +261,8 @@ impl LossModel {
             let (record, store) = (self.get_disk(disk), self.get_store(disk, key));
             self.opens.iter().any(|(link, open)| {
                 let store_failed_at = store.sync_failed_at.filter(|_| link.key == key);
-                let failed_at = record.power_lost_at.max(record.replaced_at).max(store_failed_at);
+                let failed_at =
+                    record.unsynced_lost_at.max(record.replaced_at).max(store_failed_at);
                 (link.disk, link.key.volume, link.epoch) == (disk, volume, membership.epoch)
                     && (store.confirmed_at..Some(open.sent_at)).contains(&failed_at)
                     && failed_at.is_some()

@@ -173,10 +173,11 @@ impl Checkers {
         }
     }
 
-    pub fn observe_received_response(&mut self, link: LinkKey, response: &Response) {
+    pub fn observe_received_response(&mut self, link: LinkKey, response: &Response) -> CheckResult {
         if let Response::Opened(_) = response {
             self.losses.record_opened_arrival(self.now, link);
         }
+        identity::check_returned_blocks(self, link, response)
     }
 
     pub fn observe_proposal(&mut self, membership: &Membership) {

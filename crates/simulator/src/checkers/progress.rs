@@ -5,17 +5,21 @@ use std::time::Duration;
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::VolumeAction;
-use pipevol_protocol::{BLOCK_SIZE, VolumeId, VolumeState};
+use pipevol_protocol::{BLOCK_SIZE, DiskId, VolumeId, VolumeState};
 use pipevol_replication::STRIPE_BYTES;
 
-use super::{CheckResult, CheckerKind};
+use super::observations::is_serving;
+use super::{CheckResult, CheckerKind, Checkers};
 use crate::admin_client::AdminRequest;
+use crate::environment::Time;
 use crate::simulation::Simulation;
 
 /// Covers the longest probation of a flapping replica and the retries of an unreadable block.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(150);
 /// How long the operator lets a volume recover by itself before a salvage.
 const SALVAGE_DELAY: Duration = Duration::from_secs(15);
+/// Longer than the interval at which an idle controller checks its replicas.
+const STABLE_DURATION: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Waits for `condition`, and salvages the unavailable volumes that may need it.
@@ -32,10 +36,7 @@ pub(crate) fn wait_with_salvage(
         for volume in simulation.cluster.get_checkers().observations.list_volumes() {
             let is_unavailable = get_state(simulation, volume) == Some(VolumeState::Unavailable);
             let checkers = simulation.cluster.get_checkers();
-            if simulation.may_salvage
-                && is_unavailable
-                && checkers.losses.list_durable_members(&checkers.observations, volume).is_empty()
-            {
+            if simulation.may_salvage && is_unavailable && may_need_salvage(checkers, volume) {
                 simulation
                     .operator
                     .queue_request(AdminRequest::Volume(volume, VolumeAction::Salvage));
@@ -51,6 +52,38 @@ pub(crate) fn wait_until_healthy(simulation: &mut Simulation) -> CheckResult {
             && simulation.operator.is_idle()
             && simulation.list_volumes().into_iter().all(|volume| is_settled(simulation, volume))
     })
+}
+
+/// A replica that was rebuilt after `faults_ended_at` must stay a member of an idle volume.
+pub(crate) fn check_stable_members(
+    simulation: &mut Simulation,
+    faults_ended_at: Time,
+) -> CheckResult {
+    simulation.run_for(STABLE_DURATION)?;
+    let Checkers { observations, losses, .. } = simulation.cluster.get_checkers();
+    for volume in observations.list_volumes() {
+        let mut joined_disks = Vec::new();
+        for [(_, old), (time, new)] in observations.list_commits(volume).array_windows() {
+            let is_evicted = |disk: &&DiskId| {
+                new.eviction_count > old.eviction_count
+                    && old.healthy_set.contains(disk)
+                    && !new.healthy_set.contains(disk)
+            };
+            if let Some(disk) = joined_disks.iter().find(is_evicted) {
+                return CheckerKind::Progress.report_violation(format!(
+                    "{disk:?} was evicted from {volume:?} without a fault at {time:?}"
+                ));
+            }
+            let added = new.healthy_set.iter().filter(|disk| !old.healthy_set.contains(disk));
+            joined_disks.extend(added.filter(|disk| {
+                let was_opened =
+                    |key| losses.was_opened_between(**disk, key, faults_ended_at..*time);
+                !losses.get_disk(**disk).has_damaged_metadata
+                    && observations.iter_shards(volume).all(was_opened)
+            }));
+        }
+    }
+    Ok(())
 }
 
 /// A write to every shard, a flush and a read of every shard must succeed in a row.
@@ -99,6 +132,14 @@ pub(crate) fn report_stall<T>(simulation: &mut Simulation, description: &str) ->
         [&simulation.administrator, &simulation.operator]
             .map(|client| client.iter_requests().next()),
     ))
+}
+
+fn may_need_salvage(checkers: &Checkers, volume: VolumeId) -> bool {
+    let Checkers { observations, losses, .. } = checkers;
+    // A clone of a salvaged volume may lack its snapshot.
+    let has_served = observations.list_commits(volume).iter().any(|(_, commit)| is_serving(commit));
+    losses.list_durable_members(observations, volume).is_empty()
+        || (losses.get_allowances(volume).old_data && !has_served)
 }
 
 fn get_state(simulation: &Simulation, volume: VolumeId) -> Option<VolumeState> {

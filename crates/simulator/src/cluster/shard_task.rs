@@ -43,7 +43,7 @@ impl ShardTask {
                 Message::Response(frame) => {
                     if let Some(&(disk, route)) = self.links.get(&link) {
                         let link_key = LinkKey::new(disk, self.key, frame.epoch, route);
-                        context.checkers.observe_received_response(link_key, &frame.message);
+                        context.checkers.observe_received_response(link_key, &frame.message)?;
                         self.controller.handle_response(now, link, frame);
                     }
                 }

@@ -27,6 +27,18 @@ fn is_rebuilding(simulation: &Simulation) -> bool {
 }
 
 #[test]
+fn replica_that_missed_no_write_rejoins_an_idle_volume_once() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.run_for(30 * SECOND)?;
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.cluster.start_node(TARGET);
+    simulation.run_for(30 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS);
+    assert_eq!(simulation.get_eviction_count(), 1);
+    Ok(())
+}
+
+#[test]
 fn target_alone_serves_sub_block_writes_that_raced_its_rebuild() -> CheckResult {
     let mut simulation = start_degraded_volume(build_small_config(0))?;
     simulation.workload.config =

@@ -1,8 +1,8 @@
 //! Failures of replicas, controllers, managers and the network.
 
 use pipevol_checker::Request;
-use pipevol_manager::rules::VolumeAction;
-use pipevol_protocol::{OperationError, VolumeEventKind, VolumeState};
+use pipevol_manager::rules::{SnapshotAction, VolumeAction};
+use pipevol_protocol::{OperationError, VolumeEventKind, VolumeId, VolumeState};
 use pipevol_replication::ShardLimits;
 use pipevol_store::disk::{FileId, FileKind};
 
@@ -134,6 +134,7 @@ fn requests_fail_at_the_io_timeout_until_a_salvage() -> CheckResult {
     let old_data = simulation.read_block(0)?;
     simulation.reduce_members(&REPLICAS[2..])?;
     simulation.write_stripes(1)?;
+    simulation.execute_snapshot_action("lost", SnapshotAction::Create)?;
     simulation.cluster.wipe_disk(REPLICAS[2])?;
     simulation.cluster.remove_all_faults();
     for request in [build_read(0), build_write(1)] {
@@ -141,7 +142,17 @@ fn requests_fail_at_the_io_timeout_until_a_salvage() -> CheckResult {
     }
     simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
     assert_eq!(simulation.read_block(0)?, old_data);
-    simulation.check_recovery()
+    simulation.check_recovery()?;
+
+    // A clone of the snapshot that the salvage lost is unavailable, and its source is not.
+    let clone = VolumeId(2);
+    simulation.execute_command(AdminRequest::for_clone(VOLUME, "lost", clone))?;
+    assert_eq!(
+        simulation.cluster.get_volume_status(clone).unwrap().state,
+        VolumeState::Unavailable
+    );
+    assert_eq!(simulation.get_state(), Some(VolumeState::Healthy));
+    Ok(())
 }
 
 /// Cuts all power, destroys every disk but that of `survivor`, and reads all data.
