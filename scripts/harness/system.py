@@ -1,0 +1,97 @@
+"""Resource usage of processes and directories, and limits of this machine."""
+
+import contextlib
+import dataclasses
+import os
+import random
+import resource
+import socket
+from pathlib import Path
+
+# Below Linux's default ephemeral range, so that no outgoing connection takes one.
+LISTEN_PORTS = range(12_000, 32_768)
+
+
+@dataclasses.dataclass
+class ProcessUsage:
+    cpu_s: float = 0
+    resident_bytes: int = 0
+    peak_resident_bytes: int = 0
+    # Excludes the executable's pages, which all nodes share.
+    anonymous_bytes: int = 0
+    thread_count: int = 0
+    # Passed to write(2) and its variants. Excludes send(2) and io_uring.
+    written_bytes: int = 0
+    # Sent to a block device. Always 0 on tmpfs.
+    device_written_bytes: int = 0
+
+
+def read_stat_fields(pid):
+    """Returns /proc/PID/stat by the field numbers of proc(5), from field 3."""
+    text = Path(f"/proc/{pid}/stat").read_text()
+    return dict(enumerate(text.rpartition(")")[2].split(), start=3))
+
+
+def read_counters(path):
+    """Parses the numeric lines of a file such as /proc/meminfo, and converts kB to bytes."""
+    rows = [line.split() for line in Path(path).read_text().splitlines()]
+    return {
+        row[0].rstrip(":"): int(row[1]) * (1024 if row[-1] == "kB" else 1)
+        for row in rows
+        if len(row) > 1 and row[1].isdigit()
+    }
+
+
+def read_process_usage(pid):
+    fields = read_stat_fields(pid)
+    counters = read_counters(f"/proc/{pid}/status")
+    # The file exists only in kernels with I/O accounting.
+    with contextlib.suppress(FileNotFoundError):
+        counters |= read_counters(f"/proc/{pid}/io")
+    return ProcessUsage(
+        cpu_s=(int(fields[14]) + int(fields[15])) / os.sysconf("SC_CLK_TCK"),
+        resident_bytes=counters.get("VmRSS", 0),
+        peak_resident_bytes=counters.get("VmHWM", 0),
+        anonymous_bytes=counters.get("RssAnon", 0),
+        thread_count=counters["Threads"],
+        written_bytes=counters.get("wchar", 0),
+        device_written_bytes=counters.get("write_bytes", 0),
+    )
+
+
+def sum_process_usage(pids):
+    rows = [dataclasses.astuple(read_process_usage(pid)) for pid in pids]
+    return ProcessUsage(*map(sum, zip(*rows)))
+
+
+def get_allocated_bytes(directory, pattern="*"):
+    """Returns the host space of the matching files under directory. Hard links count once."""
+    block_counts = {}
+    for path in Path(directory).rglob(pattern):
+        with contextlib.suppress(FileNotFoundError):
+            status = path.lstat()
+            block_counts[status.st_ino] = status.st_blocks
+    return 512 * sum(block_counts.values())
+
+
+def get_core_count():
+    return len(os.sched_getaffinity(0))
+
+
+def raise_open_file_limit():
+    """Raises the soft limit to the hard limit, and returns it."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    return hard_limit
+
+
+def select_free_ports(port_count):
+    """Returns distinct loopback ports that are free now."""
+    ports = []
+    for port in random.sample(LISTEN_PORTS, len(LISTEN_PORTS)):
+        with socket.socket() as listener, contextlib.suppress(OSError):
+            listener.bind(("127.0.0.1", port))
+            ports.append(port)
+        if len(ports) == port_count:
+            return ports
+    raise OSError(f"fewer than {port_count} loopback ports are free in {LISTEN_PORTS}")
