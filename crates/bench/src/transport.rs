@@ -4,6 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use crate::nbd::NbdConnection;
+use crate::vhost_user::VhostUserConnection;
 
 /// Twice the default I/O timeout of a volume.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -12,7 +13,10 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    #[error("invalid URI {0:?}: expected nbd://HOST[:PORT]/NAME or nbd+unix:///NAME?socket=PATH")]
+    #[error(
+        "invalid URI {0:?}: expected nbd://HOST[:PORT]/NAME or nbd+unix:///NAME?socket=PATH, or \
+         the absolute path of a vhost-user-blk socket"
+    )]
     InvalidUri(String),
     #[error("the server refused the export: {0}")]
     Refused(String),
@@ -88,6 +92,7 @@ pub trait Transport<T>: Send {
     fn poll_completion(&mut self) -> Result<Option<Completion<'_, T>>, ClientError>;
 }
 
+/// `uri` is an NBD URI, or the absolute path of a vhost-user-blk socket.
 pub fn connect<T: Send + 'static>(uri: &str) -> Result<Box<dyn Transport<T>>, ClientError> {
     connect_with_timeout(uri, REPLY_TIMEOUT)
 }
@@ -96,6 +101,9 @@ pub(crate) fn connect_with_timeout<T: Send + 'static>(
     uri: &str,
     timeout: Duration,
 ) -> Result<Box<dyn Transport<T>>, ClientError> {
+    if uri.starts_with('/') {
+        return Ok(Box::new(VhostUserConnection::connect(uri, timeout)?));
+    }
     Ok(Box::new(NbdConnection::connect(uri, timeout)?))
 }
 

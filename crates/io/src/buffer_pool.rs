@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 
 /// Buffer sizes are this times a power of two, plus `HEADROOM_BYTES`.
 const MIN_PAYLOAD_BYTES: usize = 1 << 20;
@@ -16,6 +16,8 @@ const HEADROOM_BYTES: usize = 64 << 10;
 const MAX_POOL_BYTES: usize = 256 << 20;
 /// See [`is_pin_limit_reached`].
 const MAX_PINNED_BUFFERS: usize = 16;
+/// A slice of this size pins only a few times its own length.
+pub(crate) const LARGE_SLICE_BYTES: usize = 256 << 10;
 
 thread_local! {
     static POOL: RefCell<Pool> = RefCell::default();
@@ -93,6 +95,19 @@ impl Pool {
     }
 }
 
+/// Passes `fill` an empty buffer with a capacity of at least `length`, and returns its contents.
+pub fn fill_pooled_buffer(length: usize, fill: impl FnOnce(&mut BytesMut)) -> Bytes {
+    let mut buffer = PooledBuffer::acquire(length);
+    if length < LARGE_SLICE_BYTES && is_pin_limit_reached() {
+        std::mem::take(&mut buffer).release();
+        buffer.bytes.reserve(length);
+    }
+    fill(&mut buffer.bytes);
+    let contents = buffer.bytes.split().freeze();
+    buffer.release();
+    contents
+}
+
 /// Whether so many buffers are pinned that small slices must be copied instead of shared. Without
 /// this limit, each long-lived slice of a few bytes could pin a buffer of its own.
 pub(crate) fn is_pin_limit_reached() -> bool {
@@ -113,8 +128,6 @@ pub(crate) fn free_unused_buffers() {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
-
     use super::*;
 
     /// Uses up one buffer, and returns a slice that pins it.

@@ -5,6 +5,7 @@ mod disk;
 mod event_loop;
 mod network;
 
+pub use buffer_pool::fill_pooled_buffer;
 pub use disk::*;
 pub use event_loop::*;
 pub use network::*;

@@ -5,7 +5,7 @@ use std::io;
 use bytes::{Buf, Bytes};
 
 use super::stream::{Stream, Transfer};
-use crate::buffer_pool::{self, PooledBuffer};
+use crate::buffer_pool::{self, LARGE_SLICE_BYTES, PooledBuffer};
 
 /// The size of one read, and so of one connection's turn, unless a single message is longer.
 const READ_BYTES: usize = 272 << 10;
@@ -13,8 +13,6 @@ const READ_BYTES: usize = 272 << 10;
 const MIN_SPARE_BYTES: usize = 2 * READ_BYTES;
 /// Copying this much to another buffer costs less than one more system call.
 const CHEAP_COPY_BYTES: usize = 8 << 10;
-/// A slice of this size pins only a few times its own length.
-const LARGE_SLICE_BYTES: usize = 256 << 10;
 
 /// Keeps each message contiguous, and holds no memory while it is empty.
 #[derive(Default)]

@@ -12,11 +12,12 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 
 use super::NodeContext;
-use super::export::NegotiatedClient;
+use super::export::{ClientTransport, NegotiatedClient};
 use super::limiter::VolumeLimiter;
 use super::nbd_task::NbdTask;
 use super::pipeline::{ClientInput, ClientSettings, Pipeline, PipelineConfig, SharedCounters};
 use super::shard_task::{ShardConfig, ShardInput, ShardTask};
+use super::vhost_queue_task::VhostQueueTask;
 
 /// How long a client of a removed export has to receive its outstanding replies.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -98,7 +99,7 @@ impl DataPath {
     }
 
     pub fn add_client(&mut self, negotiated: NegotiatedClient) {
-        let NegotiatedClient { export, stream, transmission, permit } = negotiated;
+        let NegotiatedClient { export, transport, permit } = negotiated;
         self.last_client = self.last_client.successor();
         let (client, counters) = (self.last_client, SharedCounters::default());
         let config = PipelineConfig {
@@ -111,15 +112,18 @@ impl DataPath {
         };
         let loop_index = self.select_client_loop();
         let span = tracing::Span::current();
-        let spawned = self.event_loops[loop_index].spawn(move |context, mailbox| {
-            NbdTask::new(
-                context,
-                stream,
-                transmission,
-                Pipeline::new(context, mailbox, config),
-                span,
-            )
-        });
+        let event_loop = &self.event_loops[loop_index];
+        let spawned = match transport {
+            ClientTransport::Nbd(stream, transmission) => {
+                event_loop.spawn(move |context, mailbox| {
+                    let pipeline = Pipeline::new(context, mailbox, config);
+                    NbdTask::new(context, stream, transmission, pipeline, span)
+                })
+            }
+            ClientTransport::VhostQueue(queue) => event_loop.spawn(move |context, mailbox| {
+                VhostQueueTask::new(context, queue, Pipeline::new(context, mailbox, config), span)
+            }),
+        };
         // The loop already runs a shard, so it fails only if it has stopped, which ends that shard.
         let Ok(mailbox) = spawned else { return };
         let handle = ClientHandle {

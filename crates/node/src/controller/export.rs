@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use pipevol_api::{ExportReport, ExportSpec, ExportState, Frontend, VolumeAssignment};
 use pipevol_frontend::nbd::{self, Handshake, HandshakeStep, Transmission};
+use pipevol_frontend::vhost_user::StartedQueue;
 use pipevol_io::Stream;
 use pipevol_protocol::{View, VolumeId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -17,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep, timeout};
 
 use super::listener::{ClientSocket, Listener};
+use super::vhost_server::VhostServer;
 
 /// For each export. A connection counts from its accept until its last request has completed.
 const MAX_CONNECTION_COUNT: usize = 64;
@@ -27,9 +29,13 @@ const UNIX_SEND_BUFFER_BYTES: usize = 2 << 20;
 
 pub struct NegotiatedClient {
     pub export: ExportSpec,
-    pub stream: Stream,
-    pub transmission: Transmission,
+    pub transport: ClientTransport,
     pub permit: OwnedSemaphorePermit,
+}
+
+pub enum ClientTransport {
+    Nbd(Stream, Transmission),
+    VhostQueue(StartedQueue),
 }
 
 pub struct ExportSet {
@@ -53,16 +59,20 @@ impl ExportSet {
         self.volume_size_bytes = assignment.spec.size_bytes;
         for spec in &assignment.exports {
             if self.exports.iter().all(|export| export.spec != *spec) {
-                self.exports.push(Export::open(spec.clone(), self.build_socket_path(spec.view)));
+                self.exports.push(Export::open(spec.clone(), self.build_socket_path(spec)));
             }
+        }
+        for server in self.exports.iter().filter_map(|export| export.vhost_server.as_ref()) {
+            server.set_volume_size(self.volume_size_bytes);
         }
     }
 
     /// A socket path has at most 107 bytes, which ids fit better than names.
-    fn build_socket_path(&self, view: View) -> PathBuf {
-        self.socket_dir.join(match view {
-            View::Head => format!("{}.nbd", self.volume),
-            View::Snapshot(snapshot) => format!("{}-{snapshot}.nbd", self.volume),
+    fn build_socket_path(&self, spec: &ExportSpec) -> PathBuf {
+        let extension = if spec.frontend == Frontend::Nbd { "nbd" } else { "blk" };
+        self.socket_dir.join(match spec.view {
+            View::Head => format!("{}.{extension}", self.volume),
+            View::Snapshot(snapshot) => format!("{}-{snapshot}.{extension}", self.volume),
         })
     }
 
@@ -87,6 +97,8 @@ struct Export {
     listener: Result<Listener, ListenerFailure>,
     permits: Arc<Semaphore>,
     handshakes: JoinSet<io::Result<NegotiatedClient>>,
+    /// Takes the connections of a vhost-user-blk export, instead of `handshakes`.
+    vhost_server: Option<VhostServer>,
 }
 
 struct ListenerFailure {
@@ -104,13 +116,19 @@ impl Export {
     fn open(spec: ExportSpec, socket_path: PathBuf) -> Self {
         let listener = bind_listener(&spec, &socket_path);
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-        let export = Self { spec, socket_path, listener, permits, handshakes: JoinSet::new() };
+        let vhost_server =
+            (spec.frontend == Frontend::VhostUserBlk).then(|| VhostServer::new(spec.clone()));
+        let handshakes = JoinSet::new();
+        let export = Self { spec, socket_path, listener, permits, handshakes, vhost_server };
         tracing::info!(state = ?export.build_report().state, "export added");
         export
     }
 
     fn build_report(&self) -> ExportReport {
         let state = match &self.listener {
+            Ok(_) if self.vhost_server.is_some() => {
+                ExportState::Listening { uri: self.socket_path.display().to_string() }
+            }
             Ok(listener) => {
                 ExportState::Listening { uri: listener.format_nbd_uri(&self.spec.name) }
             }
@@ -124,6 +142,11 @@ impl Export {
         context: &mut Context<'_>,
         volume_size_bytes: u64,
     ) -> Poll<Option<NegotiatedClient>> {
+        if let Some(server) = &mut self.vhost_server
+            && let Poll::Ready(client) = server.poll_started_queue(context)
+        {
+            return Poll::Ready(Some(client));
+        }
         loop {
             while let Poll::Ready(Some(joined)) = self.handshakes.poll_join_next(context) {
                 match joined.map_err(io::Error::other).flatten() {
@@ -155,6 +178,12 @@ impl Export {
                 "refused a client: the export has {MAX_CONNECTION_COUNT} connections"
             );
         };
+        let socket = match (&mut self.vhost_server, socket) {
+            (Some(server), ClientSocket::Unix(socket)) => {
+                return server.add_connection(socket, permit);
+            }
+            (_, socket) => socket,
+        };
         let export = self.spec.clone();
         let description = nbd::Export {
             name: export.name.clone(),
@@ -164,19 +193,21 @@ impl Export {
         self.handshakes.spawn(async move {
             let negotiated = timeout(HANDSHAKE_TIMEOUT, negotiate_stream(socket, description));
             let (transmission, stream) = negotiated.await??;
-            Ok(NegotiatedClient { export, stream, transmission, permit })
+            let transport = ClientTransport::Nbd(stream, transmission);
+            Ok(NegotiatedClient { export, transport, permit })
         });
     }
 }
 
 fn bind_listener(spec: &ExportSpec, socket_path: &Path) -> Result<Listener, ListenerFailure> {
     Ok(match (spec.frontend, spec.listen) {
-        (Frontend::Nbd, None) => Listener::bind_unix(socket_path.into()).map_err(|error| {
-            format!("cannot listen on {socket_path:?} in the controller's socket_dir: {error}")
-        }),
+        (Frontend::Nbd, None) | (Frontend::VhostUserBlk, _) => {
+            Listener::bind_unix(socket_path.into()).map_err(|error| {
+                format!("cannot listen on {socket_path:?} in the controller's socket_dir: {error}")
+            })
+        }
         (Frontend::Nbd, Some(address)) => Listener::bind_tcp(address)
             .map_err(|error| format!("cannot listen on {address}: {error}")),
-        (Frontend::VhostUserBlk, _) => Err("this controller has no vhost-user-blk frontend".into()),
     }?)
 }
 

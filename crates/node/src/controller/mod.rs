@@ -1,9 +1,9 @@
 //! The controller daemon.
 //!
-//! The data path runs on the event loops: a request passes from [`nbd_task`] through [`pipeline`]
-//! to [`shard_task`]. Everything else runs on Tokio: [`supervisor`] follows the assignments and
-//! runs one [`volume_task`] for each volume, which owns that volume's [`export`]s and
-//! [`data_path`].
+//! The data path runs on the event loops: a request passes from [`nbd_task`] or
+//! [`vhost_queue_task`] through [`pipeline`] to [`shard_task`]. Everything else runs on Tokio:
+//! [`supervisor`] follows the assignments and runs one [`volume_task`] for each volume, which owns
+//! that volume's [`export`]s and [`data_path`].
 
 mod assignment_cache;
 mod data_path;
@@ -14,6 +14,8 @@ mod nbd_task;
 mod pipeline;
 mod shard_task;
 mod supervisor;
+mod vhost_queue_task;
+mod vhost_server;
 mod volume_task;
 
 use std::io;

@@ -19,7 +19,7 @@ use super::fault::{FaultArguments, build_faults};
 use super::temporary_volume::{TemporaryVolume, TemporaryVolumeArguments};
 use crate::terminal::{Confirmation, Table, format_optional, report_progress, start_spinner};
 
-/// Measure an NBD export or a temporary local cluster, and check every answer
+/// Measure an export or a temporary local cluster, and check every answer
 #[derive(clap::Args)]
 #[command(after_help = "\
 On the temporary cluster, --latency applies to every replica, and the other faults to one.
@@ -30,7 +30,8 @@ Examples:
   pipevol bench --rate 80000 --flush-rate 500 --latency 100us --flush-stall 50ms
   pipevol bench \"$(pipevol volume attach scratch)\" --duration 30s")]
 pub struct Arguments {
-    /// The export to overwrite [default: a three-replica volume on a temporary cluster]
+    /// The NBD URI or vhost-user-blk socket path of the export to overwrite [default: a
+    /// three-replica volume on a temporary cluster]
     #[arg(conflicts_with_all = ["TemporaryVolumeArguments", "FaultArguments"])]
     uri: Option<String>,
     /// The kind of requests

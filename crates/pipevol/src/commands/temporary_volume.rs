@@ -6,8 +6,9 @@ use std::thread::{self, JoinHandle};
 use anyhow::Result;
 use pipevol::block_on;
 use pipevol::cluster::{ClusterOptions, TemporaryCluster};
-use pipevol_api::{AttachRequest, Attachment, Client, CreateVolumeRequest, VolumeInfo};
+use pipevol_api::{AttachRequest, Attachment, Client, CreateVolumeRequest, Frontend, VolumeInfo};
 
+use super::volume::build_frontend_parser;
 use crate::signals::listen_for_stop_signal;
 use crate::terminal::start_spinner;
 
@@ -21,11 +22,16 @@ pub struct TemporaryVolumeArguments {
     /// Shards of the volume [default: as for `volume create`]
     #[arg(long, value_name = "N")]
     pub shards: Option<u16>,
+    /// Protocol between the clients and the controller [default: nbd]
+    #[arg(long, value_parser = build_frontend_parser())]
+    pub frontend: Option<Frontend>,
 }
 
 pub struct TemporaryVolume {
     pub cluster: TemporaryCluster,
     pub client: Client,
+    /// Selects the frontend.
+    pub attach_request: AttachRequest,
     pub attachment: Attachment,
     signal_listener: JoinHandle<()>,
 }
@@ -50,8 +56,9 @@ impl TemporaryVolume {
             shard_count: arguments.shards,
             ..Default::default()
         }))?;
-        let attachment = block_on(client.attach_volume(VOLUME_NAME, &AttachRequest::default()))?;
-        Ok(Self { cluster, client, attachment, signal_listener })
+        let attach_request = AttachRequest { frontend: arguments.frontend, ..Default::default() };
+        let attachment = block_on(client.attach_volume(VOLUME_NAME, &attach_request))?;
+        Ok(Self { cluster, client, attach_request, attachment, signal_listener })
     }
 
     pub fn is_interrupted(&self) -> bool {

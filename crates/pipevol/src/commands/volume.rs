@@ -138,7 +138,7 @@ pub struct CreateArguments {
 #[derive(clap::Args)]
 pub struct ExportArguments {
     /// Protocol of the export [default: nbd]
-    #[arg(long, value_parser = build_variant_parser::<Frontend>(&["nbd"]))]
+    #[arg(long, value_parser = build_frontend_parser())]
     frontend: Option<Frontend>,
     /// Serve NBD on this loopback TCP address [default: an owner-only Unix socket]
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
@@ -338,6 +338,10 @@ fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     names: &'static [&'static str],
 ) -> impl TypedValueParser<Value = T> {
     PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
+}
+
+pub fn build_frontend_parser() -> impl TypedValueParser<Value = Frontend> {
+    build_variant_parser(&["nbd", "vhost-user-blk"])
 }
 
 fn parse_milliseconds(text: &str) -> Result<u64> {

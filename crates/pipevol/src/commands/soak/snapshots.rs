@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result};
 use pipevol::block_on;
-use pipevol_api::AttachRequest;
 use pipevol_protocol::{View, VolumeId};
 
 use super::harness::Harness;
@@ -31,7 +30,7 @@ impl Harness {
         self.log_step(&format!("  clone snapshot {id}"));
         block_on(client.clone_snapshot(VOLUME_NAME, &id.to_string(), &name))?;
         clone.lock_checker().record_clone(self.recorder.get_volume(), id, clone.get_volume());
-        let attachment = block_on(client.attach_volume(&name, &AttachRequest::default()))?;
+        let attachment = block_on(client.attach_volume(&name, &self.volume.attach_request))?;
         clone.check_content(&attachment.uri, View::Head, self.size_bytes)?;
         block_on(client.detach_volume(&name))?;
         Ok(block_on(client.delete_volume(&name))?)
@@ -45,15 +44,15 @@ impl Harness {
         block_on(client.revert_snapshot(VOLUME_NAME, &id.to_string()))?;
         self.recorder.lock_checker().record_revert(self.recorder.get_volume(), id);
         self.volume.attachment =
-            block_on(client.attach_volume(VOLUME_NAME, &AttachRequest::default()))?;
+            block_on(client.attach_volume(VOLUME_NAME, &self.volume.attach_request))?;
         self.replace_clients().map(drop)
     }
 
     pub fn check_snapshot(&self) -> Result<()> {
         let Some(id) = self.snapshot else { return Ok(()) };
         let (client, name) = (&self.volume.client, id.to_string());
-        let request = AttachRequest::default();
-        let attachment = block_on(client.attach_snapshot(VOLUME_NAME, &name, &request))?;
+        let attachment =
+            block_on(client.attach_snapshot(VOLUME_NAME, &name, &self.volume.attach_request))?;
         self.recorder.check_content(&attachment.uri, View::Snapshot(id), self.size_bytes)?;
         Ok(block_on(client.detach_snapshot(VOLUME_NAME, &name))?)
     }

@@ -1,0 +1,347 @@
+//! The state that one client connection negotiates.
+//!
+//! A running queue never sees its memory or its rings change. A message that changes them first
+//! drains and stops the queue, which then starts again if it is still completely configured.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+
+use vhost::vhost_user::message::{
+    BackendReq, FrontendReq, VhostUserConfig, VhostUserHeaderFlag, VhostUserInflight,
+    VhostUserMemory, VhostUserProtocolFeatures, VhostUserSingleMemoryRegion,
+    VhostUserVirtioFeatures, VhostUserVringAddr, VhostUserVringState,
+};
+use vm_memory::ByteValued;
+
+use super::inflight::InflightRegion;
+use super::memory::{GuestMemory, MAX_REGION_COUNT};
+use super::queue::{Queue, QueueConfig, QueueSettings};
+use super::ring::RingLayout;
+use super::worker::{QueueHandle, QueueWorker, share_queue};
+use super::{Export, Message, ProtocolError, check_value};
+
+pub const MAX_QUEUE_COUNT: usize = 64;
+const MAX_QUEUE_SIZE: u32 = 1024;
+/// In a message that passes an eventfd, the next bit says that the eventfd is absent.
+const QUEUE_INDEX_MASK: u64 = 0xff;
+const HAS_PROTOCOL_FEATURES: u64 = VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits();
+const PROTOCOL_FEATURES: VhostUserProtocolFeatures = VhostUserProtocolFeatures::MQ
+    .union(VhostUserProtocolFeatures::REPLY_ACK)
+    .union(VhostUserProtocolFeatures::BACKEND_REQ)
+    .union(VhostUserProtocolFeatures::CONFIG)
+    .union(VhostUserProtocolFeatures::INFLIGHT_SHMFD)
+    .union(VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS);
+
+/// Give `worker` a turn at once, since a kick may have been lost, and then after each kick.
+pub struct StartedQueue {
+    pub worker: QueueWorker,
+    pub kick_eventfd: File,
+}
+
+#[derive(Default)]
+struct QueueSlot {
+    size: Option<u16>,
+    addresses: Option<VhostUserVringAddr>,
+    next_available: u16,
+    kick_eventfd: Option<File>,
+    settings: QueueSettings,
+    running: Option<QueueHandle>,
+}
+
+impl QueueSlot {
+    async fn stop_queue(&mut self) -> io::Result<&mut Self> {
+        if let Some(handle) = &self.running {
+            let next_available = handle.drain_queue().await;
+            self.running = None;
+            self.next_available = next_available.ok_or(io::ErrorKind::ConnectionAborted)?;
+        }
+        Ok(self)
+    }
+
+    fn update_settings(&mut self, update: impl FnOnce(&mut QueueSettings)) {
+        update(&mut self.settings);
+        if let Some(handle) = &self.running {
+            handle.apply_settings(&self.settings);
+        }
+    }
+
+    fn locate_rings(&self, memory: &GuestMemory) -> Option<RingLayout> {
+        let addresses = self.addresses?;
+        Some(RingLayout {
+            size: self.size?,
+            descriptor_address: memory.translate_client_address(addresses.descriptor)?,
+            available_address: memory.translate_client_address(addresses.available)?,
+            used_address: memory.translate_client_address(addresses.used)?,
+        })
+    }
+}
+
+/// Dropping it ends all access to the client's memory.
+pub struct Device {
+    export: Export,
+    features: u64,
+    acknowledges_requests: bool,
+    queues: Vec<QueueSlot>,
+    memory: GuestMemory,
+    inflight: Option<InflightRegion>,
+    /// Carries requests to the client.
+    request_socket: Option<File>,
+    /// The size that the client last read on this connection.
+    known_size_bytes: Option<u64>,
+    is_size_announced: bool,
+}
+
+impl Device {
+    pub fn new(export: Export) -> Self {
+        Self {
+            export,
+            features: 0,
+            acknowledges_requests: false,
+            queues: (0..MAX_QUEUE_COUNT).map(|_| QueueSlot::default()).collect(),
+            memory: GuestMemory::default(),
+            inflight: None,
+            request_socket: None,
+            known_size_bytes: None,
+            is_size_announced: false,
+        }
+    }
+
+    /// Returns the reply. It waits only for the outstanding requests of the queues that it stops.
+    /// Call `start_queues` next, or `abort_queues` if this call fails or is cancelled.
+    pub async fn handle_message(
+        &mut self,
+        mut message: Message,
+    ) -> Result<Option<Message>, ProtocolError> {
+        let request = FrontendReq::try_from(message.request)
+            .map_err(|()| ProtocolError::UnsupportedRequest(message.request))?;
+        let encode_value = |value: u64| value.to_ne_bytes().to_vec();
+        let mut files = Vec::new();
+        let payload = match request {
+            FrontendReq::GET_FEATURES => {
+                encode_value(self.export.get_features() | HAS_PROTOCOL_FEATURES)
+            }
+            FrontendReq::GET_PROTOCOL_FEATURES => encode_value(PROTOCOL_FEATURES.bits()),
+            FrontendReq::GET_QUEUE_NUM => encode_value(MAX_QUEUE_COUNT as u64),
+            FrontendReq::GET_MAX_MEM_SLOTS => encode_value(MAX_REGION_COUNT as u64),
+            FrontendReq::GET_CONFIG => self.read_config(&mut message)?,
+            FrontendReq::GET_VRING_BASE => {
+                let VhostUserVringState { index, .. } = message.take_field()?;
+                let slot = self.get_slot(index)?.stop_queue().await?;
+                slot.kick_eventfd = None;
+                VhostUserVringState::new(index, slot.next_available.into()).as_slice().to_vec()
+            }
+            FrontendReq::GET_INFLIGHT_FD => {
+                // The struct has padding, so the reply starts as a copy of the request's bytes.
+                let mut payload = message.payload.clone();
+                let mut layout: VhostUserInflight = message.take_field()?;
+                files.push(InflightRegion::create_file(&mut layout)?);
+                let range = [layout.mmap_size, layout.mmap_offset].map(encode_value).concat();
+                payload[..range.len()].copy_from_slice(&range);
+                payload
+            }
+            _ => {
+                self.configure_device(request, &mut message).await?;
+                let needs_reply = message.flags & VhostUserHeaderFlag::NEED_REPLY.bits() != 0;
+                if !(needs_reply && self.acknowledges_requests) {
+                    return Ok(None);
+                }
+                encode_value(0)
+            }
+        };
+        let flags = VhostUserHeaderFlag::REPLY.bits();
+        Ok(Some(Message { request: message.request, flags, payload, files }))
+    }
+
+    fn read_config(&mut self, message: &mut Message) -> Result<Vec<u8>, ProtocolError> {
+        let range @ VhostUserConfig { offset, size, .. } = message.take_field()?;
+        check_value("configuration size", size, size as usize == message.payload.len())?;
+        if offset == 0 {
+            self.known_size_bytes = Some(self.export.size_bytes);
+        }
+        // Fields that this version does not know read as zeros.
+        let config = self.export.encode_config().into_iter().skip(offset as usize);
+        let config = config.chain(std::iter::repeat(0)).take(size as usize);
+        Ok(range.as_slice().iter().copied().chain(config).collect())
+    }
+
+    async fn configure_device(
+        &mut self,
+        request: FrontendReq,
+        message: &mut Message,
+    ) -> Result<(), ProtocolError> {
+        match request {
+            FrontendReq::SET_OWNER | FrontendReq::RESET_OWNER => {}
+            FrontendReq::SET_FEATURES => {
+                self.features = message.take_field()?;
+                if self.features & HAS_PROTOCOL_FEATURES == 0 {
+                    for slot in &mut self.queues {
+                        slot.update_settings(|settings| settings.is_enabled = true);
+                    }
+                }
+            }
+            FrontendReq::SET_PROTOCOL_FEATURES => {
+                let features: u64 = message.take_field()?;
+                self.acknowledges_requests =
+                    features & VhostUserProtocolFeatures::REPLY_ACK.bits() != 0;
+            }
+            FrontendReq::SET_BACKEND_REQ_FD => self.request_socket = Some(message.take_file()?),
+            FrontendReq::SET_INFLIGHT_FD => {
+                self.stop_queues().await?;
+                let (layout, file) = (message.take_field()?, message.take_file()?);
+                self.inflight = Some(InflightRegion::map_file(layout, file, &self.memory.fault)?);
+            }
+            FrontendReq::SET_MEM_TABLE => {
+                self.stop_queues().await?;
+                self.memory.clear_regions();
+                for _ in 0..message.take_field::<VhostUserMemory>()?.num_regions {
+                    self.memory.add_region(&message.take_field()?, message.take_file()?)?;
+                }
+            }
+            FrontendReq::ADD_MEM_REG => {
+                self.stop_queues().await?;
+                let region: VhostUserSingleMemoryRegion = message.take_field()?;
+                self.memory.add_region(&region, message.take_file()?)?;
+            }
+            FrontendReq::REM_MEM_REG => {
+                self.stop_queues().await?;
+                let region: VhostUserSingleMemoryRegion = message.take_field()?;
+                self.memory.remove_region(&region);
+            }
+            FrontendReq::SET_VRING_KICK
+            | FrontendReq::SET_VRING_CALL
+            | FrontendReq::SET_VRING_ERR => {
+                self.set_eventfd(request, message).await?;
+            }
+            _ => self.configure_queue(request, message).await?,
+        }
+        Ok(())
+    }
+
+    async fn set_eventfd(
+        &mut self,
+        request: FrontendReq,
+        message: &mut Message,
+    ) -> Result<(), ProtocolError> {
+        let slot = self.get_slot((message.take_field::<u64>()? & QUEUE_INDEX_MASK) as u32)?;
+        let eventfd = message.take_file();
+        match request {
+            // Without a kick eventfd, an idle queue would have to be polled.
+            FrontendReq::SET_VRING_KICK => slot.stop_queue().await?.kick_eventfd = Some(eventfd?),
+            FrontendReq::SET_VRING_CALL => {
+                slot.update_settings(|settings| settings.call_eventfd = eventfd.ok().map(Arc::new));
+            }
+            _ => {
+                slot.update_settings(|settings| settings.error_eventfd = eventfd.ok().map(Arc::new))
+            }
+        }
+        Ok(())
+    }
+
+    async fn configure_queue(
+        &mut self,
+        request: FrontendReq,
+        message: &mut Message,
+    ) -> Result<(), ProtocolError> {
+        match request {
+            FrontendReq::SET_VRING_NUM => {
+                let VhostUserVringState { index, num: size } = message.take_field()?;
+                check_value("queue size", size, size.is_power_of_two() && size <= MAX_QUEUE_SIZE)?;
+                self.get_slot(index)?.stop_queue().await?.size = Some(size as u16);
+            }
+            FrontendReq::SET_VRING_BASE => {
+                let VhostUserVringState { index, num: base } = message.take_field()?;
+                self.get_slot(index)?.stop_queue().await?.next_available = base as u16;
+            }
+            FrontendReq::SET_VRING_ADDR => {
+                let addresses: VhostUserVringAddr = message.take_field()?;
+                for address in [addresses.descriptor, addresses.available, addresses.used] {
+                    let is_mapped = self.memory.translate_client_address(address).is_some();
+                    check_value("ring address, outside the shared memory", address, is_mapped)?;
+                }
+                self.get_slot(addresses.index)?.stop_queue().await?.addresses = Some(addresses);
+            }
+            FrontendReq::SET_VRING_ENABLE => {
+                let VhostUserVringState { index, num: state } = message.take_field()?;
+                self.get_slot(index)?.update_settings(|settings| settings.is_enabled = state != 0);
+            }
+            _ => return Err(ProtocolError::UnsupportedRequest(message.request)),
+        }
+        Ok(())
+    }
+
+    fn get_slot(&mut self, index: u32) -> Result<&mut QueueSlot, ProtocolError> {
+        let error = ProtocolError::InvalidValue { name: "queue index", value: index.into() };
+        self.queues.get_mut(index as usize).ok_or(error)
+    }
+
+    async fn stop_queues(&mut self) -> io::Result<()> {
+        // The queues drain concurrently, so that all of them take at most one I/O timeout.
+        for slot in &self.queues {
+            let settings = QueueSettings { is_enabled: false, ..slot.settings.clone() };
+            slot.running.iter().for_each(|handle| handle.apply_settings(&settings));
+        }
+        for slot in &mut self.queues {
+            slot.stop_queue().await?;
+        }
+        Ok(())
+    }
+
+    /// Abandons the outstanding requests, and waits until every worker has been dropped.
+    pub async fn abort_queues(&self) {
+        let handles: Vec<_> = self.queues.iter().filter_map(|slot| slot.running.as_ref()).collect();
+        handles.iter().for_each(|handle| handle.abort_queue());
+        for handle in handles {
+            handle.drain_queue().await;
+        }
+    }
+
+    /// Starts each queue that is enabled, completely configured, and not running.
+    pub fn start_queues(&mut self) -> Result<Vec<StartedQueue>, ProtocolError> {
+        let mut started = Vec::new();
+        for (index, slot) in self.queues.iter_mut().enumerate() {
+            let (None, true, Some(kick_eventfd)) =
+                (&slot.running, slot.settings.is_enabled, &slot.kick_eventfd)
+            else {
+                continue;
+            };
+            let Some(layout) = slot.locate_rings(&self.memory) else { continue };
+            let inflight = self.inflight.as_ref().map(|region| region.open_log(index, layout.size));
+            let (handle, worker) = share_queue(Queue::new(QueueConfig {
+                memory: self.memory.clone(),
+                layout,
+                next_available: slot.next_available,
+                inflight: inflight.transpose()?,
+                features: self.features,
+                serial: self.export.build_serial(),
+                settings: slot.settings.clone(),
+            })?);
+            started.push(StartedQueue { worker, kick_eventfd: kick_eventfd.try_clone()? });
+            slot.running = Some(handle);
+            // QEMU ignores an announcement that arrives while the device is stopped.
+            self.is_size_announced = false;
+        }
+        Ok(started)
+    }
+
+    pub fn set_size(&mut self, size_bytes: u64) {
+        self.is_size_announced &= size_bytes == self.export.size_bytes;
+        self.export.size_bytes = size_bytes;
+    }
+
+    /// Also true after a reconnect, because QEMU then keeps a size that may be outdated.
+    pub fn needs_size_announcement(&self) -> bool {
+        !self.is_size_announced
+            && self.known_size_bytes != Some(self.export.size_bytes)
+            && self.request_socket.is_some()
+            && self.queues.iter().any(|slot| slot.running.is_some())
+    }
+
+    /// Asks the client to read the configuration space again.
+    pub fn announce_size(&mut self) -> io::Result<()> {
+        self.is_size_announced = true;
+        let message =
+            Message { request: BackendReq::CONFIG_CHANGE_MSG.into(), ..Message::default() };
+        self.request_socket.iter().try_for_each(|socket| message.send_to_socket(socket))
+    }
+}

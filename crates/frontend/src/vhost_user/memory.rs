@@ -1,0 +1,176 @@
+//! The guest's physical address space, and buffers that are scattered over it.
+
+use std::fs::File;
+
+use bytes::BytesMut;
+use smallvec::SmallVec;
+use vhost::vhost_user::message::VhostUserMemoryRegion;
+use vm_memory::ByteValued;
+
+use super::mapping::{FaultFlag, SharedMemory};
+use super::{ProtocolError, check_value};
+
+pub(super) const MAX_REGION_COUNT: usize = 256;
+const MAX_MEMORY_BYTES: u64 = 4 << 40;
+
+#[derive(Clone)]
+struct Region {
+    guest_address: u64,
+    /// The region's address in the client process, by which the client locates the rings.
+    client_address: u64,
+    memory: SharedMemory,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct GuestMemory {
+    /// Sorted by guest address.
+    regions: Vec<Region>,
+    pub fault: FaultFlag,
+}
+
+/// A range within one region of a [`GuestMemory`].
+#[derive(Clone, Copy)]
+pub(super) struct Segment {
+    region_index: u32,
+    pub length: u32,
+    offset: usize,
+}
+
+#[derive(Default)]
+pub(super) struct ScatterList {
+    pub segments: SmallVec<[Segment; 2]>,
+    pub length_bytes: u64,
+}
+
+impl GuestMemory {
+    pub fn add_region(
+        &mut self,
+        region: &VhostUserMemoryRegion,
+        file: File,
+    ) -> Result<(), ProtocolError> {
+        let VhostUserMemoryRegion { guest_phys_addr, memory_size, user_addr, mmap_offset } =
+            *region;
+        let count = self.regions.len() + 1;
+        check_value("memory region count", count as u64, count <= MAX_REGION_COUNT)?;
+        let lengths = self.regions.iter().map(|region| region.memory.get_length() as u64);
+        let total_bytes = memory_size.saturating_add(lengths.sum());
+        check_value("guest memory size in bytes", total_bytes, total_bytes <= MAX_MEMORY_BYTES)?;
+        self.regions.push(Region {
+            guest_address: guest_phys_addr,
+            client_address: user_addr,
+            memory: SharedMemory::map_file(file, mmap_offset, memory_size, &self.fault)?,
+        });
+        self.regions.sort_by_key(|region| region.guest_address);
+        Ok(())
+    }
+
+    pub fn remove_region(&mut self, removed: &VhostUserMemoryRegion) {
+        let addresses = (removed.guest_phys_addr, removed.user_addr);
+        self.regions.retain(|region| (region.guest_address, region.client_address) != addresses);
+    }
+
+    pub fn clear_regions(&mut self) {
+        self.regions.clear();
+    }
+
+    /// Returns the guest address.
+    pub fn translate_client_address(&self, address: u64) -> Option<u64> {
+        self.regions.iter().find_map(|region| {
+            let offset = address.checked_sub(region.client_address)?;
+            let is_inside = offset < region.memory.get_length() as u64;
+            region.guest_address.checked_add(offset).filter(|_| is_inside)
+        })
+    }
+
+    /// Returns the longest prefix of the range that lies in one region.
+    #[inline]
+    pub fn find_segment(&self, address: u64, length: u32) -> Option<Segment> {
+        let end_index = self.regions.partition_point(|region| region.guest_address <= address);
+        let region = self.regions[..end_index].last()?;
+        let offset = (address - region.guest_address) as usize;
+        let length = region.memory.get_length().checked_sub(offset)?.min(length as usize) as u32;
+        (length > 0).then_some(Segment { region_index: end_index as u32 - 1, length, offset })
+    }
+
+    #[inline]
+    fn get_region(&self, segment: &Segment) -> &SharedMemory {
+        &self.regions[segment.region_index as usize].memory
+    }
+
+    pub fn slice_range(
+        &self,
+        address: u64,
+        length: usize,
+        alignment: usize,
+    ) -> Option<SharedMemory> {
+        let segment = self.find_segment(address, 1)?;
+        self.get_region(&segment).slice_range(segment.offset, length, alignment)
+    }
+
+    #[inline]
+    pub fn read_object<T: ByteValued>(&self, address: u64) -> Option<T> {
+        let length = size_of::<T>() as u32;
+        let segment = self.find_segment(address, length)?;
+        (segment.length == length).then(|| self.get_region(&segment).read_object(segment.offset))
+    }
+
+    /// Returns the `N` bytes at `offset` in `list`.
+    #[inline]
+    pub fn read_array<const N: usize>(&self, list: &ScatterList, offset: usize) -> Option<[u8; N]> {
+        let (mut array, mut filled_bytes) = ([0; N], 0);
+        for (region, offset, length) in self.iter_ranges(&list.segments, offset) {
+            let end = N.min(filled_bytes + length);
+            region.read_bytes(offset, &mut array[filled_bytes..end]);
+            if end == N {
+                return Some(array);
+            }
+            filled_bytes = end;
+        }
+        None
+    }
+
+    /// Appends everything from `offset` in `list` to the spare capacity of `output`.
+    #[inline]
+    pub fn append_bytes(&self, list: &ScatterList, offset: usize, output: &mut BytesMut) {
+        for (region, offset, length) in self.iter_ranges(&list.segments, offset) {
+            region.append_bytes(offset, length, output);
+        }
+    }
+
+    /// Writes as much of the concatenated `buffers` as fits, and returns that length.
+    #[inline]
+    pub fn write_buffers(&self, segments: &[Segment], buffers: &[impl AsRef<[u8]>]) -> usize {
+        let mut buffers = buffers.iter();
+        let (mut buffer, mut written_bytes) = (&[][..], 0);
+        for (region, mut offset, length) in self.iter_ranges(segments, 0) {
+            let end = offset + length;
+            while offset < end {
+                if buffer.is_empty() {
+                    let Some(next) = buffers.next() else { return written_bytes };
+                    buffer = next.as_ref();
+                }
+                let chunk;
+                (chunk, buffer) = buffer.split_at(buffer.len().min(end - offset));
+                region.write_bytes(offset, chunk);
+                offset += chunk.len();
+                written_bytes += chunk.len();
+            }
+        }
+        written_bytes
+    }
+
+    /// Yields the region, the offset and the length of each part after the first `skipped_bytes`.
+    #[inline]
+    fn iter_ranges(
+        &self,
+        segments: &[Segment],
+        mut skipped_bytes: usize,
+    ) -> impl Iterator<Item = (&SharedMemory, usize, usize)> {
+        segments.iter().filter_map(move |segment| {
+            let start = skipped_bytes.min(segment.length as usize);
+            skipped_bytes -= start;
+            let length = segment.length as usize - start;
+            (length > 0).then(|| (self.get_region(segment), segment.offset + start, length))
+        })
+    }
+}

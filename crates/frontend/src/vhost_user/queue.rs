@@ -1,0 +1,205 @@
+//! One running request queue: descriptor chains become operations, and results become used entries.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use pipevol_protocol::{Operation, OperationResult, Output};
+use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
+use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
+
+use super::block::{BlockRequest, PayloadAllocator, Serial, Status, decode_request};
+use super::chain::{Chain, DescriptorTable};
+use super::inflight::InflightLog;
+use super::memory::{GuestMemory, ScatterList, Segment};
+use super::notifier::signal_eventfd;
+use super::ring::{RingLayout, Rings};
+use super::{ProtocolError, QueueError};
+
+pub enum GuestRequest {
+    /// Execute the operation, then call [`Queue::complete_request`] once.
+    Operation(ReplyContext, Operation),
+    /// The request was invalid or needs no volume, and is already complete.
+    Answered,
+}
+
+/// What a completion needs from its request.
+pub struct ReplyContext {
+    head: u16,
+    output: ScatterList,
+    status: Segment,
+}
+
+/// What the client can change without stopping the queue.
+#[derive(Clone, Default)]
+pub(super) struct QueueSettings {
+    pub is_enabled: bool,
+    pub call_eventfd: Option<Arc<File>>,
+    pub error_eventfd: Option<Arc<File>>,
+}
+
+pub(super) struct QueueConfig {
+    pub memory: GuestMemory,
+    pub layout: RingLayout,
+    pub next_available: u16,
+    pub inflight: Option<InflightLog>,
+    pub features: u64,
+    pub serial: Serial,
+    pub settings: QueueSettings,
+}
+
+pub struct Queue {
+    memory: GuestMemory,
+    descriptors: DescriptorTable,
+    rings: Rings,
+    inflight: Option<InflightLog>,
+    /// The heads of the requests that an earlier connection took and did not complete.
+    recovered_heads: std::vec::IntoIter<u16>,
+    outstanding_count: usize,
+    has_unpublished_completions: bool,
+    /// The last interrupt may have been lost with a process or with an eventfd.
+    needs_interrupt: bool,
+    is_write_through: bool,
+    serial: Serial,
+    settings: QueueSettings,
+}
+
+impl Queue {
+    pub(super) fn new(config: QueueConfig) -> Result<Self, ProtocolError> {
+        let QueueConfig { memory, layout, mut inflight, features, serial, settings, .. } = config;
+        let mut rings = Rings::new(&memory, layout, features & 1 << VIRTIO_RING_F_EVENT_IDX != 0)?;
+        let used_index = rings.get_published_used();
+        let recovered_heads = inflight.as_mut().and_then(|log| log.recover_requests(used_index));
+        // After a disconnect, the client does not know how many requests were taken.
+        rings.set_next_available(match &recovered_heads {
+            Some(heads) => used_index.wrapping_add(heads.len() as u16),
+            None => config.next_available,
+        });
+        let address = layout.descriptor_address;
+        Ok(Self {
+            memory,
+            descriptors: DescriptorTable { address, entry_count: layout.size.into() },
+            rings,
+            inflight,
+            recovered_heads: recovered_heads.unwrap_or_default().into_iter(),
+            outstanding_count: 0,
+            has_unpublished_completions: false,
+            needs_interrupt: true,
+            is_write_through: features & 1 << VIRTIO_BLK_F_FLUSH == 0,
+            serial,
+            settings,
+        })
+    }
+
+    /// The data of a write is a private copy, which the guest can no longer change.
+    #[inline]
+    pub fn take_request(
+        &mut self,
+        allocator: &impl PayloadAllocator,
+    ) -> Result<Option<GuestRequest>, QueueError> {
+        let Some(head) = self.take_head()? else { return Ok(None) };
+        let (chain, status) = Chain::read_descriptors(&self.memory, self.descriptors, head)?;
+        let request = decode_request(&self.memory, &chain, self.is_write_through, allocator);
+        self.memory.fault.check_accesses()?;
+        self.outstanding_count += 1;
+        let context = ReplyContext { head, output: chain.writable, status };
+        match request {
+            Ok(BlockRequest::Operation(operation)) => {
+                return Ok(Some(GuestRequest::Operation(context, operation)));
+            }
+            Ok(BlockRequest::GetSerial) => self.push_output(&context, &[self.serial]),
+            Err(status) => self.push_status(&context, status, 0),
+        }
+        Ok(Some(GuestRequest::Answered))
+    }
+
+    #[inline]
+    fn take_head(&mut self) -> Result<Option<u16>, QueueError> {
+        let recovered_head = self.recovered_heads.next();
+        if recovered_head.is_some() || !self.settings.is_enabled {
+            return Ok(recovered_head);
+        }
+        let head = self.rings.pop_available()?;
+        if let Some((head, log)) = head.zip(self.inflight.as_mut()) {
+            log.record_request(head);
+        }
+        Ok(head)
+    }
+
+    /// The guest sees the result after the next `publish_completions`.
+    #[inline]
+    pub fn complete_request(&mut self, context: ReplyContext, result: OperationResult) {
+        match result {
+            Ok(Output::Data(buffers)) => self.push_output(&context, &buffers),
+            Ok(_) => self.push_status(&context, Status::Ok, 0),
+            Err(_) => self.push_status(&context, Status::IoError, 0),
+        }
+    }
+
+    #[inline]
+    fn push_output(&mut self, context: &ReplyContext, buffers: &[impl AsRef<[u8]>]) {
+        let output_bytes = self.memory.write_buffers(&context.output.segments, buffers);
+        self.push_status(context, Status::Ok, output_bytes as u32);
+    }
+
+    #[inline]
+    fn push_status(&mut self, context: &ReplyContext, status: Status, output_bytes: u32) {
+        self.memory.write_buffers(&[context.status], &[[status as u8]]);
+        self.rings.push_used(context.head, output_bytes + 1);
+        if let Some(log) = &self.inflight {
+            log.record_completion(context.head);
+        }
+        self.outstanding_count -= 1;
+        self.has_unpublished_completions = true;
+    }
+
+    /// Updates the used index once, and sends at most one interrupt.
+    pub fn publish_completions(&mut self) -> Result<(), QueueError> {
+        self.memory.fault.check_accesses()?;
+        if std::mem::take(&mut self.has_unpublished_completions) {
+            self.needs_interrupt |= self.rings.publish_used();
+            if let Some(log) = &self.inflight {
+                log.remove_published(self.rings.get_published_used());
+            }
+        }
+        match (std::mem::take(&mut self.needs_interrupt), &self.settings.call_eventfd) {
+            (true, Some(eventfd)) => Ok(signal_eventfd(eventfd)?),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns true if the caller can wait for the kick eventfd, and false if a request is ready.
+    pub fn request_kick(&mut self) -> bool {
+        self.recovered_heads.len() == 0 && (!self.settings.is_enabled || self.rings.request_kick())
+    }
+
+    pub(super) fn apply_settings(&mut self, settings: QueueSettings) {
+        (self.settings, self.needs_interrupt) = (settings, true);
+    }
+
+    pub(super) fn refuse_requests(&mut self) {
+        self.settings.is_enabled = false;
+    }
+
+    pub(super) fn is_drained(&self) -> bool {
+        self.outstanding_count + self.recovered_heads.len() == 0
+            && !(self.has_unpublished_completions || self.needs_interrupt)
+    }
+
+    /// Returns the index at which the queue would continue.
+    pub(super) fn close_queue(self) -> u16 {
+        if let Some(log) = &self.inflight {
+            log.mark_unused();
+        }
+        self.rings.get_next_available()
+    }
+
+    /// As `close_queue`, but tells the client. Zeros from a truncated file look like a malformed
+    /// ring, so it also returns the actual cause of `error`.
+    pub(super) fn fail_queue(self, error: QueueError) -> (u16, QueueError) {
+        if let Some(eventfd) = &self.settings.error_eventfd {
+            // The caller reports `error`, whether or not the client learns of it.
+            let _ = signal_eventfd(eventfd);
+        }
+        (self.rings.get_next_available(), self.memory.fault.check_accesses().err().unwrap_or(error))
+    }
+}

@@ -1,0 +1,118 @@
+//! Shares a [`Queue`] between the device, which stops it, and the thread that runs it.
+//!
+//! Only the queue can reach guest memory, and the worker holds its lock for a whole turn. Once the
+//! device has removed the queue, guest memory is therefore never accessed again.
+
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex};
+use std::task::{Poll, Waker};
+
+use super::queue::{Queue, QueueSettings};
+use super::{QueueError, lock_mutex};
+
+struct SharedQueue {
+    queue: Option<Queue>,
+    /// Set when the worker removes the queue.
+    next_available: Option<u16>,
+    /// `None` once the worker has been dropped.
+    worker_waker: Option<Waker>,
+    /// Present while the device waits for the worker to end.
+    device_waker: Option<Waker>,
+}
+
+impl SharedQueue {
+    fn wake_worker(&self) {
+        self.worker_waker.iter().for_each(Waker::wake_by_ref);
+    }
+}
+
+/// The device's end. Dropping it stops the queue at once and abandons its outstanding requests.
+pub(super) struct QueueHandle(Arc<Mutex<SharedQueue>>);
+
+/// The end that executes requests.
+pub struct QueueWorker(Arc<Mutex<SharedQueue>>);
+
+pub(super) fn share_queue(queue: Queue) -> (QueueHandle, QueueWorker) {
+    let shared = Arc::new(Mutex::new(SharedQueue {
+        queue: Some(queue),
+        next_available: None,
+        worker_waker: Some(Waker::noop().clone()),
+        device_waker: None,
+    }));
+    (QueueHandle(shared.clone()), QueueWorker(shared))
+}
+
+impl QueueHandle {
+    pub fn apply_settings(&self, settings: &QueueSettings) {
+        let mut shared = lock_mutex(&self.0);
+        if let Some(queue) = &mut shared.queue {
+            queue.apply_settings(settings.clone());
+        }
+        shared.wake_worker();
+    }
+
+    pub fn abort_queue(&self) {
+        let mut shared = lock_mutex(&self.0);
+        shared.queue = None;
+        shared.wake_worker();
+    }
+
+    /// Waits for the outstanding requests and then for the worker to be dropped. Returns the index at
+    /// which the queue would continue, or `None` if either side abandoned it.
+    pub async fn drain_queue(&self) -> Option<u16> {
+        poll_fn(|context| {
+            let mut shared = lock_mutex(&self.0);
+            if shared.worker_waker.is_none() {
+                return Poll::Ready(shared.next_available);
+            }
+            shared.queue.iter_mut().for_each(Queue::refuse_requests);
+            shared.device_waker = Some(context.waker().clone());
+            shared.wake_worker();
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+impl Drop for QueueHandle {
+    fn drop(&mut self) {
+        self.abort_queue();
+    }
+}
+
+impl QueueWorker {
+    /// `waker` must schedule a turn.
+    pub fn set_waker(&self, waker: Waker) {
+        lock_mutex(&self.0).worker_waker = Some(waker);
+    }
+
+    /// Returns `None` if the queue has stopped. After that or an error, drop the worker.
+    pub fn run_turn<T>(
+        &self,
+        process_queue: impl FnOnce(&mut Queue) -> Result<T, QueueError>,
+    ) -> Result<Option<T>, QueueError> {
+        let shared = &mut *lock_mutex(&self.0);
+        let Some(queue) = &mut shared.queue else { return Ok(None) };
+        match process_queue(queue) {
+            Ok(_) if shared.device_waker.is_some() && queue.is_drained() => {
+                shared.next_available = shared.queue.take().map(Queue::close_queue);
+                Ok(None)
+            }
+            Ok(output) => Ok(Some(output)),
+            Err(error) => {
+                let queue = shared.queue.take().expect("the queue has just run");
+                let (next_available, error) = queue.fail_queue(error);
+                shared.next_available = Some(next_available);
+                Err(error)
+            }
+        }
+    }
+}
+
+impl Drop for QueueWorker {
+    fn drop(&mut self) {
+        let mut shared = lock_mutex(&self.0);
+        (shared.queue, shared.worker_waker) = (None, None);
+        shared.device_waker.take().into_iter().for_each(Waker::wake);
+    }
+}

@@ -1,0 +1,179 @@
+//! The control connections of one vhost-user-blk export. Each queue that they start becomes a client
+//! of the data path, like an NBD connection.
+
+use std::io;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use pipevol_api::ExportSpec;
+use pipevol_frontend::vhost_user::{self, Device, MAX_QUEUE_COUNT, MessageReader, ProtocolError};
+use pipevol_protocol::View;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::io::Interest;
+use tokio::net::UnixStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tracing::Instrument;
+
+use super::export::{ClientTransport, NegotiatedClient};
+
+/// QEMU before 8.0 handles an announcement even while it waits for a reply, and then confuses the
+/// two replies. An announcement therefore waits until the connection has been idle for this long.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(500);
+/// How long a new queue waits for a stopped one to release its permit.
+const QUEUE_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const PREDECESSOR_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Dropping it closes every connection.
+pub struct VhostServer {
+    export: ExportHandle,
+    volume_size_bytes: watch::Sender<u64>,
+    /// Bounded by the queue permits.
+    started_queues: mpsc::UnboundedReceiver<NegotiatedClient>,
+    connections: JoinSet<()>,
+    sockets: Vec<Weak<UnixStream>>,
+}
+
+/// What the connections of one export share.
+#[derive(Clone)]
+struct ExportHandle {
+    spec: ExportSpec,
+    volume_size_bytes: watch::Receiver<u64>,
+    queue_permits: Arc<Semaphore>,
+    started_queues: mpsc::UnboundedSender<NegotiatedClient>,
+}
+
+impl VhostServer {
+    pub fn new(spec: ExportSpec) -> Self {
+        let (volume_size_bytes, size_receiver) = watch::channel(0);
+        let (queue_sender, started_queues) = mpsc::unbounded_channel();
+        let export = ExportHandle {
+            spec,
+            volume_size_bytes: size_receiver,
+            queue_permits: Arc::new(Semaphore::new(MAX_QUEUE_COUNT)),
+            started_queues: queue_sender,
+        };
+        let (connections, sockets) = Default::default();
+        Self { export, volume_size_bytes, started_queues, connections, sockets }
+    }
+
+    pub fn set_volume_size(&self, size_bytes: u64) {
+        self.volume_size_bytes
+            .send_if_modified(|current| std::mem::replace(current, size_bytes) != size_bytes);
+    }
+
+    pub fn poll_started_queue(&mut self, context: &mut Context<'_>) -> Poll<NegotiatedClient> {
+        while let Poll::Ready(Some(_)) = self.connections.poll_join_next(context) {}
+        self.started_queues.poll_recv(context).map(|queue| queue.expect("the server has a sender"))
+    }
+
+    pub fn add_connection(&mut self, socket: UnixStream, permit: OwnedSemaphorePermit) {
+        self.sockets.retain(|socket| socket.strong_count() > 0);
+        let mut predecessors = self.sockets.clone();
+        predecessors.retain(|socket| socket.upgrade().is_some_and(|socket| is_closed(&socket)));
+        let socket = Arc::new(socket);
+        self.sockets.push(Arc::downgrade(&socket));
+        let mut export = self.export.clone();
+        let device = Device::new(vhost_user::Export {
+            size_bytes: export.get_size(),
+            name: export.spec.name.clone(),
+            is_read_only: export.spec.view != View::Head,
+        });
+        let connection = Connection { device, socket, export, _permit: permit };
+        self.connections.spawn(connection.run(predecessors).in_current_span());
+    }
+}
+
+impl ExportHandle {
+    fn get_size(&mut self) -> u64 {
+        self.spec.snapshot_size_bytes.unwrap_or(*self.volume_size_bytes.borrow_and_update())
+    }
+}
+
+struct Connection {
+    /// Dropped before `socket`, so that a client that sees the close can reuse its memory.
+    device: Device,
+    socket: Arc<UnixStream>,
+    export: ExportHandle,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Connection {
+    /// `predecessors` are the connections that their clients had closed when this one was accepted.
+    /// This one may resubmit their writes, and the originals must not be sequenced after that.
+    async fn run(mut self, predecessors: Vec<Weak<UnixStream>>) {
+        while predecessors.iter().any(|socket| socket.strong_count() > 0) {
+            sleep(PREDECESSOR_POLL_INTERVAL).await;
+        }
+        if let Err(error) = self.serve_client().await
+            && !is_closed(&self.socket)
+        {
+            tracing::warn!(%error, "closing a vhost-user connection");
+        }
+        self.device.abort_queues().await;
+    }
+
+    async fn serve_client(&mut self) -> Result<(), ProtocolError> {
+        let mut reader = MessageReader::default();
+        loop {
+            let message = tokio::select! {
+                message = read_socket(&self.socket, || reader.receive_message(&self.socket)) => message?,
+                Ok(()) = self.export.volume_size_bytes.changed() => {
+                    self.device.set_size(self.export.get_size());
+                    continue;
+                }
+                () = sleep(ANNOUNCEMENT_DELAY), if self.device.needs_size_announcement() => {
+                    self.device.announce_size()?;
+                    continue;
+                }
+            };
+            let reply = tokio::select! {
+                biased;
+                reply = self.device.handle_message(message) => reply?,
+                result = wait_for_close(&self.socket) => return Ok(result?),
+            };
+            self.start_queues().await?;
+            reply.iter().try_for_each(|reply| reply.send_to_socket(&self.socket))?;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn start_queues(&mut self) -> Result<(), ProtocolError> {
+        for queue in self.device.start_queues()? {
+            let permit = self.export.queue_permits.clone().acquire_owned();
+            let Ok(Ok(permit)) = timeout(QUEUE_PERMIT_TIMEOUT, permit).await else {
+                let message = format!("the export already runs {MAX_QUEUE_COUNT} queues");
+                return Err(io::Error::other(message).into());
+            };
+            let (export, transport) =
+                (self.export.spec.clone(), ClientTransport::VhostQueue(queue));
+            // Without a receiver, this task is about to be aborted.
+            let _ = self.export.started_queues.send(NegotiatedClient { export, transport, permit });
+        }
+        Ok(())
+    }
+}
+
+/// Calls `read` before it waits, because `wait_for_close` consumes readiness without reading.
+async fn read_socket<T>(
+    socket: &UnixStream,
+    mut read: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    match read() {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+        result => return result,
+    }
+    socket.async_io(Interest::READABLE, read).await
+}
+
+async fn wait_for_close(socket: &UnixStream) -> io::Result<()> {
+    let check_closed = || is_closed(socket).then_some(()).ok_or(io::ErrorKind::WouldBlock.into());
+    read_socket(socket, check_closed).await
+}
+
+/// Whether the client has closed the connection, even if unread messages remain.
+fn is_closed(socket: &UnixStream) -> bool {
+    poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
+}
