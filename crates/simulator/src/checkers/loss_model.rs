@@ -131,10 +131,13 @@ impl LossModel {
         observations.list_members(volume).iter().copied().filter(is_durable).collect()
     }
 
-    /// Whether a controller has confirmed each member since its last fault.
+    /// Whether a controller has confirmed each member since its last fault. Damage does not
+    /// always make it open the store again.
     pub fn are_members_confirmed(&self, observations: &Observations, volume: VolumeId) -> bool {
         observations.list_members(volume).iter().all(|disk| {
-            self.get_disk(*disk).has_damaged_metadata
+            let record = self.get_disk(*disk);
+            record.has_damaged_metadata
+                || record.has_damaged_data
                 || observations
                     .iter_shards(volume)
                     .all(|key| self.get_loss(*disk, key) == Loss::None)

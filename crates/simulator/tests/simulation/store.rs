@@ -4,7 +4,7 @@ use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
 use pipevol_manager::rules::{Records, SnapshotAction, VolumeAction, prepare_restored_records};
 use pipevol_protocol::{OperationError, View, VolumeEventKind, VolumeId};
-use pipevol_store::disk::FileKind;
+use pipevol_store::disk::{FileInfo, FileKind};
 
 use crate::support::*;
 
@@ -79,6 +79,16 @@ fn store_opens_whole_after_a_fault_during_maintenance_and_again_during_recovery(
     Ok(())
 }
 
+/// A single flip could hit a page that the store no longer uses.
+fn damage_every_page(cluster: &mut Cluster, info: FileInfo, mut damage: Damage) {
+    for _ in 0..info.size_bytes.div_ceil(BLOCK_BYTES) {
+        cluster.damage_file(REPLICAS[0], FIRST_SHARD, info.file, damage);
+        if let Damage::FlipBit { bit_offset } = &mut damage {
+            *bit_offset += 8 * BLOCK_BYTES;
+        }
+    }
+}
+
 #[test]
 fn damaged_file_is_detected_served_from_a_peer_and_repaired() -> CheckResult {
     let damages =
@@ -95,7 +105,7 @@ fn damaged_file_is_detected_served_from_a_peer_and_repaired() -> CheckResult {
             files.retain(|info| info.file.kind == kind);
             assert!(!files.is_empty(), "the store has no {kind:?} file");
             for info in files {
-                simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, info.file, damage);
+                damage_every_page(&mut simulation.cluster, info, damage);
             }
             simulation.check_recovery()?;
             let repairs = [VolumeEventKind::CorruptionRepaired, VolumeEventKind::ReplicaJoined];
