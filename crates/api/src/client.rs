@@ -196,6 +196,14 @@ impl Client {
         Ok(self.send_request(Method::GET, "backup", configure).await?.body)
     }
 
+    /// For a client with a node's credential: whether that node was removed from the cluster.
+    pub async fn is_credential_revoked(&self) -> bool {
+        // The heartbeat belongs to no registration, so it changes nothing.
+        let result =
+            self.send_json::<()>(Method::POST, "agent/heartbeat", &Heartbeat::default()).await;
+        result.is_err_and(|error| error.code == ErrorCode::Unauthenticated)
+    }
+
     async fn list_pages<T: DeserializeOwned>(&self, path: &str) -> Result<Vec<T>, ApiError> {
         let mut items = Vec::new();
         let mut query = PageQuery::default();

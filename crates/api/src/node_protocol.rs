@@ -30,7 +30,7 @@ pub struct Registration {
     pub core_count: usize,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub incarnation: u64,
     /// Increases with each heartbeat, so that the manager can ignore a delayed one.

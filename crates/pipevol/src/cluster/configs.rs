@@ -45,7 +45,10 @@ impl LocalCluster {
 
     /// The path depends on no environment variable, since an export must keep its URI.
     pub(super) fn get_socket_root(&self) -> PathBuf {
+        // QEMU decodes a URI's query before it splits it, so it rejects an escaped `&` or `%`.
+        let needs_no_escape = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._-".contains(byte);
         Some(self.directory.join("sockets"))
+            .filter(|path| path.as_os_str().as_encoded_bytes().iter().all(needs_no_escape))
             .filter(|path| path.as_os_str().len() <= MAX_SOCKET_ROOT_BYTES)
             .unwrap_or_else(|| format!("/tmp/pipevol-{}", self.definition.id).into())
     }

@@ -3,7 +3,7 @@
 //! ```text
 //! DIR/cluster.toml    options, ports and credentials
 //! DIR/client.toml     for `--config`
-//! DIR/sockets/        the Unix sockets of exports, unless that path is too long
+//! DIR/sockets/        the Unix sockets of exports, unless that path is too long or needs escapes
 //! DIR/nodes/NAME/     config.toml (generated at each start), credential.toml, pid.toml, log, data/
 //! ```
 

@@ -67,7 +67,8 @@ impl LocalCluster {
 
     pub(super) fn wait_for_free_port(&self, node: &Node) -> Result<()> {
         let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
-        while is_listening(node) {
+        // A listener whose backlog is full lets the connection time out.
+        while !connect_to_node(node).is_err_and(|error| error.kind() != io::ErrorKind::TimedOut) {
             ensure!(
                 Instant::now() < deadline,
                 "another process listens on {}, the address of {}; stop that process, or change \
@@ -82,7 +83,12 @@ impl LocalCluster {
     }
 
     pub(super) fn wait_for_listener(&self, node: &Node, process: &Process) -> Result<()> {
-        self.wait_for_node(node, process, "accept connections", || Ok(is_listening(node)))
+        self.wait_for_node(
+            node,
+            process,
+            "accept connections",
+            || Ok(connect_to_node(node).is_ok()),
+        )
     }
 
     /// An error of `is_ready` counts as not ready, since a leader election causes one.
@@ -111,14 +117,12 @@ impl LocalCluster {
         }
     }
 
-    /// A valid node credential authenticates, and then lacks the permission for this request.
     fn is_removed(&self, node: &Node) -> Result<bool> {
         if node.role == NodeRole::Manager {
             return Ok(false);
         }
         let client = Client::new(&load_config(&self.get_credential_path(&node.name))?)?;
-        Ok(block_on(client.get_status())
-            .is_err_and(|error| error.code == ErrorCode::Unauthenticated))
+        Ok(block_on(client.is_credential_revoked()))
     }
 
     fn describe_failure(&self, node: &Node, failure: &str) -> Error {
@@ -129,6 +133,6 @@ impl LocalCluster {
     }
 }
 
-fn is_listening(node: &Node) -> bool {
-    TcpStream::connect_timeout(&node.address, Duration::from_secs(1)).is_ok()
+fn connect_to_node(node: &Node) -> io::Result<TcpStream> {
+    TcpStream::connect_timeout(&node.address, Duration::from_secs(1))
 }

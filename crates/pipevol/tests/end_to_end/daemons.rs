@@ -3,6 +3,7 @@
 use std::fs;
 
 use pipevol::cluster::reserve_ports;
+use pipevol_api::NodeRole;
 
 use crate::harness::*;
 
@@ -16,7 +17,11 @@ fn second_daemon_on_a_data_directory_is_refused() {
         let config = config.replace(&node.address.to_string(), &ports[0].address.to_string());
         let mut command = cluster.build_command(&format!("{} --config second.toml", node.role));
         fs::write(&path, &config).unwrap();
-        command.expect_failure("another");
+        command.expect_failure(if node.role == NodeRole::Replica {
+            "is locked"
+        } else {
+            "is in use"
+        });
         fs::write(&path, format!("\nlisten_adress = 1\n{config}")).unwrap();
         command.expect_failure("line 2: unknown field `listen_adress`");
     }

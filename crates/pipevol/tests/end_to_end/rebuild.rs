@@ -172,7 +172,7 @@ fn rebuild_includes_snapshots_reverts_trims_and_growth() {
 fn rebuilds_of_a_hundred_replicas_are_admitted_gradually() {
     const VOLUME_COUNT: usize = 100;
     let cluster = TestCluster::start();
-    for index in 0..VOLUME_COUNT {
+    let create_volume = |index| {
         let request = CreateVolumeRequest {
             name: format!("volume-{index}"),
             size_bytes: 500 << 30,
@@ -180,7 +180,12 @@ fn rebuilds_of_a_hundred_replicas_are_admitted_gradually() {
             ..CreateVolumeRequest::default()
         };
         block_on(cluster.client.create_volume(&request)).unwrap();
-    }
+    };
+    std::thread::scope(|scope| {
+        for first_index in 0..10 {
+            scope.spawn(move || (first_index..VOLUME_COUNT).step_by(10).for_each(create_volume));
+        }
+    });
     let count_replicas = |state| {
         let volumes = block_on(cluster.client.list_volumes()).unwrap();
         let replicas = volumes.iter().flat_map(|volume| &volume.replicas);

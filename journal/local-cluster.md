@@ -1,0 +1,52 @@
+# The local cluster and the end-to-end tests
+
+## Problem
+
+`up`, `bench`, `soak` and the tests all start nodes as processes, kill and pause them, and run several
+clusters at once, without root. Scripts kill a node by pid and run `up --detach` straight away.
+
+## Decisions
+
+**State lives in the directory.** A supervisor daemon would be one more process that can be killed.
+Each node's config is generated at every start from `cluster.toml`. Writing the configs once would
+let users edit them, but a copied directory would then run on the data of the original. Edits go in
+`[options.overrides]` instead.
+
+**A process is its pid, start time and boot id.** A pid alone is reused, and `kill(pid, 0)` succeeds
+on a zombie, which lasts forever in a container without an init. Two more states matter:
+
+- The main thread is a zombie while other threads still hold the locks and ports. A process has
+  exited only when it is a zombie with one thread.
+- Just after `kill -9`, the process still looks alive. `up` checks for a pending SIGKILL and for the
+  kernel's exiting flag, waits for the exit, and starts the node.
+
+**Ports are random, and outside the ephemeral range.** Binding port 0 gives an ephemeral port, which
+any outgoing connection can take while the node is stopped. Choosing a port, closing it and starting
+the daemon leaves a window for another cluster. A reservation closes it: bind without `SO_REUSEADDR`,
+then set the option and never listen. Other reservations fail, and the daemon's listener succeeds.
+Once `up` has exited, a new cluster can still draw the port of a stopped node (25 pairs in 25,000
+ports for two default clusters); `up` then names the port and the file to edit.
+
+**Network faults use a proxy for each node.** Network namespaces and packet filters need root. A node
+advertises its proxy's address, so the daemons need no test code. Every connection comes from
+127.0.0.1, but a test must cut one controller and not the other. The options were a source address for
+each node (a product feature only for tests), a proxy for each pair (the manager hands out one
+address), or a lookup of the socket's owner in `/proc/net/tcp` and `/proc/PID/fd`. We use the lookup.
+A cut holds the bytes and delivers them after the heal, as TCP retransmission does, so delayed
+commits do arrive late. One difference from a real cut remains: `connect` succeeds.
+
+**A temporary cluster's nodes stop when their stdin closes.** `PR_SET_PDEATHSIG` fires when the parent
+*thread* exits, and tests restart nodes from any thread.
+
+**A closed stdout is ignored.** Restoring the default action of SIGPIPE would also end the process
+silently on a vectored write to a closed socket. The `anstream` print macros ignore only that error.
+
+## What the tests found
+
+- QEMU 10 refused a correctly escaped URI whose socket path contained `&` and `%` ("No valid URL
+  specified"), while libnbd accepted it. We had assumed that escaping was enough. A data directory that
+  would need escapes now keeps its sockets in `/tmp`, as a long one does.
+- The check for a port in use polled with `connect`. Against a listener that never accepts, the polls
+  filled its backlog, the next one timed out, and the port counted as free.
+- `up` waited a minute for a removed node to register. We had assumed that any request with its
+  credential would be refused as unauthenticated, but only the node routes know about revocation.
