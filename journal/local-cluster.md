@@ -50,3 +50,10 @@ silently on a vectored write to a closed socket. The `anstream` print macros ign
   filled its backlog, the next one timed out, and the port counted as free.
 - `up` waited a minute for a removed node to register. We had assumed that any request with its
   credential would be refused as unauthenticated, but only the node routes know about revocation.
+- With 100 idle volumes, a restarted node never became healthy: each replica joined and was evicted as
+  slow a second later. A store reports only changes of its position, and a rebuild without writes
+  changes none. Every test that wrote during the outage had passed.
+- A wrong guess: `qemu-img compare` against a 500 GiB qcow2 image seemed to hang on block status. It
+  sends one request for each 32 MiB of that format, so 16,000 in sequence. The test uses a raw image.
+- Fault injection decides on an error when an operation is submitted, so a test cannot make one chosen
+  sync fail. On real processes the last replica gets random errors under a checked load instead.

@@ -54,7 +54,7 @@ impl LocalCluster {
         }
         let results = [NodeRole::Controller, NodeRole::Replica, NodeRole::Manager]
             .map(|role| self.stop_nodes(&self.list_node_names(role)));
-        self.remove_sockets();
+        self.remove_external_sockets();
         results.into_iter().collect()
     }
 
@@ -117,9 +117,12 @@ impl LocalCluster {
         Ok(())
     }
 
-    pub(super) fn remove_sockets(&self) {
-        // The directory may be absent, and a controller replaces a leftover socket.
-        let _ = fs::remove_dir_all(self.get_socket_root());
+    pub(super) fn remove_external_sockets(&self) {
+        let root = self.get_socket_root();
+        if root.parent() != Some(&self.directory) {
+            // The directory may be absent, and a controller replaces a leftover socket.
+            let _ = fs::remove_dir_all(root);
+        }
     }
 
     pub(super) fn find_process(&self, name: &str) -> Result<Option<Process>> {

@@ -78,6 +78,11 @@ impl LocalCluster {
         let _lock = lock_directory(directory)?;
         let path = directory.join(DEFINITION_FILE_NAME);
         let earlier: Option<Definition> = path.exists().then(|| load_config(&path)).transpose()?;
+        ensure!(
+            earlier.is_some() || !directory.join(CLIENT_CONFIG_FILE_NAME).exists(),
+            "{} holds the {CLIENT_CONFIG_FILE_NAME} of another cluster; use another --data-dir",
+            directory.display()
+        );
         let earlier_options = earlier.as_ref().map(|definition| definition.options.clone());
         let options = update_options(earlier_options.clone().unwrap_or_default());
         let mut definition = earlier.unwrap_or_else(|| Definition::generate(options.clone()));

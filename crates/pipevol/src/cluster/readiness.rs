@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result, anyhow, ensure};
-use pipevol_api::{Client, ErrorCode, NodeInfo, NodeRole, NodeState, load_config};
+use pipevol_api::{Client, NodeInfo, NodeRole, NodeState, load_config};
 
 use super::process::{POLL_INTERVAL, Process};
 use super::{DEFINITION_FILE_NAME, LocalCluster, Node};

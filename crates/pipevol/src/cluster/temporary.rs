@@ -53,6 +53,6 @@ impl Drop for TemporaryCluster {
         if let Err(error) = self.cluster.kill_all_nodes() {
             anstream::eprintln!("cannot stop the temporary cluster: {error:#}");
         }
-        self.cluster.remove_sockets();
+        self.cluster.remove_external_sockets();
     }
 }

@@ -68,14 +68,24 @@ pub struct DownArguments {
 pub fn run_up(arguments: UpArguments, context: &Context) -> Result<()> {
     let directory = context.select_data_dir(arguments.data_dir.as_deref())?;
     let creates_demo = !LocalCluster::exists(&directory) && arguments.only.is_none();
-    let cluster = LocalCluster::configure(&directory, current_exe()?, |earlier| ClusterOptions {
-        replica_count: arguments.nodes.unwrap_or(earlier.replica_count),
-        controller_count: arguments.controllers.unwrap_or(earlier.controller_count),
-        manager_count: arguments.managers.unwrap_or(earlier.manager_count),
-        etcd_endpoints: arguments.etcd.unwrap_or(earlier.etcd_endpoints),
-        has_fault_injection: arguments.fault_injection || earlier.has_fault_injection,
-        ..earlier
+    let mut enables_faults = false;
+    let cluster = LocalCluster::configure(&directory, current_exe()?, |earlier| {
+        enables_faults = arguments.fault_injection && !earlier.has_fault_injection;
+        ClusterOptions {
+            replica_count: arguments.nodes.unwrap_or(earlier.replica_count),
+            controller_count: arguments.controllers.unwrap_or(earlier.controller_count),
+            manager_count: arguments.managers.unwrap_or(earlier.manager_count),
+            etcd_endpoints: arguments.etcd.unwrap_or(earlier.etcd_endpoints),
+            has_fault_injection: arguments.fault_injection || earlier.has_fault_injection,
+            ..earlier
+        }
     })?;
+    let replicas = cluster.list_node_names(NodeRole::Replica);
+    if enables_faults && replicas.iter().any(|name| cluster.get_pid(name).is_some()) {
+        eprintln!(
+            "Running nodes get --fault-injection only after `pipevol down` and `pipevol up`."
+        );
+    }
     let list_all_names = || cluster.list_nodes().iter().map(|node| node.name.clone()).collect();
     let names = arguments.only.unwrap_or_else(list_all_names);
     names.iter().try_for_each(|name| cluster.get_node(name).map(drop))?;

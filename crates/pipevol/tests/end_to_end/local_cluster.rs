@@ -171,6 +171,9 @@ fn startup_failures_name_their_cause() {
     home.build_command("down").expect_failure("holds no local cluster");
     home.build_command("up --detach --managers 3").expect_failure("--etcd");
     home.build_command("up --detach --nodes 0").expect_failure("1 to 1000 replica nodes");
+    File::create(home.data_dir.join("client.toml")).unwrap();
+    home.build_command("up --detach").expect_failure("client.toml of another cluster");
+    fs::remove_file(home.data_dir.join("client.toml")).unwrap();
     home.run_command("up --detach --nodes 2");
     home.build_command("fault set replica-1 --latency 1ms").expect_failure("--fault-injection");
     home.build_command("up --detach --nodes 1").expect_failure("cannot shrink");

@@ -58,12 +58,12 @@ fn block_status_lists_only_the_written_ranges() {
     let snapshot_uri = cluster.run_command("snapshot attach db@before");
     assert_eq!(list_data_extents(&snapshot_uri), [[MIB, 5 * MIB], [400 << 30, 4096]]);
 
-    let image = cluster.get_directory().join("db.qcow2");
-    build_command("qemu-img", "convert -f raw -O qcow2")
+    let image = cluster.get_directory().join("db.raw");
+    build_command("qemu-img", "convert -f raw -O raw")
         .arg(&volume.uri)
         .arg(&image)
         .expect_success();
-    build_command("qemu-img", "compare -f raw -F qcow2")
+    build_command("qemu-img", "compare -f raw -F raw")
         .arg(&volume.uri)
         .arg(&image)
         .expect_success();
