@@ -34,7 +34,7 @@ class TemporaryCluster:
         with contextlib.ExitStack() as cleanup:
             self.directory = create_temporary_directory(cleanup, self._parent_directory)
             self.config_path = self.directory / "client.toml"
-            witness_directory = create_temporary_directory(cleanup, "/dev/shm")
+            self.witness_directory = create_temporary_directory(cleanup, "/dev/shm")
             if self._log_directory:
                 cleanup.callback(self.copy_logs, self._log_directory)
             cleanup.callback(lambda: self.kill_nodes(*self.list_node_names()))
@@ -42,7 +42,8 @@ class TemporaryCluster:
             self._run_up(*self._up_arguments, "--only", "replica-1")
             self.kill_nodes("replica-1")
             shutil.rmtree(self.get_data_directory("replica-1"))
-            self.apply_settings({"replica.witness_dir": str(witness_directory), **self._settings})
+            witness_setting = {"replica.witness_dir": str(self.witness_directory)}
+            self.apply_settings(witness_setting | self._settings)
             self.start_nodes()
             self._cleanup = cleanup.pop_all()
         return self
@@ -128,6 +129,10 @@ class TemporaryCluster:
     def kill_nodes(self, *names):
         self.signal_nodes(signal.SIGKILL, *names)
         wait_until(lambda: not any(map(self.get_pid, names)), "killed nodes exit", interval_s=0.01)
+
+    def stop_nodes(self, *names):
+        self.signal_nodes(signal.SIGTERM, *names)
+        wait_until(lambda: not any(map(self.get_pid, names)), "stopped nodes exit")
 
     def copy_logs(self, output_directory):
         Path(output_directory).mkdir(parents=True, exist_ok=True)

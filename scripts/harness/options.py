@@ -26,6 +26,12 @@ def parse_duration(text):
     return float(match[1]) * {"us": 1e-6, "ms": 1e-3, "s": 1, "m": 60}[match[2] or "s"]
 
 
+def parse_count(text):
+    if not text.isdecimal() or int(text) == 0:
+        raise argparse.ArgumentTypeError(f"invalid count {text!r}: expected a positive integer")
+    return int(text)
+
+
 def parse_setting(text):
     """Parses ROLE.KEY=VALUE into a pair. A VALUE that is not valid TOML is a string."""
     match = re.fullmatch(r"((?:manager|controller|replica)(?:-\d+)?(?:\.\w+)+)=(.+)", text)
@@ -41,6 +47,11 @@ def parse_binary_path(text):
     if not Path(text).is_file():
         raise argparse.ArgumentTypeError(f"{text} is not a file; run `cargo build --release`")
     return Path(text).resolve()
+
+
+def add_option(parser, flag, parse_value, default, description):
+    description += "" if default is None else f" ({default})"
+    parser.add_argument(flag, type=parse_value, default=default, help=description)
 
 
 def add_cluster_options(parser):

@@ -30,6 +30,14 @@ def report_progress(message):
     print(f"[{time.strftime('%H:%M:%S')}] {message}", file=sys.stderr, flush=True)
 
 
+def format_number(value):
+    return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"
+
+
+def format_metrics(metrics):
+    return " ".join(f"{key}={format_number(value)}" for key, value in metrics.items())
+
+
 def format_table(header, rows):
     def format_row(row):
         cells = (" ".join(str(cell).split()).replace("|", "\\|") for cell in row)

@@ -42,14 +42,18 @@ def read_counters(path):
     }
 
 
-def read_process_usage(pid):
+def read_cpu_seconds(pid):
     fields = read_stat_fields(pid)
+    return (int(fields[14]) + int(fields[15])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_process_usage(pid):
     counters = read_counters(f"/proc/{pid}/status")
     # The file exists only in kernels with I/O accounting.
     with contextlib.suppress(FileNotFoundError):
         counters |= read_counters(f"/proc/{pid}/io")
     return ProcessUsage(
-        cpu_s=(int(fields[14]) + int(fields[15])) / os.sysconf("SC_CLK_TCK"),
+        cpu_s=read_cpu_seconds(pid),
         resident_bytes=counters.get("VmRSS", 0),
         peak_resident_bytes=counters.get("VmHWM", 0),
         anonymous_bytes=counters.get("RssAnon", 0),

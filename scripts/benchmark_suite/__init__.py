@@ -1,0 +1,1 @@
+"""The modules of scripts/benchmark. catalog.py lists the cases."""

@@ -1,0 +1,1 @@
+"""The modules of scripts/fleet-test. phases.py holds the scenario."""
