@@ -12,12 +12,17 @@ use pipevol_store::memory_disk::MemoryDisk;
 use pipevol_store::{FreeSpaceStrategy, IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
 
 const KEY: ShardKey = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
 const BATCH_LENGTH: u64 = 64;
 /// The virtual time between two batches, for 200,000 requests per second.
 const BATCH_INTERVAL: Duration = Duration::from_micros(5 * BATCH_LENGTH);
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
+
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
 
 #[derive(Default)]
 struct Totals {
@@ -41,9 +46,9 @@ struct Bench {
 
 impl Bench {
     fn time_calls<T>(&mut self, calls: impl FnOnce(&mut Store, Instant) -> T) -> T {
-        let start = Instant::now();
+        let start = get_thread_cpu_time();
         let output = calls(&mut self.store, self.now);
-        let (elapsed, totals) = (start.elapsed(), &mut self.totals);
+        let (elapsed, totals) = (get_thread_cpu_time() - start, &mut self.totals);
         totals.store_time += elapsed;
         totals.call_count += 1;
         totals.slow_call_count += u64::from(elapsed > Duration::from_micros(200));
@@ -196,6 +201,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     {
         if phase == "burst" {
             bench.wait_until_idle();
+            bench.print_totals("idle", block_count, block_count);
         }
         for _ in 0..write_count / BATCH_LENGTH {
             let blocks = (0..BATCH_LENGTH).map(|_| choose_block(&mut random, block_count));

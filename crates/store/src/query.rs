@@ -219,7 +219,7 @@ impl Cut {
         range: Range<Block>,
         policy: CachePolicy,
     ) -> Result<Window> {
-        self.context.scheduler.charge_work(0).await;
+        self.context.scheduler.wait_for_slice().await;
         let mut window = self.read_window(range, policy).await?;
         self.visibility.retain_canonical(&mut window.entries, 0, &mut window.garbage);
         self.context.scheduler.charge_work(window.estimate_cost_ns()).await;

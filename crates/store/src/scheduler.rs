@@ -107,8 +107,17 @@ impl Scheduler {
 
     /// Accounts for work that was just done, and waits for the next slice if this one is used up.
     pub fn charge_work(&self, estimated_ns: usize) -> impl Future<Output = ()> {
+        self.record_work(estimated_ns);
+        self.wait_for_slice()
+    }
+
+    pub fn record_work(&self, estimated_ns: usize) {
         let state = &mut *self.0.borrow_mut();
         state.remaining_ns = state.remaining_ns.saturating_sub(estimated_ns);
+    }
+
+    /// Each future of a [`join_all`] starts with this, or all would take a step in a spent slice.
+    pub fn wait_for_slice(&self) -> impl Future<Output = ()> {
         poll_fn(|_| {
             let state = &mut *self.0.borrow_mut();
             if state.remaining_ns > 0 {

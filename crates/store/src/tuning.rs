@@ -12,8 +12,8 @@ pub enum FreeSpaceStrategy {
     /// Empties segments under load, which lengthens the runs. Off by default, because it copies
     /// several blocks for each one written. Use it where small writes are far dearer than reads.
     Compact,
-    /// Fills holes under load and empties sparse segments when idle, so that a burst finds long
-    /// runs. Off by default, because it gains nothing under sustained load. Use it for bursts.
+    /// Fills holes under load and empties sparse segments when idle, so that it punches fewer
+    /// holes. Off by default, because it gains nothing under load. Use it where holes are costly.
     Adaptive,
 }
 
@@ -66,9 +66,9 @@ impl Default for StoreTuning {
             page_entries: crate::index::page::MAX_PAGE_ENTRIES,
             partition_pages: 252,
             delta_divisor: 9,
-            window_pages: 16,
+            window_pages: 12,
             sweep_partitions: 64,
-            slice_ns: 100_000,
+            slice_ns: 80_000,
             sync_blocks: 8192,
             sync_delay: Duration::from_secs(1),
             review_interval: Duration::from_secs(2),

@@ -12,7 +12,7 @@ use crate::index::window::Layers;
 use crate::index::{Partition, StampedRange};
 use crate::slot::Slot;
 
-const STAMP_CHUNK_LENGTH: usize = 2048;
+const STAMP_CHUNK_LENGTH: usize = 1024;
 /// Trimmed blocks force a merge with the base once they are this fraction of it.
 const ZERO_DIVISOR: u64 = 64;
 
@@ -28,6 +28,7 @@ struct Incoming {
 impl Checkpoint<'_> {
     /// Returns the partitions that replace `partition`.
     pub(super) async fn merge_partition(&self, partition: &Partition) -> Result<Vec<Partition>> {
+        self.context.scheduler.wait_for_slice().await;
         let incoming = self.summarize_incoming(partition).await;
         let needs_sweep = self.needs_sweep(partition, &incoming);
         let partition = Partition { needs_sweep, ..partition.clone() };
@@ -65,7 +66,7 @@ impl Checkpoint<'_> {
                         .push(StampedRange { range: entry.block..entry.block + 1, stamp });
                     incoming.zero_count += u64::from(entry.is_zero());
                 });
-                500 + 8 * memtable.get_range_count() + 40 * (incoming.stamps.len() - initial_count)
+                500 + 8 * memtable.get_range_count() + 60 * (incoming.stamps.len() - initial_count)
             };
             self.context.scheduler.charge_work(cost_ns).await;
         }
@@ -200,10 +201,10 @@ impl Checkpoint<'_> {
             self.usage.borrow_mut().free_slots(&window.garbage.slots);
             context.slots.borrow_mut().deleted_count += window.garbage.deleted_count;
             range.start = window.end;
-            let next_slice = context.scheduler.charge_work(window.estimate_cost_ns());
+            context.scheduler.record_work(window.estimate_cost_ns());
             drop(window);
             writer.flush_if_full().await?;
-            next_slice.await;
+            context.scheduler.wait_for_slice().await;
         }
         builder.finish_pages(writer);
         self.apply_stamps(&mut builder.pages, stamps).await;

@@ -80,6 +80,7 @@ impl UsageDraft {
 impl SegmentDraft {
     async fn write_bitmap(&mut self, context: &Context) -> Result<()> {
         let Self { usage, added, freed, .. } = std::mem::take(self);
+        context.scheduler.wait_for_slice().await;
         let mut used = read_bitmap(context, &usage).await?;
         used.insert_all(&added);
         for offsets in freed.chunks(16_384) {

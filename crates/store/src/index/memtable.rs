@@ -2,7 +2,7 @@
 //! by remembering its lengths.
 
 use std::cell::{Ref, RefCell};
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::rc::Rc;
 
 use pipevol_protocol::{Generation, Sequence};
@@ -143,18 +143,18 @@ impl Memtable {
         mut limit: usize,
         mut visitor: impl FnMut(u32, &Record),
     ) -> Block {
-        let outcome = self.latest.visit_range(range, |index| {
+        // Listing the indexes first lets the cache misses on their records overlap.
+        for index in self.latest.list_values(range, limit + 2) {
             let record = &self.records[index];
             if range.contains(&record.entry.block) {
                 if limit == 0 {
-                    return ControlFlow::Break(record.entry.block);
+                    return record.entry.block;
                 }
                 limit -= 1;
                 visitor(index, record);
             }
-            ControlFlow::Continue(())
-        });
-        outcome.break_value().unwrap_or(range.end)
+        }
+        range.end
     }
 }
 

@@ -33,6 +33,16 @@ pub fn intersect_ranges(first: &Range<Block>, second: &Range<Block>) -> Range<Bl
     first.start.max(second.start)..first.end.min(second.end)
 }
 
+/// `items.partition_point(predicate)`, trying `guess` first. In dense data the guess is right,
+/// which spares the cache misses of a search.
+fn find_partition_point<T>(items: &[T], guess: usize, predicate: impl Fn(&T) -> bool) -> usize {
+    let (before, after) = items.split_at(guess.min(items.len()));
+    if before.last().is_none_or(&predicate) && !after.first().is_some_and(&predicate) {
+        return before.len();
+    }
+    items.partition_point(predicate)
+}
+
 /// No block in `range` has a change above `stamp` in the layer that this value came from.
 #[derive(Clone, Debug)]
 pub struct StampedRange {

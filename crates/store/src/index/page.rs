@@ -6,8 +6,8 @@ use pipevol_protocol::{BLOCK_SIZE, Checksum, Generation};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::Block;
 use super::entry::{Entry, Location};
+use super::{Block, find_partition_point};
 use crate::Result;
 use crate::envelope::{OVERHEAD_BYTES, Structure};
 use crate::slot::Slot;
@@ -69,11 +69,9 @@ pub fn decode_page(payload: &[u8], range: Range<Block>) -> Result<impl Iterator<
         first_block.wrapping_add((u64::from(row.key.get()) >> generation_bits) as Block)
     };
     let find_row = |block: Block| {
-        // In a dense page the row's index is known, which spares the cache misses of a search.
-        let guess = (block.saturating_sub(first_block) as usize).min(rows.len());
-        let is_exact = rows[..guess].last().is_none_or(|row| get_block(row) < block)
-            && rows.get(guess).is_none_or(|row| get_block(row) >= block);
-        if is_exact { guess } else { rows.partition_point(|row| get_block(row) < block) }
+        find_partition_point(rows, block.saturating_sub(first_block) as usize, |row| {
+            get_block(row) < block
+        })
     };
     let rows = rows.get(find_row(range.start)..find_row(range.end)).unwrap_or_default();
     Ok(rows.iter().map(move |row| Entry {

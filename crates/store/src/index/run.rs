@@ -9,7 +9,8 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::object::{ObjectRef, ObjectWriter};
-use super::{BLOCK_LIMIT, Block, StampedRange};
+use super::page::MAX_PAGE_ENTRIES;
+use super::{BLOCK_LIMIT, Block, StampedRange, find_partition_point};
 use crate::Result;
 use crate::envelope::{Structure, start_envelope};
 use crate::slot::Slot;
@@ -101,7 +102,10 @@ impl<'a> Descriptor<'a> {
         if range.len() <= MAX_FILTERED_BLOCKS && !range.clone().any(may_contain) {
             return &[];
         }
-        let start = self.pages.partition_point(|page| page.last_block.get() < range.start);
+        let first_block = self.pages.first().map_or(0, |page| page.first_block.get());
+        let guess = range.start.saturating_sub(first_block) as usize / MAX_PAGE_ENTRIES;
+        let start =
+            find_partition_point(self.pages, guess, |page| page.last_block.get() < range.start);
         let pages = &self.pages[start..];
         &pages[..pages.iter().take_while(|page| page.first_block.get() < range.end).count()]
     }

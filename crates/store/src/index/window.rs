@@ -29,7 +29,7 @@ pub struct Window {
 
 impl Window {
     pub fn estimate_cost_ns(&self) -> usize {
-        1000 + 12 * (self.entries.len() + self.garbage.slots.len())
+        1000 + 15 * self.entries.len() + 60 * self.garbage.slots.len()
     }
 }
 

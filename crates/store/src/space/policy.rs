@@ -1,5 +1,7 @@
 //! Decides when a store grows, which segment it refills, and which ones it empties or releases.
 
+use std::cmp::Reverse;
+
 use super::slots::{Segment, SlotAllocator};
 use crate::{FreeSpaceStrategy, StoreTuning};
 
@@ -46,7 +48,7 @@ impl<'a> SpacePolicy<'a> {
         let find_best = |get_permille: fn(&Segment) -> u32, min_permille| {
             self.iter_segments()
                 .filter(|(number, segment)| segment.is_writable() && !self.slots.is_open(*number))
-                .map(|(number, segment)| (get_permille(segment), std::cmp::Reverse(number)))
+                .map(|(number, segment)| (get_permille(segment), Reverse(number)))
                 .max()
                 .filter(|best| best.0 >= min_permille)
                 .map(|best| best.1.0)
@@ -91,13 +93,19 @@ impl<'a> SpacePolicy<'a> {
         })
     }
 
-    /// The segments that an idle store compacts.
+    /// The segments that an idle store compacts. Their blocks exist twice until the commit.
     pub fn list_idle_victims(&self) -> Vec<usize> {
-        self.list_victims(|segment| {
+        let mut victims = self.list_victims(|segment| {
             self.tuning.free_space_strategy != FreeSpaceStrategy::FillHoles
                 && !segment.is_shared
                 && get_free_permille(segment) >= 250
-        })
+        });
+        let mut copied_count = 0;
+        victims.retain(|number| {
+            copied_count += u64::from(self.slots.segments[*number].get_busy_count());
+            copied_count <= self.tuning.spare_slots
+        });
+        victims
     }
 
     /// The sparsest segments, enough of them to make room for `needed_count` slots.
@@ -112,7 +120,6 @@ impl<'a> SpacePolicy<'a> {
         let mut occupied_count: u64 = occupied.map(|segment| u64::from(segment.length)).sum();
         let mut victims =
             self.list_victims(|segment| is_occupied(segment) && get_free_permille(segment) >= 125);
-        victims.sort_by_key(|number| std::cmp::Reverse(get_free_permille(&segments[*number])));
         victims.retain(|number| {
             let is_needed = occupied_count + needed_count > self.get_growth_limit();
             occupied_count -= u64::from(segments[*number].get_spare_count());
@@ -121,7 +128,7 @@ impl<'a> SpacePolicy<'a> {
         victims
     }
 
-    /// An evacuation merges the whole index, so it must gain more than a few slots.
+    /// Sparsest first. An evacuation merges the whole index, so it must gain more than a few slots.
     fn list_victims(&self, is_victim: impl Fn(&Segment) -> bool) -> Vec<usize> {
         let (mut victims, mut gained_count, mut busy_count) = (Vec::new(), 0, 0);
         for (number, segment) in self.iter_segments() {
@@ -134,6 +141,7 @@ impl<'a> SpacePolicy<'a> {
         if self.is_space_low || gained_count <= busy_count / 64 {
             victims.clear();
         }
+        victims.sort_by_key(|number| Reverse(get_free_permille(&self.slots.segments[*number])));
         victims
     }
 

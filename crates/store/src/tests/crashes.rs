@@ -48,6 +48,7 @@ struct Scenario {
     clones: BTreeMap<VolumeId, ExpectedClone>,
     request_count: u64,
     step_count: usize,
+    sent_data_bytes: u64,
 }
 
 fn choose_options(random: &mut SmallRng) -> StoreOptions {
@@ -97,6 +98,7 @@ impl Scenario {
             clones: BTreeMap::new(),
             request_count: 0,
             step_count: 0,
+            sent_data_bytes: 0,
         }
     }
 
@@ -135,10 +137,21 @@ impl Scenario {
         assert!(self.durable_index >= self.sync_index);
     }
 
+    /// Valid for a run without faults.
+    fn has_run_all_background_work(&self) -> bool {
+        let snapshot_counts = self.history.iter().map(|model| model.state.catalog.snapshots.len());
+        let written_data_bytes = self.driver.io_counts[FileKind::Segment as usize].written_bytes;
+        !self.clones.is_empty()
+            && !snapshot_counts.is_sorted()
+            && written_data_bytes > self.sent_data_bytes
+    }
+
     fn send_request(&mut self) {
         self.request_count += 1;
         let mut model = self.history[self.history.len() - 1].clone();
         let mut request = self.workload.generate_request(&model, Tag(self.request_count));
+        Request::Store(request.clone())
+            .visit_data(|data| self.sent_data_bytes += data.bytes.len() as u64);
         match &request {
             StoreRequest::Mutate { mutations, .. } => {
                 for mutation in mutations {
@@ -319,16 +332,21 @@ fn store_matches_the_model_across_random_faults() {
 
 #[test]
 fn store_matches_the_model_after_a_fault_at_every_step() {
-    const SEED: u64 = 1;
     const REQUEST_COUNT: u64 = 50;
-    let mut reference = Scenario::new(SEED);
-    reference.run_requests(REQUEST_COUNT, |_| None);
-    assert!(!reference.clones.is_empty(), "the workload of this seed has no clone");
+    let run_without_faults = |seed| {
+        let mut scenario = Scenario::new(seed);
+        scenario.run_requests(REQUEST_COUNT, |_| None);
+        (seed, scenario)
+    };
+    let (seed, reference) = (0..1000)
+        .map(run_without_faults)
+        .find(|(_, scenario)| scenario.has_run_all_background_work() && scenario.step_count < 600)
+        .expect("no short workload has a clone, a snapshot deletion and a compaction");
     for (step, fault) in
         (0..reference.step_count).flat_map(|step| FAULTS.map(|fault| (step, fault)))
     {
         println!("{fault:?} at step {step}");
-        let mut scenario = Scenario::new(SEED);
+        let mut scenario = Scenario::new(seed);
         // A second fault interrupts the recovery from the first, at a varying step.
         let faults = [(step, fault), (step + 1 + step % 17, FAULTS[step % FAULTS.len()])];
         scenario.run_requests(REQUEST_COUNT, |scenario| {
