@@ -1,0 +1,56 @@
+# Finding free space
+
+## Problem
+
+Redirect-on-write frees single slots all over a full volume. Within 1.25 times the data plus a fixed
+reserve, a store can fill those holes, with short writes, or empty whole segments, with copying.
+
+## Options
+
+All three are in the product, as `StoreTuning::free_space_strategy`.
+
+- **Fill holes:** grow to the limit, then refill the segment with the highest share of free slots.
+- **Compact:** evacuate the sparsest segments under load. A merge copies their blocks as it passes their
+  entries, so there is no reverse map. Holes are filled only beyond a second reserve.
+- **Adaptive:** fill holes under load, and compact up to one reserve of blocks when idle.
+
+## Counts
+
+A full 1 GiB store, after 800,000 writes of warm-up, in batches of 64:
+`cargo run --release -p pipevol-store --example store_cost -- 1024 256 RESERVE_MIB STRATEGY DISTRIBUTION 800000`.
+"Zipf" draws log-uniform ranks. These are counted requests; **no strategy has been timed on tmpfs or on a disk
+yet.**
+
+| Strategy, reserve | Addresses | Blocks per data write | Blocks written per write | Blocks read per write | Peak space |
+|---|---|---|---|---|---|
+| Fill holes, 0 | uniform | 1.42 | 1 | 0 | 1.28 |
+| Fill holes, 0 | zipf | 1.26 | 1 | 0 | 1.28 |
+| **Fill holes, 256 MiB** | uniform | 2.03 | 1 | 0 | 1.50 |
+| **Fill holes, 256 MiB** | zipf | 1.56 | 1 | 0 | 1.50 |
+| Fill holes, 1 GiB | uniform | 5.52 | 1 | 0 | 2.25 |
+| Fill holes, 1 GiB | zipf | 2.69 | 1 | 0 | 2.25 |
+| Compact, 256 MiB | uniform | 88 | 2.64 | 1.64 | 1.65 |
+| Compact, 256 MiB | zipf | 84 | 2.33 | 1.33 | 1.66 |
+
+Adaptive equals fill holes under load. Metadata adds 0.02 to 0.04 blocks per write to every row. The rows
+without a reserve approximate a large volume, where 256 MiB is nothing.
+
+## Choice
+
+Fill holes is the default. Compaction moves about four blocks for each write. It reads only the live slots,
+so its reads are about as short as the writes that it avoids; reading whole segments would need a reverse map.
+
+## Wrong guesses
+
+- Skew would lengthen the runs, because hot blocks die young. It shortens them, presumably because the cold
+  blocks written between the hot ones stay for good.
+- Idle compaction would give the next burst longer runs. After an idle period, 50,000 uniform writes got 19
+  blocks per request with it and 64 without: an idle store releases its reserve anyway, and then appends.
+- The first idle compaction took every segment that was a quarter free. It peaked at 2.0 to 2.1 times the
+  data, because nothing is freed before the commit.
+
+## Returning space
+
+Punching every hole of an idle 500 GB volume would take millions of calls and fragment its files. An idle store
+releases only what exceeds 1.24 times its data, or as many slots as trims and snapshot deletions freed if that
+is more, starting with the emptiest segments.
