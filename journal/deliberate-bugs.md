@@ -1,0 +1,32 @@
+# Showing that the checkers can fail
+
+## Problem
+
+A simulator that finds nothing may have checkers that check nothing.
+
+| Option | Why not |
+|---|---|
+| A feature flag or a run-time switch for each bug | The bugs would be in the product's source. |
+| Patch files | They break when a nearby line changes. |
+| One search and replacement for each bug, in a scratch copy | Chosen: `scripts/check-mutations`. It fails if a pattern does not match exactly once. |
+
+## Results
+
+Any change to the product or the simulator changes which seed is first.
+
+| Bug | Seed | Checker | Evidence |
+|---|---|---|---|
+| Acknowledge after two of three replicas | 0 | Acknowledgement | A write succeeded before a member reported it |
+| Skip a sync (only the first dirty file is synced) | 1 | Identity | `verify` found 10 mismatches |
+| Apply in arrival order | 2 | Identity | A block of a snapshot differed between two members |
+| Read from a rebuilding replica | 0 | Staleness | A read was sent to a stale replica |
+| Evict before the commit | 0 | Acknowledgement | A trim succeeded without a committed member |
+| Read without a lease | | | Not measured yet |
+| Trust a restarted replica | | | Not measured yet |
+| Reuse a slot too early | | | Not measured yet |
+
+## A false result
+
+The first run printed "8 of 8 caught". Three of those were one real bug (a clone after a salvage),
+which failed seed 2 with or without a mutation. The script now also runs the catching seed on the
+unmutated build, and stops if it fails there.
