@@ -87,6 +87,9 @@ pub struct Membership {
     pub eviction_count: u64,
     pub completed_intent: IntentId,
     pub salvage_count: u64,
+    /// The record comes from a backup, so any placed replica may have the latest writes.
+    #[serde(default)]
+    pub is_restored: bool,
 }
 
 impl Membership {

@@ -269,6 +269,7 @@ pub fn prepare_restored_records(mut records: Records) -> Result<Records, DecodeE
             matches!(intent.action, IntentAction::ChangeCatalog(CatalogChange::DeleteSnapshot(_)))
         });
         volume.salvage_count = volume.membership.salvage_count;
+        volume.membership.is_restored = true;
         volume.last_id += RESTORED_ID_GAP;
         records.insert(volume.get_key(), volume.encode_value());
     }

@@ -74,6 +74,8 @@ pub struct VolumeController {
     unexplained_fence: Option<Epoch>,
     /// Replicas that the current takeover treats as empty.
     unreadable_sources: Vec<DiskId>,
+    /// Committed with the next epoch, so that a rollback stays detected if this process restarts.
+    uncommitted_watermarks: Option<Vec<Position>>,
     trackers: BTreeMap<DiskId, ReplicaTracker>,
     last_attempt: AttemptId,
     shard_statuses: Vec<ShardStatus>,
@@ -96,6 +98,7 @@ impl VolumeController {
             has_served: false,
             unexplained_fence: None,
             unreadable_sources: Vec::new(),
+            uncommitted_watermarks: None,
             trackers: BTreeMap::new(),
             last_attempt: AttemptId(0),
             shard_statuses: vec![ShardStatus::default(); spec.shard_count.into()],
@@ -129,7 +132,7 @@ impl VolumeController {
             self.relinquish_volume();
         } else if matches!(self.phase, Phase::Serving)
             && self.committer.is_idle()
-            && recorded.revision < own.revision
+            && (recorded.revision < own.revision || recorded.is_restored)
             && self.last_proposal_at + Duration::from_secs(1) <= now
         {
             // The metadata store may have been restored from a backup.
@@ -320,7 +323,7 @@ impl VolumeController {
         let watermarks = self.list_watermarks();
         self.last_proposal_at = now;
         self.committer.propose(now, |membership| {
-            membership.watermarks = watermarks;
+            (membership.watermarks, membership.is_restored) = (watermarks, false);
             update(membership);
         });
     }

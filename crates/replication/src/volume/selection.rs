@@ -87,12 +87,15 @@ pub(super) fn select_healthy_set(
     Ok(members.iter().chain(ahead).map(|(replica, _)| replica.disk).collect())
 }
 
-/// The most recent opened replica of each shard, whatever it lacks.
+/// The most recent opened replica of each shard, whatever it lacks. It is empty if some shard has
+/// only empty stores, from which the volume would serve zeros and erase the absent replicas.
 pub(super) fn select_salvage_set(replicas: &[ObservedReplica], shard_count: usize) -> Vec<DiskId> {
-    let find_best =
-        |index: usize| iter_opened(replicas).max_by_key(|(_, shards)| shards[index].rank);
-    let mut disks: Vec<_> =
-        (0..shard_count).filter_map(find_best).map(|best| best.0.disk).collect();
+    let find_best = |index: usize| {
+        let ranks =
+            iter_opened(replicas).map(|(replica, shards)| (shards[index].rank, replica.disk));
+        ranks.max().filter(|(rank, _)| *rank > Position::default()).map(|(_, disk)| disk)
+    };
+    let mut disks = (0..shard_count).map(find_best).collect::<Option<Vec<_>>>().unwrap_or_default();
     disks.sort_unstable();
     disks.dedup();
     disks

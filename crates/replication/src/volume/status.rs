@@ -10,8 +10,7 @@ use super::selection::Obstacle;
 use super::{Phase, VolumeController};
 use crate::exchange::{Failure, PeerStatus};
 
-const SALVAGE_ADVICE: &str =
-    "`pipevol volume salvage` continues from the best remaining copy, and may lose writes";
+const SALVAGE_ADVICE: &str = "`pipevol volume salvage` continues from the best reachable copy that has data, and may lose writes";
 
 impl VolumeController {
     pub fn get_status(&self) -> VolumeStatus {

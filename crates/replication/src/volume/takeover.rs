@@ -5,7 +5,8 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Continuity, DiskId, Epoch, Fence, Refusal, ReplicaDirective, StoreError, VolumeEventKind,
+    Continuity, DiskId, Epoch, Fence, Membership, Refusal, ReplicaDirective, StoreError,
+    VolumeEventKind,
 };
 
 use super::attempt::Stage;
@@ -26,6 +27,9 @@ pub(super) struct Reconciliation {
 impl VolumeController {
     pub(super) fn restart_takeover(&mut self, start_at: Instant) {
         tracing::debug!("takeover restarts");
+        if matches!(self.phase, Phase::Serving) {
+            self.uncommitted_watermarks = Some(self.list_watermarks());
+        }
         self.suspend_shards();
         self.phase = Phase::Acquiring { start_at };
     }
@@ -59,13 +63,18 @@ impl VolumeController {
 
     pub(super) fn acquire_epoch(&mut self, now: Instant) {
         let (owner, fence) = (self.committer.owner, self.unexplained_fence.unwrap_or_default());
+        let watermarks = self.uncommitted_watermarks.clone();
         self.committer.propose(now, |membership| {
             (membership.epoch, membership.owner) = (membership.epoch.max(fence).successor(), owner);
+            if let Some(watermarks) = watermarks {
+                membership.watermarks = watermarks;
+            }
         });
     }
 
     pub(super) fn begin_epoch(&mut self, now: Instant) {
         let fence = Fence { epoch: self.committer.membership.epoch, owner: self.committer.owner };
+        self.uncommitted_watermarks = None;
         self.broadcast_command(Command::BeginEpoch(fence));
         self.phase = Phase::Fencing { started_at: now, obstacle: None };
     }
@@ -75,7 +84,7 @@ impl VolumeController {
         let mut has_every_answer = true;
         for replica in self.spec.replicas.clone() {
             if replica.directive != ReplicaDirective::Lost {
-                self.open_replica_if_due(now, &replica, may_salvage);
+                self.open_replica_if_due(now, &replica, false);
                 has_every_answer &= self.get_tracker(replica.disk).last_failure.is_some()
                     || self
                         .get_attempt(replica.disk)
@@ -94,12 +103,13 @@ impl VolumeController {
         let replicas = self.observe_replicas();
         let unreached =
             replicas.iter().filter(|replica| matches!(replica.observation, Observation::Unreached));
-        let selection = match self.unexplained_fence {
-            // The recorded healthy set may be out of date, so any replica may be the latest.
-            Some(_) if unreached.clone().next().is_some() => {
-                Err(Obstacle::Unreached(unreached.clone().map(|replica| replica.disk).collect()))
-            }
-            _ => select_healthy_set(&replicas, &self.committer.membership.watermarks),
+        let Membership { is_restored, watermarks, .. } = self.committer.membership.clone();
+        // The recorded healthy set may be out of date, so any replica may be the latest.
+        let needs_every_replica = is_restored || self.unexplained_fence.is_some();
+        let selection = if needs_every_replica && unreached.clone().next().is_some() {
+            Err(Obstacle::Unreached(unreached.clone().map(|replica| replica.disk).collect()))
+        } else {
+            select_healthy_set(&replicas, &watermarks)
         };
         let is_last_resort =
             selection == Err(Obstacle::NoCurrentMember) || (selection.is_err() && may_salvage);
@@ -113,7 +123,7 @@ impl VolumeController {
         }
         let salvage_set = select_salvage_set(&replicas, self.spec.shard_count.into());
         match selection {
-            Ok(healthy_set) => self.adopt_healthy_set(now, healthy_set, false),
+            Ok(healthy_set) => self.adopt_healthy_set(now, healthy_set, may_salvage),
             Err(_) if may_salvage && !salvage_set.is_empty() => {
                 self.adopt_healthy_set(now, salvage_set, true)
             }
