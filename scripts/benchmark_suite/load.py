@@ -13,7 +13,9 @@ MIB = 1 << 20
 # The time that a run may take beyond its warm-up and duration.
 COMPLETION_TIMEOUT_S = 40
 PREFILL_TIMEOUT_S_PER_GIB = 60
-MAX_OVERWRITE_S = 120
+OVERWRITE_TIMEOUT_S = 150
+MIN_OVERWRITE_RUN_S = 0.1
+MAX_OVERWRITE_RUN_S = 10
 
 
 @dataclasses.dataclass(frozen=True)
@@ -82,15 +84,19 @@ class Export:
 
     def write_random_blocks(self, load, total_bytes):
         """Writes at least total_bytes. Returns the written bytes and the seconds of load."""
-        written_bytes, elapsed_s, duration_s = 0, 0, 0.1
+        written_bytes, elapsed_s, duration_s = 0, 0, MIN_OVERWRITE_RUN_S
+        deadline = time.monotonic() + OVERWRITE_TIMEOUT_S
         while written_bytes < total_bytes:
-            if elapsed_s > MAX_OVERWRITE_S:
-                raise HarnessError(f"wrote {written_bytes} of {total_bytes} bytes in {elapsed_s} s")
+            if time.monotonic() > deadline:
+                raise HarnessError(f"timed out with {written_bytes} of {total_bytes} bytes written")
             report = self.run_load(load.replace_fields(warmup=0, duration=duration_s))
-            written_bytes += report["write"]["count"] * load.request_size
+            # A report counts only the writes that complete within its duration, possibly none.
+            summary = report["write"] or {"count": 0, "mean_ms": 0}
+            written_bytes += summary["count"] * load.request_size
             elapsed_s += duration_s
             remaining_s = (total_bytes - written_bytes) * elapsed_s / max(written_bytes, 1)
-            duration_s = min(remaining_s + 0.02, 8 * elapsed_s, 10)
+            min_duration_s = max(MIN_OVERWRITE_RUN_S, 5 * summary["mean_ms"] / 1000)
+            duration_s = max(min_duration_s, min(remaining_s, 8 * elapsed_s, MAX_OVERWRITE_RUN_S))
         return written_bytes, elapsed_s
 
 
