@@ -186,6 +186,8 @@ impl VolumeController {
             Stage::Opened if attempt.summaries.iter().any(|(_, summary)| summary.is_full) => {
                 return self.fail_attempt(now, disk, Failure::Full);
             }
+            // The manager withdraws an admission that is not used in time, and admits another.
+            Stage::Opened if replica.directive == ReplicaDirective::RebuildDeferred => return,
             Stage::Opened => (Stage::Rebuilding, Command::Rebuild(disk)),
             // Every member that completes an intent must have executed it.
             Stage::Rebuilt if self.intent.is_none() && !self.committer.is_failing() => {

@@ -97,7 +97,7 @@ impl VolumeController {
         let node = &replica.node;
         match (self.get_attempt(replica.disk).map(|attempt| attempt.stage), replica.directive) {
             (Some(stage), _) if stage >= Stage::Rebuilding => format!("{node} is rebuilding"),
-            (Some(Stage::Opened), _) => {
+            (Some(Stage::Opened), ReplicaDirective::Active) => {
                 format!("{node} has failed repeatedly, and is rebuilt once it stays connected")
             }
             (_, ReplicaDirective::RebuildDeferred) => {
