@@ -57,3 +57,6 @@ silently on a vectored write to a closed socket. The `anstream` print macros ign
   sends one request for each 32 MiB of that format, so 16,000 in sequence. The test uses a raw image.
 - Fault injection decides on an error when an operation is submitted, so a test cannot make one chosen
   sync fail. On real processes the last replica gets random errors under a checked load instead.
+- On an overloaded machine, the events of the 100 volumes showed 9 concurrent rebuilds under a limit of
+  4. The likely cause, from reading: the manager withdraws an admission after 5 s, and the controller
+  still started the rebuild once the replica had opened. It now waits for a new admission.
