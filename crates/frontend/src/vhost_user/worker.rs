@@ -4,7 +4,7 @@
 //! device has removed the queue, guest memory is therefore never accessed again.
 
 use std::future::poll_fn;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
 use super::queue::{Queue, QueueSettings};
@@ -26,25 +26,40 @@ impl SharedQueue {
     }
 }
 
+/// A busy worker would reacquire a plain mutex before the device's thread wakes up, so a guest could
+/// block that thread, which serves other volumes too.
+struct FairLock {
+    next_owner: Mutex<()>,
+    state: Mutex<SharedQueue>,
+}
+
+impl FairLock {
+    fn lock(&self) -> MutexGuard<'_, SharedQueue> {
+        let _next_owner = lock_mutex(&self.next_owner);
+        lock_mutex(&self.state)
+    }
+}
+
 /// The device's end. Dropping it stops the queue at once and abandons its outstanding requests.
-pub(super) struct QueueHandle(Arc<Mutex<SharedQueue>>);
+pub(super) struct QueueHandle(Arc<FairLock>);
 
 /// The end that executes requests.
-pub struct QueueWorker(Arc<Mutex<SharedQueue>>);
+pub struct QueueWorker(Arc<FairLock>);
 
 pub(super) fn share_queue(queue: Queue) -> (QueueHandle, QueueWorker) {
-    let shared = Arc::new(Mutex::new(SharedQueue {
+    let state = Mutex::new(SharedQueue {
         queue: Some(queue),
         next_available: None,
         worker_waker: Some(Waker::noop().clone()),
         device_waker: None,
-    }));
+    });
+    let shared = Arc::new(FairLock { next_owner: Mutex::new(()), state });
     (QueueHandle(shared.clone()), QueueWorker(shared))
 }
 
 impl QueueHandle {
     pub fn apply_settings(&self, settings: &QueueSettings) {
-        let mut shared = lock_mutex(&self.0);
+        let mut shared = self.0.lock();
         if let Some(queue) = &mut shared.queue {
             queue.apply_settings(settings.clone());
         }
@@ -52,7 +67,7 @@ impl QueueHandle {
     }
 
     pub fn abort_queue(&self) {
-        let mut shared = lock_mutex(&self.0);
+        let mut shared = self.0.lock();
         shared.queue = None;
         shared.wake_worker();
     }
@@ -61,7 +76,7 @@ impl QueueHandle {
     /// which the queue would continue, or `None` if either side abandoned it.
     pub async fn drain_queue(&self) -> Option<u16> {
         poll_fn(|context| {
-            let mut shared = lock_mutex(&self.0);
+            let mut shared = self.0.lock();
             if shared.worker_waker.is_none() {
                 return Poll::Ready(shared.next_available);
             }
@@ -83,7 +98,7 @@ impl Drop for QueueHandle {
 impl QueueWorker {
     /// `waker` must schedule a turn.
     pub fn set_waker(&self, waker: Waker) {
-        lock_mutex(&self.0).worker_waker = Some(waker);
+        self.0.lock().worker_waker = Some(waker);
     }
 
     /// Returns `None` if the queue has stopped. After that or an error, drop the worker.
@@ -91,7 +106,7 @@ impl QueueWorker {
         &self,
         process_queue: impl FnOnce(&mut Queue) -> Result<T, QueueError>,
     ) -> Result<Option<T>, QueueError> {
-        let shared = &mut *lock_mutex(&self.0);
+        let shared = &mut *self.0.lock();
         let Some(queue) = &mut shared.queue else { return Ok(None) };
         match process_queue(queue) {
             Ok(_) if shared.device_waker.is_some() && queue.is_drained() => {
@@ -111,7 +126,7 @@ impl QueueWorker {
 
 impl Drop for QueueWorker {
     fn drop(&mut self) {
-        let mut shared = lock_mutex(&self.0);
+        let mut shared = self.0.lock();
         (shared.queue, shared.worker_waker) = (None, None);
         shared.device_waker.take().into_iter().for_each(Waker::wake);
     }

@@ -19,7 +19,7 @@ use tracing::Instrument;
 
 use super::export::{ClientTransport, NegotiatedClient};
 
-/// QEMU before 8.0 handles an announcement even while it waits for a reply, and then confuses the
+/// QEMU 7.2.0 handles an announcement even while it waits for a reply, and then confuses the
 /// two replies. An announcement therefore waits until the connection has been idle for this long.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(500);
 /// How long a new queue waits for a stopped one to release its permit.
