@@ -18,3 +18,4 @@ mod snapshots;
 mod soak;
 mod space;
 mod takeover;
+mod vhost_user;

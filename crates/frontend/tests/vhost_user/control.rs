@@ -1,0 +1,132 @@
+//! Messages on the socket: framing, stopping a queue, memory changes and the configuration space.
+
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::pin::pin;
+
+use pipevol_frontend::vhost_user::{Device, Message, MessageReader};
+use pipevol_protocol::Output;
+use zerocopy::IntoBytes;
+
+use crate::guest::*;
+
+#[test]
+fn reader_waits_for_a_whole_message_and_keeps_its_files_with_it() {
+    let (mut client, server) = UnixStream::pair().unwrap();
+    let mut reader = MessageReader::default();
+    for byte in [2_u32, 9, 4, 77].as_bytes() {
+        assert_eq!(reader.receive_message(&server).unwrap_err().kind(), ErrorKind::WouldBlock);
+        client.write_all(&[*byte]).unwrap();
+    }
+    build_message(SET_VRING_KICK, &[0], &[&create_eventfd()]).send_to_socket(&client).unwrap();
+    client.write_all([2_u32, 1, 4097].as_bytes()).unwrap();
+    for expected in [(2, 8, 4, 0), (12, 0, 8, 1)] {
+        let Message { request, flags, payload, files } = reader.receive_message(&server).unwrap();
+        assert_eq!((request, flags, payload.len(), files.len()), expected);
+    }
+    let error = reader.receive_message(&server).unwrap_err();
+    assert_eq!(error.to_string(), "invalid payload length: 4097");
+}
+
+#[test]
+fn invalid_message_is_refused_with_its_cause() {
+    let guest = Guest::new(0);
+    let cases: [(_, &[u64], &[&File], _); 9] = [
+        (SET_LOG_BASE, &[0, 0], &[], "unsupported request 6"),
+        (SET_FEATURES, &[], &[], "payload length"),
+        (SET_VRING_NUM, &[3 << 32], &[], "queue size: 3"),
+        (SET_VRING_BASE, &[64], &[], "queue index: 64"),
+        (SET_VRING_KICK, &[0x100], &[], "no file descriptor"),
+        (SET_VRING_ADDR, &[0; 5], &[], "ring address"),
+        (ADD_MEM_REG, &describe_region(2 * REGION_BYTES), &[&guest.memory], "end offset"),
+        (ADD_MEM_REG, &describe_region(0), &[&guest.call_eventfd], "memfd"),
+        (ADD_MEM_REG, &[0, 0, 5 << 40, 0, 0], &[&guest.memory], "guest memory size"),
+    ];
+    for (request, payload, files, expected) in cases {
+        let mut device = Device::new(guest.export.clone());
+        let error = send_message(&mut device, request, payload, files).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+/// Checks that `message` waits for an outstanding request, and leaves a later one in the ring.
+fn assert_drains_queue(guest: &mut Guest, message: Message) -> (Device, Option<Message>) {
+    let (mut device, worker) = guest.connect();
+    guest.submit_request(0, FLUSH, 0, &[], 0);
+    let (context, _) = worker.take_only_request();
+    let reply = {
+        let mut reply = pin!(device.handle_message(message));
+        assert!(poll_once(reply.as_mut()).is_none());
+        guest.submit_request(1, FLUSH, 0, &[], 0);
+        assert!(worker.take_requests().unwrap().is_empty());
+        assert!(poll_once(reply.as_mut()).is_none());
+        assert!(!worker.complete_requests([context], Ok(Output::Done)));
+        drop(worker);
+        poll_once(reply).unwrap().unwrap()
+    };
+    assert_eq!(guest.take_used(), [(0, 1)]);
+    (device, reply)
+}
+
+#[test]
+fn stop_waits_for_outstanding_requests_and_a_reset_queue_starts_again() {
+    let mut guest = Guest::new(0);
+    let (mut device, reply) =
+        assert_drains_queue(&mut guest, build_message(GET_VRING_BASE, &[0], &[]));
+    assert_eq!(decode_payload(&reply.unwrap()), [1 << 32]);
+    assert!(device.start_queues().unwrap().is_empty());
+    guest.reset_rings(0);
+    let worker = guest.start_queue(&mut device);
+    guest.submit_request(7, FLUSH, 0, &[], 0);
+    worker.complete_requests([worker.take_only_request().0], Ok(Output::Done));
+    assert_eq!(guest.take_used(), [(7, 1)]);
+}
+
+#[test]
+fn queue_continues_without_a_removed_region() {
+    let mut guest = Guest::new(0);
+    let removal = build_message(REM_MEM_REG, &describe_region(REGION_BYTES), &[]);
+    let (mut device, _) = assert_drains_queue(&mut guest, removal);
+    let worker = Worker(device.start_queues().unwrap().remove(0).worker);
+    let status = (locate_status(2), 1, WRITABLE);
+    guest.submit_chain(2, &[(0x3000, 16, 0), (REGION_BYTES, 512, WRITABLE), status]);
+    worker.complete_requests([worker.take_only_request().0], Ok(Output::Done));
+    assert_eq!([1, 2].map(|head| guest.get_status(head)), [STATUS_OK, STATUS_IO_ERROR]);
+}
+
+#[test]
+fn guest_memory_is_not_written_after_a_disconnect() {
+    let mut guest = Guest::new(0);
+    let (device, worker) = guest.connect();
+    guest.submit_request(0, READ, 0, &[], 512);
+    let (context, _) = worker.take_only_request();
+    drop(device);
+    let expected = guest.read_bytes(0, REGION_BYTES);
+    assert!(!worker.complete_requests([context], Ok(Output::Data([vec![1; 512].into()].into()))));
+    assert!(guest.read_bytes(0, REGION_BYTES) == expected);
+}
+
+#[test]
+fn growth_is_announced_once_and_changes_the_capacity() {
+    let read_sector_count = |device: &mut Device| {
+        let payload = [0_u32, 8, 0, 0, 0].as_bytes().to_vec();
+        let message = Message { payload, ..build_message(GET_CONFIG, &[], &[]) };
+        let reply = deliver_message(device, message).unwrap().unwrap();
+        u64::from_le_bytes(reply.payload[12..].try_into().unwrap())
+    };
+    let (mut device, _worker) = Guest::new(0).connect();
+    let (client, server) = UnixStream::pair().unwrap();
+    send_message(&mut device, SET_BACKEND_REQ_FD, &[], &[&OwnedFd::from(server).into()]).unwrap();
+    assert!(device.needs_size_announcement(), "a client that reconnects has not read the size");
+    assert_eq!(read_sector_count(&mut device), 1 << 21);
+    assert!(!device.needs_size_announcement());
+
+    device.set_size(2 << 30);
+    assert!(device.needs_size_announcement());
+    device.announce_size().unwrap();
+    assert!(!device.needs_size_announcement());
+    assert_eq!(MessageReader::default().receive_message(&client).unwrap().request, 2);
+    assert_eq!(read_sector_count(&mut device), 1 << 22);
+}

@@ -1,0 +1,87 @@
+//! vhost-user-blk exports, through libblkio's driver. `scripts/test-guest` runs a real guest.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
+
+use pipevol_bench::{BlockClient, ClientError};
+use rustix::io::Errno;
+
+use crate::harness::*;
+
+const FRONTEND_FLAG: &str = "--frontend vhost-user-blk";
+
+fn create_vhost_volume(cluster: &TestCluster) -> TestVolume<'_> {
+    cluster.run_command("volume create db --size 64M --shards 2");
+    cluster.run_command(&format!("volume attach db {FRONTEND_FLAG}"));
+    cluster.attach_volume("db")
+}
+
+#[test]
+fn export_serves_a_volume_its_snapshot_and_its_growth_until_detached() {
+    let cluster = TestCluster::start();
+    let path = &create_vhost_volume(&cluster).uri;
+    assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077, 0);
+    write_pattern(path, 0..3 * MIB, Pattern(1));
+    wait_until(
+        || cluster.build_command("volume stats db").expect_json(),
+        |statistics| statistics["counters"]["write"]["total_bytes"] == 3 * MIB,
+    );
+
+    cluster.run_command("snapshot create db@old");
+    write_pattern(path, 0..MIB, Pattern(2));
+    let snapshot_path = cluster.run_command(&format!("snapshot attach db@old {FRONTEND_FLAG}"));
+    assert_pattern(&snapshot_path, 0..3 * MIB, Pattern(1));
+    let mut snapshot = BlockClient::connect(&snapshot_path).unwrap();
+    assert!(snapshot.get_export().is_read_only);
+    assert_errno(snapshot.write_at(0, &[1; 512]), Errno::IO);
+
+    let mut client = BlockClient::connect(path).unwrap();
+    assert_errno(client.write_at(64 * MIB, &[1; 512]), Errno::IO);
+    cluster.run_command("volume resize db --size 128M");
+    client.write_at(64 * MIB, &[1; 512]).unwrap();
+    assert_eq!(BlockClient::connect(path).unwrap().get_export().size_bytes, 128 * MIB);
+
+    cluster.run_command("volume detach db");
+    assert!(matches!(client.write_at(0, &[1; 512]), Err(ClientError::Closed)));
+    assert_pattern(&cluster.run_command("volume attach db --frontend nbd"), 0..MIB, Pattern(2));
+}
+
+#[test]
+fn load_is_correct_beside_bad_clients_under_limits_and_through_a_controller_restart() {
+    let cluster = TestCluster::start();
+    let volume = create_vhost_volume(&cluster);
+    let get_features = [1, 1, 0].map(u32::to_ne_bytes).concat();
+    let [mut incomplete, mut malformed, mut unread] =
+        [(); 3].map(|()| UnixStream::connect(&volume.uri).unwrap());
+    incomplete.write_all(&get_features[..5]).unwrap();
+    malformed.write_all(&[0xff; 12]).unwrap();
+    assert_eq!(malformed.read(&mut [0]).unwrap(), 0);
+    assert!(unread.write_all(&get_features.repeat(1 << 20)).is_err());
+
+    let load = volume.start_load();
+    cluster.run_command("volume set db --max-inflight 16");
+    load.stop_without_errors();
+
+    let load = volume.start_load();
+    cluster.kill_node("controller-1").unwrap();
+    cluster.start_stopped_nodes();
+    load.stop_after_disconnects();
+    volume.assert_converged();
+}
+
+#[test]
+fn bench_and_soak_use_the_frontend() {
+    let directory = tempfile::tempdir().unwrap();
+    let build_command = |arguments: &str| {
+        let arguments = format!("{arguments} --data-dir . --size 2M --shards 2 {FRONTEND_FLAG}");
+        build_pipevol_command(directory.path(), &arguments)
+    };
+    // The depth exceeds what one virtqueue holds.
+    let report = build_command("bench --queue-depth 400 --warmup 0s --duration 1s").expect_json();
+    assert!(report["read_back_count"].as_u64().unwrap() > 0, "{report}");
+    build_command("bench --workload fua").expect_failure("does not support FUA");
+    let report = build_command("soak --seed 1 --rounds 1 --scenario takeover").expect_json();
+    assert!(report["mutation_count"].as_u64().unwrap() > 0, "{report}");
+}
