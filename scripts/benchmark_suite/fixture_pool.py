@@ -11,6 +11,8 @@ from .fixture import Fixture
 
 # Host space per byte of a replica's data, with a margin for snapshots and other fixtures' growth.
 SPACE_FACTOR = 3
+# Each shard also holds spare slots. This is their allowance per replica, as a multiple of --size.
+SPARE_FACTOR = 0.5
 MAX_FIXTURE_COUNT = 8
 
 
@@ -50,7 +52,8 @@ class FixturePool:
 
     def _has_capacity(self, spec):
         data_factor = max(1, spec.volume_count * (spec.dense_factor + spec.scattered_factor))
-        required_bytes = SPACE_FACTOR * spec.replica_count * data_factor * self.options.size
+        size_factor = SPACE_FACTOR * data_factor + SPARE_FACTOR * spec.volume_count
+        required_bytes = spec.replica_count * size_factor * self.options.size
         available_bytes = shutil.disk_usage(spec.get_parent_directory(self.options)).free
         if spec.storage == "tmpfs":
             available_bytes = min(available_bytes, read_counters("/proc/meminfo")["MemAvailable"])
