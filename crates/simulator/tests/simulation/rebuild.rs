@@ -263,3 +263,47 @@ fn replica_that_missed_100_mib_of_a_500_gb_volume_copies_that_much() -> CheckRes
     assert_eq!(simulation.get_replica_status(TARGET).statistics.copied_bytes, 100 << 20);
     Ok(())
 }
+
+#[test]
+fn snapshot_that_a_salvage_lost_is_removed_from_the_returning_replica() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.reduce_members(&[TARGET])?;
+    simulation.execute_snapshot_action("lost", SnapshotAction::Create)?;
+    simulation.run_requests(50)?;
+    simulation.cluster.kill_node(TARGET)?;
+    simulation.run_for(3 * SECOND)?;
+    simulation.start_nodes(&REPLICAS[1..]);
+    simulation.run_for(SECOND)?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    let path = "rebuild target is in a later generation than the volume";
+    assert_reaches_path(path, || simulation.check_recovery())?;
+    simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn reconciliation_survives_the_loss_of_a_source_with_an_uncommitted_snapshot() -> CheckResult {
+    assert_reaches_path("takeover source is in an earlier generation than a member", || {
+        for step in 0..12 {
+            let mut simulation = start_used_volume(ClusterConfig::default())?;
+            REPLICAS[1..].iter().for_each(|node| simulation.cluster.pause_node(*node));
+            let create = AdminRequest::Snapshot(VOLUME, "new".into(), SnapshotAction::Create);
+            simulation.start_admin_request(create);
+            simulation.run_with_load(200 * MILLISECOND)?;
+            simulation.kill_all_nodes()?;
+            simulation.start_nodes(&[NodeId::Manager, CONTROLLER, REPLICAS[1], REPLICAS[2]]);
+            // The source answers last, and one of its two targets never receives its catalog.
+            simulation.cluster.start_node(REPLICAS[0]);
+            simulation.cluster.pause_node(REPLICAS[0]);
+            simulation.run_for(1500 * MILLISECOND)?;
+            simulation.cluster.pause_node(REPLICAS[2]);
+            simulation.cluster.start_node(REPLICAS[0]);
+            simulation.run_for(2 * MILLISECOND + step * 300 * MICROSECOND)?;
+            simulation.kill_all_nodes()?;
+            simulation.cluster.wipe_disk(REPLICAS[0])?;
+            simulation.check_recovery()?;
+        }
+        Ok(())
+    })
+}

@@ -272,3 +272,24 @@ fn manager_with_old_metadata_promotes_no_stale_replica() -> CheckResult {
     }
     Ok(())
 }
+
+#[test]
+fn fua_write_that_power_loss_removes_before_its_sync_fails() -> CheckResult {
+    assert_reaches_path("every member lost a FUA write before its sync", || {
+        for seed in 0..10 {
+            let mut simulation = start_single_copy(seed)?;
+            simulation.cluster.set_errors_forbidden(false);
+            let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
+            simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+            let write = Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true };
+            simulation.submit_request(write);
+            simulation.run_for(10 * MILLISECOND)?;
+            simulation.cluster.cut_power(REPLICAS[0])?;
+            simulation.cluster.remove_all_faults();
+            simulation.wait_for_replies()?;
+            let write_result = simulation.cluster.list_completions()[0].result.clone().map(drop);
+            assert_eq!(simulation.execute_request(build_read(0))?.map(drop), write_result);
+        }
+        Ok(())
+    })
+}
