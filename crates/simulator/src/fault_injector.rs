@@ -17,6 +17,9 @@ use crate::message::NodeId;
 use crate::random::{Random, RandomExt};
 use crate::simulation::Simulation;
 
+/// Long enough for a takeover that evicts an unreached member.
+const TAKEOVER_DURATION: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FaultKind {
     Delay,
@@ -198,8 +201,10 @@ impl FaultInjector {
             }
             _ => Vec::from_iter(self.destroy_data(cluster, kind, replica)?),
         };
+        let outlasts_takeover = kind == FaultKind::ForcedTakeover && self.random.random();
+        let min_duration = if outlasts_takeover { TAKEOVER_DURATION } else { Duration::ZERO };
         for repair in repairs {
-            self.schedule_repair(simulation.cluster.get_time(), repair);
+            self.schedule_repair(simulation.cluster.get_time() + min_duration, repair);
         }
         Ok(())
     }

@@ -134,6 +134,7 @@ fn run_simulation(
         if simulation.workload.remaining_count < MAX_BURST_REQUEST_COUNT {
             simulation.workload.add_requests(random.random_range(0..=MAX_BURST_REQUEST_COUNT));
         }
+        simulation.workload.read_through_deposed_controllers(&mut simulation.cluster);
         if random.random_ratio(1, 2) {
             simulation
                 .run_for(random.sample_log_uniform(request_latency / 4, request_latency * 30))?;

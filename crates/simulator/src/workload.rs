@@ -91,6 +91,16 @@ impl Workload {
         }
     }
 
+    /// A deposed controller's queues are full of stalled requests, so it would get no further read.
+    pub(crate) fn read_through_deposed_controllers(&mut self, cluster: &mut Cluster) {
+        let is_deposed =
+            |client: &ClientInfo| client.owner != cluster.get_membership(client.volume).owner;
+        for client in Vec::from_iter(cluster.iter_clients().filter(is_deposed)) {
+            let Range { start: offset, end } = self.generate_range(client.size_bytes);
+            cluster.submit_request(&client, Request::Read { offset, length: end - offset });
+        }
+    }
+
     fn generate_request(&mut self, client: &ClientInfo) -> Request {
         let Range { start: offset, end } = self.generate_range(client.size_bytes);
         let (config, length) = (self.config, end - offset);
