@@ -9,7 +9,7 @@ use std::time::Duration;
 use pipevol_protocol::VolumeId;
 use rand::{Rng, SeedableRng};
 
-use crate::checkers::{CheckResult, CheckerKind, Violation};
+use crate::checkers::{CheckResult, CheckerKind, Violation, progress};
 use crate::environment::Time;
 use crate::fault_injector::FaultInjector;
 use crate::planner::CommandPlanner;
@@ -153,7 +153,15 @@ fn run_simulation(
         .into_iter()
         .for_each(|request| simulation.start_admin_request(request));
     simulation.may_salvage = true;
-    simulation.check_recovery()
+    match simulation.check_recovery() {
+        Err(Violation { checker: CheckerKind::Progress, .. })
+            if progress::has_destroyed_volume(simulation) =>
+        {
+            tracing::debug!("faults destroyed every copy of a volume");
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 /// Rebuilds, joins and takeovers last only milliseconds. A round therefore often starts early, when

@@ -247,8 +247,11 @@ impl Simulation {
     fn verify_until_repaired(&mut self, volume: VolumeId) -> CheckResult {
         for _ in 0..MAX_VERIFY_COUNT {
             let result = self.execute_admin_request(AdminRequest::Verify(volume))?;
+            progress::wait_until_healthy(self)?;
             let allowances = self.cluster.get_checkers().losses.get_allowances(volume);
-            if matches!(result, Ok(Some(report)) if report.mismatch_count == 0 || allowances.unreadable_blocks)
+            if let Ok(Some(report)) = result
+                && report.replica_count == self.cluster.get_membership(volume).healthy_set.len()
+                && (report.mismatch_count == 0 || allowances.unreadable_blocks)
             {
                 return Ok(());
             }

@@ -4,8 +4,8 @@
 //! mutations that only some members hold yet.
 
 use pipevol_protocol::{
-    BlockRun, DiskId, Response, ShardKey, ShardState, StoreError, StoreReply, StoreResponse,
-    VerifyReport, View, VolumeId,
+    BlockRun, Content, DiskId, Refusal, Response, ShardKey, ShardState, StoreError, StoreReply,
+    StoreResponse, VerifyReport, View, VolumeId,
 };
 
 use super::inspector::{Inspector, Interruption, ViewContents};
@@ -65,19 +65,25 @@ pub(crate) fn check_verify_report(
     report_violation(format!("verify found mismatches: {report:?}"))
 }
 
-/// A controller hides a damaged block by reading another member, so no client would see it.
-pub(super) fn check_returned_blocks(
+/// A controller hides a damaged store by using the other members, so no client would see it.
+pub(super) fn check_reported_damage(
     checkers: &Checkers,
     link: LinkKey,
     response: &Response,
 ) -> CheckResult {
-    if let Response::Store(StoreResponse::Reply { reply: StoreReply::Blocks(runs), .. }) = response
-        && !checkers.losses.get_disk(link.disk).has_damaged_data
-        && runs.iter().any(|run| matches!(run, BlockRun::Data(data) if !data.is_intact()))
-    {
-        return report_violation(format!("an undamaged disk returned a damaged block: {link:?}"));
+    let disk = checkers.losses.get_disk(link.disk);
+    let is_explained = match response {
+        Response::Store(StoreResponse::Reply { reply: StoreReply::Blocks(runs), .. }) => {
+            disk.has_damaged_data
+                || !runs.iter().any(|run| matches!(run, BlockRun::Data(data) if !data.is_intact()))
+        }
+        Response::Refused(Refusal::Store(StoreError::Damaged(_))) => disk.has_damaged_metadata,
+        _ => true,
+    };
+    if is_explained {
+        return Ok(());
     }
-    Ok(())
+    report_violation(format!("an undamaged disk reported damage on {link:?}: {response:?}"))
 }
 
 fn report_violation(message: String) -> CheckResult {
@@ -117,11 +123,17 @@ fn find_difference(
     {
         return Some(format!("{:?} and {:?}", first.state, second.state));
     }
+    let may_lose_blocks = checkers.losses.get_allowances(key.volume).unreadable_blocks;
     first.views.iter().zip(&second.views).find_map(|((view, first), (_, second))| {
         let block = first.keys().chain(second.keys()).find(|block| {
             let is_in_flight =
                 || in_flight.clone().any(|effect| effect.find_content(**block).is_some());
-            first.get(block) != second.get(block) && !(*view == View::Head && is_in_flight())
+            // The repair of a lost block from a copy that has become readable may be under way.
+            let is_lost = may_lose_blocks
+                && [first, second].iter().any(|view| view.get(block) == Some(&Some(Content::Lost)));
+            first.get(block) != second.get(block)
+                && !is_lost
+                && !(*view == View::Head && is_in_flight())
         })?;
         Some(format!(
             "block {block} of {view:?} is {:?} and {:?}",

@@ -5,13 +5,14 @@ use std::time::Instant;
 
 use pipevol_protocol::{
     BLOCK_SIZE, BlockIndex, BlockRange, BlockRun, Checksum, Content, DiskId, MAX_TRANSFER_BLOCKS,
-    MAX_VOLUME_BYTES, ShardKey, ShardState, StoreError, StoreReply, StoreRequest, StoreResponse,
-    Tag, View,
+    MAX_VOLUME_BYTES, Position, ShardKey, ShardState, StoreError, StoreReply, StoreRequest,
+    StoreResponse, Tag, View,
 };
 use pipevol_store::memory_disk::MemoryDisk;
 use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
 use rand::SeedableRng;
 
+use super::observations::get_complete_position;
 use crate::environment::START_INSTANT;
 use crate::random::Random;
 
@@ -33,6 +34,17 @@ pub(crate) struct Inspector<'a> {
 }
 
 impl Inspector<'_> {
+    /// Whether each of `keys` has data on one of `disks` whose stores all open.
+    pub fn has_copy_of_every_shard(&self, disks: &[DiskId], keys: &[ShardKey]) -> bool {
+        let list_positions = |disk: &DiskId| -> Option<Vec<_>> {
+            let stores =
+                keys.iter().map(|key| self.recover_store(*disk, *key, Interruption::ProcessCrash));
+            stores.map(|store| Some(get_complete_position(&store.ok()?.get_state()))).collect()
+        };
+        let copies = Vec::from_iter(disks.iter().filter_map(list_positions));
+        (0..keys.len()).all(|index| copies.iter().any(|copy| copy[index] > Position::default()))
+    }
+
     pub(super) fn recover_store(
         &self,
         disk: DiskId,

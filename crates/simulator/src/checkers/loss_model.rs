@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use pipevol_protocol::{DiskId, Membership, OwnerId, Revision, ShardKey, ShardState, VolumeId};
+use pipevol_protocol::{
+    Continuity, DiskId, Membership, OpenedShard, OwnerId, Revision, ShardKey, VolumeId,
+};
 
 use super::Invocation;
-use super::observations::{LinkKey, Observations, is_serving};
+use super::observations::{LinkKey, Observations, get_complete_position, is_serving};
 use crate::environment::Time;
 
 /// What one shard has received, its volume controller knows after this long.
@@ -60,12 +62,17 @@ struct StoreRecord {
     confirmed_at: Option<Time>,
     /// When the store last opened at or above its watermark.
     passed_watermark_at: Option<Time>,
+    /// Recovery took damage to flushed data for a torn tail, because the durable marker was behind.
+    truncated_at: Option<Time>,
+    /// The store could not prove its continuity when it opened, and is not confirmed yet.
+    is_unproven: bool,
 }
 
 #[derive(Clone, Copy)]
 struct OpenRecord {
     sent_at: Time,
     received_at: Option<Time>,
+    is_confirmed: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -149,14 +156,15 @@ impl LossModel {
         self.disks.values().any(|disk| disk.has_damaged_data || disk.read_failed_at >= Some(time))
     }
 
-    pub(super) fn was_opened_between(
+    /// Whether a controller has confirmed a link that the store opened within `times`.
+    pub(super) fn has_confirmed_link(
         &self,
         disk: DiskId,
         key: ShardKey,
         times: Range<Time>,
     ) -> bool {
         let mut opens = self.opens.iter().filter(|(link, _)| (link.disk, link.key) == (disk, key));
-        opens.any(|(_, open)| times.contains(&open.sent_at))
+        opens.any(|(_, open)| open.is_confirmed && times.contains(&open.sent_at))
     }
 
     pub(super) fn has_full_disk(&self) -> bool {
@@ -174,7 +182,10 @@ impl LossModel {
         let adopted_at = volume.adoption_times.get(&disk).copied();
         // The link that confirms an adopted replica was opened before the adoption.
         let is_adopted = adopted_at.is_some() && store.confirmed_at.is_none();
-        if record.has_damaged_metadata || record.replaced_at >= confirmed_at || is_adopted {
+        if record.has_damaged_metadata
+            || record.replaced_at.max(store.truncated_at) >= confirmed_at
+            || is_adopted
+        {
             Loss::Flushed
         } else if record.unsynced_lost_at.max(store.sync_failed_at) >= confirmed_at {
             Loss::Unflushed
@@ -205,22 +216,31 @@ impl LossModel {
         }
     }
 
+    /// Returns whether `opened` shows that damage has cost the store flushed writes.
     pub(super) fn record_opened(
         &mut self,
         now: Time,
         observations: &Observations,
         link: LinkKey,
-        state: &ShardState,
-    ) {
-        self.opens.insert(link, OpenRecord { sent_at: now, received_at: None });
-        let marker = state.lineage.rebuild.as_ref();
-        let position = marker.map_or(state.position, |marker| marker.last_complete);
+        opened: &OpenedShard,
+    ) -> bool {
+        self.opens
+            .insert(link, OpenRecord { sent_at: now, received_at: None, is_confirmed: false });
+        let is_truncated = self.get_disk(link.disk).has_damaged_data
+            && opened.state.position < observations.get_progress(link.disk, link.key).durable;
         let membership = observations.get_membership(link.key.volume);
         let watermark =
             membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
-        if Some(&position) >= watermark {
-            self.stores.entry((link.disk, link.key)).or_default().passed_watermark_at = Some(now);
+        let store = self.stores.entry((link.disk, link.key)).or_default();
+        store.is_unproven = opened.continuity == Continuity::Unproven;
+        if Some(&get_complete_position(&opened.state)) >= watermark {
+            store.passed_watermark_at = Some(now);
         }
+        if is_truncated {
+            // The loss precedes this response, so a confirmation on this link clears it.
+            store.truncated_at = Some(now - Duration::from_nanos(1));
+        }
+        is_truncated
     }
 
     pub(super) fn record_opened_arrival(&mut self, now: Time, link: LinkKey) {
@@ -229,7 +249,9 @@ impl LossModel {
 
     pub(super) fn record_confirmation(&mut self, link: LinkKey) {
         let store = self.stores.entry((link.disk, link.key)).or_default();
-        store.confirmed_at = store.confirmed_at.max(Some(self.opens[&link].sent_at));
+        let open = self.opens.get_mut(&link).expect("a confirmed link is open");
+        store.confirmed_at = store.confirmed_at.max(Some(open.sent_at));
+        (store.is_unproven, open.is_confirmed) = (false, true);
     }
 
     pub(super) fn record_proposal(&mut self, now: Time, membership: &Membership) {
@@ -294,11 +316,13 @@ impl LossModel {
             (false, false, false);
         for key in observations.iter_shards(volume) {
             let is_damaged = |disk: &DiskId| {
-                self.get_disk(*disk).has_damaged_data || self.get_loss(*disk, key) > Loss::None
+                self.get_disk(*disk).has_damaged_data
+                    || self.get_loss(*disk, key) > Loss::None
+                    || self.get_store(*disk, key).is_unproven
             };
             let passes_watermark = |disk: &DiskId| {
-                let (replaced_at, store) =
-                    (self.get_disk(*disk).replaced_at, self.get_store(*disk, key));
+                let store = self.get_store(*disk, key);
+                let replaced_at = self.get_disk(*disk).replaced_at.max(store.truncated_at);
                 replaced_at.is_some()
                     && (store.confirmed_at..store.passed_watermark_at).contains(&replaced_at)
             };

@@ -168,8 +168,9 @@ impl Checkers {
     pub fn observe_sent_response(&mut self, link: LinkKey, response: &Response) {
         self.observations.record_progress(link, response);
         if let Response::Opened(opened) = response {
-            self.losses.record_opened(self.now, &self.observations, link, &opened.state);
-            self.update_allowances(link.key.volume, false);
+            let is_truncated =
+                self.losses.record_opened(self.now, &self.observations, link, opened);
+            self.update_allowances(link.key.volume, is_truncated);
         }
     }
 
@@ -177,7 +178,7 @@ impl Checkers {
         if let Response::Opened(_) = response {
             self.losses.record_opened_arrival(self.now, link);
         }
-        identity::check_returned_blocks(self, link, response)
+        identity::check_reported_damage(self, link, response)
     }
 
     pub fn observe_proposal(&mut self, membership: &Membership) {

@@ -6,8 +6,8 @@ use std::ops::Bound;
 
 use pipevol_protocol::{
     BlockIndex, BlockRange, Checksum, Content, DiskId, Epoch, Membership, Mutation, Position,
-    Progress, Request, Response, Sequence, ShardIndex, ShardKey, StoreRequest, StoreResponse,
-    VolumeId,
+    Progress, Request, Response, Sequence, ShardIndex, ShardKey, ShardState, StoreRequest,
+    StoreResponse, VolumeId,
 };
 
 use crate::environment::Time;
@@ -65,6 +65,11 @@ pub(super) fn is_serving(membership: &Membership) -> bool {
     membership.watermarks.first().is_some_and(|watermark| watermark.epoch == membership.epoch)
 }
 
+/// The position through which a store has every mutation.
+pub(super) fn get_complete_position(state: &ShardState) -> Position {
+    state.lineage.rebuild.as_ref().map_or(state.position, |marker| marker.last_complete)
+}
+
 struct VolumeRecord {
     shard_count: u16,
     commits: Vec<(Time, Membership)>,
@@ -95,7 +100,7 @@ impl Observations {
         self.volumes.insert(volume, VolumeRecord { shard_count, commits: Vec::new() });
     }
 
-    pub(super) fn iter_shards(&self, volume: VolumeId) -> impl Iterator<Item = ShardKey> + use<> {
+    pub fn iter_shards(&self, volume: VolumeId) -> impl Iterator<Item = ShardKey> + use<> {
         (0..self.get_shard_count(volume))
             .map(move |index| ShardKey { volume, shard: ShardIndex(index) })
     }

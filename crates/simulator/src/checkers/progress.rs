@@ -30,13 +30,13 @@ pub(crate) fn wait_with_salvage(
 ) -> CheckResult {
     let deadline = simulation.cluster.get_time() + RECOVERY_TIMEOUT;
     while !simulation.run_until(SALVAGE_DELAY, &mut condition)? {
-        if simulation.cluster.get_time() >= deadline {
+        if simulation.cluster.get_time() >= deadline
+            || (simulation.may_salvage && has_destroyed_volume(simulation))
+        {
             return report_stall(simulation, description);
         }
-        for volume in simulation.cluster.get_checkers().observations.list_volumes() {
-            let is_unavailable = get_state(simulation, volume) == Some(VolumeState::Unavailable);
-            let checkers = simulation.cluster.get_checkers();
-            if simulation.may_salvage && is_unavailable && may_need_salvage(checkers, volume) {
+        if simulation.may_salvage {
+            for volume in list_salvage_candidates(simulation) {
                 simulation
                     .operator
                     .queue_request(AdminRequest::Volume(volume, VolumeAction::Salvage));
@@ -44,6 +44,13 @@ pub(crate) fn wait_with_salvage(
         }
     }
     Ok(())
+}
+
+/// Such a volume must stay unavailable, so no progress can be required.
+pub(crate) fn has_destroyed_volume(simulation: &mut Simulation) -> bool {
+    list_salvage_candidates(simulation)
+        .into_iter()
+        .any(|volume| simulation.cluster.is_volume_destroyed(volume))
 }
 
 pub(crate) fn wait_until_healthy(simulation: &mut Simulation) -> CheckResult {
@@ -77,8 +84,9 @@ pub(crate) fn check_stable_members(
             let added = new.healthy_set.iter().filter(|disk| !old.healthy_set.contains(disk));
             joined_disks.extend(added.filter(|disk| {
                 let was_opened =
-                    |key| losses.was_opened_between(**disk, key, faults_ended_at..*time);
-                !losses.get_disk(**disk).has_damaged_metadata
+                    |key| losses.has_confirmed_link(**disk, key, faults_ended_at..*time);
+                is_serving(new)
+                    && !losses.get_disk(**disk).has_damaged_metadata
                     && observations.iter_shards(volume).all(was_opened)
             }));
         }
@@ -132,6 +140,15 @@ pub(crate) fn report_stall<T>(simulation: &mut Simulation, description: &str) ->
         [&simulation.administrator, &simulation.operator]
             .map(|client| client.iter_requests().next()),
     ))
+}
+
+fn list_salvage_candidates(simulation: &mut Simulation) -> Vec<VolumeId> {
+    let mut volumes = simulation.cluster.get_checkers().observations.list_volumes();
+    volumes.retain(|volume| {
+        get_state(simulation, *volume) == Some(VolumeState::Unavailable)
+            && may_need_salvage(simulation.cluster.get_checkers(), *volume)
+    });
+    volumes
 }
 
 fn may_need_salvage(checkers: &Checkers, volume: VolumeId) -> bool {
