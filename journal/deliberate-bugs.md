@@ -12,7 +12,9 @@ A simulator that finds nothing may have checkers that check nothing.
 
 ## Results
 
-Any change to the product or the simulator changes which seed is first.
+Any change to the product or the simulator changes which seed is first. The first five rows and the
+last three are from two commits. Seeds 379 and 686 are close to the script's limit of 1,000, so a
+change could move either beyond it. The remedy is then a workload that reaches the bug sooner.
 
 | Bug | Seed | Checker | Evidence |
 |---|---|---|---|
@@ -21,12 +23,19 @@ Any change to the product or the simulator changes which seed is first.
 | Apply in arrival order | 2 | Identity | A block of a snapshot differed between two members |
 | Read from a rebuilding replica | 0 | Staleness | A read was sent to a stale replica |
 | Evict before the commit | 0 | Acknowledgement | A trim succeeded without a committed member |
-| Read without a lease | | | Not measured yet |
-| Trust a restarted replica | | | Not measured yet |
-| Reuse a slot too early | | | Not measured yet |
+| Read without a lease | 33 | Staleness | A deposed controller answered a read that was sent after the takeover |
+| Trust a restarted replica | 686 | History | A read returned a stale write |
+| Reuse a slot too early | 379 | Acknowledgement | After power loss, a copy of a member's disk had other bytes in a block |
 
 ## A false result
 
 The first run printed "8 of 8 caught". Three of those were one real bug (a clone after a salvage),
 which failed seed 2 with or without a mutation. The script now also runs the catching seed on the
 unmutated build, and stops if it fails there.
+
+## A weak workload
+
+With that bug fixed, reading without a lease survived 85 s of CPU time. The likely cause was that a
+deposed controller's queues were full of stalled writes, so it got no read after the takeover, and that
+most partitions ended before the takeover did. Each round now sends a read to every deposed
+controller, and half of the forced takeovers keep their fault for 3 s more.

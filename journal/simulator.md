@@ -40,7 +40,7 @@ over from itself.
 
 ## Bugs found
 
-Seed numbers name runs of the commit at the time. Bugs 1 to 4 have a scripted test.
+Seed numbers name runs of the commit at the time. Bugs 1 to 4 have a scripted scenario.
 
 1. **A deposed controller answered flushes.** Seed 133, acknowledgement checker. It was cut off with
    nothing unsynced, so it answered without contacting a replica, while its successor had
@@ -61,3 +61,28 @@ Seed numbers name runs of the commit at the time. Bugs 1 to 4 have a scripted te
    the eviction of a replica that was rebuilt after the faults.
 5. **An eviction trusted the evidence of one shard.** Found while writing the loss model, and not by
    a seed. A survivor could be known to have lost writes in another shard. It no longer counts.
+6. **A clone wrote into its source's index.** Seed 915211056912. A replica with a stalled disk was
+   evicted in the middle of a clone. The clone's own controller then opened the same directory, the old
+   request linked the source's files into it, and the clone's store overwrote them in place. The fix is
+   a lock on the directory. The seed failed for another reason, and the damage showed only in its
+   trace, because the controller had rebuilt the store. Damaged metadata on an undamaged disk is now
+   a violation.
+
+## 22,878 fresh seeds
+
+They took 45 s on a 32-core VM, and reached every rare path but "metadata store has an old
+membership", which needs a restored backup and has a scripted scenario. Eleven failed.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 5 | The check for evictions without a fault also counted adoptions, and joins that were proposed before the fault | It counts only joins whose links were opened after the faults |
+| 1 | The final verification ran on two of three replicas, so a damaged block was not repaired yet (bug 6) | It must cover every member |
+| 1 | The disks were compared during the repair of a lost block | Lost blocks may differ where no member had an intact copy |
+| 1 | Bug 2, but the other members could not prove their continuity, so an I/O error is the safe answer | The loss model counts an unproven member as no copy |
+| 3 | Power loss undid the durable marker, and flushed data above it was then damaged. Recovery took that for a torn tail | Allowed by the loss model |
+
+The last row is a real limit of the store, which [format.md](../docs/format.md) states. Twice the
+watermark exposed the loss. Once it did not: no other member was intact, the controller had died, and
+a read returned zeros for an acknowledged write. Closing the gap needs a second, serial sync in every
+flush. The loss model allows it after any damage to a segment, which is wider than the two seconds for
+which the marker lags.
