@@ -1,11 +1,12 @@
-//! A daemon's connection to the managers: registration, heartbeats, assignments and commits.
+//! A daemon's connection to the managers: registration, heartbeats, assignments, commits and
+//! certificate renewal.
 
 use std::collections::VecDeque;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use pipevol_protocol::{ClusterId, CommitOutcome, CommitRequest};
+use pipevol_protocol::{ClusterId, CommitRequest};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +24,7 @@ pub const ASSIGNMENTS_POLL_WAIT: Duration = Duration::from_secs(20);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// While no manager answers, the oldest events beyond this count are dropped.
 const MAX_QUEUED_EVENTS: usize = 4096;
 
@@ -31,7 +33,7 @@ const MAX_QUEUED_EVENTS: usize = 4096;
 #[derive(Clone)]
 pub struct NodeAgent {
     shared: Arc<Shared>,
-    _task: Arc<JoinSet<()>>,
+    _tasks: Arc<JoinSet<()>>,
 }
 
 struct Shared {
@@ -70,31 +72,28 @@ impl NodeAgent {
     pub fn start(
         node: &NodeConfig,
         cluster: &ClusterConfig,
+        credential: &TlsCredential,
         data_dir: &Path,
         report: NodeReport,
     ) -> Result<Self, ApiError> {
         node.validate()?;
-        let config =
-            ClientConfig { managers: cluster.managers.clone(), token: cluster.token.clone() };
+        let transport = Transport::new(&cluster.managers, cluster.token.clone(), Some(credential))?;
         let registration = Registration::for_current_process(cluster.id, node, data_dir);
-        Self::start_with_registration(&config, registration, report)
+        let (shared, mut tasks) = Shared::start(transport, registration, report);
+        let path = cluster.credential_file.clone();
+        tasks.spawn(shared.clone().run_renewals(credential.clone(), path));
+        Ok(Self { shared, _tasks: Arc::new(tasks) })
     }
 
+    /// Starts an agent that does not renew `credential`.
     pub fn start_with_registration(
-        config: &ClientConfig,
+        managers: &[String],
+        credential: &TlsCredential,
         registration: Registration,
-        report: NodeReport,
     ) -> Result<Self, ApiError> {
-        let shared = Arc::new(Shared {
-            transport: Transport::new(&config.managers, &config.token)?,
-            registration,
-            outbox: Mutex::new(Outbox { report, ..Outbox::default() }),
-            outbox_changed: Notify::new(),
-            assignments: watch::Sender::new(None),
-        });
-        let mut task = JoinSet::new();
-        task.spawn(shared.clone().run_sessions());
-        Ok(Self { shared, _task: Arc::new(task) })
+        let transport = Transport::new(managers, None, Some(credential))?;
+        let (shared, tasks) = Shared::start(transport, registration, NodeReport::default());
+        Ok(Self { shared, _tasks: Arc::new(tasks) })
     }
 
     /// The latest assignments, or `None` until a manager has answered. After applying them, set
@@ -129,13 +128,30 @@ impl NodeAgent {
     }
 
     /// Tries each manager once. `None` means that the commit may or may not take effect.
-    pub async fn commit_membership(&self, request: &CommitRequest) -> Option<CommitOutcome> {
+    pub async fn commit_membership(&self, request: &CommitRequest) -> Option<CommitReply> {
         let result = self.shared.post_json("agent/commit", request, RESPONSE_TIMEOUT).await;
         result.inspect_err(|error| tracing::debug!(%error, "membership commit failed")).ok()
     }
 }
 
 impl Shared {
+    fn start(
+        transport: Transport,
+        registration: Registration,
+        report: NodeReport,
+    ) -> (Arc<Self>, JoinSet<()>) {
+        let shared = Arc::new(Self {
+            transport,
+            registration,
+            outbox: Mutex::new(Outbox { report, ..Outbox::default() }),
+            outbox_changed: Notify::new(),
+            assignments: watch::Sender::new(None),
+        });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(shared.clone().run_sessions());
+        (shared, tasks)
+    }
+
     fn lock_outbox(&self) -> MutexGuard<'_, Outbox> {
         self.outbox.lock().expect("a report update panicked")
     }
@@ -162,6 +178,33 @@ impl Shared {
             sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
             delay = MAX_RECONNECT_DELAY.min(delay * 2);
         }
+    }
+
+    async fn run_renewals(self: Arc<Self>, credential: TlsCredential, path: PathBuf) {
+        let mut has_failed = false;
+        loop {
+            let result = self.renew_certificate(&credential, path.clone()).await;
+            if let Err(error) = &result
+                && !has_failed
+            {
+                tracing::warn!(%error, "cannot renew the certificate; retrying");
+            }
+            has_failed = result.is_err();
+            sleep(result.unwrap_or(RENEWAL_RETRY_DELAY)).await;
+        }
+    }
+
+    /// Returns the time until the next renewal.
+    async fn renew_certificate(
+        &self,
+        credential: &TlsCredential,
+        path: PathBuf,
+    ) -> Result<Duration, Box<dyn std::error::Error + Send + Sync>> {
+        let renewal: Renewal = self.post_json("agent/renew", &(), RESPONSE_TIMEOUT).await?;
+        let pem = renewal.credential.format_pem();
+        credential.replace_certificate(&pem)?;
+        tokio::task::spawn_blocking(move || write_private_file(&path, &pem)).await??;
+        Ok(renewal.get_delay())
     }
 
     async fn send_heartbeats(&self) -> ApiError {

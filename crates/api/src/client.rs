@@ -26,7 +26,10 @@ pub struct Client {
 
 impl Client {
     pub fn new(config: &ClientConfig) -> Result<Self, ApiError> {
-        let transport = Transport::new(&config.managers, &config.token)?;
+        let pem = config.tls_credential.as_ref().map(Secret::expose);
+        let credential = pem.map(TlsCredential::from_pem).transpose()?;
+        let transport =
+            Transport::new(&config.managers, Some(config.token.clone()), credential.as_ref())?;
         Ok(Self { transport, completion_timeout: DEFAULT_COMPLETION_TIMEOUT })
     }
 
@@ -189,6 +192,13 @@ impl Client {
     /// Returns once the node has applied `faults`. The default settings clear all faults.
     pub async fn set_faults(&self, node: &str, faults: &FaultSettings) -> Result<(), ApiError> {
         self.send_json(Method::PUT, &format_node_path(node, "/faults")?, faults).await
+    }
+
+    pub async fn create_join_token(
+        &self,
+        request: &JoinTokenRequest,
+    ) -> Result<JoinToken, ApiError> {
+        self.send_json(Method::POST, "join-tokens", request).await
     }
 
     pub async fn create_backup(&self) -> Result<MetadataBackup, ApiError> {

@@ -9,7 +9,7 @@ use pipevol_protocol::ClusterId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{ApiError, ManagerCredentials, Secret, require_loopback, validate_name};
+use crate::{ApiError, ErrorCode, ManagerCredentials, Secret, validate_name};
 
 pub const DEFAULT_INDEX_CACHE_BYTES: u64 = 1 << 30;
 
@@ -34,9 +34,12 @@ pub fn load_config<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     })
 }
 
-/// Atomically replaces `path` with a file that only its owner can read.
 pub fn save_config<T: Serialize>(path: &Path, config: &T) -> Result<(), ConfigError> {
-    let text = toml::to_string(config)?;
+    write_private_file(path, &toml::to_string(config)?)
+}
+
+/// Atomically replaces `path` with a file that only its owner can read.
+pub fn write_private_file(path: &Path, text: &str) -> Result<(), ConfigError> {
     let write_file = || -> io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
         file.write_all(text.as_bytes())?;
@@ -51,9 +54,11 @@ pub fn save_config<T: Serialize>(path: &Path, config: &T) -> Result<(), ConfigEr
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClientConfig {
-    /// The URL of every manager, such as `http://127.0.0.1:7400`.
+    /// The URL of every manager, such as `https://host:7400`.
     pub managers: Vec<String>,
     pub token: Secret,
+    /// An operator credential in PEM format, which an `https` URL requires.
+    pub tls_credential: Option<Secret>,
 }
 
 /// The `[node]` table of every daemon.
@@ -85,8 +90,12 @@ impl NodeConfig {
         validate_name("node", &self.name)?;
         validate_name("host", &self.host)?;
         self.rack.iter().try_for_each(|rack| validate_name("rack", rack))?;
-        require_loopback(self.listen)?;
-        require_loopback(self.get_advertised_address())
+        let address = self.get_advertised_address();
+        if address.ip().is_unspecified() {
+            let message = format!("other nodes cannot connect to {address}; set advertise_address");
+            return Err(ErrorCode::InvalidArgument.with_message(message));
+        }
+        Ok(())
     }
 }
 
@@ -96,10 +105,14 @@ impl NodeConfig {
 pub struct ClusterConfig {
     pub id: ClusterId,
     pub managers: Vec<String>,
-    /// This node's API credential, from [`ManagerCredentials::issue_node_token`].
-    pub token: Secret,
-    /// Authenticates data links. It is the same on every controller and replica node.
-    pub link_secret: Secret,
+    /// This node's certificate, the CA's certificate and this node's key. The daemon replaces the
+    /// file when it renews the certificate.
+    pub credential_file: PathBuf,
+    /// Replaces the certificate for `http` manager URLs, which must be on loopback.
+    pub token: Option<Secret>,
+    /// Encrypts data links on loopback too.
+    #[serde(default)]
+    pub encrypt_loopback: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -192,6 +205,12 @@ pub struct ManagerConfig {
     pub cluster_id: ClusterId,
     /// Holds the embedded metadata store.
     pub data_dir: PathBuf,
+    /// Host names for the manager's certificate, which always has the advertised IP address.
+    #[serde(default)]
+    pub tls_names: Vec<String>,
+    /// Refuses plaintext from loopback addresses too.
+    #[serde(default)]
+    pub require_tls: bool,
     pub node: NodeConfig,
     /// The same on every manager.
     pub credentials: ManagerCredentials,
@@ -208,7 +227,16 @@ impl ManagerConfig {
         credentials: ManagerCredentials,
         data_dir: PathBuf,
     ) -> Self {
-        Self { cluster_id, data_dir, node, credentials, etcd: None, policy: Default::default() }
+        Self {
+            cluster_id,
+            data_dir,
+            tls_names: Vec::new(),
+            require_tls: false,
+            node,
+            credentials,
+            etcd: None,
+            policy: Default::default(),
+        }
     }
 }
 
@@ -216,6 +244,11 @@ impl ManagerConfig {
 #[serde(deny_unknown_fields)]
 pub struct EtcdConfig {
     pub endpoints: Vec<String>,
+    /// The certificate of etcd's CA, which an `https` endpoint requires.
+    pub ca_file: Option<PathBuf>,
+    /// A client certificate for etcd, whose key is in `key_file`.
+    pub certificate_file: Option<PathBuf>,
+    pub key_file: Option<PathBuf>,
     pub user: Option<EtcdUser>,
 }
 
@@ -226,7 +259,7 @@ pub struct EtcdUser {
     pub password: Secret,
 }
 
-/// Parameters of placement and repair.
+/// Parameters of placement, repair and certificates.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ManagerPolicy {
@@ -240,6 +273,8 @@ pub struct ManagerPolicy {
     pub min_available_bytes: u64,
     /// Whether replicas move from the most loaded nodes to the least loaded ones.
     pub rebalancing: bool,
+    /// A node renews its certificate at each start, and after each tenth of this time.
+    pub certificate_lifetime_ms: u64,
 }
 
 impl Default for ManagerPolicy {
@@ -250,6 +285,7 @@ impl Default for ManagerPolicy {
             max_rebuilds_per_node: 4,
             min_available_bytes: 16 << 20,
             rebalancing: true,
+            certificate_lifetime_ms: 90 * 86_400_000,
         }
     }
 }
@@ -283,8 +319,8 @@ mod tests {
     }
 
     #[test]
-    fn non_loopback_listen_address_is_refused() {
+    fn wildcard_listen_address_needs_an_advertised_one() {
         let node = NodeConfig::new("replica-1", "0.0.0.0:7400".parse().unwrap());
-        assert!(node.validate().unwrap_err().message.contains("loopback"));
+        assert!(node.validate().unwrap_err().message.contains("advertise_address"));
     }
 }

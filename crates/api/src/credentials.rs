@@ -2,18 +2,19 @@
 //! authorization depends on nothing else.
 
 use std::fmt;
-use std::net::SocketAddr;
 use std::time::SystemTime;
 
 use ring::hmac;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{ApiError, ErrorCode, NodeRole};
+use crate::{ApiError, CertificateAuthority, ErrorCode, JoinScope, JoinToken, NodeRole};
 
 const MIN_SECRET_LENGTH: usize = 16;
+const JOIN_CLAIMS_PREFIX: &str = "join:";
 
 /// A string that `Debug` does not print.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 #[serde(transparent)]
 pub struct Secret(String);
 
@@ -39,6 +40,14 @@ impl Secret {
     }
 }
 
+impl PartialEq for Secret {
+    fn eq(&self, other: &Self) -> bool {
+        self.matches(&other.0)
+    }
+}
+
+impl Eq for Secret {}
+
 impl fmt::Debug for Secret {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Secret(..)")
@@ -51,6 +60,7 @@ pub enum Principal {
     Admin,
     ReadOnly,
     Node(NodeIdentity),
+    JoiningNode(JoinScope),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,13 +72,29 @@ pub struct NodeIdentity {
     pub serial: u64,
 }
 
+impl fmt::Display for NodeIdentity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}:{}", self.role, self.name, self.serial)
+    }
+}
+
+impl NodeIdentity {
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let (role_name, remainder) = text.split_once(':')?;
+        let (name, serial) = remainder.rsplit_once(':')?;
+        let role = NodeRole::ALL.into_iter().find(|role| role.as_str() == role_name)?;
+        Some(Self { role, name: name.into(), serial: serial.parse().ok()? })
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ManagerCredentials {
     pub admin_token: Secret,
     pub read_only_token: Secret,
-    /// Signs node tokens. Only managers hold it.
+    /// Signs node tokens and join tokens. Only managers hold it.
     pub node_key: Secret,
+    pub authority: CertificateAuthority,
 }
 
 impl ManagerCredentials {
@@ -77,6 +103,7 @@ impl ManagerCredentials {
             admin_token: Secret::generate(),
             read_only_token: Secret::generate(),
             node_key: Secret::generate(),
+            authority: CertificateAuthority::generate(),
         }
     }
 
@@ -90,18 +117,29 @@ impl ManagerCredentials {
                  least {MIN_SECRET_LENGTH} characters"
             )));
         }
-        Ok(())
+        self.authority.validate()
     }
 
-    /// A token of the form `role:name:serial:signature`.
+    /// A token of the form `role:name:serial:signature`, for plaintext loopback connections.
     pub fn issue_node_token(&self, role: NodeRole, name: &str) -> Secret {
         let claims = format!("{role}:{name}:{}", get_unix_time_ms());
         Secret(format!("{claims}:{}", self.sign_claims(&claims).0))
     }
 
+    pub fn issue_join_token(
+        &self,
+        scope: &JoinScope,
+        expires_at_ms: u64,
+    ) -> Result<JoinToken, ApiError> {
+        let claims = format!("{JOIN_CLAIMS_PREFIX}{scope}:{expires_at_ms}");
+        let fingerprint = self.authority.compute_fingerprint()?;
+        let token = Secret(format!("{fingerprint}:{claims}:{}", self.sign_claims(&claims).0));
+        Ok(JoinToken { token, expires_at_ms })
+    }
+
     pub fn authenticate_token(&self, token: &str) -> Option<Principal> {
-        if let Some(identity) = self.authenticate_node_token(token) {
-            Some(Principal::Node(identity))
+        if let Some(principal) = self.authenticate_signed_token(token) {
+            Some(principal)
         } else if self.admin_token.matches(token) {
             Some(Principal::Admin)
         } else {
@@ -109,15 +147,17 @@ impl ManagerCredentials {
         }
     }
 
-    fn authenticate_node_token(&self, token: &str) -> Option<NodeIdentity> {
+    fn authenticate_signed_token(&self, token: &str) -> Option<Principal> {
         let (claims, signature) = token.rsplit_once(':')?;
         if !self.sign_claims(claims).matches(signature) {
             return None;
         }
-        let (role_name, remainder) = claims.split_once(':')?;
-        let (name, serial) = remainder.rsplit_once(':')?;
-        let role = NodeRole::ALL.into_iter().find(|role| role.as_str() == role_name)?;
-        Some(NodeIdentity { role, name: name.into(), serial: serial.parse().ok()? })
+        let Some(join_claims) = claims.strip_prefix(JOIN_CLAIMS_PREFIX) else {
+            return NodeIdentity::parse(claims).map(Principal::Node);
+        };
+        let (scope, expires_at_ms) = join_claims.rsplit_once(':')?;
+        let is_current = get_unix_time_ms() < expires_at_ms.parse::<u64>().ok()?;
+        JoinScope::parse(scope).filter(|_| is_current).map(Principal::JoiningNode)
     }
 
     fn sign_claims(&self, claims: &str) -> Secret {
@@ -126,23 +166,11 @@ impl ManagerCredentials {
     }
 }
 
-/// Links are authenticated but not encrypted, so none may leave the host.
-pub fn require_loopback(address: SocketAddr) -> Result<(), ApiError> {
-    if address.ip().is_loopback() {
-        return Ok(());
-    }
-    Err(ErrorCode::InvalidArgument.with_message(format!(
-        "address {address} requires TLS, which is not configured; use a loopback address such as \
-         127.0.0.1:{}",
-        address.port()
-    )))
-}
-
 pub fn get_unix_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
-fn encode_hex(bytes: &[u8]) -> String {
+pub(crate) fn encode_hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 

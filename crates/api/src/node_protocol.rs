@@ -4,17 +4,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use pipevol_protocol::{
-    ClusterId, DiskId, Membership, SnapshotId, VerifyReport, View, VolumeId, VolumeSpec,
-    VolumeStatus,
+    ClusterId, CommitOutcome, DiskId, Membership, SnapshotId, VerifyReport, View, VolumeId,
+    VolumeSpec, VolumeStatus,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{EventKind, FaultSettings, Frontend, IoCounters, VolumeLimits};
+use crate::{
+    EventKind, FaultSettings, Frontend, IoCounters, IssuedCredential, NodeIdentity, VolumeLimits,
+};
 
 /// The most events in one heartbeat.
 pub const MAX_HEARTBEAT_EVENTS: usize = 256;
+const MIN_RENEWAL_DELAY: Duration = Duration::from_millis(100);
 
 /// The node's name and role come from its credential.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +135,33 @@ pub struct Assignments {
     pub deletions: Vec<ReplicaDeletion>,
     /// For a replica node.
     pub faults: FaultSettings,
+    /// For each name of a node that was ever removed, the lowest serial that is not revoked.
+    pub min_serials: BTreeMap<String, u64>,
+}
+
+impl Assignments {
+    pub fn is_revoked(&self, node: &NodeIdentity) -> bool {
+        self.min_serials.get(&node.name).is_some_and(|min_serial| node.serial < *min_serial)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitReply {
+    pub outcome: CommitOutcome,
+    /// The signature of a [`crate::Grant`] for the stored epoch, if that is at least the requested one.
+    pub grant: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renewal {
+    pub credential: IssuedCredential,
+    pub renew_after_ms: u64,
+}
+
+impl Renewal {
+    pub fn get_delay(&self) -> Duration {
+        Duration::from_millis(self.renew_after_ms).max(MIN_RENEWAL_DELAY)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -164,6 +195,9 @@ pub struct ExportSpec {
     pub frontend: Frontend,
     /// Absent for a Unix socket.
     pub listen: Option<SocketAddr>,
+    /// A client needs a certificate for this export.
+    #[serde(default)]
+    pub requires_tls: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

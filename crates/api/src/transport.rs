@@ -1,6 +1,7 @@
 //! HTTP requests with failover between managers.
 
 use std::error::Error;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -8,7 +9,9 @@ use std::time::{Duration, Instant};
 use reqwest::{Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
-use crate::{ApiError, ErrorCode, NEXT_PAGE_HEADER, Secret, require_loopback};
+use crate::{
+    ApiError, ErrorCode, EtcdConfig, NEXT_PAGE_HEADER, NodeRole, Secret, TlsCredential, allow_role,
+};
 
 /// A manager executes a request at most once for each value of this header.
 pub const REQUEST_ID_HEADER: &str = "idempotency-key";
@@ -27,16 +30,45 @@ pub(crate) struct Reply<T> {
 pub(crate) struct Transport {
     http: reqwest::Client,
     managers: Arc<[Url]>,
-    token: Secret,
+    token: Option<Secret>,
     /// The manager to try first. Clones share it.
     preferred_index: Arc<AtomicUsize>,
 }
 
 impl Transport {
-    pub fn new(managers: &[String], token: &Secret) -> Result<Self, ApiError> {
-        let (http, managers) =
-            (build_http_client()?, parse_server_urls("managers", managers)?.into());
-        Ok(Self { http, managers, token: token.clone(), preferred_index: Arc::default() })
+    pub fn new(
+        managers: &[String],
+        token: Option<Secret>,
+        credential: Option<&TlsCredential>,
+    ) -> Result<Self, ApiError> {
+        match credential {
+            Some(credential) => {
+                let tls = credential.build_client_config(allow_role(NodeRole::Manager));
+                Self::with_tls_config(managers, token, tls)
+            }
+            None if managers.iter().any(|url| url.starts_with("https:")) => {
+                Err(ErrorCode::InvalidArgument
+                    .with_message("an https URL requires `tls_credential`"))
+            }
+            None => Self::with_http_client(managers, token, build_http_client()?),
+        }
+    }
+
+    pub fn with_tls_config(
+        managers: &[String],
+        token: Option<Secret>,
+        tls: rustls::ClientConfig,
+    ) -> Result<Self, ApiError> {
+        Self::with_http_client(managers, token, build_https_client(tls)?)
+    }
+
+    fn with_http_client(
+        managers: &[String],
+        token: Option<Secret>,
+        http: reqwest::Client,
+    ) -> Result<Self, ApiError> {
+        let managers = parse_server_urls("managers", managers)?.into();
+        Ok(Self { http, managers, token, preferred_index: Arc::default() })
     }
 
     /// Tries every manager, in rounds, until one answers or `failover_timeout` has passed.
@@ -54,7 +86,10 @@ impl Transport {
             for index in (first_index..self.managers.len()).chain(0..first_index) {
                 let manager = &self.managers[index];
                 let request = self.http.request(method.clone(), format!("{manager}v1/{path}"));
-                let request = request.bearer_auth(self.token.expose()).timeout(RESPONSE_TIMEOUT);
+                let mut request = request.timeout(RESPONSE_TIMEOUT);
+                if let Some(token) = &self.token {
+                    request = request.bearer_auth(token.expose());
+                }
                 match execute_request(configure(request)).await {
                     Err(error) if error.code == ErrorCode::Unavailable => {
                         failures.push(format!("{}: {error}", manager.authority()));
@@ -103,10 +138,27 @@ async fn execute_request<T: DeserializeOwned>(
     })
 }
 
-/// A client that sends credentials only to the URLs that it is given.
+impl EtcdConfig {
+    pub fn build_http_client(&self) -> Result<reqwest::Client, ApiError> {
+        let tls = self.build_tls_config();
+        build_https_client(
+            tls.map_err(|error| ErrorCode::InvalidArgument.with_message(error.to_string()))?,
+        )
+    }
+}
+
+/// A client for `http` URLs. It trusts no certificate.
 pub fn build_http_client() -> Result<reqwest::Client, ApiError> {
+    EtcdConfig::default().build_http_client()
+}
+
+/// A client that sends credentials only to the URLs that it is given.
+fn build_https_client(tls: rustls::ClientConfig) -> Result<reqwest::Client, ApiError> {
     let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
-    builder.build().map_err(|error| ErrorCode::Internal.with_message(describe_root_cause(&error)))
+    builder
+        .tls_backend_preconfigured(tls)
+        .build()
+        .map_err(|error| ErrorCode::Internal.with_message(describe_root_cause(&error)))
 }
 
 /// Parses the value of the config key `key`.
@@ -118,18 +170,17 @@ pub fn parse_server_urls(key: &str, urls: &[String]) -> Result<Vec<Url>, ApiErro
 }
 
 fn parse_url(key: &str, text: &str) -> Result<Url, ApiError> {
-    let create_error = || {
-        ErrorCode::InvalidArgument
-            .with_message(format!("invalid URL {text:?} in `{key}`: expected http://IP:PORT"))
+    let is_allowed = |url: &Url| {
+        let is_loopback = url.host_str() == Some("localhost")
+            || url.authority().parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());
+        url.path() == "/" && (url.scheme() == "https" || url.scheme() == "http" && is_loopback)
     };
-    let url = Url::parse(text).map_err(|_| create_error())?;
-    if url.scheme() != "http" || url.path() != "/" {
-        return Err(create_error());
-    }
-    if url.host_str() != Some("localhost") {
-        require_loopback(url.authority().parse().map_err(|_| create_error())?)?;
-    }
-    Ok(url)
+    Url::parse(text).ok().filter(is_allowed).ok_or_else(|| {
+        ErrorCode::InvalidArgument.with_message(format!(
+            "invalid URL {text:?} in `{key}`: expected https://HOST:PORT, or http://IP:PORT with a \
+             loopback address"
+        ))
+    })
 }
 
 pub fn describe_root_cause(error: &dyn Error) -> String {

@@ -73,6 +73,8 @@ pub struct AttachRequest {
     pub frontend: Option<Frontend>,
     /// A TCP address for NBD. The default is the existing export's address, or a Unix socket.
     pub listen: Option<SocketAddr>,
+    /// Requires TLS and a client certificate for this export. An address other than loopback needs it.
+    pub tls: bool,
     /// Takes the volume from another controller node, or replaces an export that differs.
     pub force: bool,
 }
@@ -82,6 +84,12 @@ pub struct Attachment {
     /// The socket path for vhost-user-blk.
     pub uri: String,
     pub controller: String,
+    /// For an export with TLS: a new client credential, which is valid until the export is detached.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls_credential: Option<crate::IssuedCredential>,
+    /// Tells the manager's server whom to issue `tls_credential` to.
+    #[serde(skip)]
+    pub tls_subject: Option<crate::Subject>,
 }
 
 /// Names a new snapshot or clone.

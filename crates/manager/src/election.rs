@@ -4,10 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pipevol_api::{
-    ClientConfig, ManagerConfig, NodeAgent, NodeReport, NodeRole, Registration, Secret,
-    get_unix_time_ms,
-};
+use pipevol_api::{ManagerConfig, NodeAgent, Registration, TlsCredential, get_unix_time_ms};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -31,20 +28,24 @@ pub struct Candidate {
     /// Present while this manager leads.
     writer: Option<FencedWriter>,
     registration: Registration,
-    token: Secret,
+    credential: TlsCredential,
     /// Sends this manager's heartbeats to the leader at the URL, which may be its own.
     agent: Option<(String, NodeAgent)>,
 }
 
 impl Candidate {
-    pub fn new(config: ManagerConfig, store: Arc<MetadataStore>) -> Self {
+    pub fn new(
+        config: ManagerConfig,
+        store: Arc<MetadataStore>,
+        credential: TlsCredential,
+    ) -> Self {
         Self {
             registration: Registration::for_current_process(
                 config.cluster_id,
                 &config.node,
                 &config.data_dir,
             ),
-            token: config.credentials.issue_node_token(NodeRole::Manager, &config.node.name),
+            credential,
             config,
             store,
             current_term: watch::Sender::new(None),
@@ -130,7 +131,10 @@ impl Candidate {
         let Some(claimed_at) = writer.commit_writes(Writes::new()).await? else { return Ok(()) };
         let term = Arc::new(Term::new(rules, self.store.is_shared().then_some(claimed_at)));
         self.current_term.send_replace(Some(term.clone()));
-        self.report_to_leader(&format!("http://{}", self.config.node.listen))?;
+        let node = &self.config.node;
+        let is_wildcard = node.listen.ip().is_unspecified();
+        let own_address = if is_wildcard { node.get_advertised_address() } else { node.listen };
+        self.report_to_leader(&format!("https://{own_address}"))?;
         tokio::select! {
             result = term.store_writes(self.writer.insert(writer)) => result?,
             () = term.run_timer() => {}
@@ -147,17 +151,16 @@ impl Candidate {
 
     fn get_own_holder(&self) -> Holder {
         let node = &self.config.node;
-        let url = format!("http://{}", node.get_advertised_address());
+        let url = format!("https://{}", node.get_advertised_address());
         Holder::Manager { name: node.name.clone(), host: node.host.clone(), url }
     }
 
     fn report_to_leader(&mut self, url: &str) -> Result<(), ManagerError> {
         if self.agent.as_ref().is_none_or(|(current_url, _)| current_url != url) {
-            let config = ClientConfig { managers: vec![url.into()], token: self.token.clone() };
             let agent = NodeAgent::start_with_registration(
-                &config,
+                &[url.into()],
+                &self.credential,
                 self.registration.clone(),
-                NodeReport::default(),
             );
             self.agent = Some((url.into(), agent.map_err(ManagerError::Config)?));
         }

@@ -4,6 +4,7 @@
 //! that it sends to the [`store`] is a compare-and-swap on one leader record. The others follow
 //! the store, and answer that they are standbys.
 
+mod certificate;
 mod election;
 mod leader_record;
 mod restore;
@@ -17,7 +18,6 @@ use std::sync::Arc;
 
 use pipevol_api::{ApiError, ManagerConfig};
 use pipevol_protocol::ClusterId;
-use tokio::net::TcpListener;
 
 use self::election::Candidate;
 pub use self::restore::restore_backup;
@@ -51,17 +51,18 @@ pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result
     config.node.validate().and(config.credentials.validate()).map_err(ManagerError::Config)?;
     let store = Arc::new(MetadataStore::open(&config)?);
     let address = config.node.listen;
-    let listener = TcpListener::bind(address)
-        .await
-        .map_err(|cause| ManagerError::Listen { address, cause })?;
-    let (cluster_id, credentials) = (config.cluster_id, config.credentials.clone());
-    let mut candidate = Candidate::new(config, store.clone());
-    let server =
-        Server { cluster_id, credentials, store, current_term: candidate.subscribe_term() };
+    let listener =
+        server::bind_listener(address).map_err(|cause| ManagerError::Listen { address, cause })?;
+    let credential = certificate::issue_own_credential(&config).map_err(ManagerError::Config)?;
+    let mut candidate = Candidate::new(config.clone(), store.clone(), credential.clone());
+    let server = Server { config: config.clone(), store, current_term: candidate.subscribe_term() };
     let result = tokio::select! {
         biased;
         Err(error) = candidate.run_elections() => Err(error),
-        never = server.serve_connections(listener) => match never {},
+        Err(error) = certificate::run_renewals(&config, &credential) => {
+            Err(ManagerError::Config(error))
+        }
+        never = server.serve_connections(listener, &credential) => match never {},
         _ = shutdown => Ok(()),
     };
     candidate.resign_leadership().await;

@@ -24,6 +24,8 @@ pub struct Export {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HandshakeStep {
     Continue,
+    /// Run a TLS handshake, and continue within TLS.
+    StartTls,
     Transmit(Transmission),
     Close,
 }
@@ -39,9 +41,17 @@ const MALFORMED_OPTION: OptionError = OptionError {
     message: "the option length does not match its contents",
 };
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum TlsState {
+    Unsupported,
+    Required,
+    Started,
+}
+
 #[derive(Debug)]
 pub struct Handshake {
     export: Export,
+    tls: TlsState,
     client_flags: Option<u32>,
     option_count: usize,
     transmission: Transmission,
@@ -56,7 +66,18 @@ impl Handshake {
             flags: (FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES).into(),
         };
         output.extend_from_slice(greeting.as_bytes());
-        Self { export, client_flags: None, option_count: 0, transmission: Transmission::default() }
+        Self {
+            export,
+            tls: TlsState::Unsupported,
+            client_flags: None,
+            option_count: 0,
+            transmission: Transmission::default(),
+        }
+    }
+
+    /// Selects the specification's FORCEDTLS mode. Call it before the first message.
+    pub fn require_tls(&mut self) {
+        self.tls = TlsState::Required;
     }
 
     /// Returns the length of the message that starts `input`, or of its header until that is whole.
@@ -113,6 +134,9 @@ impl Handshake {
         name: &[u8],
         output: &mut Vec<u8>,
     ) -> Result<HandshakeStep, ProtocolError> {
+        if self.tls == TlsState::Required {
+            return Err(ProtocolError::TlsRequired);
+        }
         self.check_export_name(name).map_err(|_| ProtocolError::UnknownExport)?;
         output.extend_from_slice(self.build_export_info().as_bytes());
         if self.client_flags.is_some_and(|flags| flags & FLAG_C_NO_ZEROES == 0) {
@@ -129,6 +153,19 @@ impl Handshake {
     ) -> Result<HandshakeStep, OptionError> {
         match replies.option {
             OPT_ABORT => return Ok(HandshakeStep::Close),
+            OPT_STARTTLS if self.tls == TlsState::Required => {
+                data.check_end()?;
+                self.tls = TlsState::Started;
+                return Ok(HandshakeStep::StartTls);
+            }
+            OPT_STARTTLS if self.tls == TlsState::Started => {
+                let message = "TLS has already started";
+                return Err(OptionError { reply_type: REP_ERR_INVALID, message });
+            }
+            _ if self.tls == TlsState::Required => {
+                let message = "the export requires TLS";
+                return Err(OptionError { reply_type: REP_ERR_TLS_REQD, message });
+            }
             OPT_LIST => {
                 data.check_end()?;
                 let name = self.export.name.as_bytes();

@@ -25,6 +25,8 @@ pub enum ProtocolError {
     TooManyOptions(usize),
     #[error("NBD_OPT_EXPORT_NAME names an unknown export")]
     UnknownExport,
+    #[error("NBD_OPT_EXPORT_NAME precedes NBD_OPT_STARTTLS, and the export requires TLS")]
+    TlsRequired,
 }
 
 /// Returns the length of a message that has the header `H` and `length` bytes of payload.

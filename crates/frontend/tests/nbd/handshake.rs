@@ -104,3 +104,17 @@ fn violations_without_a_reply_close_the_connection() {
     let error = (0..1000).find_map(|_| negotiation.send_option(OPT_LIST, &[]).err());
     assert!(matches!(error, Some(ProtocolError::TooManyOptions(_))));
 }
+
+#[test]
+fn export_that_requires_tls_reveals_nothing_before_starttls() {
+    let mut negotiation = Negotiation::start_writable();
+    negotiation.0.require_tls();
+    for option in [OPT_LIST, OPT_INFO, OPT_GO, OPT_STRUCTURED_REPLY, OPT_SET_META_CONTEXT, 99] {
+        assert_eq!(negotiation.request_reply_types(option, &[]), [REP_ERR_TLS_REQD]);
+    }
+    assert_eq!(negotiation.send_option(OPT_EXPORT_NAME, b"db"), Err(ProtocolError::TlsRequired));
+    assert_eq!(negotiation.request_reply_types(OPT_STARTTLS, &[0]), [REP_ERR_INVALID]);
+    assert_eq!(negotiation.send_option(OPT_STARTTLS, &[]).unwrap().0, HandshakeStep::StartTls);
+    assert_eq!(negotiation.request_reply_types(OPT_STARTTLS, &[]), [REP_ERR_INVALID]);
+    negotiation.enter_transmission();
+}

@@ -1,14 +1,13 @@
 //! The framed connection between a controller and a replica.
 
 use std::io;
-use std::net::SocketAddr;
 use std::task::Poll;
 
 use bytes::Bytes;
 use pipevol_protocol::{Frame, FrameError, Message, parse_frame_length};
 use tokio::task::JoinSet;
 
-use super::handshake::{self, HandshakeError, LinkCredentials};
+use super::handshake::{self, HandshakeError, LinkTarget};
 use super::{Connection, SendQueue, Stream};
 use crate::Context;
 
@@ -25,20 +24,20 @@ pub enum LinkError {
 /// Opens links. The handshakes run on Tokio, off the data path.
 #[derive(Clone)]
 pub struct LinkConnector {
-    credentials: LinkCredentials,
+    encrypts_loopback: bool,
     runtime: tokio::runtime::Handle,
 }
 
 impl LinkConnector {
     /// Must be called within a Tokio runtime.
-    pub fn new(credentials: LinkCredentials) -> Self {
-        Self { credentials, runtime: tokio::runtime::Handle::current() }
+    pub fn new(encrypts_loopback: bool) -> Self {
+        Self { encrypts_loopback, runtime: tokio::runtime::Handle::current() }
     }
 
     /// The link queues frames at once. [`Link::receive`] reports a failure to connect.
-    pub fn connect(&self, context: &Context, address: SocketAddr) -> Link {
+    pub fn connect(&self, context: &Context, target: LinkTarget) -> Link {
         let mut handshake = JoinSet::new();
-        let connected = handshake::connect_stream(address, self.credentials.clone());
+        let connected = handshake::connect_stream(target, self.encrypts_loopback);
         handshake.spawn_on(connected, &self.runtime);
         // The next `receive` registers the task for the handshake's result.
         context.get_waker().wake_by_ref();

@@ -1,56 +1,92 @@
 //! Accepts links on Tokio, off the data path.
 
 use std::collections::VecDeque;
+use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use pipevol_protocol::{FRAME_HEADER_SIZE, Frame, FrameError, Request, parse_frame_length};
-use tokio::io::AsyncReadExt;
+use rustls::ServerConfig;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 
-use super::Stream;
-use super::handshake::{HandshakeError, LinkCredentials, require_loopback, run_with_timeout};
+use super::handshake::{AcceptedLink, HandshakeError, accept_stream};
 
-/// One more connection closes the oldest pending one, so idle sockets cannot lock controllers out.
 const MAX_PENDING_HANDSHAKES: usize = 512;
 /// After a restart, every shard of every volume on the node connects at once.
 const LISTEN_BACKLOG: u32 = 4096;
-const MAX_FIRST_FRAME_BYTES: usize = 4096;
 /// Avoids a busy loop while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub struct LinkListener {
-    listener: TcpListener,
-    credentials: LinkCredentials,
-    handshakes: JoinSet<Option<(Stream, Frame<Request>)>>,
+/// Running handshakes. One beyond the limit ends the oldest, so idle sockets lock nobody out.
+pub struct HandshakeSet<T> {
+    tasks: JoinSet<Option<T>>,
     /// Oldest first.
     pending: VecDeque<AbortHandle>,
+    max_pending_count: usize,
+}
+
+impl<T: Send + 'static> HandshakeSet<T> {
+    pub fn new(max_pending_count: usize) -> Self {
+        Self { tasks: JoinSet::new(), pending: VecDeque::new(), max_pending_count }
+    }
+
+    pub fn start_handshake(&mut self, handshake: impl Future<Output = Option<T>> + Send + 'static) {
+        self.pending.retain(|task| !task.is_finished());
+        if self.pending.len() == self.max_pending_count
+            && let Some(oldest) = self.pending.pop_front()
+        {
+            oldest.abort();
+        }
+        self.pending.push_back(self.tasks.spawn(handshake));
+    }
+
+    /// Skips failed handshakes. Poll again after [`Self::start_handshake`].
+    pub fn poll_completed(&mut self, context: &mut Context<'_>) -> Poll<T> {
+        while let Poll::Ready(Some(result)) = self.tasks.poll_join_next(context) {
+            if let Ok(Some(completed)) = result {
+                return Poll::Ready(completed);
+            }
+        }
+        Poll::Pending
+    }
+}
+
+pub struct LinkListener {
+    listener: TcpListener,
+    tls: Arc<ServerConfig>,
+    encrypts_loopback: bool,
+    handshakes: HandshakeSet<AcceptedLink>,
 }
 
 impl LinkListener {
     /// Must be called within a Tokio runtime.
-    pub fn bind(address: SocketAddr, credentials: LinkCredentials) -> Result<Self, HandshakeError> {
-        require_loopback(address)?;
+    pub fn bind(
+        address: SocketAddr,
+        tls: Arc<ServerConfig>,
+        encrypts_loopback: bool,
+    ) -> io::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let listener = socket.listen(LISTEN_BACKLOG)?;
-        Ok(Self { listener, credentials, handshakes: JoinSet::new(), pending: VecDeque::new() })
+        let handshakes = HandshakeSet::new(MAX_PENDING_HANDSHAKES);
+        Ok(Self { listener, tls, encrypts_loopback, handshakes })
     }
 
-    pub fn get_address(&self) -> std::io::Result<SocketAddr> {
+    pub fn get_address(&self) -> io::Result<SocketAddr> {
         self.listener.local_addr()
     }
 
-    /// Returns the next authenticated link with its first frame. Cancelling it loses no link.
-    pub async fn accept_link(&mut self) -> (Stream, Frame<Request>) {
+    /// Cancelling it loses no link.
+    pub async fn accept_link(&mut self) -> AcceptedLink {
         loop {
             tokio::select! {
                 biased;
-                Some(result) = self.handshakes.join_next() => if let Ok(Some(link)) = result {
+                link = std::future::poll_fn(|context| self.handshakes.poll_completed(context)) => {
                     return link;
-                },
+                }
                 result = self.listener.accept() => match result {
                     Ok((socket, peer)) => self.start_handshake(socket, peer),
                     Err(error) => {
@@ -62,36 +98,17 @@ impl LinkListener {
         }
     }
 
-    fn start_handshake(&mut self, mut socket: TcpStream, peer: SocketAddr) {
-        self.pending.retain(|handshake| !handshake.is_finished());
-        if self.pending.len() == MAX_PENDING_HANDSHAKES
-            && let Some(oldest) = self.pending.pop_front()
-        {
-            oldest.abort();
-        }
-        let credentials = self.credentials.clone();
-        let handshake = run_with_timeout(async move {
-            credentials.authenticate_controller(&mut socket).await?;
-            let frame = read_first_frame(&mut socket).await?;
-            Ok((Stream::from_tcp(socket)?, frame))
-        });
-        self.pending.push_back(self.handshakes.spawn(async move {
+    fn start_handshake(&mut self, socket: TcpStream, peer: SocketAddr) {
+        let handshake = accept_stream(socket, self.tls.clone(), self.encrypts_loopback);
+        self.handshakes.start_handshake(async move {
             let log_error = |error: &HandshakeError| match error {
                 // Health checks connect and close.
-                HandshakeError::Io(_) => tracing::debug!(%peer, %error, "link handshake failed"),
+                HandshakeError::Io(cause) if cause.kind() != io::ErrorKind::InvalidData => {
+                    tracing::debug!(%peer, %error, "link handshake failed");
+                }
                 _ => tracing::warn!(%peer, %error, "refused a link"),
             };
             handshake.await.inspect_err(log_error).ok()
-        }));
+        });
     }
-}
-
-/// Reads no byte past the frame, because the rest of the stream belongs to an event loop.
-async fn read_first_frame(socket: &mut TcpStream) -> Result<Frame<Request>, HandshakeError> {
-    let mut frame = vec![0; FRAME_HEADER_SIZE];
-    socket.read_exact(&mut frame).await?;
-    let frame_bytes = parse_frame_length(&frame)?.filter(|length| *length <= MAX_FIRST_FRAME_BYTES);
-    frame.resize(frame_bytes.ok_or(FrameError::Length)?, 0);
-    socket.read_exact(&mut frame[FRAME_HEADER_SIZE..]).await?;
-    Ok(Frame::decode(frame.into())?)
 }

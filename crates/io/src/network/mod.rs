@@ -7,11 +7,14 @@ mod listener;
 mod receive_buffer;
 mod send_queue;
 mod stream;
+mod tls_records;
+mod tls_socket;
 
 pub use connection::Connection;
-pub use handshake::{HandshakeError, LinkCredentials};
+pub use handshake::{AcceptedLink, HandshakeError, LinkTarget};
 pub use link::{Link, LinkConnector, LinkError};
-pub use listener::LinkListener;
+pub use listener::{HandshakeSet, LinkListener};
 pub use receive_buffer::ReceiveBuffer;
 pub use send_queue::SendQueue;
 pub use stream::Stream;
+pub use tls_socket::TlsSocket;

@@ -9,6 +9,8 @@ use bytes::BytesMut;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags};
 
+use super::tls_records::RecordLayer;
+
 /// A connected TCP or Unix socket whose handshake is complete. It can move between threads.
 ///
 /// Only the stream decides whether its socket is exhausted, so it is free to buffer or transform
@@ -16,6 +18,8 @@ use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags};
 #[derive(Debug)]
 pub struct Stream {
     socket: OwnedFd,
+    /// Absent on a plaintext stream.
+    tls: Option<Box<RecordLayer>>,
 }
 
 pub(super) struct Transfer {
@@ -38,45 +42,67 @@ impl Stream {
         socket.set_nodelay(true)?;
         // Detects a peer that disappeared while the connection was idle.
         rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
-        Ok(Self { socket: socket.into_std()?.into() })
+        Ok(Self { socket: socket.into_std()?.into(), tls: None })
     }
 
     pub fn from_unix(socket: tokio::net::UnixStream) -> io::Result<Self> {
-        Ok(Self { socket: socket.into_std()?.into() })
+        Ok(Self { socket: socket.into_std()?.into(), tls: None })
     }
 
-    /// Appends at most `limit_bytes`, which must be positive, to the spare capacity of `buffer`.
-    /// The end of the stream is an `UnexpectedEof` error.
+    pub(super) fn with_record_layer(self, records: Box<RecordLayer>) -> Self {
+        Self { tls: Some(records), ..self }
+    }
+
+    /// Appends about `limit_bytes` at most to `buffer`. The limit must be positive and within the
+    /// spare capacity. The end of the stream is an `UnexpectedEof` error.
     pub(super) fn receive(
         &mut self,
         buffer: &mut BytesMut,
         limit_bytes: usize,
     ) -> io::Result<Transfer> {
-        let spare = &mut buffer.spare_capacity_mut()[..limit_bytes];
-        let result = rustix::net::recv(&self.socket, spare, RecvFlags::DONTWAIT)
-            .map(|((initialized, _), _)| initialized.len());
-        if result == Ok(0) {
-            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed by peer"));
+        match &mut self.tls {
+            None => receive_bytes(self.socket.as_fd(), buffer, limit_bytes),
+            Some(tls) => tls.receive(self.socket.as_fd(), buffer, limit_bytes),
         }
-        let transfer = Transfer::new(result, limit_bytes)?;
-        // SAFETY: `recv` initialized the first `byte_count` bytes of the spare capacity.
-        unsafe { buffer.set_len(buffer.len() + transfer.byte_count) };
-        Ok(transfer)
     }
 
+    /// The next call must start with the bytes that this one does not count as sent.
     pub(super) fn send(&mut self, slices: &[IoSlice<'_>]) -> io::Result<Transfer> {
-        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-        let result = match slices {
-            [slice] => rustix::net::send(&self.socket, slice, flags),
-            _ => rustix::net::sendmsg(
-                &self.socket,
-                slices,
-                &mut SendAncillaryBuffer::default(),
-                flags,
-            ),
-        };
-        Transfer::new(result, slices.iter().map(|slice| slice.len()).sum())
+        match &mut self.tls {
+            None => send_slices(self.socket.as_fd(), slices),
+            Some(tls) => tls.send(self.socket.as_fd(), slices),
+        }
     }
+}
+
+pub(super) fn receive_bytes(
+    socket: BorrowedFd<'_>,
+    buffer: &mut BytesMut,
+    limit_bytes: usize,
+) -> io::Result<Transfer> {
+    let spare = &mut buffer.spare_capacity_mut()[..limit_bytes];
+    let result = rustix::net::recv(socket, spare, RecvFlags::DONTWAIT)
+        .map(|((initialized, _), _)| initialized.len());
+    if result == Ok(0) {
+        return Err(create_closed_error());
+    }
+    let transfer = Transfer::new(result, limit_bytes)?;
+    // SAFETY: `recv` initialized the first `byte_count` bytes of the spare capacity.
+    unsafe { buffer.set_len(buffer.len() + transfer.byte_count) };
+    Ok(transfer)
+}
+
+pub(super) fn send_slices(socket: BorrowedFd<'_>, slices: &[IoSlice<'_>]) -> io::Result<Transfer> {
+    let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+    let result = match slices {
+        [slice] => rustix::net::send(socket, slice, flags),
+        _ => rustix::net::sendmsg(socket, slices, &mut SendAncillaryBuffer::default(), flags),
+    };
+    Transfer::new(result, slices.iter().map(|slice| slice.len()).sum())
+}
+
+pub(super) fn create_closed_error() -> io::Error {
+    io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed by peer")
 }
 
 impl AsFd for Stream {

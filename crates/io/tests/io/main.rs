@@ -5,6 +5,7 @@ mod disk_driver;
 mod disk_faults;
 mod event_loop;
 mod network;
+mod tls;
 
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};

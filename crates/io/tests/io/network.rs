@@ -3,11 +3,11 @@ use std::net::SocketAddr;
 
 use bytes::{Buf, Bytes};
 use pipevol_io::{
-    Connection, Context, EventLoopPool, HandshakeError, Link, LinkConnector, LinkCredentials,
-    LinkError, LinkListener, Mailbox, Stream, Turn,
+    AcceptedLink, Connection, Context, EventLoopPool, Link, LinkConnector, LinkError, LinkListener,
+    LinkTarget, Mailbox, Stream, Turn,
 };
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, ClusterId, Epoch, Frame, MAX_FRAME_BLOCKS, Mutation, Request, Sequence,
+    BLOCK_SIZE, BlockData, Epoch, Frame, MAX_FRAME_BLOCKS, Mutation, Request, Sequence,
     StoreRequest,
 };
 use rand::rngs::SmallRng;
@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
+use crate::tls::{CONFIGS, connect_rustls_client};
 use crate::{build_pattern, spawn_task};
 
 fn encode_message(seed: usize, length: usize) -> Vec<u8> {
@@ -74,7 +75,9 @@ async fn check_echo(stream: Stream, mut client: impl AsyncRead + AsyncWrite + Un
     client.write_all(&sent).await.unwrap();
     client.shutdown().await.unwrap();
     let mut received = Vec::with_capacity(sent.len());
-    client.read_to_end(&mut received).await.unwrap();
+    // rustls reports a close without `close_notify` as an error.
+    let result = client.read_to_end(&mut received).await.map_err(|error| error.kind());
+    assert!(matches!(result, Ok(_) | Err(ErrorKind::UnexpectedEof)), "{result:?}");
     assert!(received == sent);
 }
 
@@ -89,6 +92,12 @@ async fn tcp_connection_echoes_messages_of_every_size() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     check_echo(Stream::from_tcp(listener.accept().await.unwrap().0).unwrap(), client).await;
+}
+
+#[tokio::test]
+async fn tls_connection_echoes_messages_of_every_size() {
+    let (server, client) = connect_rustls_client().await;
+    check_echo(server.into_stream().unwrap(), client).await;
 }
 
 #[tokio::test]
@@ -111,9 +120,10 @@ async fn long_lived_small_messages_pin_a_bounded_number_of_buffers() {
     assert!((1..=32).contains(&shared_count), "{shared_count} messages share a pooled buffer");
 }
 
-fn bind_listener() -> (LinkListener, SocketAddr) {
-    let credentials = LinkCredentials::new(ClusterId(1), "secret");
-    let listener = LinkListener::bind("127.0.0.1:0".parse().unwrap(), credentials).unwrap();
+fn bind_listener(encrypts_loopback: bool) -> (LinkListener, SocketAddr) {
+    let listener =
+        LinkListener::bind("127.0.0.1:0".parse().unwrap(), CONFIGS.1.clone(), encrypts_loopback)
+            .unwrap();
     let address = listener.get_address().unwrap();
     (listener, address)
 }
@@ -144,11 +154,10 @@ fn spawn_link(
     (mailbox, receiver)
 }
 
-fn connect_link(pool: &EventLoopPool, address: SocketAddr, secret: &str) -> LinkDriver {
-    let connector = LinkConnector::new(LinkCredentials::new(ClusterId(1), secret));
-    let driver = spawn_link(pool, move |context| connector.connect(context, address));
-    driver.0.send(build_frame(0));
-    driver
+fn connect_link(pool: &EventLoopPool, address: SocketAddr) -> LinkDriver {
+    let connector = LinkConnector::new(false);
+    let target = LinkTarget { address, tls: CONFIGS.0.clone(), grant: b"grant".into() };
+    spawn_link(pool, move |context| connector.connect(context, target))
 }
 
 fn build_frame(block_count: usize) -> Frame<Request> {
@@ -160,12 +169,19 @@ fn build_frame(block_count: usize) -> Frame<Request> {
 
 #[tokio::test]
 async fn link_delivers_frames_queued_before_its_handshake_and_then_the_close() {
+    check_link_delivery(false).await;
+    check_link_delivery(true).await;
+}
+
+async fn check_link_delivery(encrypts_loopback: bool) {
     let [controller_pool, replica_pool] = [(); 2].map(|()| EventLoopPool::new(Some(1)));
-    let (mut listener, address) = bind_listener();
-    let (mailbox, _responses) = connect_link(&controller_pool, address, "secret");
+    let (mut listener, address) = bind_listener(encrypts_loopback);
+    let (mailbox, _responses) = connect_link(&controller_pool, address);
+    mailbox.send(build_frame(0));
     let frames = [1, 64, 64, 64, 64, 64, 0, 256, MAX_FRAME_BLOCKS as usize, 3].map(build_frame);
     mailbox.send_batch(&mut frames.to_vec());
-    let (stream, first_frame) = listener.accept_link().await;
+    let AcceptedLink { stream, first_frame, grant, .. } = listener.accept_link().await;
+    assert_eq!(grant, b"grant");
     assert_eq!(first_frame, build_frame(0));
     let (_, mut requests) =
         spawn_link(&replica_pool, |context| Link::new(context, stream).unwrap());
@@ -177,16 +193,14 @@ async fn link_delivers_frames_queued_before_its_handshake_and_then_the_close() {
 }
 
 #[tokio::test]
-async fn link_with_a_wrong_secret_fails_and_is_never_accepted() {
+async fn link_with_an_oversized_first_frame_is_never_accepted() {
     let pool = EventLoopPool::new(Some(1));
-    let (mut listener, address) = bind_listener();
-    let (_, mut responses) = connect_link(&pool, address, "other");
+    let (mut listener, address) = bind_listener(true);
+    let (mailbox, mut responses) = connect_link(&pool, address);
+    mailbox.send(build_frame(2));
     tokio::select! {
         _ = listener.accept_link() => panic!("the link was accepted"),
-        result = responses.recv() => assert!(matches!(
-            result,
-            Some(Err(LinkError::Handshake(HandshakeError::Authentication)))
-        )),
+        result = responses.recv() => assert!(matches!(result, Some(Err(LinkError::Io(_))))),
     }
 }
 
@@ -196,18 +210,19 @@ async fn idle_and_garbage_connections_are_closed_and_do_not_block_a_controller()
     let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
     rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
     let pool = EventLoopPool::new(Some(1));
-    let (mut listener, address) = bind_listener();
+    let (mut listener, address) = bind_listener(false);
     let accepted = tokio::spawn(async move { (listener.accept_link().await, listener) });
     let mut sockets = Vec::new();
     for _ in 0..600 {
         sockets.push(TcpStream::connect(address).await.unwrap());
     }
-    sockets[599].write_all(&[0xff; 60]).await.unwrap();
-    let _driver = connect_link(&pool, address, "secret");
+    sockets[599].write_all(&[0xff; 5]).await.unwrap();
+    let (mailbox, _responses) = connect_link(&pool, address);
+    mailbox.send(build_frame(0));
     let (_link, mut listener) = accepted.await.unwrap();
     tokio::spawn(async move { listener.accept_link().await });
     for mut socket in sockets {
         let received_bytes = socket.read_to_end(&mut Vec::new()).await.unwrap();
-        assert!(received_bytes <= 60, "an unauthenticated peer received more than the hello");
+        assert_eq!(received_bytes, 0);
     }
 }

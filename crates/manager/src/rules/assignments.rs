@@ -41,6 +41,7 @@ impl Manager {
             volumes: volumes.collect(),
             deletions: self.list_deletions(node),
             faults: node.record.faults,
+            min_serials: self.list_min_serials(),
         }))
     }
 
@@ -124,6 +125,9 @@ fn validate_membership(record: &VolumeRecord, membership: &Membership) -> Result
     let distinct_count = members.iter().collect::<std::collections::BTreeSet<_>>().len();
     let problem = if membership.revision <= record.membership.revision {
         "revision must exceed expected_revision"
+    } else if membership.epoch < record.membership.epoch {
+        // Otherwise a controller could keep a grant for an epoch that a later owner uses.
+        "epoch must not decrease"
     } else if members.is_empty() || distinct_count != members.len() {
         "healthy_set must be non-empty and without duplicates"
     } else if membership.watermarks.len() > record.shard_count.into() {

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use pipevol_api::{
     ApiError, AttachRequest, Attachment, ErrorCode, EventKind, ExportSpec, ExportState, Frontend,
-    NodeRole, require_loopback,
+    NodeRole, Subject,
 };
 use pipevol_protocol::{View, VolumeId};
 
@@ -100,6 +100,11 @@ impl Manager {
             Some(ExportState::Listening { uri }) => Ok(Outcome::Attachment(Attachment {
                 uri: uri.clone(),
                 controller: controller.clone(),
+                tls_credential: None,
+                tls_subject: export.spec.requires_tls.then_some(Subject::ExportClient {
+                    volume: volume.record.id,
+                    export_id: export.spec.id,
+                }),
             })),
             Some(ExportState::Failed { reason }) => Err(create_error(reason)),
             None => Err(ErrorCode::Pending
@@ -210,8 +215,17 @@ fn build_export_spec(
     let frontend = request.frontend.or(existing.map(|spec| spec.frontend)).unwrap_or_default();
     let inherited = existing.filter(|spec| !is_moving && spec.frontend == frontend);
     let listen = request.listen.or(inherited.and_then(|spec| spec.listen));
+    let requires_tls =
+        request.tls || inherited.is_some_and(|spec| spec.requires_tls && spec.listen == listen);
+    if requires_tls && listen.is_none() {
+        return Err(ErrorCode::InvalidArgument.with_message("an export with TLS needs --listen"));
+    }
     if let Some(address) = listen {
-        require_loopback(address)?;
+        if !requires_tls && !address.ip().is_loopback() {
+            return Err(ErrorCode::InvalidArgument.with_message(format!(
+                "--listen {address} is not a loopback address, so it requires TLS; add --tls-dir DIR"
+            )));
+        }
         if frontend != Frontend::Nbd || address.port() == 0 {
             return Err(ErrorCode::InvalidArgument.with_message(format!(
                 "invalid --listen {address}: it needs the nbd frontend, and a port other than 0 so \
@@ -228,5 +242,6 @@ fn build_export_spec(
         snapshot_size_bytes: snapshot.map(|snapshot| snapshot.size_bytes),
         frontend,
         listen,
+        requires_tls,
     })
 }

@@ -5,6 +5,7 @@ mod attachment;
 mod commands;
 mod disks;
 mod event_log;
+mod joins;
 mod node_commands;
 mod placement;
 mod queries;
@@ -228,7 +229,19 @@ impl Manager {
         node: Option<&str>,
         message: String,
     ) {
-        let event = Event {
+        let event = self.build_event(now, kind, volume, node, message);
+        self.event_log.append_event(event, &mut self.write_queue);
+    }
+
+    fn build_event(
+        &self,
+        now: Instant,
+        kind: EventKind,
+        volume: Option<VolumeId>,
+        node: Option<&str>,
+        message: String,
+    ) -> Event {
+        Event {
             id: self.event_log.get_next_id(),
             time_ms: self.get_unix_time_ms(now),
             kind,
@@ -237,7 +250,6 @@ impl Manager {
             message,
             actor: None,
             request_id: None,
-        };
-        self.event_log.append_event(event, &mut self.write_queue);
+        }
     }
 }

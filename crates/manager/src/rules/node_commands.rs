@@ -98,7 +98,10 @@ impl Manager {
         self.update_node(name, |record| record.min_serial = record.serial + 1);
         self.set_node_mode(name, NodeMode::Removed);
         self.nodes[name].disks.clone().into_iter().for_each(|disk| self.mark_disk_lost(disk));
-        self.notify_node(name);
+        // Every node learns of the revocation.
+        for name in Vec::from_iter(self.nodes.keys().cloned()) {
+            self.notify_node(&name);
+        }
     }
 
     fn delete_orphans(&mut self, now: Instant, name: &str) {

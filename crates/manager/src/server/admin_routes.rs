@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Server;
+use super::credential_routes::create_join_token;
 use super::openapi::DocumentedRouter;
 use super::request::{ErrorResponse, Input, Operator, PathNames, Reply};
 use crate::leader_record::LEADER_KEY;
@@ -37,6 +38,11 @@ pub fn build_router() -> Router<Arc<Server>> {
         .add_read("getStatus", "GET /v1/status", |read: Read<NoInput>| Ok(read.rules.get_status()));
     router.add_read("listEvents", "GET /v1/events", |read| Ok(read.rules.list_events(read.input)));
     router.add_route::<NoInput, MetadataBackup, _>("createBackup", "GET /v1/backup", create_backup);
+    router.add_route::<JoinTokenRequest, JoinToken, _>(
+        "createJoinToken",
+        "POST /v1/join-tokens",
+        create_join_token,
+    );
     add_volume_routes(&mut router);
     add_snapshot_routes(&mut router);
     add_node_routes(&mut router);
@@ -241,7 +247,14 @@ async fn execute_command(operator: Operator, operation: Operation) -> Reply<Outc
         }
         rules.get_outcome(now, &command.operation)
     };
-    operator.poll_rules(advance_command).await
+    let Json(mut outcome) = operator.poll_rules(advance_command).await?;
+    if let Outcome::Attachment(attachment) = &mut outcome
+        && let Some(subject) = attachment.tls_subject.take()
+    {
+        let authority = &operator.server.config.credentials.authority;
+        attachment.tls_credential = Some(authority.issue_credential(&subject.into(), None)?);
+    }
+    Ok(Json(outcome))
 }
 
 async fn create_backup(operator: Operator) -> Reply<MetadataBackup> {
@@ -249,5 +262,5 @@ async fn create_backup(operator: Operator) -> Reply<MetadataBackup> {
     let mut records =
         snapshot.map_err(|error| ErrorCode::Unavailable.with_message(error.to_string()))?.records;
     records.remove(LEADER_KEY);
-    Ok(Json(MetadataBackup { cluster_id: operator.server.cluster_id, records }))
+    Ok(Json(MetadataBackup { cluster_id: operator.server.config.cluster_id, records }))
 }

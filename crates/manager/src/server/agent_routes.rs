@@ -5,12 +5,13 @@ use std::sync::Arc;
 use axum::routing::post;
 use axum::{Json, Router};
 use pipevol_api::{
-    ASSIGNMENTS_POLL_WAIT, ApiError, Assignments, AssignmentsVersion, ErrorCode, Heartbeat,
-    Registration,
+    ASSIGNMENTS_POLL_WAIT, ApiError, Assignments, AssignmentsVersion, CommitReply, ErrorCode,
+    Grant, Heartbeat, Registration,
 };
 use pipevol_protocol::{CommitOutcome, CommitRequest};
 
 use super::Server;
+use super::credential_routes::{join_node, renew_certificate};
 use super::request::{Input, NodeCall, Reply};
 use crate::rules::SessionId;
 
@@ -20,27 +21,38 @@ pub fn build_router() -> Router<Arc<Server>> {
         .route("/v1/agent/heartbeat", post(receive_heartbeat))
         .route("/v1/agent/assignments", post(poll_assignments))
         .route("/v1/agent/commit", post(commit_membership))
+        .route("/v1/agent/join", post(join_node))
+        .route("/v1/agent/renew", post(renew_certificate))
 }
 
 async fn register_node(
-    NodeCall { term, identity }: NodeCall,
+    NodeCall { term, identity, .. }: NodeCall,
     Input(body): Input<Registration>,
 ) -> Reply<()> {
     Ok(Json(term.call_rules(|rules, now| rules.handle_registration(now, &identity, body)).await?))
 }
 
 async fn receive_heartbeat(
-    NodeCall { term, identity }: NodeCall,
+    NodeCall { term, identity, .. }: NodeCall,
     Input(body): Input<Heartbeat>,
 ) -> Reply<()> {
     Ok(Json(term.call_rules(|rules, now| rules.handle_heartbeat(now, &identity, body)).await?))
 }
 
 async fn commit_membership(
-    NodeCall { term, identity }: NodeCall,
+    NodeCall { server, term, identity, .. }: NodeCall,
     Input(body): Input<CommitRequest>,
-) -> Reply<CommitOutcome> {
-    Ok(Json(term.call_rules(|rules, now| rules.handle_commit(now, &identity, body)).await?))
+) -> Reply<CommitReply> {
+    let (volume, requested_epoch) = (body.volume, body.membership.epoch);
+    let outcome = term.call_rules(|rules, now| rules.handle_commit(now, &identity, body)).await?;
+    let grant = match &outcome {
+        CommitOutcome::Current(stored) if stored.epoch >= requested_epoch => {
+            let grant = Grant { controller: &identity, volume, epoch: stored.epoch };
+            Some(server.config.credentials.authority.sign_grant(&grant)?)
+        }
+        _ => None,
+    };
+    Ok(Json(CommitReply { outcome, grant }))
 }
 
 async fn poll_assignments(
@@ -57,7 +69,7 @@ async fn poll_assignments(
 }
 
 async fn wait_for_assignments(
-    NodeCall { term, identity }: &NodeCall,
+    NodeCall { term, identity, .. }: &NodeCall,
     known_version: AssignmentsVersion,
 ) -> Result<Assignments, ApiError> {
     let signal = term.get_node_signal(&identity.name)?;
@@ -78,7 +90,7 @@ struct DisconnectGuard<'a> {
 
 impl Drop for DisconnectGuard<'_> {
     fn drop(&mut self) {
-        let NodeCall { term, identity } = self.call;
+        let NodeCall { term, identity, .. } = self.call;
         if let Some(session) = self.session.filter(|_| term.get_progress().is_leading()) {
             let _ = term.update_rules(|rules, now| rules.handle_disconnect(now, identity, session));
         }

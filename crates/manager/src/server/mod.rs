@@ -3,6 +3,7 @@
 mod admin_routes;
 mod agent_routes;
 mod connections;
+mod credential_routes;
 mod metrics;
 mod openapi;
 mod request;
@@ -13,17 +14,17 @@ use axum::extract::State;
 use axum::http::{Method, Uri};
 use axum::routing::get;
 use axum::{Json, Router};
-use pipevol_api::{ApiError, ErrorCode, ManagerCredentials};
-use pipevol_protocol::ClusterId;
+use pipevol_api::{ApiError, ErrorCode, ManagerConfig};
 use tokio::sync::watch;
 
+pub use self::connections::bind_listener;
+pub use self::credential_routes::issue_node_certificate;
 use self::request::{ErrorResponse, Reply};
 use crate::store::MetadataStore;
 use crate::term::Term;
 
 pub struct Server {
-    pub cluster_id: ClusterId,
-    pub credentials: ManagerCredentials,
+    pub config: ManagerConfig,
     pub store: Arc<MetadataStore>,
     pub current_term: watch::Receiver<Option<Arc<Term>>>,
 }

@@ -1,5 +1,6 @@
 //! Authentication, authorization and decoding of requests. A handler can reach the rules only
-//! through [`Operator`] or [`NodeCall`], which check the credential before any body is read.
+//! through [`Operator`], [`NodeCall`] or [`JoinCall`], which check the credential before any body
+//! is read.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,14 +12,15 @@ use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use pipevol_api::{
-    ApiError, ErrorCode, MAX_SERVER_WAIT, NodeIdentity, Principal, REQUEST_ID_HEADER,
+    ApiError, ErrorCode, JoinScope, MAX_SERVER_WAIT, NodeIdentity, Principal, REQUEST_ID_HEADER,
+    Subject,
 };
 use pipevol_protocol::Checksum;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::Server;
-use super::connections::Peer;
+use super::connections::{Peer, Transport};
 use crate::rules::Manager;
 use crate::term::Term;
 
@@ -107,7 +109,7 @@ impl FromRequestParts<Arc<Server>> for Operator {
             Principal::ReadOnly => {
                 return Err(create_denial("the read-only credential allows only GET requests"));
             }
-            Principal::Node(_) => {
+            Principal::Node(_) | Principal::JoiningNode(_) => {
                 return Err(create_denial("a node's credential cannot administer the cluster"));
             }
         };
@@ -130,6 +132,8 @@ impl FromRequestParts<Arc<Server>> for Operator {
 
 /// A request with a node's credential.
 pub struct NodeCall {
+    pub server: Arc<Server>,
+    pub peer: Arc<Peer>,
     pub term: Arc<Term>,
     pub identity: NodeIdentity,
 }
@@ -141,10 +145,34 @@ impl FromRequestParts<Arc<Server>> for NodeCall {
         parts: &mut Parts,
         server: &Arc<Server>,
     ) -> Result<Self, ErrorResponse> {
-        match authenticate_request(parts, server)?.0 {
-            Principal::Node(identity) => Ok(Self { term: server.get_term()?, identity }),
+        match authenticate_request(parts, server)? {
+            (Principal::Node(identity), peer) => {
+                Ok(Self { server: server.clone(), peer, term: server.get_term()?, identity })
+            }
             _ => Err(create_denial("this request needs a node's credential")),
         }
+    }
+}
+
+/// A request with a join token.
+pub struct JoinCall {
+    pub server: Arc<Server>,
+    pub actor: String,
+    pub scope: JoinScope,
+}
+
+impl FromRequestParts<Arc<Server>> for JoinCall {
+    type Rejection = ErrorResponse;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        server: &Arc<Server>,
+    ) -> Result<Self, ErrorResponse> {
+        let (Principal::JoiningNode(scope), peer) = authenticate_request(parts, server)? else {
+            return Err(create_denial("this request needs a join token"));
+        };
+        let actor = format!("join token from {}", peer.address.ip());
+        Ok(Self { server: server.clone(), actor, scope })
     }
 }
 
@@ -167,26 +195,37 @@ impl<T: DeserializeOwned> FromRequest<Arc<Server>> for Input<T> {
     }
 }
 
-fn authenticate_request<'a>(
-    parts: &'a Parts,
+fn authenticate_request(
+    parts: &Parts,
     server: &Server,
-) -> Result<(Principal, &'a Peer), ApiError> {
+) -> Result<(Principal, Arc<Peer>), ApiError> {
     let header = parts
         .headers
         .get(header::AUTHORIZATION)
         .and_then(|value| value.to_str().ok()?.split_once(' '));
     let token = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let principal = token
-        .and_then(|(_, token)| server.credentials.authenticate_token(token))
-        .ok_or_else(|| {
-            ErrorCode::Unauthenticated.with_message(
-                "the request has no valid credential for this cluster; check `token` in the config \
-             file, or send `Authorization: Bearer TOKEN`",
-            )
-        })?;
+    let bearer = token.and_then(|(_, token)| server.config.credentials.authenticate_token(token));
     let peer = parts.extensions.get::<Arc<Peer>>().expect("each connection adds its peer");
+    let principal = select_principal(&peer.transport, bearer).ok_or_else(|| {
+        ErrorCode::Unauthenticated.with_message(
+            "the request has no valid credential for this cluster; check `token` in the config \
+             file, or send `Authorization: Bearer TOKEN`, with an operator certificate over TLS; \
+             a join token may have expired",
+        )
+    })?;
     peer.is_authenticated.store(true, Ordering::Relaxed);
-    Ok((principal, peer))
+    Ok((principal, peer.clone()))
+}
+
+/// Over TLS, only a join token is valid without a matching client certificate.
+fn select_principal(transport: &Transport, bearer: Option<Principal>) -> Option<Principal> {
+    let Transport::Tls(claims) = transport else { return bearer };
+    match (claims.as_ref().map(|claims| &claims.subject), &bearer) {
+        (Some(Subject::Node(identity)), _) => Some(Principal::Node(identity.clone())),
+        (Some(Subject::Operator), Some(Principal::Admin | Principal::ReadOnly))
+        | (None, Some(Principal::JoiningNode(_))) => bearer,
+        _ => None,
+    }
 }
 
 fn create_denial(message: &str) -> ErrorResponse {

@@ -4,9 +4,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use pipevol_api::{
-    EtcdConfig, EtcdUser, build_http_client, describe_root_cause, parse_server_urls,
-};
+use pipevol_api::{EtcdConfig, EtcdUser, describe_root_cause, parse_server_urls};
 use reqwest::{RequestBuilder, Response, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -49,7 +47,7 @@ impl EtcdGateway {
     pub fn new(config: &EtcdConfig) -> Result<Self, StoreError> {
         let convert_error = |error: pipevol_api::ApiError| StoreError::EtcdConfig(error.message);
         Ok(Self {
-            http: build_http_client().map_err(convert_error)?,
+            http: config.build_http_client().map_err(convert_error)?,
             endpoints: parse_server_urls("endpoints", &config.endpoints).map_err(convert_error)?,
             preferred_index: AtomicUsize::new(0),
             user: config.user.clone(),

@@ -8,6 +8,7 @@ use pipevol_manager::store::{MetadataStore, Transaction, TransactionOutcome};
 use pipevol_manager::{ManagerError, restore_backup, run_manager};
 use pipevol_protocol::*;
 use reqwest::Method;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -24,7 +25,7 @@ pub struct Deployment {
     credentials: ManagerCredentials,
     urls: Vec<String>,
     managers: Vec<Option<RunningManager>>,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 impl Deployment {
@@ -47,7 +48,7 @@ impl Deployment {
             credentials,
             urls: addresses.iter().map(|address| format!("http://{address}")).collect(),
             managers: addresses.iter().map(|_| None).collect(),
-            _directory: directory,
+            directory,
         }
     }
 
@@ -66,11 +67,22 @@ impl Deployment {
     }
 
     fn create_client(&self, token: &Secret) -> Client {
-        Client::new(&ClientConfig { managers: self.urls.clone(), token: token.clone() }).unwrap()
+        Client::new(&ClientConfig {
+            managers: self.urls.clone(),
+            token: token.clone(),
+            tls_credential: None,
+        })
+        .unwrap()
     }
 
     fn create_admin(&self) -> Client {
         self.create_client(&self.credentials.admin_token)
+    }
+
+    fn issue_credential(&self, role: NodeRole, name: &str) -> TlsCredential {
+        let subject = Subject::Node(NodeIdentity { role, name: name.into(), serial: 1 });
+        let issued = self.credentials.authority.issue_credential(&subject.into(), None).unwrap();
+        TlsCredential::from_pem(&issued.format_pem()).unwrap()
     }
 
     /// A node that reports each assigned volume as healthy.
@@ -79,8 +91,9 @@ impl Deployment {
         let cluster = ClusterConfig {
             id: ClusterId(1),
             managers: self.urls.clone(),
-            token,
-            link_secret: Secret::generate(),
+            credential_file: self.directory.path().join(role.as_str()),
+            token: Some(token),
+            encrypt_loopback: false,
         };
         let disk = DiskReport {
             id: DiskId(1),
@@ -91,7 +104,9 @@ impl Deployment {
         };
         let node = NodeConfig::new(role.as_str(), reserve_addresses(1)[0]);
         let report = NodeReport { disks: vec![disk], ..Default::default() };
-        let agent = NodeAgent::start(&node, &cluster, "data".as_ref(), report).unwrap();
+        let credential = self.issue_credential(role, role.as_str());
+        let agent =
+            NodeAgent::start(&node, &cluster, &credential, "data".as_ref(), report).unwrap();
         let (mut receiver, reporter) = (agent.subscribe_assignments(), agent.clone());
         tokio::spawn(async move {
             while receiver.changed().await.is_ok() {
@@ -171,7 +186,7 @@ async fn commit_revision(controller: &NodeAgent, volume: VolumeId, revision: u64
     let request = CommitRequest { volume, expected_revision: Revision(revision - 1), membership };
     let mut outcome = None;
     wait_until("the commit has an outcome", async || {
-        outcome = controller.commit_membership(&request).await;
+        outcome = controller.commit_membership(&request).await.map(|reply| reply.outcome);
         outcome.is_some()
     })
     .await;
@@ -279,7 +294,7 @@ async fn every_route_checks_its_credential() {
     }
     assert!(routes.len() > 25);
     routes.extend(
-        ["register", "heartbeat", "assignments", "commit"]
+        ["register", "heartbeat", "assignments", "commit", "join", "renew"]
             .map(|name| (Method::POST, format!("/v1/agent/{name}"))),
     );
     for (method, path) in routes {
@@ -343,15 +358,14 @@ async fn closed_agent_is_down_before_its_heartbeats_time_out() {
     let mut deployment = Deployment::new(1, None);
     deployment.configs[0].policy.node_timeout_ms = 3_600_000;
     deployment.start_manager(0).await;
-    let token = deployment.credentials.issue_node_token(NodeRole::Controller, "node");
-    let config = ClientConfig { managers: deployment.urls.clone(), token };
+    let credential = deployment.issue_credential(NodeRole::Controller, "node");
+    let urls = [deployment.urls[0].replace("http:", "https:")];
     let registration = Registration::for_current_process(
         ClusterId(1),
         &deployment.configs[0].node,
         "data".as_ref(),
     );
-    let agent =
-        NodeAgent::start_with_registration(&config, registration, NodeReport::default()).unwrap();
+    let agent = NodeAgent::start_with_registration(&urls, &credential, registration).unwrap();
     agent.subscribe_assignments().changed().await.unwrap();
     deployment.wait_for_node("node", NodeState::Up).await;
     drop(agent);
@@ -362,8 +376,10 @@ async fn closed_agent_is_down_before_its_heartbeats_time_out() {
 async fn idle_connections_and_malformed_requests_do_not_disturb_the_api() {
     let mut deployment = Deployment::new(1, None);
     deployment.start_manager(0).await;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     let mut streams = Vec::new();
-    for _ in 0..260 {
+    for _ in 0..4100 {
         streams.push(TcpStream::connect(deployment.configs[0].node.listen).await.unwrap());
     }
     streams[259].write_all(&[0xff; 100]).await.unwrap();
@@ -375,6 +391,11 @@ async fn idle_connections_and_malformed_requests_do_not_disturb_the_api() {
         );
         closed.await.expect("expected the manager to close the connection").unwrap();
     }
+    // Within the limit, a burst closes no connection.
+    streams[100].write_all(b"GET /health/live HTTP/1.0\r\n\r\n").await.unwrap();
+    let mut response = String::new();
+    streams[100].read_to_string(&mut response).await.unwrap();
+    assert!(response.contains("200 OK"), "{response}");
     let request = build_http_client().unwrap().post(format!("{}/v1/volumes", deployment.urls[0]));
     let request =
         request.bearer_auth(deployment.credentials.admin_token.expose()).body(r#"{"nmae":1}"#);
@@ -405,4 +426,24 @@ async fn deposed_leader_cannot_answer_a_commit_from_its_stale_state() {
     })
     .await;
     commit_revision(&controller, volume, 3).await;
+}
+
+#[tokio::test]
+async fn commit_grants_only_the_stored_epoch_of_an_assigned_volume() {
+    let mut deployment = Deployment::new(1, None);
+    let (controller, volume) = deployment.start_with_volume().await;
+    let request_grant = async |volume, revision, epoch| {
+        let membership = Membership {
+            revision: Revision(revision),
+            epoch: Epoch(epoch),
+            ..Membership::for_new_volume(vec![DiskId(1)])
+        };
+        let request =
+            CommitRequest { volume, expected_revision: Revision(revision - 1), membership };
+        controller.commit_membership(&request).await.map(|reply| reply.grant.is_some())
+    };
+    assert_eq!(request_grant(volume, 1, 5).await, Some(true));
+    assert_eq!(request_grant(volume, 9, 6).await, Some(false));
+    assert_eq!(request_grant(VolumeId(1), 2, 6).await, Some(false));
+    assert_eq!(request_grant(volume, 2, 4).await, None, "expected a lower epoch to be refused");
 }

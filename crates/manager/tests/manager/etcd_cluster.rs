@@ -51,7 +51,7 @@ impl EtcdCluster {
                 .spawn()
                 .expect("these tests need etcd on the PATH (Debian package etcd-server)")
         };
-        let config = EtcdConfig { endpoints: client_urls.to_vec(), user: None };
+        let config = EtcdConfig { endpoints: client_urls.to_vec(), ..Default::default() };
         let cluster =
             Self { config, members: (0..3).map(start_member).collect(), _directory: directory };
         let read = json!({ "key": "YQ==" });

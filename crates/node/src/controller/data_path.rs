@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use super::NodeContext;
 use super::export::{ClientTransport, NegotiatedClient};
 use super::limiter::VolumeLimiter;
+use super::link_authorization::LinkAuthorization;
 use super::nbd_task::NbdTask;
 use super::pipeline::{ClientInput, ClientSettings, Pipeline, PipelineConfig, SharedCounters};
 use super::shard_task::{ShardConfig, ShardInput, ShardTask};
@@ -39,6 +40,7 @@ struct ClientHandle {
 
 /// Dropping it ends every task, after the messages that were already sent.
 pub struct DataPath {
+    pub authorization: LinkAuthorization,
     shards: Vec<Mailbox<ShardInput>>,
     /// The event loop of each shard.
     event_loops: Vec<EventLoop>,
@@ -56,6 +58,7 @@ impl DataPath {
     pub fn start(context: &NodeContext, assignment: &VolumeAssignment) -> io::Result<Self> {
         let (report_sender, reports) = mpsc::unbounded_channel();
         let mut data_path = Self {
+            authorization: LinkAuthorization::new(context, assignment.spec.id),
             shards: Vec::new(),
             event_loops: context.event_loops.select_loops(assignment.spec.shard_count.into()),
             shard_exits: JoinSet::new(),
@@ -71,6 +74,7 @@ impl DataPath {
                 key: ShardKey { volume: assignment.spec.id, shard: ShardIndex(index) },
                 limits: context.shard_limits,
                 connector: context.connector.clone(),
+                authorization: data_path.authorization.clone(),
                 reports: report_sender.clone(),
             };
             let mailbox = event_loop.spawn(|context, _| ShardTask::new(context, config))?;

@@ -7,25 +7,26 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use pipevol_api::{ExportReport, ExportSpec, ExportState, Frontend, VolumeAssignment};
-use pipevol_frontend::nbd::{self, Handshake, HandshakeStep, Transmission};
+use pipevol_api::{
+    ExportReport, ExportSpec, ExportState, Frontend, Subject, TlsCredential, VolumeAssignment,
+};
+use pipevol_frontend::nbd::{self, Transmission};
 use pipevol_frontend::vhost_user::StartedQueue;
-use pipevol_io::Stream;
+use pipevol_io::{HandshakeSet, Stream};
 use pipevol_protocol::{View, VolumeId};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use rustls::ServerConfig;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep, timeout};
 
 use super::listener::{ClientSocket, Listener};
+use super::nbd_negotiation::negotiate_stream;
 use super::vhost_server::VhostServer;
 
-/// For each export. A connection counts from its accept until its last request has completed.
+/// For each export. A connection counts until its last request has completed.
 const MAX_CONNECTION_COUNT: usize = 64;
+const MAX_PENDING_HANDSHAKES: usize = 2 * MAX_CONNECTION_COUNT;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const BIND_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// A Unix socket does not grow its buffer, and the default holds only about 50 read replies.
-const UNIX_SEND_BUFFER_BYTES: usize = 2 << 20;
 
 pub struct NegotiatedClient {
     pub export: ExportSpec,
@@ -40,14 +41,15 @@ pub enum ClientTransport {
 
 pub struct ExportSet {
     socket_dir: PathBuf,
+    credential: TlsCredential,
     volume: VolumeId,
     volume_size_bytes: u64,
     exports: Vec<Export>,
 }
 
 impl ExportSet {
-    pub fn new(socket_dir: PathBuf, volume: VolumeId) -> Self {
-        Self { socket_dir, volume, volume_size_bytes: 0, exports: Vec::new() }
+    pub fn new(socket_dir: PathBuf, credential: TlsCredential, volume: VolumeId) -> Self {
+        Self { socket_dir, credential, volume, volume_size_bytes: 0, exports: Vec::new() }
     }
 
     /// Closes every export that is not in `specs`, and abandons its handshakes.
@@ -59,7 +61,7 @@ impl ExportSet {
         self.volume_size_bytes = assignment.spec.size_bytes;
         for spec in &assignment.exports {
             if self.exports.iter().all(|export| export.spec != *spec) {
-                self.exports.push(Export::open(spec.clone(), self.build_socket_path(spec)));
+                self.exports.push(Export::open(spec.clone(), self));
             }
         }
         for server in self.exports.iter().filter_map(|export| export.vhost_server.as_ref()) {
@@ -96,7 +98,10 @@ struct Export {
     socket_path: PathBuf,
     listener: Result<Listener, ListenerFailure>,
     permits: Arc<Semaphore>,
-    handshakes: JoinSet<io::Result<NegotiatedClient>>,
+    credential: TlsCredential,
+    /// Accepts only the client certificates of this export.
+    tls: Option<Arc<ServerConfig>>,
+    handshakes: HandshakeSet<NegotiatedClient>,
     /// Takes the connections of a vhost-user-blk export, instead of `handshakes`.
     vhost_server: Option<VhostServer>,
 }
@@ -113,13 +118,26 @@ impl From<String> for ListenerFailure {
 }
 
 impl Export {
-    fn open(spec: ExportSpec, socket_path: PathBuf) -> Self {
-        let listener = bind_listener(&spec, &socket_path);
+    fn open(spec: ExportSpec, set: &ExportSet) -> Self {
+        let (socket_path, credential) = (set.build_socket_path(&spec), set.credential.clone());
+        let listener = bind_listener(&spec, &socket_path, &credential);
+        let client = Subject::ExportClient { volume: set.volume, export_id: spec.id };
+        let is_client = move |subject: &Subject| *subject == client;
+        let tls = spec.requires_tls.then(|| credential.build_server_config(is_client));
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
         let vhost_server =
             (spec.frontend == Frontend::VhostUserBlk).then(|| VhostServer::new(spec.clone()));
-        let handshakes = JoinSet::new();
-        let export = Self { spec, socket_path, listener, permits, handshakes, vhost_server };
+        let handshakes = HandshakeSet::new(MAX_PENDING_HANDSHAKES);
+        let export = Self {
+            spec,
+            socket_path,
+            listener,
+            permits,
+            credential,
+            tls,
+            handshakes,
+            vhost_server,
+        };
         tracing::info!(state = ?export.build_report().state, "export added");
         export
     }
@@ -148,11 +166,8 @@ impl Export {
             return Poll::Ready(Some(client));
         }
         loop {
-            while let Poll::Ready(Some(joined)) = self.handshakes.poll_join_next(context) {
-                match joined.map_err(io::Error::other).flatten() {
-                    Ok(client) => return Poll::Ready(Some(client)),
-                    Err(error) => tracing::debug!(%error, "NBD handshake did not complete"),
-                }
+            if let Poll::Ready(client) = self.handshakes.poll_completed(context) {
+                return Poll::Ready(Some(client));
             }
             self.listener = match &mut self.listener {
                 Ok(listener) => match std::task::ready!(listener.poll_accept(context)) {
@@ -165,7 +180,7 @@ impl Export {
                 },
                 Err(failure) => {
                     std::task::ready!(failure.retry_timer.as_mut().poll(context));
-                    bind_listener(&self.spec, &self.socket_path)
+                    bind_listener(&self.spec, &self.socket_path, &self.credential)
                 }
             };
             return Poll::Ready(None);
@@ -173,90 +188,61 @@ impl Export {
     }
 
     fn start_handshake(&mut self, socket: ClientSocket, volume_size_bytes: u64) {
-        let Ok(permit) = self.permits.clone().try_acquire_owned() else {
-            return tracing::debug!(
-                "refused a client: the export has {MAX_CONNECTION_COUNT} connections"
-            );
+        let permit = match self.tls {
+            // A peer that has not authenticated must not use up the connections of the export.
+            Some(_) => None,
+            None => match acquire_permit(self.permits.clone()) {
+                None => return,
+                permit => permit,
+            },
         };
-        let socket = match (&mut self.vhost_server, socket) {
-            (Some(server), ClientSocket::Unix(socket)) => {
+        let (socket, permit) = match (&mut self.vhost_server, socket, permit) {
+            (Some(server), ClientSocket::Unix(socket), Some(permit)) => {
                 return server.add_connection(socket, permit);
             }
-            (_, socket) => socket,
+            (_, socket, permit) => (socket, permit),
         };
-        let export = self.spec.clone();
+        let (export, permits) = (self.spec.clone(), self.permits.clone());
         let description = nbd::Export {
             name: export.name.clone(),
             size_bytes: export.snapshot_size_bytes.unwrap_or(volume_size_bytes),
             is_read_only: export.view != View::Head,
         };
-        self.handshakes.spawn(async move {
-            let negotiated = timeout(HANDSHAKE_TIMEOUT, negotiate_stream(socket, description));
-            let (transmission, stream) = negotiated.await??;
+        let negotiation = negotiate_stream(socket, description, self.tls.clone());
+        self.handshakes.start_handshake(async move {
+            let result = timeout(HANDSHAKE_TIMEOUT, negotiation).await.map_err(io::Error::from);
+            let log_error = |error: &io::Error| tracing::debug!(%error, "NBD handshake failed");
+            let (transmission, stream) = result.flatten().inspect_err(log_error).ok()?;
+            let permit = permit.or_else(|| acquire_permit(permits))?;
             let transport = ClientTransport::Nbd(stream, transmission);
-            Ok(NegotiatedClient { export, transport, permit })
+            Some(NegotiatedClient { export, transport, permit })
         });
     }
 }
 
-fn bind_listener(spec: &ExportSpec, socket_path: &Path) -> Result<Listener, ListenerFailure> {
+fn acquire_permit(permits: Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
+    let permit = permits.try_acquire_owned().ok();
+    if permit.is_none() {
+        tracing::debug!("refused a client: the export has {MAX_CONNECTION_COUNT} connections");
+    }
+    permit
+}
+
+fn bind_listener(
+    spec: &ExportSpec,
+    socket_path: &Path,
+    credential: &TlsCredential,
+) -> Result<Listener, ListenerFailure> {
     Ok(match (spec.frontend, spec.listen) {
         (Frontend::Nbd, None) | (Frontend::VhostUserBlk, _) => {
             Listener::bind_unix(socket_path.into()).map_err(|error| {
                 format!("cannot listen on {socket_path:?} in the controller's socket_dir: {error}")
             })
         }
-        (Frontend::Nbd, Some(address)) => Listener::bind_tcp(address)
-            .map_err(|error| format!("cannot listen on {address}: {error}")),
+        (Frontend::Nbd, Some(address)) => {
+            let tls_names = spec.requires_tls.then(|| credential.list_tls_names());
+            Listener::bind_tcp(address, tls_names.as_deref())
+                .map_err(|error| format!("cannot listen on {address}: {error}"))
+        }
     }?)
-}
-
-async fn negotiate_stream(
-    socket: ClientSocket,
-    export: nbd::Export,
-) -> io::Result<(Transmission, Stream)> {
-    match socket {
-        ClientSocket::Unix(mut socket) => {
-            rustix::net::sockopt::set_socket_send_buffer_size(&socket, UNIX_SEND_BUFFER_BYTES)?;
-            Ok((run_handshake(&mut socket, export).await?, Stream::from_unix(socket)?))
-        }
-        ClientSocket::Tcp(mut socket) => {
-            Ok((run_handshake(&mut socket, export).await?, Stream::from_tcp(socket)?))
-        }
-    }
-}
-
-/// Never reads past the last option, so pipelined requests stay in the socket.
-async fn run_handshake(
-    socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    export: nbd::Export,
-) -> io::Result<Transmission> {
-    let mut output = Vec::new();
-    let mut handshake = Handshake::new(export, &mut output);
-    let mut step = HandshakeStep::Continue;
-    loop {
-        socket.write_all(&std::mem::take(&mut output)).await?;
-        match step {
-            HandshakeStep::Continue => {}
-            HandshakeStep::Transmit(transmission) => return Ok(transmission),
-            HandshakeStep::Close => return Err(io::ErrorKind::ConnectionAborted.into()),
-        }
-        let message = read_message(socket, &handshake).await?;
-        step = handshake.handle_message(&message, &mut output).map_err(io::Error::other)?;
-    }
-}
-
-async fn read_message(
-    socket: &mut (impl AsyncRead + Unpin),
-    handshake: &Handshake,
-) -> io::Result<Vec<u8>> {
-    let mut message = Vec::new();
-    loop {
-        let received_bytes = message.len();
-        message.resize(handshake.parse_message_length(&message).map_err(io::Error::other)?, 0);
-        if message.len() == received_bytes {
-            return Ok(message);
-        }
-        socket.read_exact(&mut message[received_bytes..]).await?;
-    }
 }

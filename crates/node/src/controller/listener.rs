@@ -2,14 +2,13 @@
 
 use std::fs::{self, Permissions};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
-use pipevol_api::require_loopback;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixSocket, UnixStream};
 
 const LISTEN_BACKLOG: u32 = 128;
@@ -19,7 +18,8 @@ const ESCAPED_BYTES: &AsciiSet =
 
 pub enum Listener {
     Unix(UnixListener, PathBuf),
-    Tcp(TcpListener, SocketAddr),
+    /// Has the scheme and the authority of the URI.
+    Tcp(TcpListener, String),
 }
 
 pub enum ClientSocket {
@@ -39,12 +39,16 @@ impl Listener {
         Ok(Self::Unix(socket.listen(LISTEN_BACKLOG)?, path))
     }
 
-    pub fn bind_tcp(address: SocketAddr) -> io::Result<Self> {
-        require_loopback(address).map_err(io::Error::other)?;
+    /// `tls_names` are those of the node's certificate, if the export requires TLS.
+    pub fn bind_tcp(address: SocketAddr, tls_names: Option<&[String]>) -> io::Result<Self> {
+        let origin = match tls_names {
+            Some(names) => format!("nbds://{}", find_certified_address(address, names)?),
+            None if address.ip().is_loopback() => format!("nbd://{address}"),
+            None => return Err(io::Error::other("only a loopback address can go without TLS")),
+        };
         let listener = std::net::TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
-        let address = listener.local_addr()?;
-        Ok(Self::Tcp(TcpListener::from_std(listener)?, address))
+        Ok(Self::Tcp(TcpListener::from_std(listener)?, origin))
     }
 
     pub fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<ClientSocket>> {
@@ -65,9 +69,18 @@ impl Listener {
                 let path = percent_encode(path.as_os_str().as_bytes(), ESCAPED_BYTES);
                 format!("nbd+unix:///{name}?socket={path}")
             }
-            Self::Tcp(_, address) => format!("nbd://{address}/{name}"),
+            Self::Tcp(_, origin) => format!("{origin}/{name}"),
         }
     }
+}
+
+/// Clients verify that the server's certificate has the address of the URI.
+fn find_certified_address(listen: SocketAddr, tls_names: &[String]) -> io::Result<SocketAddr> {
+    let mut certified = tls_names.iter().filter_map(|name| name.parse::<IpAddr>().ok());
+    let ip = certified.find(|ip| *ip == listen.ip() || listen.ip().is_unspecified());
+    ip.map(|ip| SocketAddr::new(ip, listen.port())).ok_or_else(|| {
+        io::Error::other(format!("the node's certificate is only for {}", tls_names.join(", ")))
+    })
 }
 
 impl Drop for Listener {
@@ -82,6 +95,16 @@ impl Drop for Listener {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn tls_export_advertises_an_address_of_its_certificate() {
+        let names = ["host-1", "192.0.2.1", "192.0.2.2"].map(String::from);
+        let find_address =
+            |listen: &str| find_certified_address(listen.parse().unwrap(), &names).ok();
+        assert_eq!(find_address("0.0.0.0:9"), "192.0.2.1:9".parse().ok());
+        assert_eq!(find_address("192.0.2.2:9"), "192.0.2.2:9".parse().ok());
+        assert_eq!(find_address("192.0.2.3:9"), None);
+    }
 
     #[tokio::test]
     async fn unix_socket_is_private_and_its_uri_is_escaped() {

@@ -9,7 +9,9 @@ mod assignment_cache;
 mod data_path;
 mod export;
 mod limiter;
+mod link_authorization;
 mod listener;
+mod nbd_negotiation;
 mod nbd_task;
 mod pipeline;
 mod shard_task;
@@ -23,8 +25,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport};
-use pipevol_io::{EventLoopPool, LinkConnector, LinkCredentials};
+use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport, TlsCredential};
+use pipevol_io::{EventLoopPool, LinkConnector};
 use pipevol_replication::ShardLimits;
 use tokio::net::TcpListener;
 
@@ -48,6 +50,7 @@ pub enum ControllerError {
 struct NodeContext {
     agent: NodeAgent,
     event_loops: EventLoopPool,
+    credential: TlsCredential,
     connector: LinkConnector,
     shard_limits: ShardLimits,
     /// Absolute.
@@ -71,13 +74,12 @@ pub async fn run_controller(
     if let Some(interval_ms) = config.scrub_interval_ms {
         shard_limits.scrub_interval = Duration::from_millis(interval_ms);
     }
+    let credential = TlsCredential::load(&cluster.credential_file)?;
     let context = NodeContext {
-        agent: NodeAgent::start(node, cluster, data_dir, NodeReport::default())?,
+        agent: NodeAgent::start(node, cluster, &credential, data_dir, NodeReport::default())?,
         event_loops: EventLoopPool::new(config.event_loop_count),
-        connector: LinkConnector::new(LinkCredentials::new(
-            cluster.id,
-            cluster.link_secret.expose(),
-        )),
+        connector: LinkConnector::new(cluster.encrypt_loopback),
+        credential,
         shard_limits,
         socket_dir,
     };

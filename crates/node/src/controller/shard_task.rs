@@ -10,6 +10,7 @@ use pipevol_replication::{
 };
 use tokio::sync::mpsc;
 
+use super::link_authorization::LinkAuthorization;
 use super::pipeline::ClientInput;
 
 pub enum ShardInput {
@@ -24,6 +25,7 @@ pub struct ShardConfig {
     pub key: ShardKey,
     pub limits: ShardLimits,
     pub connector: LinkConnector,
+    pub authorization: LinkAuthorization,
     pub reports: mpsc::UnboundedSender<(ShardIndex, ShardReport)>,
 }
 
@@ -134,8 +136,9 @@ impl ShardTask {
                     link.queue_frame(frame);
                 }
             }
-            ShardAction::Connect { link, address, .. } => {
-                self.links.push((link, self.config.connector.connect(&self.context, address)));
+            ShardAction::Connect { link, disk, address } => {
+                let target = self.config.authorization.build_target(disk, address);
+                self.links.push((link, self.config.connector.connect(&self.context, target)));
             }
             ShardAction::Close { link } => {
                 for (_, mut link) in self.links.extract_if(.., |(id, _)| *id == link) {

@@ -63,7 +63,11 @@ impl VolumeTask {
         updates: mpsc::UnboundedReceiver<VolumeUpdate>,
     ) -> io::Result<Self> {
         let data_path = DataPath::start(&context, &assignment)?;
-        let mut exports = ExportSet::new(context.socket_dir.clone(), assignment.spec.id);
+        let mut exports = ExportSet::new(
+            context.socket_dir.clone(),
+            context.credential.clone(),
+            assignment.spec.id,
+        );
         exports.open_exports(&assignment);
         Ok(Self {
             context,
@@ -189,7 +193,14 @@ impl VolumeTask {
                 }
                 VolumeAction::Commit(request) => {
                     let agent = self.context.agent.clone();
-                    self.commits.spawn(async move { agent.commit_membership(&request).await });
+                    let authorization = self.data_path.authorization.clone();
+                    self.commits.spawn(async move {
+                        let reply = agent.commit_membership(&request).await?;
+                        if let Some(grant) = reply.grant {
+                            authorization.set_grant(grant);
+                        }
+                        Some(reply.outcome)
+                    });
                 }
                 VolumeAction::Event(VolumeEvent { kind, message }) => {
                     tracing::info!(?kind, "{message}");

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    Assignments, FaultSettings, NodeAgent, ReplicaConfig, ReplicaDeletion, StallKind,
+    Assignments, Claims, FaultSettings, Grant, NodeAgent, ReplicaConfig, ReplicaDeletion,
+    StallKind, Subject, TlsCredential,
 };
-use pipevol_io::{DiskFaults, EventLoopPool, Link, Mailbox, Stall, Stream};
+use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall};
 use pipevol_protocol::{
     DiskId, Frame, OpenRequest, Refusal, Request, Response, ShardKey, VolumeId,
 };
@@ -30,6 +31,7 @@ pub(super) struct ReplicaHost {
     /// No earlier process could use the disks after this time.
     started_at: Instant,
     agent: NodeAgent,
+    credential: TlsCredential,
     assignments: Arc<Assignments>,
     running_deletions: BTreeSet<ReplicaDeletion>,
     deletion_tasks: JoinSet<ReplicaDeletion>,
@@ -43,7 +45,12 @@ struct ShardHandle {
 }
 
 impl ReplicaHost {
-    pub fn new(config: &ReplicaConfig, disks: Vec<Arc<DiskMonitor>>, agent: NodeAgent) -> Self {
+    pub fn new(
+        config: &ReplicaConfig,
+        disks: Vec<Arc<DiskMonitor>>,
+        agent: NodeAgent,
+        credential: TlsCredential,
+    ) -> Self {
         Self {
             event_loops: EventLoopPool::new(config.event_loop_count),
             disks: disks.into_iter().map(|monitor| (monitor.directory.id, monitor)).collect(),
@@ -51,18 +58,24 @@ impl ReplicaHost {
             index_cache: IndexCache::new(config.index_cache_bytes as _),
             started_at: Instant::now(),
             agent,
+            credential,
             assignments: Arc::default(),
             running_deletions: BTreeSet::new(),
             deletion_tasks: JoinSet::new(),
         }
     }
 
-    pub fn route_link(&mut self, stream: Stream, frame: Frame<Request>) {
+    pub fn route_link(&mut self, link: AcceptedLink) {
+        let authorized = self.authorize_link(&link);
+        let AcceptedLink { stream, first_frame: frame, .. } = link;
         let build_refusal =
             |refusal| Frame { epoch: frame.epoch, message: Response::Refused(refusal) };
-        let Request::Open(OpenRequest { disk, key, .. }) = frame.message else {
-            let refusal = Refusal::InvalidRequest("the first request must be Open".into());
-            return Link::refuse_stream(stream, build_refusal(refusal));
+        let (disk, key) = match authorized {
+            Ok(shard) => shard,
+            Err(cause) => {
+                tracing::warn!(cause, "refused a link");
+                return Link::refuse_stream(stream, build_refusal(Refusal::InvalidRequest(cause)));
+            }
         };
         if !self.disks.contains_key(&disk) {
             return Link::refuse_stream(stream, build_refusal(Refusal::UnknownDisk));
@@ -78,6 +91,25 @@ impl ReplicaHost {
             Ok(handle) => handle.mailbox.send(ShardMessage::AddLink(stream, Box::new(frame))),
             Err(error) => tracing::warn!(%disk, ?key, %error, "cannot start a replica shard"),
         }
+    }
+
+    /// Returns the store that the link asks for, if its controller may open it in that epoch.
+    fn authorize_link(&self, link: &AcceptedLink) -> Result<(DiskId, ShardKey), String> {
+        let Request::Open(OpenRequest { disk, key, .. }) = link.first_frame.message else {
+            return Err("the first request must be Open".into());
+        };
+        let subject = Claims::from_certificate(&link.certificate).map(|claims| claims.subject);
+        let Some(Subject::Node(controller)) = &subject else {
+            return Err("the certificate is not that of a node".into());
+        };
+        let (name, volume, epoch) = (&controller.name, key.volume, link.first_frame.epoch);
+        if self.assignments.is_revoked(controller) {
+            return Err(format!("node {name} was removed from the cluster"));
+        }
+        if !self.credential.is_grant_signed(&Grant { controller, volume, epoch }, &link.grant) {
+            return Err(format!("node {name} has no grant for volume {volume} in epoch {epoch}"));
+        }
+        Ok((disk, key))
     }
 
     fn find_or_start_shard(&mut self, disk: DiskId, key: ShardKey) -> io::Result<&ShardHandle> {

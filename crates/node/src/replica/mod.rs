@@ -16,8 +16,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pipevol_api::{ApiError, NodeAgent, NodeReport, ReplicaConfig};
-use pipevol_io::{HandshakeError, LinkCredentials, LinkListener};
+use pipevol_api::{
+    ApiError, NodeAgent, NodeReport, NodeRole, ReplicaConfig, TlsCredential, allow_role,
+};
+use pipevol_io::LinkListener;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
@@ -40,7 +42,7 @@ pub enum ReplicaError {
     #[error("cannot use witness directory {path}: {cause}; set witness_dir to another directory")]
     WitnessDirectory { path: PathBuf, cause: io::Error },
     #[error("cannot listen on {address}: {cause}")]
-    Listen { address: SocketAddr, cause: HandshakeError },
+    Listen { address: SocketAddr, cause: io::Error },
     #[error("a disk did not finish its requests within {SHUTDOWN_TIMEOUT:?} of the shutdown")]
     ShutdownTimeout,
 }
@@ -50,15 +52,17 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
     config.node.validate()?;
     let disks = open_disks(&config)?;
     let address = config.node.listen;
-    let credentials = LinkCredentials::new(config.cluster.id, config.cluster.link_secret.expose());
-    let mut listener = LinkListener::bind(address, credentials)
+    let credential = TlsCredential::load(&config.cluster.credential_file)?;
+    let tls = credential.build_server_config(allow_role(NodeRole::Controller));
+    let mut listener = LinkListener::bind(address, tls, config.cluster.encrypt_loopback)
         .map_err(|cause| ReplicaError::Listen { address, cause })?;
     let report = NodeReport {
         allows_fault_injection: config.fault_injection,
         disks: disks.iter().map(|disk| disk.get_report()).collect(),
         ..NodeReport::default()
     };
-    let agent = NodeAgent::start(&config.node, &config.cluster, &config.data_dirs[0], report)?;
+    let agent =
+        NodeAgent::start(&config.node, &config.cluster, &credential, &config.data_dirs[0], report)?;
     tracing::info!(%address, "replica node is listening");
 
     let space_measured = Arc::new(Notify::new());
@@ -67,13 +71,13 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
         monitors.spawn(disk.clone().run_measurements(agent.clone(), space_measured.clone()));
     }
     let mut assignments = agent.subscribe_assignments();
-    let mut host = ReplicaHost::new(&config, disks, agent);
+    let mut host = ReplicaHost::new(&config, disks, agent, credential);
     let mut retry_timer = tokio::time::interval(DELETION_RETRY_INTERVAL);
     let mut shutdown = std::pin::pin!(shutdown);
     loop {
         tokio::select! {
             _ = &mut shutdown => break,
-            (stream, frame) = listener.accept_link() => host.route_link(stream, frame),
+            link = listener.accept_link() => host.route_link(link),
             Ok(()) = assignments.changed() => {
                 let latest = assignments.borrow_and_update().clone();
                 host.apply_assignments(latest.unwrap_or_default());

@@ -1,6 +1,7 @@
 //! The data path of a replica: moves frames and disk requests in and out of one `ReplicaShard`.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -60,7 +61,11 @@ impl LinkEntry {
         // A lease must be timed from after its request arrived.
         let now = Instant::now();
         for _ in 0..MAX_FRAMES_PER_TURN {
-            let Some(frame) = self.link.poll_frame()? else { return Ok(()) };
+            let Some(frame) = self.link.poll_frame::<Request>()? else { return Ok(()) };
+            // The link's grant covers only the epoch of its first frame.
+            if matches!(frame.message, Request::Open(_)) {
+                return Err(io::Error::other("the controller sent a second Open").into());
+            }
             shard.handle_request(now, id, frame);
         }
         self.has_buffered_frames = true;

@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 use axum::routing::post;
 use axum::{Json, Router};
 use pipevol_api::{
-    Assignments, AssignmentsVersion, ClusterConfig, Heartbeat, NodeConfig, NodeReport,
-    ReplicaConfig, Secret,
+    Assignments, AssignmentsVersion, CertificateAuthority, ClusterConfig, Grant, Heartbeat,
+    IssuedCredential, NodeConfig, NodeIdentity, NodeReport, NodeRole, ReplicaConfig, Subject,
+    TlsCredential, allow_role,
 };
-use pipevol_io::{EventLoopPool, Link, LinkConnector, LinkCredentials, Mailbox, Task, Turn};
+use pipevol_io::{EventLoopPool, Link, LinkConnector, LinkTarget, Mailbox, Task, Turn};
 use pipevol_node::{ReplicaError, run_replica};
-use pipevol_protocol::{ClusterId, Epoch, Frame, Request, Response};
+use pipevol_protocol::{ClusterId, Epoch, Frame, Request, Response, VolumeId};
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -24,6 +25,7 @@ type DaemonHandle = JoinHandle<Result<(), ReplicaError>>;
 
 pub struct Fixture {
     pub config: ReplicaConfig,
+    pub authority: CertificateAuthority,
     assignments: watch::Sender<Assignments>,
     report: watch::Sender<NodeReport>,
     daemon: Option<(oneshot::Sender<()>, DaemonHandle)>,
@@ -43,11 +45,16 @@ impl Fixture {
         reservation.bind(any_port).unwrap();
         let directories = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")]
             .map(|path| tempfile::tempdir_in(path).unwrap());
+        let authority = CertificateAuthority::generate();
+        let credential_file = directories[0].path().join("replica.pem");
+        let credential = issue_credential(&authority, build_identity(NodeRole::Replica), None);
+        std::fs::write(&credential_file, credential.format_pem()).unwrap();
         let cluster = ClusterConfig {
             id: ClusterId(1),
             managers: vec![format!("http://{}", manager.local_addr().unwrap())],
-            token: Secret::generate(),
-            link_secret: Secret::generate(),
+            credential_file,
+            token: None,
+            encrypt_loopback: false,
         };
         let node = NodeConfig::new("replica-1", reservation.local_addr().unwrap());
         let data_dirs = directories.iter().map(|directory| directory.path().join("disk")).collect();
@@ -58,6 +65,7 @@ impl Fixture {
         tokio::spawn(axum::serve(manager, build_manager(&assignments, &report)).into_future());
         Self {
             config,
+            authority,
             assignments,
             report,
             daemon: None,
@@ -94,16 +102,38 @@ impl Fixture {
         timeout(TEST_TIMEOUT, reports.wait_for(predicate)).await.unwrap().unwrap().clone()
     }
 
-    pub fn connect_link(&self) -> TestLink {
-        let ClusterConfig { id, link_secret, .. } = &self.config.cluster;
-        let connector = LinkConnector::new(LinkCredentials::new(*id, link_secret.expose()));
+    pub fn sign_grant(&self, volume: VolumeId, epoch: Epoch) -> Vec<u8> {
+        let controller = &build_identity(NodeRole::Controller);
+        self.authority.sign_grant(&Grant { controller, volume, epoch }).unwrap()
+    }
+
+    pub fn connect_link(&self, config: rustls::ClientConfig, grant: Vec<u8>) -> TestLink {
+        let tls = config.into();
+        let connector = LinkConnector::new(false);
         let (address, (sender, responses)) = (self.config.node.listen, mpsc::unbounded_channel());
         let requests = self.controller_loops.select_loop().spawn(move |context, _| LinkTask {
-            link: connector.connect(context, address),
+            link: connector.connect(context, LinkTarget { address, tls, grant }),
             responses: sender,
         });
         TestLink { requests: requests.unwrap(), responses }
     }
+}
+
+pub fn build_tls_config(credential: &IssuedCredential) -> rustls::ClientConfig {
+    let credential = TlsCredential::from_pem(&credential.format_pem()).unwrap();
+    credential.build_client_config(allow_role(NodeRole::Replica))
+}
+
+pub fn build_identity(role: NodeRole) -> NodeIdentity {
+    NodeIdentity { role, name: format!("{role}-1"), serial: 1 }
+}
+
+pub fn issue_credential(
+    authority: &CertificateAuthority,
+    identity: NodeIdentity,
+    lifetime: Option<Duration>,
+) -> IssuedCredential {
+    authority.issue_credential(&Subject::Node(identity).into(), lifetime).unwrap()
 }
 
 fn build_manager(

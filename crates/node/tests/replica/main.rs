@@ -3,12 +3,16 @@
 mod fixture;
 
 use std::fs;
+use std::time::Duration;
 
-use pipevol_api::{FaultSettings, ReplicaConfig, ReplicaDeletion, StallKind, StallSettings};
+use pipevol_api::{
+    CertificateAuthority, FaultSettings, IssuedCredential, NodeIdentity, NodeRole, ReplicaConfig,
+    ReplicaDeletion, StallKind, StallSettings,
+};
 use pipevol_node::run_replica;
 use pipevol_protocol::*;
 
-use crate::fixture::{Fixture, TestLink};
+use crate::fixture::{Fixture, TestLink, build_identity, build_tls_config, issue_credential};
 
 const VOLUME: VolumeId = VolumeId(1);
 const NEIGHBOR: VolumeId = VolumeId(2);
@@ -19,7 +23,19 @@ async fn send_open(
     disk: DiskId,
     volume: VolumeId,
 ) -> (TestLink, Option<Response>) {
-    let (mut link, key) = (fixture.connect_link(), ShardKey { volume, shard: ShardIndex(0) });
+    let credential =
+        issue_credential(&fixture.authority, build_identity(NodeRole::Controller), None);
+    let link =
+        fixture.connect_link(build_tls_config(&credential), fixture.sign_grant(volume, Epoch(1)));
+    send_open_on_link(link, disk, volume).await
+}
+
+async fn send_open_on_link(
+    mut link: TestLink,
+    disk: DiskId,
+    volume: VolumeId,
+) -> (TestLink, Option<Response>) {
+    let key = ShardKey { volume, shard: ShardIndex(0) };
     let request = OpenRequest { disk, key, owner: OwnerId(1), discards_damaged: false };
     link.send_request(Request::Open(request));
     let response = link.find_response(|_| true).await;
@@ -207,4 +223,54 @@ async fn idle_store_learns_that_its_disk_is_full_and_that_it_has_space_again() {
     let deletion = ReplicaDeletion { disk, volume: NEIGHBOR };
     fixture.change_assignments(|assignments| assignments.deletions.push(deletion)).await;
     wait_for_progress(&mut link, |progress| !progress.space.is_full).await;
+}
+
+#[tokio::test]
+async fn link_needs_a_current_controller_certificate_of_this_cluster() {
+    let mut fixture = Fixture::new().await;
+    let disk = fixture.start_daemon().await.disks[0].id;
+    let controller = build_identity(NodeRole::Controller);
+    let expired = issue_credential(&fixture.authority, controller.clone(), Some(Duration::ZERO));
+    let foreign = issue_credential(&CertificateAuthority::generate(), controller, None);
+    let foreign = IssuedCredential { ca_certificate: expired.ca_certificate.clone(), ..foreign };
+    let replica = issue_credential(&fixture.authority, build_identity(NodeRole::Replica), None);
+    // Validity has a resolution of one second.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let mut configs = Vec::from([&expired, &foreign, &replica].map(build_tls_config));
+    let mut anonymous = build_tls_config(&replica);
+    let builder =
+        rustls::ClientConfig::builder().with_root_certificates(rustls::RootCertStore::empty());
+    anonymous.client_auth_cert_resolver = builder.with_no_client_auth().client_auth_cert_resolver;
+    configs.push(anonymous);
+    for config in configs {
+        let link = fixture.connect_link(config, fixture.sign_grant(VOLUME, Epoch(1)));
+        assert_eq!(send_open_on_link(link, disk, VOLUME).await.1, None);
+    }
+    open_store(&fixture, disk, VOLUME).await;
+}
+
+#[tokio::test]
+async fn grant_opens_one_volume_in_one_epoch_for_one_node_until_its_removal() {
+    let mut fixture = Fixture::new().await;
+    fixture.config.cluster.encrypt_loopback = true;
+    let disk = fixture.start_daemon().await.disks[0].id;
+    let assert_refused = |response: Option<Response>, expected_cause: &str| {
+        let Some(Response::Refused(refusal)) = response else { panic!("{response:?}") };
+        assert!(refusal.to_string().contains(expected_cause), "{refusal}");
+    };
+    for (name, grant) in [
+        ("controller-1", Vec::new()),
+        ("controller-1", fixture.sign_grant(NEIGHBOR, Epoch(1))),
+        ("controller-1", fixture.sign_grant(VOLUME, Epoch(0))),
+        ("controller-2", fixture.sign_grant(VOLUME, Epoch(1))),
+    ] {
+        let identity = NodeIdentity { name: name.into(), ..build_identity(NodeRole::Controller) };
+        let config = build_tls_config(&issue_credential(&fixture.authority, identity, None));
+        let link = fixture.connect_link(config, grant);
+        assert_refused(send_open_on_link(link, disk, VOLUME).await.1, "no grant");
+    }
+    write_blocks(&mut open_store(&fixture, disk, VOLUME).await.0, 300).await;
+    let min_serials = [("controller-1".into(), 2)].into();
+    fixture.change_assignments(|assignments| assignments.min_serials = min_serials).await;
+    assert_refused(send_open(&fixture, disk, VOLUME).await.1, "was removed");
 }

@@ -5,10 +5,11 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use pipevol_api::{
-    ClientConfig, ClusterConfig, ControllerConfig, EtcdConfig, ManagerConfig, NodeConfig, NodeRole,
-    ReplicaConfig, load_config, save_config,
+    Claims, ClientConfig, ClusterConfig, ControllerConfig, EtcdConfig, ManagerConfig, NodeConfig,
+    NodeRole, Principal, ReplicaConfig, Secret, Subject, load_config, save_config,
+    write_private_file,
 };
 use toml::{Table, Value};
 
@@ -24,6 +25,7 @@ impl LocalCluster {
         ClientConfig {
             managers: managers.map(|node| format!("http://{}", node.address)).collect(),
             token: self.definition.credentials.admin_token.clone(),
+            tls_credential: None,
         }
     }
 
@@ -89,14 +91,32 @@ impl LocalCluster {
             let token = self.definition.credentials.issue_node_token(node.role, &node.name);
             save_config(&path, &ClientConfig { token, ..self.build_client_config() })?;
         }
+        let token = load_config::<ClientConfig>(&path)?.token;
+        let encrypt_loopback = self.get_options().encrypts_loopback;
+        let scheme = if encrypt_loopback { "https" } else { "http" };
         let format_url =
-            |node: &Node| format!("http://{}", node.proxy_address.unwrap_or(node.address));
+            |node: &Node| format!("{scheme}://{}", node.proxy_address.unwrap_or(node.address));
         Ok(ClusterConfig {
             id: self.definition.id,
             managers: self.iter_nodes(NodeRole::Manager).map(format_url).collect(),
-            token: load_config::<ClientConfig>(&path)?.token,
-            link_secret: self.definition.link_secret.clone(),
+            credential_file: self.write_tls_credential(node, &token)?,
+            token: (!encrypt_loopback).then_some(token),
+            encrypt_loopback,
         })
+    }
+
+    /// The certificate has the serial of `token`, so that removing the node revokes both.
+    fn write_tls_credential(&self, node: &Node, token: &Secret) -> Result<PathBuf> {
+        let credentials = &self.definition.credentials;
+        let Some(Principal::Node(identity)) = credentials.authenticate_token(token.expose()) else {
+            bail!("{} is invalid; delete it", self.get_credential_path(&node.name).display());
+        };
+        let tls_names = vec![node.address.ip().to_string()];
+        let claims = Claims { subject: Subject::Node(identity), tls_names };
+        let path = self.get_node_directory(&node.name).join("tls.pem");
+        let issued = credentials.authority.issue_credential(&claims, None)?;
+        write_private_file(&path, &issued.format_pem())?;
+        Ok(path)
     }
 
     fn create_socket_directory(&self, node: &Node) -> Result<PathBuf> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
-use pipevol_api::{ManagerCredentials, NodeRole, Secret};
+use pipevol_api::{ManagerCredentials, NodeRole};
 use pipevol_protocol::ClusterId;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ pub struct ClusterOptions {
     pub manager_count: usize,
     pub etcd_endpoints: Vec<String>,
     pub has_fault_injection: bool,
+    pub encrypts_loopback: bool,
     /// Routes the traffic between nodes through a [`super::Network`], which only a
     /// [`super::TemporaryCluster`] runs.
     pub has_proxies: bool,
@@ -35,6 +36,7 @@ impl Default for ClusterOptions {
             manager_count: 1,
             etcd_endpoints: Vec::new(),
             has_fault_injection: false,
+            encrypts_loopback: false,
             has_proxies: false,
             overrides: BTreeMap::new(),
         }
@@ -79,7 +81,6 @@ pub struct Node {
 #[serde(deny_unknown_fields)]
 pub(super) struct Definition {
     pub id: ClusterId,
-    pub link_secret: Secret,
     pub credentials: ManagerCredentials,
     pub options: ClusterOptions,
     pub nodes: Vec<Node>,
@@ -90,7 +91,6 @@ impl Definition {
     pub fn generate(options: ClusterOptions) -> Self {
         Self {
             id: ClusterId(rand::random()),
-            link_secret: Secret::generate(),
             credentials: ManagerCredentials::generate(),
             options,
             nodes: Vec::new(),

@@ -4,7 +4,8 @@
 //! DIR/cluster.toml    options, ports and credentials
 //! DIR/client.toml     for `--config`
 //! DIR/sockets/        the Unix sockets of exports, unless that path is too long or needs escapes
-//! DIR/nodes/NAME/     config.toml (generated at each start), credential.toml, pid.toml, log, data/
+//! DIR/nodes/NAME/     config.toml and tls.pem (generated at each start), credential.toml,
+//!                     pid.toml, log, data/
 //! ```
 
 mod configs;
@@ -156,7 +157,7 @@ impl LocalCluster {
     }
 }
 
-fn create_private_directory(path: &Path) -> Result<()> {
+pub fn create_private_directory(path: &Path) -> Result<()> {
     let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
     result.with_context(|| format!("cannot create directory {}", path.display()))
 }

@@ -52,6 +52,9 @@ pub struct UpArguments {
     /// Allow `pipevol fault set`
     #[arg(long)]
     fault_injection: bool,
+    /// Encrypt the traffic between nodes, as between separate hosts
+    #[arg(long)]
+    encrypt_loopback: bool,
     /// Start only these nodes
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
     only: Option<Vec<String>>,
@@ -68,22 +71,25 @@ pub struct DownArguments {
 pub fn run_up(arguments: UpArguments, context: &Context) -> Result<()> {
     let directory = context.select_data_dir(arguments.data_dir.as_deref())?;
     let creates_demo = !LocalCluster::exists(&directory) && arguments.only.is_none();
-    let mut enables_faults = false;
+    let mut adds_flag = false;
     let cluster = LocalCluster::configure(&directory, current_exe()?, |earlier| {
-        enables_faults = arguments.fault_injection && !earlier.has_fault_injection;
+        adds_flag = arguments.fault_injection && !earlier.has_fault_injection
+            || arguments.encrypt_loopback && !earlier.encrypts_loopback;
         ClusterOptions {
             replica_count: arguments.nodes.unwrap_or(earlier.replica_count),
             controller_count: arguments.controllers.unwrap_or(earlier.controller_count),
             manager_count: arguments.managers.unwrap_or(earlier.manager_count),
             etcd_endpoints: arguments.etcd.unwrap_or(earlier.etcd_endpoints),
             has_fault_injection: arguments.fault_injection || earlier.has_fault_injection,
+            encrypts_loopback: arguments.encrypt_loopback || earlier.encrypts_loopback,
             ..earlier
         }
     })?;
     let replicas = cluster.list_node_names(NodeRole::Replica);
-    if enables_faults && replicas.iter().any(|name| cluster.get_pid(name).is_some()) {
+    if adds_flag && replicas.iter().any(|name| cluster.get_pid(name).is_some()) {
         eprintln!(
-            "Running nodes get --fault-injection only after `pipevol down` and `pipevol up`."
+            "Running nodes get --fault-injection and --encrypt-loopback only after `pipevol down` \
+             and `pipevol up`."
         );
     }
     let list_all_names = || cluster.list_nodes().iter().map(|node| node.name.clone()).collect();

@@ -8,6 +8,7 @@ mod fault;
 mod local_cluster;
 mod metadata;
 mod node;
+mod setup;
 mod snapshot;
 mod soak;
 mod status;
@@ -45,6 +46,8 @@ pub struct Arguments {
 enum Command {
     Up(local_cluster::UpArguments),
     Down(local_cluster::DownArguments),
+    #[command(subcommand)]
+    Cluster(setup::Command),
     /// Summarize the cluster and list what needs attention
     Status,
     Events(events::Arguments),
@@ -78,12 +81,14 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
     match command {
         Command::Up(arguments) => local_cluster::run_up(arguments, &context),
         Command::Down(arguments) => local_cluster::run_down(arguments, &context),
+        Command::Cluster(command) => setup::run(command, &context),
         Command::Status => context.run_with_client(status::run, ()),
         Command::Events(arguments) => context.run_with_client(events::run, arguments),
         Command::Top(arguments) => context.run_with_client(top::run, arguments),
         Command::Volume(command) => context.run_with_client(volume::run, command),
         Command::Snapshot(command) => context.run_with_client(snapshot::run, command),
-        Command::Node(command) => context.run_with_client(node::run, command),
+        Command::Node(node::Command::Join(arguments)) => setup::run_join(*arguments, &context),
+        Command::Node(node::Command::Admin(command)) => context.run_with_client(node::run, command),
         Command::Fault(command) => context.run_with_client(fault::run, command),
         Command::Metadata(command) => metadata::run(command, &context),
         Command::Manager(arguments) => daemon::run(NodeRole::Manager, arguments),

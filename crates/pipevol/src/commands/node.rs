@@ -13,13 +13,21 @@ use crate::terminal::{
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// List, drain and remove nodes
+/// Add, list, drain and remove nodes
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
 Example, to retire a server:
   pipevol node drain replica-4
   pipevol node remove replica-4")]
 pub enum Command {
+    /// Write the config and the credential of a new node on this host
+    Join(Box<super::setup::JoinArguments>),
+    #[command(flatten)]
+    Admin(AdminCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum AdminCommand {
     /// List the nodes
     List,
     /// Show a node and its disks
@@ -49,21 +57,25 @@ pub enum Command {
     },
 }
 
-pub async fn run(command: Command, client: &Client, context: &Context) -> Result<()> {
+pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> Result<()> {
     match command {
-        Command::List => context.print_result(client.list_nodes().await?.as_slice(), print_nodes),
-        Command::Show { node } => context.print_result(&client.get_node(&node).await?, print_node),
-        Command::Cordon { node } => {
+        AdminCommand::List => {
+            context.print_result(client.list_nodes().await?.as_slice(), print_nodes)
+        }
+        AdminCommand::Show { node } => {
+            context.print_result(&client.get_node(&node).await?, print_node)
+        }
+        AdminCommand::Cordon { node } => {
             context.print_change(&client.cordon_node(&node).await?, &format!("Cordoned {node}"))
         }
-        Command::Uncordon { node } => {
+        AdminCommand::Uncordon { node } => {
             context.print_change(&client.uncordon_node(&node).await?, &format!("Uncordoned {node}"))
         }
-        Command::Drain { node, no_wait: true } => {
+        AdminCommand::Drain { node, no_wait: true } => {
             context.print_change(&client.drain_node(&node).await?, &format!("Draining {node}"))
         }
-        Command::Drain { node, no_wait: false } => drain_node(&node, client, context).await,
-        Command::Remove { node, confirmation } => {
+        AdminCommand::Drain { node, no_wait: false } => drain_node(&node, client, context).await,
+        AdminCommand::Remove { node, confirmation } => {
             let NodeInfo { role, volume_count, .. } = client.get_node(&node).await?;
             confirmation.confirm(&format!(
                 "Remove {node}? Its credential is revoked, and the cluster loses the {} on it.",
@@ -72,7 +84,7 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
             client.remove_node(&node).await?;
             context.print_message(&format!("Removed {node}"))
         }
-        Command::DeleteOrphans { node, confirmation } => {
+        AdminCommand::DeleteOrphans { node, confirmation } => {
             let disks = client.get_node(&node).await?.disks;
             let orphan_count = disks.iter().map(|disk| disk.orphans.len()).sum();
             let orphans = format_count(orphan_count, "orphaned replica");

@@ -94,7 +94,7 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
             let request = export.build_request();
             let attachment = client.attach_snapshot(&name.volume, &name.snapshot, &request);
             let attachment = show_progress(format!("Attaching {name}"), attachment).await?;
-            context.print_change(&attachment, &attachment.uri)
+            export.report_attachment(attachment, context)
         }
         Command::Detach { name } => {
             let detachment = client.detach_snapshot(&name.volume, &name.snapshot);

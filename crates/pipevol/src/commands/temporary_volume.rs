@@ -22,6 +22,9 @@ pub struct TemporaryVolumeArguments {
     /// Shards of the volume [default: as for `volume create`]
     #[arg(long, value_name = "N")]
     pub shards: Option<u16>,
+    /// Encrypt the traffic between nodes, as between separate hosts
+    #[arg(long)]
+    pub encrypt_loopback: bool,
     /// Protocol between the clients and the controller [default: nbd]
     #[arg(long, value_parser = build_frontend_parser())]
     pub frontend: Option<Frontend>,
@@ -47,6 +50,7 @@ impl TemporaryVolume {
         let stop_signal = listen_for_stop_signal()?;
         let signal_listener = thread::spawn(|| block_on(stop_signal));
         let _spinner = start_spinner("Starting a temporary cluster");
+        let options = ClusterOptions { encrypts_loopback: arguments.encrypt_loopback, ..options };
         let cluster =
             TemporaryCluster::start(&arguments.data_dir, std::env::current_exe()?, options)?;
         let client = cluster.create_client()?;

@@ -1,14 +1,16 @@
 //! `pipevol volume`.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use pipevol::cluster::create_private_directory;
 use pipevol::units::{format_size, parse_duration, parse_size};
 use pipevol_api::{
-    AttachRequest, Client, CreateVolumeRequest, DEFAULT_REPLICA_COUNT, FailureDomain, Frontend,
-    UpdateVolumeRequest,
+    AttachRequest, Attachment, Client, CreateVolumeRequest, DEFAULT_REPLICA_COUNT, FailureDomain,
+    Frontend, UpdateVolumeRequest, write_private_file,
 };
 use pipevol_protocol::VolumeState;
 use serde::de::DeserializeOwned;
@@ -140,14 +142,36 @@ pub struct ExportArguments {
     /// Protocol of the export [default: nbd]
     #[arg(long, value_parser = build_frontend_parser())]
     frontend: Option<Frontend>,
-    /// Serve NBD on this loopback TCP address [default: an owner-only Unix socket]
+    /// Serve NBD on this TCP address [default: an owner-only Unix socket]
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
     listen: Option<SocketAddr>,
+    /// Require TLS, and write a client credential for this export to DIR; needed unless --listen is
+    /// a loopback address
+    #[arg(long, value_name = "DIR", requires = "listen")]
+    tls_dir: Option<PathBuf>,
 }
 
 impl ExportArguments {
     pub fn build_request(&self) -> AttachRequest {
-        AttachRequest { frontend: self.frontend, listen: self.listen, ..AttachRequest::default() }
+        AttachRequest {
+            frontend: self.frontend,
+            listen: self.listen,
+            tls: self.tls_dir.is_some(),
+            ..AttachRequest::default()
+        }
+    }
+
+    /// Saves the credential under the file names that libnbd and QEMU expect, and prints the rest.
+    pub fn report_attachment(&self, mut attachment: Attachment, context: &Context) -> Result<()> {
+        if let (Some(credential), Some(directory)) =
+            (attachment.tls_credential.take(), &self.tls_dir)
+        {
+            create_private_directory(directory)?;
+            write_private_file(&directory.join("ca-cert.pem"), &credential.ca_certificate)?;
+            write_private_file(&directory.join("client-cert.pem"), &credential.certificate)?;
+            write_private_file(&directory.join("client-key.pem"), credential.private_key.expose())?;
+        }
+        context.print_change(&attachment, &attachment.uri)
     }
 }
 
@@ -187,7 +211,7 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
             let request = AttachRequest { node, force, ..export.build_request() };
             let attachment = client.attach_volume(&name, &request);
             let attachment = show_progress(format!("Attaching {name}"), attachment).await?;
-            context.print_change(&attachment, &attachment.uri)
+            export.report_attachment(attachment, context)
         }
         Command::Detach { name } => {
             show_progress(format!("Detaching {name}"), client.detach_volume(&name)).await?;
@@ -334,7 +358,7 @@ async fn delete_volume(
 }
 
 /// Parses a unit variant from its JSON name, which must be one of `names`.
-fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+pub fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     names: &'static [&'static str],
 ) -> impl TypedValueParser<Value = T> {
     PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
@@ -344,7 +368,7 @@ pub fn build_frontend_parser() -> impl TypedValueParser<Value = Frontend> {
     build_variant_parser(&["nbd", "vhost-user-blk"])
 }
 
-fn parse_milliseconds(text: &str) -> Result<u64> {
+pub fn parse_milliseconds(text: &str) -> Result<u64> {
     Ok(parse_duration(text)?.as_micros().div_ceil(1000).try_into()?)
 }
 

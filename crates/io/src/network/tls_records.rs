@@ -1,0 +1,298 @@
+//! The TLS 1.3 record layer (RFC 8446, section 5) with AES-128-GCM.
+//!
+//! rustls runs the handshake and the key schedule, and hands over the traffic keys as it does for
+//! kernel TLS. Its own record layer would allocate for each record and copy each byte twice in each
+//! direction. Here a sent byte is copied once, and a received one is decrypted within the buffer
+//! that the socket filled.
+
+use std::cell::Cell;
+use std::io::{self, IoSlice};
+use std::os::fd::BorrowedFd;
+
+use bytes::{Buf, BytesMut};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use rustls::kernel::KernelConnection;
+use rustls::{AlertDescription, ConnectionTrafficSecrets, ExtractedSecrets};
+
+use super::stream::{Transfer, create_closed_error, receive_bytes, send_slices};
+
+pub(super) const HEADER_BYTES: usize = 5;
+const TAG_BYTES: usize = 16;
+const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
+pub(super) const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_PLAINTEXT_BYTES + 256;
+/// The plaintext of one system call. Its ciphertext stays in the CPU cache until it is sent.
+const MAX_BATCH_BYTES: usize = 32 * MAX_PLAINTEXT_BYTES;
+/// Below the limit of 2^24.5 for AES-GCM (RFC 8446, section 5.5).
+const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
+
+const ALERT: u8 = 21;
+const HANDSHAKE: u8 = 22;
+const APPLICATION_DATA: u8 = 23;
+const CLOSE_NOTIFY: u8 = 0;
+const KEY_UPDATE: u8 = 24;
+
+thread_local! {
+    /// A connection keeps this buffer only while its socket is full.
+    static SEND_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+type TrafficSecrets = (u64, ConnectionTrafficSecrets);
+
+/// Erases the side of a [`KernelConnection`].
+trait KeySchedule: Send + Sync {
+    fn update_send_secret(&mut self) -> Result<TrafficSecrets, rustls::Error>;
+    fn update_receive_secret(&mut self) -> Result<TrafficSecrets, rustls::Error>;
+}
+
+impl<Side: Send + Sync> KeySchedule for KernelConnection<Side> {
+    fn update_send_secret(&mut self) -> Result<TrafficSecrets, rustls::Error> {
+        self.update_tx_secret()
+    }
+
+    fn update_receive_secret(&mut self) -> Result<TrafficSecrets, rustls::Error> {
+        self.update_rx_secret()
+    }
+}
+
+pub(super) struct RecordLayer {
+    key_schedule: Box<dyn KeySchedule>,
+    send_key: RecordKey,
+    receive_key: RecordKey,
+    is_key_update_requested: bool,
+    unsent_batch: Option<SealedBatch>,
+    /// The start of a record whose end has not arrived.
+    partial_record: Vec<u8>,
+    /// Plaintext that did not fit in the receiver's buffer.
+    surplus: BytesMut,
+    is_receive_closed: bool,
+}
+
+struct SealedBatch {
+    records: Vec<u8>,
+    sent_bytes: usize,
+    plaintext_bytes: usize,
+}
+
+impl std::fmt::Debug for RecordLayer {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("RecordLayer")
+    }
+}
+
+impl RecordLayer {
+    pub fn new<Side: Send + Sync + 'static>(
+        (secrets, key_schedule): (ExtractedSecrets, KernelConnection<Side>),
+    ) -> io::Result<Box<Self>> {
+        Ok(Box::new(Self {
+            key_schedule: Box::new(key_schedule),
+            send_key: RecordKey::new(secrets.tx)?,
+            receive_key: RecordKey::new(secrets.rx)?,
+            is_key_update_requested: false,
+            unsent_batch: None,
+            partial_record: Vec::new(),
+            surplus: BytesMut::new(),
+            is_receive_closed: false,
+        }))
+    }
+
+    /// Counts plaintext as sent only once its whole batch is in the socket. Until then, each call
+    /// must start with the same bytes.
+    pub fn send(&mut self, socket: BorrowedFd<'_>, slices: &[IoSlice<'_>]) -> io::Result<Transfer> {
+        let mut batch = self.unsent_batch.take().map_or_else(|| self.seal_batch(slices), Ok)?;
+        let unsent = IoSlice::new(&batch.records[batch.sent_bytes..]);
+        batch.sent_bytes += send_slices(socket, &[unsent])?.byte_count;
+        if batch.sent_bytes < batch.records.len() {
+            self.unsent_batch = Some(batch);
+            return Ok(Transfer { byte_count: 0, is_exhausted: true });
+        }
+        SEND_BUFFER.set(batch.records);
+        Ok(Transfer { byte_count: batch.plaintext_bytes, is_exhausted: false })
+    }
+
+    fn seal_batch(&mut self, slices: &[IoSlice<'_>]) -> io::Result<SealedBatch> {
+        let mut records = SEND_BUFFER.take();
+        records.clear();
+        if self.is_key_update_requested || self.send_key.sequence >= MAX_RECORDS_PER_KEY {
+            let append_message = |output: &mut Vec<u8>| output.extend([KEY_UPDATE, 0, 0, 1, 0]);
+            self.send_key.seal_record(&mut records, HANDSHAKE, append_message);
+            let secrets = self.key_schedule.update_send_secret().map_err(io::Error::other)?;
+            (self.send_key, self.is_key_update_requested) = (RecordKey::new(secrets)?, false);
+        }
+        let plaintext_bytes = MAX_BATCH_BYTES.min(slices.iter().map(|slice| slice.len()).sum());
+        let (mut slices, mut remainder) = (slices.iter(), &[][..]);
+        for offset in (0..plaintext_bytes).step_by(MAX_PLAINTEXT_BYTES) {
+            self.send_key.seal_record(&mut records, APPLICATION_DATA, |output| {
+                let end = output.len() + MAX_PLAINTEXT_BYTES.min(plaintext_bytes - offset);
+                while output.len() + remainder.len() < end {
+                    output.extend_from_slice(remainder);
+                    remainder = slices.next().expect("the slices hold plaintext_bytes");
+                }
+                let (head, tail) = remainder.split_at(end - output.len());
+                output.extend_from_slice(head);
+                remainder = tail;
+            });
+        }
+        Ok(SealedBatch { records, sent_bytes: 0, plaintext_bytes })
+    }
+
+    /// May exceed `limit_bytes` by up to two records, but never the capacity of `buffer`.
+    pub fn receive(
+        &mut self,
+        socket: BorrowedFd<'_>,
+        buffer: &mut BytesMut,
+        limit_bytes: usize,
+    ) -> io::Result<Transfer> {
+        let mut is_exhausted = false;
+        if self.surplus.is_empty() {
+            let required_bytes = self.partial_record.len() + MAX_RECORD_BYTES;
+            if buffer.capacity() - buffer.len() >= required_bytes {
+                return self.receive_records(socket, buffer, limit_bytes);
+            }
+            let mut surplus = BytesMut::with_capacity(required_bytes);
+            is_exhausted = self.receive_records(socket, &mut surplus, limit_bytes)?.is_exhausted;
+            self.surplus = surplus;
+        }
+        let byte_count = limit_bytes.min(self.surplus.len());
+        buffer.extend_from_slice(&self.surplus[..byte_count]);
+        self.surplus.advance(byte_count);
+        if self.surplus.is_empty() {
+            self.surplus = BytesMut::new();
+        }
+        Ok(Transfer { byte_count, is_exhausted: is_exhausted && self.surplus.is_empty() })
+    }
+
+    /// After an error, `buffer` has its earlier contents and nothing more can be received.
+    fn receive_records(
+        &mut self,
+        socket: BorrowedFd<'_>,
+        buffer: &mut BytesMut,
+        limit_bytes: usize,
+    ) -> io::Result<Transfer> {
+        if self.is_receive_closed {
+            return Err(create_closed_error());
+        }
+        let start = buffer.len();
+        buffer.extend_from_slice(&self.partial_record);
+        let limit_bytes = limit_bytes.max(MAX_RECORD_BYTES).min(buffer.capacity() - buffer.len());
+        let result = receive_bytes(socket, buffer, limit_bytes).and_then(|received| {
+            let byte_count = self.open_records(&mut buffer[start..])?;
+            let is_exhausted = received.is_exhausted && !self.is_receive_closed;
+            Ok(Transfer { byte_count, is_exhausted })
+        });
+        buffer.truncate(start + result.as_ref().map_or(0, |transfer| transfer.byte_count));
+        self.is_receive_closed |= result.is_err();
+        result
+    }
+
+    /// Moves the application data of all complete records to the start of `bytes` while it
+    /// decrypts them, and returns its length.
+    fn open_records(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let (mut plaintext_end, mut record_start) = (0, 0);
+        while !self.is_receive_closed
+            && let Some(&header) = bytes[record_start..].first_chunk()
+        {
+            let record_end = record_start + parse_record_length(header)?;
+            let Some(window) = bytes.get_mut(plaintext_end..record_end) else { break };
+            let ciphertext_start = record_start + HEADER_BYTES - plaintext_end;
+            match self.receive_key.open_record(header, window, ciphertext_start)? {
+                (APPLICATION_DATA, content) => plaintext_end += content.len(),
+                (content_type, content) => self.handle_control_record(content_type, content)?,
+            }
+            record_start = record_end;
+        }
+        self.partial_record.clear();
+        self.partial_record.extend_from_slice(&bytes[record_start..]);
+        Ok(plaintext_end)
+    }
+
+    fn handle_control_record(&mut self, content_type: u8, content: &[u8]) -> io::Result<()> {
+        match (content_type, content) {
+            (HANDSHAKE, &[KEY_UPDATE, 0, 0, 1, is_requested @ (0 | 1)]) => {
+                let secrets = self.key_schedule.update_receive_secret();
+                self.receive_key = RecordKey::new(secrets.map_err(io::Error::other)?)?;
+                self.is_key_update_requested |= is_requested == 1;
+            }
+            (ALERT, &[_, CLOSE_NOTIFY]) => self.is_receive_closed = true,
+            (ALERT, &[_, code]) => {
+                let alert = rustls::Error::AlertReceived(AlertDescription::from(code));
+                return Err(create_tls_error(alert));
+            }
+            _ => return Err(create_tls_error("unexpected TLS message after the handshake")),
+        }
+        Ok(())
+    }
+}
+
+struct RecordKey {
+    key: LessSafeKey,
+    iv: [u8; NONCE_LEN],
+    sequence: u64,
+}
+
+impl RecordKey {
+    fn new((sequence, secrets): TrafficSecrets) -> io::Result<Self> {
+        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
+            return Err(create_tls_error("the TLS cipher suite is not AES-128-GCM"));
+        };
+        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("the key has 128 bits");
+        let iv = iv.as_ref().try_into().expect("the IV has the length of a nonce");
+        Ok(Self { key: LessSafeKey::new(key), iv, sequence })
+    }
+
+    fn take_nonce(&mut self) -> Nonce {
+        let mut nonce = self.iv;
+        let sequence = self.sequence.to_be_bytes();
+        let suffix = &mut nonce[NONCE_LEN - sequence.len()..];
+        suffix.iter_mut().zip(sequence).for_each(|(byte, mask)| *byte ^= mask);
+        self.sequence += 1;
+        Nonce::assume_unique_for_key(nonce)
+    }
+
+    fn seal_record(
+        &mut self,
+        output: &mut Vec<u8>,
+        content_type: u8,
+        append_content: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let start = output.len();
+        output.extend_from_slice(&[0; HEADER_BYTES]);
+        append_content(output);
+        output.push(content_type);
+        let (header, payload) = output[start..].split_at_mut(HEADER_BYTES);
+        let [high, low] = ((payload.len() + TAG_BYTES) as u16).to_be_bytes();
+        header.copy_from_slice(&[APPLICATION_DATA, 3, 3, high, low]);
+        let nonce = self.take_nonce();
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), payload);
+        output.extend_from_slice(tag.expect("a record is within AES-GCM's limit").as_ref());
+    }
+
+    /// Returns the content type, and the content, which starts `window`.
+    fn open_record<'a>(
+        &mut self,
+        header: [u8; HEADER_BYTES],
+        window: &'a mut [u8],
+        ciphertext_start: usize,
+    ) -> io::Result<(u8, &'a [u8])> {
+        let create_error = || create_tls_error(rustls::Error::DecryptError);
+        let nonce = self.take_nonce();
+        let padded = self.key.open_within(nonce, Aad::from(header), window, ciphertext_start..);
+        let padded = padded.map_err(|_| create_error())?;
+        let type_index = padded.iter().rposition(|byte| *byte != 0).ok_or_else(create_error)?;
+        Ok((padded[type_index], &padded[..type_index]))
+    }
+}
+
+/// The result includes the header.
+pub(super) fn parse_record_length(header: [u8; HEADER_BYTES]) -> io::Result<usize> {
+    let record_bytes = HEADER_BYTES + usize::from(u16::from_be_bytes([header[3], header[4]]));
+    if header[1] != 3 || record_bytes > MAX_RECORD_BYTES {
+        return Err(create_tls_error("invalid TLS record header"));
+    }
+    Ok(record_bytes)
+}
+
+pub(super) fn create_tls_error(
+    cause: impl Into<Box<dyn std::error::Error + Send + Sync>>,
+) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause)
+}
