@@ -21,17 +21,25 @@ pub static CONFIGS: LazyLock<(Arc<ClientConfig>, Arc<ServerConfig>)> = LazyLock:
     let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
     #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
     let provider = rustls::crypto::ring::default_provider();
-    CryptoProvider { cipher_suites, ..provider }.install_default().unwrap();
+    let provider = Arc::new(CryptoProvider { cipher_suites, ..provider });
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
     let parameters = rcgen::CertificateParams::new(["127.0.0.1".to_string()]).unwrap();
     let chain = vec![parameters.self_signed(&key).unwrap().der().clone()];
     let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
     let mut roots = RootCertStore::empty();
     roots.add(chain[0].clone()).unwrap();
-    let client = ClientConfig::builder().with_root_certificates(roots.clone());
+    let client = ClientConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots.clone());
     let mut client = client.with_client_auth_cert(chain.clone(), key.clone_key()).unwrap();
-    let verifier = WebPkiClientVerifier::builder(roots.into()).build().unwrap();
-    let server = ServerConfig::builder().with_client_cert_verifier(verifier);
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
+        .build()
+        .unwrap();
+    let server = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_client_cert_verifier(verifier);
     let mut server = server.with_single_cert(chain, key).unwrap();
     (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
     server.send_tls13_tickets = 0;

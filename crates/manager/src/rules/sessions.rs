@@ -123,6 +123,13 @@ impl Manager {
                     "the name {name} belongs to a {} node; choose another name",
                     node.record.role
                 ))),
+            // A manager takes the serial of its own certificate from its clock, which can go back.
+            Some(node)
+                if identity.role != NodeRole::Manager && identity.serial < node.record.serial =>
+            {
+                Err(ErrorCode::Unauthenticated
+                    .with_message(format!("node {name} has registered with a newer credential")))
+            }
             node => Ok(node),
         }
     }

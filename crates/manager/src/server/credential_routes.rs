@@ -43,14 +43,13 @@ pub async fn join_node(
     Input(request): Input<JoinRequest>,
 ) -> Reply<JoinReply> {
     let (term, config) = (server.get_term()?, &server.config);
-    let is_manager = request.role == NodeRole::Manager;
-    if is_manager && config.etcd.is_none() {
+    if scope == JoinScope::NewManagers && config.etcd.is_none() {
         let message = "a second manager needs etcd; migrate the metadata to etcd first";
         return Err(ErrorCode::FailedPrecondition.with_message(message).into());
     }
     let identity =
         term.call_rules(|rules, now| rules.admit_node(now, actor, &scope, &request)).await?;
-    if is_manager {
+    if identity.role == NodeRole::Manager {
         return Ok(Json(JoinReply::Manager(Box::new(config.clone()))));
     }
     let credential = issue_node_certificate(config, identity, request.tls_names)?.credential;

@@ -447,3 +447,14 @@ async fn commit_grants_only_the_stored_epoch_of_an_assigned_volume() {
     assert_eq!(request_grant(VolumeId(1), 2, 6).await, Some(false));
     assert_eq!(request_grant(volume, 2, 4).await, None, "expected a lower epoch to be refused");
 }
+
+#[tokio::test]
+async fn registration_revokes_the_earlier_credentials_of_its_name() {
+    let mut deployment = Deployment::new(1, None);
+    let token = deployment.credentials.issue_node_token(NodeRole::Replica, "replica");
+    let earlier_client = deployment.create_client(&token);
+    deployment.start_manager(0).await;
+    assert!(!earlier_client.is_credential_revoked().await);
+    deployment.start_agent(NodeRole::Replica).await;
+    assert!(earlier_client.is_credential_revoked().await);
+}

@@ -238,8 +238,10 @@ async fn link_needs_a_current_controller_certificate_of_this_cluster() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     let mut configs = Vec::from([&expired, &foreign, &replica].map(build_tls_config));
     let mut anonymous = build_tls_config(&replica);
-    let builder =
-        rustls::ClientConfig::builder().with_root_certificates(rustls::RootCertStore::empty());
+    let builder = rustls::ClientConfig::builder_with_provider(anonymous.crypto_provider().clone())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(rustls::RootCertStore::empty());
     anonymous.client_auth_cert_resolver = builder.with_no_client_auth().client_auth_cert_resolver;
     configs.push(anonymous);
     for config in configs {

@@ -121,7 +121,8 @@ fn joined_nodes_serve_io_over_tls_only_to_the_holder_of_the_export_credential() 
         let refused_uri = format!("{uri}?tls-certificates={directory}");
         deployment.build_tool_command("nbdinfo", &refused_uri).expect_failure("gnutls");
     }
-    deployment.build_tool_command("nbdinfo", &uri.replace("nbds:", "nbd:")).expect_failure("TLS");
+    build_qemu_io_command(&uri.replace("nbds:", "nbd:"), &["read 0 1"])
+        .expect_failure("requires TLS");
 }
 
 #[test]
