@@ -7,6 +7,7 @@
 //! `poll_action`. A driver passes a batch of inputs, drains `poll_action`, and calls
 //! `handle_timeout` at the instant that `poll_timeout` returns.
 
+mod directory_locks;
 mod exchange;
 mod lineage;
 mod replica;
@@ -16,6 +17,7 @@ mod striping;
 pub mod timing;
 mod volume;
 
+pub use directory_locks::DirectoryLocks;
 pub use exchange::{ClientId, LinkId, ShardCommand, ShardReply, ShardReport, ShardRequest};
 pub use replica::{ReplicaAction, ReplicaShard, ReplicaShardConfig};
 pub use router::{RequestRouter, RouterAction, RouterConfig};

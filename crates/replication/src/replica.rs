@@ -5,11 +5,13 @@ use std::time::Instant;
 
 use pipevol_protocol::{
     Continuity, Epoch, Fence, Frame, Message, Mutation, OpenRequest, OpenedShard, Position,
-    Refusal, Request, Response, Sequence, ShardKey, StoreError, StoreRequest, StoreResponse, Tag,
+    Refusal, Request, Response, Sequence, ShardKey, StoreError, StoreReply, StoreRequest,
+    StoreResponse, Tag,
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
 use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
 
+use crate::directory_locks::{DirectoryLock, DirectoryLocks};
 use crate::exchange::LinkId;
 use crate::timing::GRANTED_LEASE_DURATION;
 
@@ -22,6 +24,7 @@ pub struct ReplicaShardConfig {
     pub key: ShardKey,
     pub tuning: StoreTuning,
     pub cache: IndexCache,
+    pub directory_locks: DirectoryLocks,
     pub random_seed: u64,
     /// The last value of [`ReplicaAction::RecordWitness`], unless the host has rebooted since.
     pub witness: Option<Position>,
@@ -75,6 +78,9 @@ pub struct ReplicaShard {
     is_recovered: bool,
     /// A failed store is opened again only once these have completed.
     disk_request_count: usize,
+    directory_lock: Option<DirectoryLock>,
+    /// The target directories of the unfinished `Clone` requests, by store tag.
+    clone_locks: BTreeMap<Tag, DirectoryLock>,
     available_bytes: Option<u64>,
     session: Option<Session>,
     recipients: foldhash::HashMap<Tag, Recipient>,
@@ -93,6 +99,8 @@ impl ReplicaShard {
             store: None,
             is_recovered: false,
             disk_request_count: 0,
+            directory_lock: None,
+            clone_locks: BTreeMap::new(),
             available_bytes: None,
             session: None,
             recipients: Default::default(),
@@ -136,6 +144,7 @@ impl ReplicaShard {
         if let Some(store) = &mut self.store {
             store.handle_disk_completion(now, id, result);
         }
+        self.unlock_abandoned_clones();
     }
 
     /// Reports the free space of the host file system.
@@ -234,6 +243,12 @@ impl ReplicaShard {
             let cause = "disk requests from before an earlier failure have not completed";
             return Err(Refusal::Store(StoreError::Io(cause.to_owned())));
         }
+        let key = self.config.key;
+        self.directory_lock = self.config.directory_locks.try_lock(key, key.volume);
+        if self.directory_lock.is_none() {
+            let cause = "the source volume is still creating this clone on the disk";
+            return Err(Refusal::Store(StoreError::Io(cause.to_owned())));
+        }
         self.config.random_seed = self.config.random_seed.wrapping_add(1);
         let options = StoreOptions {
             key: self.config.key,
@@ -329,6 +344,19 @@ impl ReplicaShard {
             Request::Store(_) if self.recipients.len() >= MAX_PENDING_REPLY_COUNT => {
                 return refuse("too many requests are outstanding");
             }
+            Request::Store(StoreRequest::Clone { tag, snapshot, volume }) => {
+                let (source, locks) = (self.config.key, &self.config.directory_locks);
+                if let Some(lock) = locks.try_lock(ShardKey { volume, ..source }, source.volume) {
+                    let tag = self.register_recipient(Recipient::Controller { link, tag });
+                    self.clone_locks.insert(tag, lock);
+                    let request = StoreRequest::Clone { tag, snapshot, volume };
+                    self.get_store().handle_request(now, request);
+                } else {
+                    // A clone is opened only after its intent is complete, so nothing waits for this.
+                    let reply = StoreResponse::Reply { tag, reply: StoreReply::Done };
+                    self.send_response(Response::Store(reply));
+                }
+            }
             Request::Store(mut request) => {
                 if let (StoreRequest::Reset(state), Some(session)) = (&request, &mut self.session) {
                     session.next_sequence = state.position.sequence.successor();
@@ -374,6 +402,9 @@ impl ReplicaShard {
 
     fn forward_response(&mut self, now: Instant, mut response: StoreResponse) {
         let current_link = self.session.as_ref().map(|session| session.link);
+        if let StoreResponse::Reply { tag, .. } = &response {
+            self.clone_locks.remove(tag);
+        }
         match &mut response {
             StoreResponse::Progress(progress) => {
                 if !self.session.as_ref().is_some_and(|session| session.is_open) {
@@ -412,8 +443,15 @@ impl ReplicaShard {
         self.store = None;
         self.is_recovered = false;
         self.recipients.clear();
+        self.unlock_abandoned_clones();
         if self.lifecycle == Lifecycle::Stopping {
             self.lifecycle = Lifecycle::Stopped;
+        }
+    }
+
+    fn unlock_abandoned_clones(&mut self) {
+        if self.store.is_none() && self.disk_request_count == 0 {
+            self.clone_locks.clear();
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{DiskReport, EventKind, NodeAgent, NodeEvent, NodeReport};
 use pipevol_protocol::VolumeId;
+use pipevol_replication::DirectoryLocks;
 use tokio::sync::Notify;
 
 use super::data_directory::DataDirectory;
@@ -21,6 +22,7 @@ const MIN_SPACE_TOLERANCE_BYTES: u64 = 256 << 10;
 
 pub(super) struct DiskMonitor {
     pub directory: DataDirectory,
+    pub directory_locks: DirectoryLocks,
     capacity_limit_bytes: Option<u64>,
     available_bytes: AtomicU64,
     /// What the stores may still write before the next measurement.
@@ -35,6 +37,7 @@ impl DiskMonitor {
         let report = measure_disk(&directory, capacity_limit_bytes)?;
         Ok(Self {
             directory,
+            directory_locks: DirectoryLocks::default(),
             capacity_limit_bytes,
             available_bytes: report.available_bytes.into(),
             write_budget_bytes: (get_tolerance_bytes(report.available_bytes) as i64).into(),

@@ -125,6 +125,7 @@ impl ReplicaHost {
             key,
             tuning: StoreTuning::default(),
             cache: self.index_cache.clone(),
+            directory_locks: monitor.directory_locks.clone(),
             random_seed: rand::random(),
             witness: witness.as_ref().and_then(Witness::load_position),
             process_started_at: started_at,

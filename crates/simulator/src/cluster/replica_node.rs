@@ -6,7 +6,9 @@ use std::time::Instant;
 
 use pipevol_api::{DiskReport, NodeReport};
 use pipevol_protocol::{DiskId, Frame, Position, Refusal, Request, Response, ShardKey, VolumeId};
-use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
+use pipevol_replication::{
+    DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig,
+};
 use pipevol_store::IndexCache;
 use rand::Rng;
 
@@ -30,6 +32,7 @@ pub(super) struct ReplicaProcess {
     agent: Agent,
     started_at: Instant,
     cache: IndexCache,
+    directory_locks: DirectoryLocks,
     shards: BTreeMap<ShardKey, ReplicaShard>,
     /// The route to the controller of each link.
     links: BTreeMap<LinkId, Route>,
@@ -42,6 +45,7 @@ impl ReplicaNode {
             agent: Agent::start(&mut context.environment, self.node, self.address),
             started_at: context.environment.read_clock(self.node),
             cache: IndexCache::new(context.config.index_cache_bytes),
+            directory_locks: DirectoryLocks::default(),
             shards: BTreeMap::new(),
             links: BTreeMap::new(),
             is_stopping: false,
@@ -131,6 +135,7 @@ impl ReplicaNode {
                 key,
                 tuning: context.config.store_tuning.clone(),
                 cache: process.cache.clone(),
+                directory_locks: process.directory_locks.clone(),
                 random_seed: context.environment.random.random(),
                 witness: self.witnesses.get(&(request.disk, key)).copied().flatten(),
                 process_started_at: process.started_at,
