@@ -24,6 +24,8 @@ pub struct DiskFaults {
     pub read_error_probability: f64,
     pub write_error_probability: f64,
     pub sync_error_probability: f64,
+    /// Exactly one sync fails, after this many others.
+    pub failed_sync_index: Option<u32>,
 }
 
 /// The contents of a data directory, which include the disk's id.
@@ -91,7 +93,11 @@ impl VirtualDisk {
         }
         let (key, request) = self.requests.remove(&id)?;
         let (request_id, random) = (request.id, &mut context.environment.random);
-        let is_failed = random.random_bool(error_probability);
+        let mut is_failed = random.random_bool(error_probability);
+        if is_sync && let Some(index) = self.faults.failed_sync_index {
+            is_failed |= index == 0;
+            self.faults.failed_sync_index = index.checked_sub(1);
+        }
         tracing::trace!("{} disk (failed: {is_failed}): {request:?}", self.node);
         if !is_failed {
             return Some((key, request_id, self.image.files.complete_request(request)));

@@ -160,6 +160,44 @@ fn failed_sync_on_the_last_replica_fails_the_flush_unless_the_data_is_durable() 
     Ok(())
 }
 
+/// Writes block 0 and flushes. Only one sync of replica 0 fails, so any retry would succeed.
+fn flush_with_one_failed_sync(
+    simulation: &mut Simulation,
+    sync_index: u32,
+) -> CheckResult<Result<(), OperationError>> {
+    simulation.execute_request(build_write(0))?.unwrap();
+    let faults = DiskFaults { failed_sync_index: Some(sync_index), ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    simulation.submit_request(Request::Flush);
+    assert_reaches_path("store failed", || simulation.wait_for_replies())?;
+    Ok(simulation.cluster.list_completions().last().unwrap().result.clone().map(drop))
+}
+
+#[test]
+fn sync_that_fails_once_is_never_retried_and_trusted() -> CheckResult {
+    // A flush syncs the segment and the log.
+    for sync_index in 0..2 {
+        let mut failure_count = 0;
+        for seed in 0..20 {
+            let config = ClusterConfig { seed, inspection_probability: 1.0, ..Default::default() };
+            let mut simulation = start_used_volume(config)?;
+            assert_eq!(flush_with_one_failed_sync(&mut simulation, sync_index)?, Ok(()));
+            assert_eq!(simulation.get_eviction_count(), 1);
+
+            let mut simulation = start_single_copy(seed)?;
+            simulation.cluster.set_errors_forbidden(false);
+            let flush_result = flush_with_one_failed_sync(&mut simulation, sync_index)?;
+            failure_count += usize::from(flush_result == Err(OperationError::DataLost));
+            simulation.cut_all_power()?;
+            simulation.cluster.remove_all_faults();
+            assert_eq!(simulation.execute_request(build_read(0))?.map(drop), flush_result);
+            simulation.check_recovery()?;
+        }
+        assert_ne!(failure_count, 0);
+    }
+    Ok(())
+}
+
 #[test]
 fn full_disks_refuse_only_writes_and_recover() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
