@@ -11,6 +11,7 @@ use pipevol_api::{
     NodeRole, Principal, ReplicaConfig, Secret, Subject, load_config, save_config,
     write_private_file,
 };
+use pipevol_protocol::Checksum;
 use toml::{Table, Value};
 
 use super::{LocalCluster, Node, create_private_directory};
@@ -52,7 +53,11 @@ impl LocalCluster {
         Some(self.directory.join("sockets"))
             .filter(|path| path.as_os_str().as_encoded_bytes().iter().all(needs_no_escape))
             .filter(|path| path.as_os_str().len() <= MAX_SOCKET_ROOT_BYTES)
-            .unwrap_or_else(|| format!("/tmp/pipevol-{}", self.definition.id).into())
+            .unwrap_or_else(|| {
+                // A copy of the cluster has the same id, and must not remove these sockets.
+                let identity = format!("{}{}", self.definition.id, self.directory.display());
+                format!("/tmp/pipevol-{:016x}", Checksum::compute(identity.as_bytes()).0).into()
+            })
     }
 
     fn build_role_config(&self, node: &Node) -> Result<Table> {

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use pipevol_api::{NodeRole, save_config};
+use pipevol_api::NodeRole;
 use rustix::process::Signal;
 
 use super::process::Process;
@@ -103,7 +103,7 @@ impl LocalCluster {
         if let Some(Process { pid, .. }) = Process::load(&self.get_supervisor_path())? {
             bail!("`pipevol up` already runs this cluster as process {pid}; run `pipevol down`");
         }
-        Ok(save_config(&self.get_supervisor_path(), &Process::identify(std::process::id())?)?)
+        Process::identify(std::process::id())?.save(&self.get_supervisor_path())
     }
 
     /// A supervisor stops the nodes before it exits.
@@ -156,7 +156,7 @@ impl LocalCluster {
         let mut child =
             command.spawn().with_context(|| format!("cannot run {}", self.executable.display()))?;
         let result = Process::identify(child.id()).and_then(|process| {
-            save_config(&self.get_pid_path(&node.name), &process)?;
+            process.save(&self.get_pid_path(&node.name))?;
             Ok(process)
         });
         if result.is_err() {

@@ -1,6 +1,7 @@
 //! Identifies a process across invocations of the command, in spite of pid reuse and zombies.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,14 @@ pub struct Process {
     boot_id: String,
 }
 
+#[derive(Serialize, Deserialize)]
+struct PidFile {
+    #[serde(flatten)]
+    process: Process,
+    /// In a copy of the directory, the file names a process of the original.
+    directory_id: String,
+}
+
 /// Fields of `/proc/PID/stat`.
 struct ProcessStatus {
     has_exited: bool,
@@ -37,13 +46,20 @@ impl Process {
         Ok(Self { pid, start_ticks: status.start_ticks, boot_id: read_boot_id()? })
     }
 
-    /// Returns the process that the pid file at `path` names, unless it has exited.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let pid_file = PidFile { process: self.clone(), directory_id: read_directory_id(path)? };
+        Ok(pipevol_api::save_config(path, &pid_file)?)
+    }
+
+    /// Returns the process that the pid file at `path` names, unless it has exited or the file is
+    /// a copy.
     pub fn load(path: &Path) -> Result<Option<Self>> {
         if !path.try_exists()? {
             return Ok(None);
         }
-        let process: Self = pipevol_api::load_config(path)?;
-        Ok((process.boot_id == read_boot_id()? && !process.has_exited()).then_some(process))
+        let PidFile { process, directory_id } = pipevol_api::load_config(path)?;
+        let is_current = process.boot_id == read_boot_id()? && !process.has_exited();
+        Ok((is_current && directory_id == read_directory_id(path)?).then_some(process))
     }
 
     pub fn has_exited(&self) -> bool {
@@ -118,6 +134,14 @@ fn read_status(pid: u32) -> Option<ProcessStatus> {
     })
 }
 
+/// The device and inode of the directory that holds `path`. A rename keeps them.
+fn read_directory_id(path: &Path) -> Result<String> {
+    let directory = path.with_file_name(".");
+    let metadata =
+        fs::metadata(&directory).with_context(|| format!("cannot stat {}", directory.display()))?;
+    Ok(format!("{}:{}", metadata.dev(), metadata.ino()))
+}
+
 fn read_boot_id() -> Result<String> {
     let path = "/proc/sys/kernel/random/boot_id";
     Ok(fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?.trim().to_owned())
@@ -135,7 +159,7 @@ mod tests {
         let process = Process::identify(child.id()).unwrap();
         let pid_file = tempfile::NamedTempFile::new().unwrap();
         let reload = |process: &Process| {
-            fs::write(&pid_file, toml::to_string(process).unwrap()).unwrap();
+            process.save(pid_file.path()).unwrap();
             Process::load(pid_file.path()).unwrap()
         };
 

@@ -166,6 +166,25 @@ fn clusters_in_long_and_unusual_directories_run_side_by_side() {
 }
 
 #[test]
+fn commands_in_a_copy_of_a_running_cluster_do_not_affect_the_original() {
+    // The space in the path moves the sockets out of the directory.
+    let [original, copy] = ["a cluster"; 2].map(Home::new);
+    original.run_command("up --detach --nodes 1");
+    original.run_command("volume create db --size 1G --replicas 1");
+    let uri = original.run_command("volume attach db");
+    let cluster = original.open_cluster();
+    let nodes = original.list_running_nodes();
+    nodes.iter().for_each(|node| cluster.pause_node(node).unwrap());
+    build_command("cp", "--archive").args([&original.data_dir, &copy.data_dir]).expect_success();
+    nodes.iter().for_each(|node| cluster.resume_node(node).unwrap());
+
+    copy.run_command("down");
+    copy.build_command("up --detach").expect_failure("another process listens");
+    assert_eq!(original.list_running_nodes(), nodes);
+    write_pattern(&uri, 0..MIB, Pattern(1));
+}
+
+#[test]
 fn startup_failures_name_their_cause() {
     let home = Home::new("cluster");
     home.build_command("down").expect_failure("holds no local cluster");
