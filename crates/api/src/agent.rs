@@ -212,8 +212,16 @@ impl Shared {
         loop {
             let heartbeat = self.build_heartbeat(acknowledged_report.as_ref());
             let sent = self.post_json::<()>("agent/heartbeat", &heartbeat, RESPONSE_TIMEOUT);
-            if let Err(error) = sent.await {
-                return error;
+            match sent.await {
+                Ok(()) => {}
+                // Ending the session would close the poll, which the manager takes for a crash.
+                Err(ApiError { code: ErrorCode::Unavailable, .. }) => {
+                    // The manager may have applied the unanswered report.
+                    acknowledged_report = None;
+                    sleep(MAX_RECONNECT_DELAY).await;
+                    continue;
+                }
+                Err(error) => return error,
             }
             self.discard_events(heartbeat.first_event_index + heartbeat.events.len() as u64);
             acknowledged_report = heartbeat.report.or(acknowledged_report);
@@ -243,7 +251,8 @@ impl Shared {
     }
 
     async fn poll_assignments(&self) -> ApiError {
-        let poll_timeout = ASSIGNMENTS_POLL_WAIT + RESPONSE_TIMEOUT;
+        // Heartbeats detect a lost manager, so this only has to detect a lost connection.
+        let poll_timeout = ASSIGNMENTS_POLL_WAIT + 3 * RESPONSE_TIMEOUT;
         loop {
             let version = self.assignments.borrow().as_ref().map(|current| current.version);
             let version = version.unwrap_or_default();

@@ -6,9 +6,11 @@ use std::net::TcpStream;
 use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
+use pipevol::block_on;
 use pipevol::cluster::{PortReservation, reserve_ports};
-use pipevol_api::{ClientConfig, load_config};
+use pipevol_api::{ClientConfig, EventKind, EventQuery, load_config};
 use pipevol_bench::BlockClient;
 use rustix::io::Errno;
 use serde_json::json;
@@ -29,6 +31,23 @@ fn volumes_serve_and_exports_return_without_a_manager() {
     cluster.start_stopped_nodes();
     client.write_at(DATA.start, &[1; 4096]).unwrap();
     volume.assert_converged();
+}
+
+#[test]
+fn unanswered_heartbeats_do_not_end_a_session_before_the_node_timeout() {
+    let cluster =
+        TestCluster::start_with_options("overrides.manager.policy.node_timeout_ms = 3_600_000");
+    cluster.pause_node("manager-1").unwrap();
+    // Longer than the heartbeat interval of 1 s plus the response timeout of 3 s.
+    std::thread::sleep(Duration::from_secs(5));
+    cluster.resume_node("manager-1").unwrap();
+    cluster.create_volume();
+    let events = block_on(cluster.client.list_events(&EventQuery::default())).unwrap();
+    assert!(events.iter().all(|event| event.kind != EventKind::NodeDown), "{events:#?}");
+    for node in REPLICAS {
+        let log = std::fs::read_to_string(cluster.get_log_path(node)).unwrap();
+        assert_eq!(log.matches("registered with the manager").count(), 1, "{log}");
+    }
 }
 
 #[test]
