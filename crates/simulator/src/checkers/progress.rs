@@ -30,8 +30,10 @@ pub(crate) fn wait_with_salvage(
 ) -> CheckResult {
     let deadline = simulation.cluster.get_time() + RECOVERY_TIMEOUT;
     while !simulation.run_until(SALVAGE_DELAY, &mut condition)? {
+        let may_end_early =
+            simulation.may_salvage && simulation.cluster.count_outstanding_requests() == 0;
         if simulation.cluster.get_time() >= deadline
-            || (simulation.may_salvage && has_destroyed_volume(simulation))
+            || (may_end_early && has_destroyed_volume(simulation))
         {
             return report_stall(simulation, description);
         }
