@@ -18,6 +18,9 @@ const KEY: ShardKey = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
 const BATCH_LENGTH: u64 = 64;
 /// The virtual time between two batches, for 200,000 requests per second.
 const BATCH_INTERVAL: Duration = Duration::from_micros(5 * BATCH_LENGTH);
+/// In a replica, copies of block data evict the store's structures from the CPU caches.
+const EVICTION_BUFFER_BYTES: usize = 64 << 20;
+const EVICTED_BYTES_PER_BATCH: usize = 2 * BATCH_LENGTH as usize * BLOCK_SIZE;
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 
 fn get_thread_cpu_time() -> Duration {
@@ -42,6 +45,8 @@ struct Bench {
     now: Instant,
     last_sequence: Sequence,
     totals: Totals,
+    eviction_buffer: Vec<u8>,
+    eviction_offset: usize,
 }
 
 impl Bench {
@@ -111,9 +116,16 @@ impl Bench {
         is_due
     }
 
+    fn evict_cpu_caches(&mut self) {
+        let bytes = &mut self.eviction_buffer[self.eviction_offset..][..EVICTED_BYTES_PER_BATCH];
+        bytes.iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
+        self.eviction_offset = (self.eviction_offset + bytes.len()) % EVICTION_BUFFER_BYTES;
+    }
+
     /// Background work finishes before the next batch, as it does below saturation.
     fn send_batch(&mut self, requests: Vec<StoreRequest>) {
         self.now += BATCH_INTERVAL;
+        self.evict_cpu_caches();
         self.time_calls(|store, now| {
             requests.into_iter().for_each(|request| store.handle_request(now, request))
         });
@@ -186,8 +198,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         StoreOptions { key: KEY, tuning, cache, discards_damaged: false, random_seed: 1 },
         now,
     );
-    let (disk, last_sequence, totals) = Default::default();
-    let mut bench = Bench { store, disk, now, last_sequence, totals };
+    let (disk, last_sequence, totals, eviction_offset) = Default::default();
+    let eviction_buffer = vec![1; EVICTION_BUFFER_BYTES];
+    let mut bench =
+        Bench { store, disk, now, last_sequence, totals, eviction_buffer, eviction_offset };
     let mut random = SmallRng::seed_from_u64(1);
 
     while bench.run_turn() {}
