@@ -47,6 +47,12 @@ impl Bitmap {
         std::iter::zip(&mut self.0, &other.0).for_each(|(word, other)| *word |= *other);
     }
 
+    /// Returns the set with each non-member added that lies between two members of its word.
+    pub fn fill_single_gaps(&self) -> Self {
+        let fill_gaps = |word: u64| word | (word << 1 & word >> 1);
+        Self(self.0.iter().map(|word| fill_gaps(word.get()).into()).collect())
+    }
+
     /// The first run of non-members in `range`, cut to `max_length`.
     pub fn find_gap(&self, range: Range<u32>, max_length: u32) -> Option<Range<u32>> {
         let start = self.find_first(range.clone(), false);

@@ -202,8 +202,15 @@ impl SlotAllocator {
     fn open_segment(&mut self, number: usize, committed: Bitmap) {
         let segment = &self.segments[number];
         if segment.is_writable() {
-            let busy = segment.add_allocations(committed);
-            let free_count = segment.length - busy.count_members();
+            let mut busy = segment.add_allocations(committed);
+            let count_free = |busy: &Bitmap| segment.length - busy.count_members();
+            // A single free slot costs a whole disk request, so it waits for a neighbor to be
+            // freed, unless such slots are most of the free space.
+            let filled = busy.fill_single_gaps();
+            if 2 * count_free(&filled) >= count_free(&busy) {
+                busy = filled;
+            }
+            let free_count = count_free(&busy);
             let remaining = 0..segment.length;
             self.open.push_back(OpenSegment { number, busy, remaining, free_count });
         }
@@ -259,4 +266,21 @@ pub async fn prefetch_segment(context: &Context, number: usize) -> Result<()> {
     let committed = read_bitmap(context, &usage).await?;
     context.slots.borrow_mut().open_segment(number, committed);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn single_free_slots_are_skipped_unless_they_are_most_of_the_free_space() {
+        for (used_bits, expected_offsets) in [(0b1100_1101, &[4, 5][..]), (0b1101_0101, &[1, 3, 5])]
+        {
+            let mut allocator = SlotAllocator::default();
+            allocator.extend_segment(0, 8);
+            allocator.open_segment(0, Bitmap::from_bytes(&[used_bits]));
+            let gaps = std::iter::from_fn(|| allocator.take_gap(8));
+            assert_eq!(gaps.flat_map(|gap| gap.1).collect::<Vec<_>>(), expected_offsets);
+        }
+    }
 }
