@@ -13,8 +13,10 @@ use smallvec::smallvec;
 use crate::Result;
 use crate::clone::{create_clone, derive_clone_state};
 use crate::context::Context;
+use crate::data::read_blocks;
 use crate::index::Block;
 use crate::index::entry::{Entry, Location};
+use crate::index::lookup::find_cached_location;
 use crate::log::record::{Locations, LogOperation};
 use crate::log::sync::{wait_until_durable, wait_until_held};
 use crate::maintenance::{MemtableLevel, get_memtable_level};
@@ -32,6 +34,8 @@ const MAX_TASKS: usize = 4096;
 const ADMISSION_NS: usize = 200_000;
 /// The estimated work between two checks of the memtable's size.
 const MUTATION_GROUP_NS: usize = 25_000;
+/// About one group of one-block writes.
+const PREFETCHED_MUTATIONS: usize = 256;
 
 enum Queued {
     Mutations(std::vec::IntoIter<Mutation>),
@@ -99,8 +103,18 @@ fn is_catalog_change(mutation: Option<&Mutation>) -> bool {
     matches!(mutation, Some(Mutation::ChangeCatalog(_)))
 }
 
+fn prefetch_writes(context: &Context, mutations: &[Mutation]) {
+    let blocks =
+        mutations.iter().take(PREFETCHED_MUTATIONS).filter_map(|mutation| match mutation {
+            Mutation::Write { first_block, .. } => Some(*first_block as Block),
+            _ => None,
+        });
+    context.tables.borrow().active.borrow().prefetch_blocks(blocks);
+}
+
 /// Executes mutations until their admission needs another check. Returns the estimated time.
 fn execute_mutations(context: &Context, mutations: &mut std::vec::IntoIter<Mutation>) -> usize {
+    prefetch_writes(context, mutations.as_slice());
     let mut cost_ns = 0;
     while let Some(mutation) = mutations.next() {
         cost_ns += context.execute_operation(&match mutation {
@@ -144,7 +158,19 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
             });
         }
         StoreRequest::Read { tag, view, range } => {
-            reply_later!(tag, cut = take_cut(), cut.read_view(view, range).await);
+            if range.end - range.start == 1
+                && let Some(location) = find_cached_location(context, view, range.start as Block)
+            {
+                // Like a cut, this reference keeps the slot from being reused.
+                let index = context.tables.borrow().index.clone();
+                reply_later!(tag, context = context.clone(), {
+                    let runs = read_blocks(&context, &[location]).await;
+                    drop(index);
+                    Result::Ok(StoreReply::Blocks(runs))
+                });
+            } else {
+                reply_later!(tag, cut = take_cut(), cut.read_view(view, range).await);
+            }
         }
         StoreRequest::ListAllocated { tag, view, range } => {
             reply_later!(tag, cut = take_cut(), cut.list_allocated(view, range).await);

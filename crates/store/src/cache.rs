@@ -120,10 +120,20 @@ impl CacheClient {
     }
 
     pub fn get_object(&self, slot: Slot, checksum: Checksum) -> Option<Bytes> {
+        self.inspect_object(slot, checksum, |payload| Some(payload.clone()))
+    }
+
+    /// Calls `inspect` with a cached payload. It runs under a lock, and must not use the cache.
+    pub fn inspect_object<T>(
+        &self,
+        slot: Slot,
+        checksum: Checksum,
+        inspect: impl FnOnce(&Bytes) -> Option<T>,
+    ) -> Option<T> {
         let mut stripe = self.shared.lock_stripe(self.id + u64::from(slot.0));
         let object = stripe.objects.get_mut(&(self.id, slot))?;
         object.is_referenced = true;
-        (object.checksum == checksum).then(|| object.payload.clone())
+        (object.checksum == checksum).then_some(&object.payload).and_then(inspect)
     }
 
     pub fn insert_object(&self, slot: Slot, checksum: Checksum, payload: Bytes) {

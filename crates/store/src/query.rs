@@ -47,7 +47,7 @@ impl Cut {
         Self {
             context: context.clone(),
             index: tables.index.clone(),
-            memtables: tables.cut_memtables(),
+            memtables: tables.iter_memtables().map(MemtableCut::new).collect(),
             visibility: tables.visibility.clone(),
             batch: log.appended.batch,
             unheld_stamp: log.get_unheld_stamp(),

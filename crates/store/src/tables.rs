@@ -6,12 +6,11 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use pipevol_protocol::{Catalog, Checksum, Generation, Sequence};
-use smallvec::SmallVec;
 
 use crate::StoreTuning;
 use crate::cache::{CacheClient, Reservation};
 use crate::index::entry::Entry;
-use crate::index::memtable::{Memtable, MemtableCut, SweepScope};
+use crate::index::memtable::{Memtable, SweepScope};
 use crate::index::visibility::Visibility;
 use crate::index::{BLOCK_LIMIT, Block, Index};
 use crate::log::record::LogOperation;
@@ -83,9 +82,8 @@ impl Tables {
     }
 
     /// From oldest to newest.
-    pub fn cut_memtables(&self) -> SmallVec<[MemtableCut; 2]> {
-        let frozen = self.frozen.iter().map(|frozen| &frozen.memtable);
-        frozen.chain([&self.active]).map(MemtableCut::new).collect()
+    pub fn iter_memtables(&self) -> impl DoubleEndedIterator<Item = &Rc<RefCell<Memtable>>> {
+        self.frozen.iter().map(|frozen| &frozen.memtable).chain([&self.active])
     }
 
     /// Returns the estimated time that it took.

@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-const CHUNK_LENGTH: usize = 512;
+const MIN_CHUNK_BYTES: usize = 12 << 10;
 
 pub struct Arena<T> {
     chunks: Vec<Vec<T>>,
@@ -16,6 +16,8 @@ impl<T> Default for Arena<T> {
 }
 
 impl<T> Arena<T> {
+    const CHUNK_LENGTH: usize = (MIN_CHUNK_BYTES / size_of::<T>()).next_power_of_two();
+
     pub fn len(&self) -> u32 {
         self.length
     }
@@ -26,10 +28,10 @@ impl<T> Arena<T> {
 
     /// Returns the index of `value`.
     pub fn push(&mut self, value: T) -> u32 {
-        let chunk_index = self.length as usize / CHUNK_LENGTH;
+        let chunk_index = self.length as usize / Self::CHUNK_LENGTH;
         if chunk_index == self.chunks.len() {
             // The first chunk grows on demand, which keeps an almost idle store small.
-            self.chunks.push(Vec::with_capacity(CHUNK_LENGTH * chunk_index.min(1)));
+            self.chunks.push(Vec::with_capacity(Self::CHUNK_LENGTH * chunk_index.min(1)));
         }
         self.chunks[chunk_index].push(value);
         self.length += 1;
@@ -41,12 +43,12 @@ impl<T> Index<u32> for Arena<T> {
     type Output = T;
 
     fn index(&self, index: u32) -> &T {
-        &self.chunks[index as usize / CHUNK_LENGTH][index as usize % CHUNK_LENGTH]
+        &self.chunks[index as usize / Self::CHUNK_LENGTH][index as usize % Self::CHUNK_LENGTH]
     }
 }
 
 impl<T> IndexMut<u32> for Arena<T> {
     fn index_mut(&mut self, index: u32) -> &mut T {
-        &mut self.chunks[index as usize / CHUNK_LENGTH][index as usize % CHUNK_LENGTH]
+        &mut self.chunks[index as usize / Self::CHUNK_LENGTH][index as usize % Self::CHUNK_LENGTH]
     }
 }

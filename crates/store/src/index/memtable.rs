@@ -2,29 +2,42 @@
 //! by remembering its lengths.
 
 use std::cell::{Ref, RefCell};
+use std::hint::black_box;
 use std::ops::Range;
 use std::rc::Rc;
 
-use pipevol_protocol::{Generation, Sequence};
+use pipevol_protocol::{Checksum, Generation, Sequence};
 
 use super::arena::Arena;
-use super::entry::{Entry, Garbage};
+use super::block_map::{BlockMap, Item};
+use super::entry::{Entry, Garbage, Location};
 use super::overlay::{Change, Overlay, RangeAction, RangeChange};
-use super::trie::Trie;
 use super::visibility::Visibility;
 use super::{Block, StampedRange, intersect_ranges};
 use crate::cache::Reservation;
+use crate::slot::Slot;
 
 const NO_RECORD: u32 = u32::MAX;
 
+/// An entry without its block, which keeps it within one cache line.
+#[repr(align(32))]
 struct Record {
-    entry: Entry,
+    generation: Generation,
+    slot: Slot,
+    checksum: Checksum,
     /// The highest stamp of the block so far.
     stamp: Sequence,
     /// The block's preceding record.
     previous: u32,
     /// The same, but it skips the records that this one overwrote, so a hot block stays cheap.
     previous_effective: u32,
+}
+
+impl Record {
+    fn to_entry(&self, block: Block) -> Entry {
+        let Self { generation, slot, checksum, .. } = *self;
+        Entry { block, generation, location: Location { slot, checksum } }
+    }
 }
 
 /// The partitions that a sweep merges although they may have no new entries.
@@ -38,7 +51,7 @@ pub enum SweepScope {
 pub struct Memtable {
     records: Arena<Record>,
     /// The latest record of each block.
-    latest: Trie,
+    latest: BlockMap,
     range_changes: Vec<RangeChange>,
     stamped_ranges: Vec<StampedRange>,
     /// The record count at the latest prune, which must see the records before it.
@@ -54,7 +67,7 @@ impl Memtable {
     pub fn new(reservation: Reservation) -> Self {
         Self {
             records: Arena::default(),
-            latest: Trie::default(),
+            latest: BlockMap::default(),
             range_changes: Vec::new(),
             stamped_ranges: Vec::new(),
             prune_order: 0,
@@ -86,17 +99,23 @@ impl Memtable {
         self.reservation.set_size(self.get_memory_bytes());
     }
 
+    /// Overlaps the cache misses that the insertions of `blocks` would take one after another.
+    pub fn prefetch_blocks(&self, blocks: impl Iterator<Item = Block>) {
+        self.latest.prefetch_leaves(blocks);
+    }
+
     pub fn insert_entry(&mut self, entry: Entry, stamp: Sequence) {
+        let Entry { block, generation, location: Location { slot, checksum } } = entry;
         let records = &self.records;
-        let replaced =
-            self.latest.insert(entry.block, records.len(), |index| records[index].entry.block);
+        let replaced = self.latest.insert_value(block, records.len());
         let previous = replaced.unwrap_or(NO_RECORD);
-        let mut record = Record { entry, stamp, previous, previous_effective: previous };
+        let mut record =
+            Record { generation, slot, checksum, stamp, previous, previous_effective: previous };
         if let Some(replaced) = replaced.map(|index| &records[index]) {
             record.stamp = stamp.max(replaced.stamp);
-            if replaced.entry.generation == entry.generation && previous >= self.prune_order {
+            if replaced.generation == generation && previous >= self.prune_order {
                 record.previous_effective = replaced.previous_effective;
-                self.garbage.add_entry(&replaced.entry, !entry.location.slot.has_data());
+                self.garbage.add_entry(&replaced.to_entry(block), !slot.has_data());
             }
         }
         self.records.push(record);
@@ -127,6 +146,22 @@ impl Memtable {
         })
     }
 
+    /// Visits the entries of `block` from newest to oldest, and returns its stamp. Returns `None`
+    /// if a range change covers `block`.
+    pub fn visit_versions(&self, block: Block, mut visitor: impl FnMut(Entry)) -> Option<Sequence> {
+        if self.range_changes.iter().any(|change| change.range.contains(&block)) {
+            return None;
+        }
+        let mut order = self.latest.get_value(block).unwrap_or(NO_RECORD);
+        let mut stamp = Sequence(0);
+        while order != NO_RECORD {
+            let record = &self.records[order];
+            visitor(record.to_entry(block));
+            (order, stamp) = (record.previous_effective, stamp.max(record.stamp));
+        }
+        Some(stamp)
+    }
+
     /// Visits the latest entry and the stamp of at most `limit` blocks. Returns where it stopped.
     pub fn visit_stamps(
         &self,
@@ -134,24 +169,27 @@ impl Memtable {
         limit: usize,
         mut visitor: impl FnMut(&Entry, Sequence),
     ) -> Block {
-        self.visit_blocks(range, limit, |_, record| visitor(&record.entry, record.stamp))
+        self.visit_blocks(range, limit, |item, record| {
+            visitor(&record.to_entry(item.block), record.stamp)
+        })
     }
 
     fn visit_blocks(
         &self,
         range: &Range<Block>,
         mut limit: usize,
-        mut visitor: impl FnMut(u32, &Record),
+        mut visitor: impl FnMut(Item, &Record),
     ) -> Block {
-        // Listing the indexes first lets the cache misses on their records overlap.
-        for index in self.latest.list_values(range, limit + 2) {
-            let record = &self.records[index];
-            if range.contains(&record.entry.block) {
+        for items in self.latest.iter_slices(range) {
+            // This loop is short enough for the cache misses on the records to overlap.
+            let records = items.iter().map(|item| &self.records[item.value]);
+            black_box(records.fold(0, |union, record| union | record.previous));
+            for item in items {
                 if limit == 0 {
-                    return record.entry.block;
+                    return item.block;
                 }
                 limit -= 1;
-                visitor(index, record);
+                visitor(*item, &self.records[item.value]);
             }
         }
         range.end
@@ -185,19 +223,20 @@ impl MemtableCut {
     pub fn read_overlay(&self, range: &mut Range<Block>, limit: usize) -> Overlay {
         let memtable = &*self.memtable.borrow();
         let mut overlay = Overlay::default();
-        range.end = memtable.visit_blocks(range, limit, |mut order, latest| {
-            overlay.highest_stamp = overlay.highest_stamp.max(latest.stamp);
-            while order != NO_RECORD && order >= self.record_count {
-                order = memtable.records[order].previous;
-            }
-            let start = overlay.changes.len();
-            while order != NO_RECORD {
-                let record = &memtable.records[order];
-                overlay.changes.push(Change { entry: record.entry, order });
-                order = record.previous_effective;
-            }
-            overlay.changes[start..].reverse();
-        });
+        range.end =
+            memtable.visit_blocks(range, limit, |Item { block, value: mut order }, latest| {
+                overlay.highest_stamp = overlay.highest_stamp.max(latest.stamp);
+                while order != NO_RECORD && order >= self.record_count {
+                    order = memtable.records[order].previous;
+                }
+                let start = overlay.changes.len();
+                while order != NO_RECORD {
+                    let record = &memtable.records[order];
+                    overlay.changes.push(Change { entry: record.to_entry(block), order });
+                    order = record.previous_effective;
+                }
+                overlay.changes[start..].reverse();
+            });
         overlay.range_changes = self.list_range_changes(range);
         for change in &overlay.range_changes {
             if let RangeAction::Trim { stamp, .. } = change.action {

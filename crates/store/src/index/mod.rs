@@ -5,14 +5,15 @@
 //! the slot that it replaces is found when the two entries meet in a merge.
 
 mod arena;
+mod block_map;
 pub mod entry;
+pub mod lookup;
 pub mod memtable;
 pub mod object;
 pub mod overlay;
 pub mod page;
 pub mod run;
 pub mod run_builder;
-mod trie;
 pub mod visibility;
 pub mod window;
 

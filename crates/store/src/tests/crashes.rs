@@ -369,3 +369,24 @@ fn the_comparison_detects_a_disk_that_lost_synced_writes() {
     scenario.restart_store(false);
     scenario.run_requests(40, |_| None);
 }
+
+#[test]
+fn one_block_reads_match_the_model() {
+    for seed in 0..24 {
+        let (mut observed_request_count, mut tag) = (0, Tag(1 << 32));
+        Scenario::new(seed).run_requests(150, |scenario| {
+            let is_new_state = observed_request_count < scenario.request_count;
+            observed_request_count = scenario.request_count;
+            for _ in 0..8 * usize::from(is_new_state) {
+                let random = &mut scenario.workload.random;
+                let views = [View::Head, View::Snapshot(SnapshotId(random.random_range(0..4)))];
+                let (view, block) = (*views.choose(random).unwrap(), random.random_range(0..12));
+                tag.0 += 1;
+                let request = StoreRequest::Read { tag, view, range: block..block + 1 };
+                scenario.outstanding.insert(tag, (request.clone(), scenario.history.len() - 1));
+                scenario.driver.store.handle_request(scenario.driver.now, request);
+            }
+            None
+        });
+    }
+}
