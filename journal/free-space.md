@@ -54,3 +54,19 @@ so its reads are about as short as the writes that it avoids; reading whole segm
 Punching every hole of an idle 500 GB volume would take millions of calls and fragment its files. An idle store
 releases only what exceeds 1.24 times its data, or as many slots as trims and snapshot deletions freed if that
 is more, starting with the emptiest segments.
+
+## Skipping single free slots
+
+A single free slot costs a whole disk request. The allocator now leaves such slots until a neighbor is freed,
+unless they are more than half of the segment's free slots. The table above predates this. With 300,000 writes,
+and the same peak space before and after:
+
+| Reserve, addresses | Blocks per data write, before | After |
+|---|---|---|
+| 256 MiB, uniform | 2.01 | 2.55 |
+| 256 MiB, zipf | 1.62 | 1.75 |
+| 0, uniform | 1.36 | 1.39 |
+
+A large volume therefore gains almost nothing. In a throwaway model of the allocator, also skipping gaps of up to
+7 slots changed nothing, and skipping up to seven eighths of the free slots took the three rows only from 2.74,
+1.74 and 1.53 to 2.86, 2.09 and 1.61, for up to four times as many segments opened.

@@ -74,6 +74,8 @@ traversal per merge, and a read path without a task for a cached single block.
 A wrong guess: slices of 100 µs would bound a call. Eight concurrent merges each took their first step
 before any of them checked the slice.
 
+`store-cpu.md` continues these measurements, and replaces the trie.
+
 ## Known costs
 
 - Snapshot usage reads the whole index. Deleting a snapshot merges every partition with several versions
