@@ -17,6 +17,7 @@ mod log;
 mod maintenance;
 mod manifest;
 pub mod memory_disk;
+mod pacing;
 mod query;
 mod recovery;
 mod scheduler;

@@ -35,6 +35,9 @@ struct State {
     awaiting_change: BTreeSet<TaskId>,
     awaiting_slice: VecDeque<TaskId>,
     remaining_ns: usize,
+    /// This task gets a slice only from [`Scheduler::resume_paced_task`].
+    paced_task: Option<TaskId>,
+    is_paced_task_waiting: bool,
 }
 
 #[derive(Default)]
@@ -123,11 +126,33 @@ impl Scheduler {
             if state.remaining_ns > 0 {
                 return Poll::Ready(());
             }
-            if !state.awaiting_slice.contains(&state.current) {
+            if state.paced_task == Some(state.current) {
+                state.is_paced_task_waiting = true;
+            } else if !state.awaiting_slice.contains(&state.current) {
                 state.awaiting_slice.push_back(state.current);
             }
             Poll::Pending
         })
+    }
+
+    /// Runs `work` as the paced task.
+    pub async fn run_paced<T>(&self, work: impl Future<Output = T>) -> T {
+        let current = self.0.borrow().current;
+        self.0.borrow_mut().paced_task = Some(current);
+        let output = work.await;
+        let state = &mut *self.0.borrow_mut();
+        (state.paced_task, state.is_paced_task_waiting) = (None, false);
+        output
+    }
+
+    pub fn is_paced_task_waiting(&self) -> bool {
+        self.0.borrow().is_paced_task_waiting
+    }
+
+    pub fn resume_paced_task(&self) {
+        let state = &mut *self.0.borrow_mut();
+        state.is_paced_task_waiting = false;
+        state.ready.extend(state.paced_task);
     }
 
     pub fn needs_slice(&self) -> bool {

@@ -15,6 +15,7 @@ use crate::disk::{DiskRequest, DiskRequestId, DiskResult};
 use crate::log::sync::sync_held_batches;
 use crate::maintenance::{needs_round, run_round};
 use crate::manifest::Label;
+use crate::pacing::Pacer;
 use crate::recovery::open_store;
 use crate::space::slots::prefetch_segment;
 use crate::superblock::{Persistence, Status, save_superblock};
@@ -65,6 +66,7 @@ pub struct Store {
     /// The state after every request so far, admitted or not.
     accepted: Label,
     timers: Timers,
+    pacer: Pacer,
     events: VecDeque<StoreEvent>,
     /// `None` until `Opened` has been polled.
     reported_progress: Option<Progress>,
@@ -83,6 +85,7 @@ impl Store {
             admission: Admission::default(),
             accepted: Label::default(),
             timers: Timers::default(),
+            pacer: Pacer::default(),
             events: VecDeque::new(),
             reported_progress: None,
             last_input_at: now,
@@ -96,6 +99,9 @@ impl Store {
 
     /// Valid only after `Opened`. Mutations must come in sequence order, without gaps.
     pub fn handle_request(&mut self, now: Instant, request: StoreRequest) {
+        if matches!(request, StoreRequest::Mutate { .. } | StoreRequest::Read { .. }) {
+            self.pacer.record_client_request(now);
+        }
         let result = match self.phase {
             Phase::Open => accept_request(&mut self.accepted, &request, self.context.key.volume)
                 .and_then(|()| self.admission.enqueue_request(request)),
@@ -132,6 +138,7 @@ impl Store {
     /// Runs one slice of background work.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.timers.handle_timeout(now, &self.context);
+        self.pacer.handle_timeout(now, &self.context);
         self.context.scheduler.start_slice(self.context.tuning.slice_ns);
         self.admission.is_deferred = false;
         self.advance(now);
@@ -143,7 +150,10 @@ impl Store {
             return None;
         }
         let needs_slice = self.context.scheduler.needs_slice() || self.admission.is_deferred;
-        needs_slice.then_some(self.last_input_at).or_else(|| self.timers.get_deadline())
+        let slice_at = self.pacer.get_slice_time(self.last_input_at, &self.context);
+        let deadlines =
+            [needs_slice.then_some(self.last_input_at), slice_at, self.timers.get_deadline()];
+        deadlines.into_iter().flatten().min()
     }
 
     /// The changes since the last call form one batch.
@@ -269,7 +279,9 @@ impl Store {
             });
         }
         if !context.is_running(Job::Maintenance) && needs_round(context) {
-            self.spawn_job(Job::Maintenance, run_round);
+            self.spawn_job(Job::Maintenance, async |context| {
+                context.scheduler.run_paced(run_round(context)).await
+            });
         }
     }
 
