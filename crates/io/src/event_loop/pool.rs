@@ -90,6 +90,12 @@ pub(super) struct Inbox {
     pub is_stopped: bool,
 }
 
+impl Inbox {
+    pub fn has_work(&self) -> bool {
+        !self.ready.is_empty() || !self.spawned.is_empty() || self.is_stopped
+    }
+}
+
 type TaskFactory = Box<dyn FnOnce(&Context) -> Box<dyn Runnable> + Send>;
 
 pub(super) struct SpawnRequest {

@@ -27,6 +27,10 @@ const TIMER_TOKEN: Token = Token(FIRST_SOURCE_TOKEN - 1);
 const MAX_EVENTS_PER_POLL: usize = 256;
 /// A message between two tasks of one loop needs no `epoll_wait`, up to this many in a chain.
 const MAX_ROUNDS_PER_POLL: usize = 3;
+/// Waking an idle core takes longer than a batch does, so a loop whose last wait was shorter than
+/// `MAX_POLLED_WAIT` polls for `POLL_DURATION` before it sleeps. See `journal/speed.md`.
+const MAX_POLLED_WAIT: Duration = Duration::from_micros(300);
+const POLL_DURATION: Duration = Duration::from_micros(100);
 /// Pooled buffers that stay unused for this long are freed.
 const BUFFER_TRIM_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -53,6 +57,7 @@ pub(super) fn start_thread(event_loop: EventLoop) -> io::Result<(JoinHandle<()>,
             ready: Vec::new(),
             yielded: Vec::new(),
             trim_deadline: None,
+            last_wait: Duration::MAX,
         };
         while scheduler.run_ready_tasks() {
             scheduler.wait_for_events();
@@ -80,6 +85,7 @@ struct Scheduler {
     ready: Vec<TaskId>,
     yielded: Vec<TaskId>,
     trim_deadline: Option<Instant>,
+    last_wait: Duration,
 }
 
 impl Scheduler {
@@ -149,23 +155,52 @@ impl Scheduler {
         if self.trim_deadline.is_none() && buffer_pool::has_buffers() {
             self.trim_deadline = Some(Instant::now() + BUFFER_TRIM_INTERVAL);
         }
-        let inbox = &self.event_loop.0.inbox;
-        let is_sleeping = self.yielded.is_empty() && self.timers.arm_timer(self.trim_deadline) && {
-            let mut inbox = lock_mutex(inbox);
-            inbox.is_sleeping =
-                inbox.ready.is_empty() && inbox.spawned.is_empty() && !inbox.is_stopped;
-            inbox.is_sleeping
-        };
-        let timeout = (!is_sleeping).then_some(Duration::ZERO);
-        if let Err(error) = self.poll.poll(&mut self.events, timeout) {
-            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "epoll_wait failed: {error}");
-        }
-        if is_sleeping {
-            lock_mutex(inbox).is_sleeping = false;
+        if !self.yielded.is_empty() {
+            self.poll_sources(Some(Duration::ZERO));
+        } else {
+            let started_at = Instant::now();
+            if !(self.last_wait < MAX_POLLED_WAIT && self.poll_until(started_at + POLL_DURATION)) {
+                self.sleep_until_event();
+            }
+            self.last_wait = started_at.elapsed();
         }
         self.events.iter().for_each(|event| self.sources.handle_event(event));
         for entry in self.yielded.drain(..).filter_map(|id| self.tasks.get(&id)) {
             entry.waker.wake_by_ref();
+        }
+    }
+
+    /// Returns whether there is work before `deadline`. Any runnable thread gets the core meanwhile.
+    fn poll_until(&mut self, deadline: Instant) -> bool {
+        loop {
+            self.poll_sources(Some(Duration::ZERO));
+            let now = Instant::now();
+            if !self.events.is_empty()
+                || self.timers.has_expired(now)
+                || lock_mutex(&self.event_loop.0.inbox).has_work()
+            {
+                return true;
+            }
+            if now >= deadline {
+                return false;
+            }
+            std::thread::yield_now();
+        }
+    }
+
+    fn sleep_until_event(&mut self) {
+        self.timers.arm_timer(self.trim_deadline);
+        let mut inbox = lock_mutex(&self.event_loop.0.inbox);
+        inbox.is_sleeping = !inbox.has_work();
+        let timeout = inbox.has_work().then_some(Duration::ZERO);
+        drop(inbox);
+        self.poll_sources(timeout);
+        lock_mutex(&self.event_loop.0.inbox).is_sleeping = false;
+    }
+
+    fn poll_sources(&mut self, timeout: Option<Duration>) {
+        if let Err(error) = self.poll.poll(&mut self.events, timeout) {
+            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "epoll_wait failed: {error}");
         }
     }
 

@@ -35,11 +35,14 @@ impl Timers {
         self.deadlines.extend(new.map(|new| (new, id)));
     }
 
+    pub fn has_expired(&self, now: Instant) -> bool {
+        self.deadlines.first().is_some_and(|(deadline, _)| *deadline <= now)
+    }
+
     /// Must be called after every `epoll_wait`.
     pub fn pop_expired(&mut self, now: Instant) -> Option<TaskId> {
         self.armed_deadline.take_if(|deadline| *deadline <= now);
-        self.deadlines.first().filter(|(deadline, _)| *deadline <= now)?;
-        self.deadlines.pop_first().map(|(_, id)| id)
+        self.has_expired(now).then(|| self.deadlines.pop_first())?.map(|(_, id)| id)
     }
 
     /// Makes the timerfd readable by the first deadline of any task, and by `extra_deadline`.

@@ -60,7 +60,10 @@ impl DataPath {
         let mut data_path = Self {
             authorization: LinkAuthorization::new(context, assignment.spec.id),
             shards: Vec::new(),
-            event_loops: context.event_loops.select_loops(assignment.spec.shard_count.into()),
+            // One loop for each shard, then as many for the clients.
+            event_loops: context
+                .event_loops
+                .select_loops(2 * usize::from(assignment.spec.shard_count)),
             shard_exits: JoinSet::new(),
             reports,
             clients: BTreeMap::new(),
@@ -69,7 +72,7 @@ impl DataPath {
             settings: build_settings(assignment, None),
             closed_client_counters: IoCounters::default(),
         };
-        for (index, event_loop) in (0..).zip(&data_path.event_loops) {
+        for (index, event_loop) in (0..assignment.spec.shard_count).zip(&data_path.event_loops) {
             let config = ShardConfig {
                 key: ShardKey { volume: assignment.spec.id, shard: ShardIndex(index) },
                 limits: context.shard_limits,
@@ -128,8 +131,10 @@ impl DataPath {
                 VhostQueueTask::new(context, queue, Pipeline::new(context, mailbox, config), span)
             }),
         };
-        // The loop already runs a shard, so it fails only if it has stopped, which ends that shard.
-        let Ok(mailbox) = spawned else { return };
+        let mailbox = match spawned {
+            Ok(mailbox) => mailbox,
+            Err(error) => return tracing::warn!(%error, "cannot serve a client"),
+        };
         let handle = ClientHandle {
             mailbox: mailbox.clone(),
             export_id: export.id,
@@ -149,7 +154,9 @@ impl DataPath {
         let count_clients = |index: &usize| {
             self.clients.values().filter(|client| client.loop_index == *index).count()
         };
-        (0..self.event_loops.len()).min_by_key(count_clients).expect("a volume has a shard")
+        (self.shards.len()..self.event_loops.len())
+            .min_by_key(count_clients)
+            .expect("a volume has a shard")
     }
 
     pub fn configure_clients(&mut self, assignment: &VolumeAssignment) {
