@@ -23,7 +23,6 @@ use crate::maintenance::{MemtableLevel, get_memtable_level};
 use crate::query::Cut;
 use crate::slot::Slot;
 use crate::space::slots::Owner;
-use crate::superblock::{Persistence, save_superblock};
 use crate::tasks::{Outcome, Tasks};
 use crate::validation::clamp_range;
 
@@ -154,7 +153,7 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
             let batch = context.log.borrow_mut().request_full_sync();
             reply_later!(tag, context = context.clone(), {
                 wait_until_durable(&context, batch).await;
-                save_superblock(&context, Persistence::Synced).await.map(|()| StoreReply::Done)
+                Result::Ok(StoreReply::Done)
             });
         }
         StoreRequest::Read { tag, view, range } => {

@@ -50,7 +50,6 @@ impl MetadataFiles {
 #[derive(Clone, Copy)]
 pub enum Job {
     Sync,
-    WriteMarker,
     Prefetch,
     Maintenance,
 }

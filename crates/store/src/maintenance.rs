@@ -10,7 +10,6 @@ use crate::space::monitor::Pressure;
 use crate::space::release::{
     observe_files, release_index_pages, release_segment, remove_empty_segments,
 };
-use crate::superblock::{Persistence, save_superblock};
 
 /// While a checkpoint is stalled, the active memtable may grow to this multiple of its usual size.
 const STALL_FACTOR: u64 = 8;
@@ -90,8 +89,6 @@ pub async fn run_round(context: &Context) -> Result<()> {
         run_checkpoint_with_sweep(context).await?;
     }
     if needs_review {
-        // A flush only writes the marker. This bounds how much of it power loss can undo.
-        save_superblock(context, Persistence::Synced).await?;
         review_space(context, is_idle).await?;
     }
     release_next_segment(context).await

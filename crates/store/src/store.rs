@@ -18,7 +18,7 @@ use crate::manifest::Label;
 use crate::pacing::Pacer;
 use crate::recovery::open_store;
 use crate::space::slots::prefetch_segment;
-use crate::superblock::{Persistence, Status, save_superblock};
+use crate::superblock::{Status, save_superblock};
 use crate::tasks::{Outcome, Tasks};
 use crate::timers::Timers;
 use crate::validation::accept_request;
@@ -265,11 +265,6 @@ impl Store {
         if context.space.borrow_mut().update_pressure(growth_slots, &context.tuning) {
             context.backlog.borrow_mut().needs_review = true;
         }
-        if !context.is_running(Job::WriteMarker) && context.superblock.borrow().needs_write() {
-            self.spawn_job(Job::WriteMarker, async |context| {
-                save_superblock(context, Persistence::Written).await
-            });
-        }
         if !context.is_running(Job::Prefetch)
             && context.slots.borrow_mut().take_selection_turn(&context.tuning)
             && let Some(number) = context.consult_policy(|policy| policy.select_segment())
@@ -299,7 +294,7 @@ impl Store {
         let context = self.context.clone();
         context.superblock.borrow_mut().current.status = Status::Damaged;
         self.tasks.spawn_task(&self.context, async move {
-            save_superblock(&context, Persistence::Synced).await?;
+            save_superblock(&context).await?;
             Ok(Outcome::DamageRecorded(error))
         });
     }

@@ -93,41 +93,22 @@ pub async fn clear_directory(
 #[derive(Default)]
 pub struct SuperblockWriter {
     pub current: Superblock,
-    written: Superblock,
     synced: Superblock,
     is_locked: bool,
 }
 
-impl SuperblockWriter {
-    pub fn needs_write(&self) -> bool {
-        self.current.durable_marker != self.written.durable_marker
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Persistence {
-    Written,
-    Synced,
-}
-
-pub async fn save_superblock(context: &Context, persistence: Persistence) -> Result<()> {
+pub async fn save_superblock(context: &Context) -> Result<()> {
     let writer = &context.superblock;
     context.scheduler.wait_until(|| !writer.borrow().is_locked).await;
-    writer.borrow_mut().is_locked = true;
-    let SuperblockWriter { current, written, synced, .. } = *writer.borrow();
-    let result = async {
-        if current != written {
-            current.write_to(context.directory(), context.key).await?;
-            writer.borrow_mut().written = current;
-        }
-        if current != synced && persistence == Persistence::Synced {
-            context.directory().sync_files(&[SUPERBLOCK_FILE]).await?;
-            writer.borrow_mut().synced = current;
-        }
-        Ok(())
+    let SuperblockWriter { current, synced, .. } = *writer.borrow();
+    if current == synced {
+        return Ok(());
     }
-    .await;
+    writer.borrow_mut().is_locked = true;
+    // An error fails the store, so the lock is not needed again.
+    current.write_durably(context.directory(), context.key).await?;
+    writer.borrow_mut().synced = current;
     writer.borrow_mut().is_locked = false;
     context.scheduler.notify_change();
-    result
+    Ok(())
 }

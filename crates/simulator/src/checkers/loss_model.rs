@@ -62,8 +62,6 @@ struct StoreRecord {
     confirmed_at: Option<Time>,
     /// When the store last opened at or above its watermark.
     passed_watermark_at: Option<Time>,
-    /// Recovery took damage to flushed data for a torn tail, because the durable marker was behind.
-    truncated_at: Option<Time>,
     /// The store could not prove its continuity when it opened, and is not confirmed yet.
     is_unproven: bool,
 }
@@ -182,10 +180,7 @@ impl LossModel {
         let adopted_at = volume.adoption_times.get(&disk).copied();
         // The link that confirms an adopted replica was opened before the adoption.
         let is_adopted = adopted_at.is_some() && store.confirmed_at.is_none();
-        if record.has_damaged_metadata
-            || record.replaced_at.max(store.truncated_at) >= confirmed_at
-            || is_adopted
-        {
+        if record.has_damaged_metadata || record.replaced_at >= confirmed_at || is_adopted {
             Loss::Flushed
         } else if record.unsynced_lost_at.max(store.sync_failed_at) >= confirmed_at {
             Loss::Unflushed
@@ -216,18 +211,15 @@ impl LossModel {
         }
     }
 
-    /// Returns whether `opened` shows that damage has cost the store flushed writes.
     pub(super) fn record_opened(
         &mut self,
         now: Time,
         observations: &Observations,
         link: LinkKey,
         opened: &OpenedShard,
-    ) -> bool {
+    ) {
         self.opens
             .insert(link, OpenRecord { sent_at: now, received_at: None, is_confirmed: false });
-        let is_truncated = self.get_disk(link.disk).has_damaged_data
-            && opened.state.position < observations.get_progress(link.disk, link.key).durable;
         let membership = observations.get_membership(link.key.volume);
         let watermark =
             membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
@@ -236,11 +228,6 @@ impl LossModel {
         if Some(&get_complete_position(&opened.state)) >= watermark {
             store.passed_watermark_at = Some(now);
         }
-        if is_truncated {
-            // The loss precedes this response, so a confirmation on this link clears it.
-            store.truncated_at = Some(now - Duration::from_nanos(1));
-        }
-        is_truncated
     }
 
     pub(super) fn record_opened_arrival(&mut self, now: Time, link: LinkKey) {
@@ -322,7 +309,7 @@ impl LossModel {
             };
             let passes_watermark = |disk: &DiskId| {
                 let store = self.get_store(*disk, key);
-                let replaced_at = self.get_disk(*disk).replaced_at.max(store.truncated_at);
+                let replaced_at = self.get_disk(*disk).replaced_at;
                 replaced_at.is_some()
                     && (store.confirmed_at..store.passed_watermark_at).contains(&replaced_at)
             };

@@ -168,9 +168,8 @@ impl Checkers {
     pub fn observe_sent_response(&mut self, link: LinkKey, response: &Response) {
         self.observations.record_progress(link, response);
         if let Response::Opened(opened) = response {
-            let is_truncated =
-                self.losses.record_opened(self.now, &self.observations, link, opened);
-            self.update_allowances(link.key.volume, is_truncated);
+            self.losses.record_opened(self.now, &self.observations, link, opened);
+            self.update_allowances(link.key.volume, false);
         }
     }
 

@@ -19,7 +19,7 @@ use crate::log::sync::{sync_all_batches, wait_until_held};
 use crate::manifest::{get_manifest_file, write_manifest};
 use crate::scheduler::join_all;
 use crate::slot::SLOT_BYTES;
-use crate::superblock::{Persistence, save_superblock};
+use crate::superblock::save_superblock;
 use crate::tables::FrozenState;
 
 /// Merging several partitions at once hides the latency of the disk.
@@ -62,7 +62,7 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
         superblock.manifest = Some(manifest);
         (superblock.log_number, superblock.log_checksum) = (log_number, frozen.log_checksum);
     }
-    save_superblock(context, Persistence::Synced).await?;
+    save_superblock(context).await?;
 
     drop(frozen);
     let previous = context.tables.borrow_mut().replace_index(index);

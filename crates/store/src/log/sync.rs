@@ -4,14 +4,17 @@
 use super::writer::BatchNumber;
 use crate::Result;
 use crate::context::Context;
+use crate::superblock::save_superblock;
 
 /// Syncs every batch that is held now. Later batches continue meanwhile.
 pub async fn sync_held_batches(context: &Context) -> Result<()> {
     let covered = context.log.borrow().held;
     let files = Vec::from_iter(std::mem::take(&mut context.log.borrow_mut().dirty_files));
     context.directory().sync_files(&files).await?;
-    context.log.borrow_mut().finish_sync(covered);
+    // Without a durable marker, recovery would take damage to these batches for a torn tail.
     context.superblock.borrow_mut().current.durable_marker = covered.log;
+    save_superblock(context).await?;
+    context.log.borrow_mut().finish_sync(covered);
     Ok(())
 }
 
