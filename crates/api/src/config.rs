@@ -159,6 +159,9 @@ pub struct ReplicaConfig {
     pub disk_engine: Option<DiskEngineName>,
     /// Whether block data bypasses the page cache. By default it does on a device that supports it.
     pub direct_io: Option<bool>,
+    /// Overrides how stores find free slots. `journal/free-space.md` compares the strategies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub free_space_strategy: Option<FreeSpaceStrategyName>,
     /// A private directory on tmpfs for the evidence that the host has not rebooted. The default is
     /// `/dev/shm/pipevol-witness-<user id>`.
     pub witness_dir: Option<PathBuf>,
@@ -178,6 +181,14 @@ pub enum DiskEngineName {
     Threads,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FreeSpaceStrategyName {
+    FillHoles,
+    Compact,
+    Adaptive,
+}
+
 fn get_default_index_cache_bytes() -> u64 {
     DEFAULT_INDEX_CACHE_BYTES
 }
@@ -191,6 +202,7 @@ impl ReplicaConfig {
             index_cache_bytes: DEFAULT_INDEX_CACHE_BYTES,
             disk_engine: None,
             direct_io: None,
+            free_space_strategy: None,
             witness_dir: None,
             fault_injection: false,
             node,

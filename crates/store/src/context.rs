@@ -67,7 +67,7 @@ pub struct Context {
     pub space: RefCell<SpaceMonitor>,
     pub backlog: RefCell<Backlog>,
     pub metadata_files: RefCell<MetadataFiles>,
-    running_jobs: [Cell<bool>; 4],
+    running_jobs: [Cell<bool>; 3],
     durable_names: RefCell<BTreeSet<FileId>>,
 }
 

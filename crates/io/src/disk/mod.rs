@@ -77,7 +77,7 @@ impl Disk {
             engine,
             uses_direct_io,
             file_cache: FileCache::new(options.max_open_files),
-            workers: Workers::new()?,
+            workers: Workers::new(engine == DiskEngine::Inline)?,
             fault_injector: options.allows_fault_injection.then(FaultInjector::new),
         }))
     }

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    Assignments, Claims, FaultSettings, Grant, NodeAgent, ReplicaConfig, ReplicaDeletion,
-    StallKind, Subject, TlsCredential,
+    Assignments, Claims, FaultSettings, FreeSpaceStrategyName, Grant, NodeAgent, ReplicaConfig,
+    ReplicaDeletion, StallKind, Subject, TlsCredential,
 };
 use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall};
 use pipevol_protocol::{
     DiskId, Frame, OpenRequest, Refusal, Request, Response, ShardKey, VolumeId,
 };
 use pipevol_replication::ReplicaShardConfig;
-use pipevol_store::{IndexCache, StoreTuning};
+use pipevol_store::{FreeSpaceStrategy, IndexCache, StoreTuning};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -28,6 +28,7 @@ pub(super) struct ReplicaHost {
     disks: BTreeMap<DiskId, Arc<DiskMonitor>>,
     shards: BTreeMap<(DiskId, ShardKey), ShardHandle>,
     index_cache: IndexCache,
+    tuning: StoreTuning,
     /// No earlier process could use the disks after this time.
     started_at: Instant,
     agent: NodeAgent,
@@ -56,6 +57,11 @@ impl ReplicaHost {
             disks: disks.into_iter().map(|monitor| (monitor.directory.id, monitor)).collect(),
             shards: BTreeMap::new(),
             index_cache: IndexCache::new(config.index_cache_bytes as _),
+            tuning: StoreTuning::default().with_strategy(match config.free_space_strategy {
+                None | Some(FreeSpaceStrategyName::FillHoles) => FreeSpaceStrategy::FillHoles,
+                Some(FreeSpaceStrategyName::Compact) => FreeSpaceStrategy::Compact,
+                Some(FreeSpaceStrategyName::Adaptive) => FreeSpaceStrategy::Adaptive,
+            }),
             started_at: Instant::now(),
             agent,
             credential,
@@ -123,7 +129,7 @@ impl ReplicaHost {
         let witness = monitor.directory.witnesses.open_witness(key)?;
         let config = ReplicaShardConfig {
             key,
-            tuning: StoreTuning::default(),
+            tuning: self.tuning.clone(),
             cache: self.index_cache.clone(),
             directory_locks: monitor.directory_locks.clone(),
             random_seed: rand::random(),
