@@ -29,6 +29,24 @@ Three mistakes in the checkers appeared as false alarms:
 - The progress checker then waited for a controller to confirm the damaged store again. Read repair
   needs no such step.
 
+## Independent review of the checker changes
+
+A model that wrote none of them compared these changes with [the guarantees](../docs/guarantees.md), by
+reading only. Most followed the [22,878 fresh seeds](#22878-fresh-seeds).
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 829761a | An undamaged disk may not report damaged metadata. The final verification must cover every member. | Stricter. |
+| 829761a | Only a join whose links were opened after the faults must stay | As strict. An earlier link or an adoption can be evicted for a real fault. |
+| 829761a | Flushed data above a lagging durable marker may be lost | Rejected: it excused a stale read. 3997e58 fixed the store and removed the allowance. |
+| 829761a | An unproven member counts as no intact copy | Right for its seed, but too wide. Every new store is unproven, so a clone with one damaged disk and two intact ones may return errors for good. It should apply only to a store that was confirmed before. |
+| 829761a | A lost block may differ between members | Too wide. It also applies to the final comparison, so a repair that never ends passes. That comparison should wait for the repair instead. |
+| 829761a | A run passes once a volume has no copy left | Right for that volume, because the faults must also have hit every member. Too wide for the others, whose progress and final checks are skipped. |
+| 078bc15 | Such a run first waits for its requests | As strict. Each request must still end at its timeout. |
+| 23b2561 | A scenario in which exactly one sync fails | Stricter. It does not fail the sync of the marker. |
+
+None of the three wide allowances relaxes the history or the acknowledgement checker.
+
 ## Spending 0.1 s of CPU for each seed
 
 That buys about 300 requests and 12,000 events in the dev profile (40 seeds took 3.7 s of CPU on a
