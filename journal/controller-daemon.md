@@ -27,7 +27,7 @@ pings and timers of these slow runs. The count hardly depends on the batch size,
 several sockets in one call (io_uring) could lower it much.
 
 The handshake runs on Tokio and reads exactly one message at a time, so the event loop receives a
-bare socket with no buffered bytes. TLS can be added there without touching the transmission phase.
+bare socket with no buffered bytes. TLS was added there without touching the transmission phase.
 
 ## Backpressure
 

@@ -66,7 +66,7 @@ It runs on Tokio, together with the read of the first frame, so an event loop on
 authenticated link whose shard is known. At the limit of 512 pending handshakes the listener closes
 the oldest one. Refusing the newest would let 512 idle sockets lock every controller out.
 
-The handshake authenticates the peers and not the frames after it, so it refuses every address but
-loopback. `Stream` is the only type that calls `recv` and `sendmsg`, and it alone decides whether the
-socket is exhausted, so TLS can be added inside it. There is one protocol version so far: the
-handshake checks that the ranges overlap, and nothing depends on the result yet.
+The first handshake authenticated the peers and not the frames after it, so it refused every address
+but loopback. `Stream` is the only type that calls `recv` and `sendmsg`, and it alone decides whether
+the socket is exhausted, so [TLS](security.md) was later added inside it. There is one protocol version
+so far: the handshake checks that the ranges overlap, and nothing depends on the result yet.

@@ -7,7 +7,7 @@ reserve, a store can fill those holes, with short writes, or empty whole segment
 
 ## Options
 
-All three are in the product, as `StoreTuning::free_space_strategy`.
+All three are in the product, as `free_space_strategy` in a replica's config.
 
 - **Fill holes:** grow to the limit, then refill the segment with the highest share of free slots.
 - **Compact:** evacuate the sparsest segments under load. A merge copies their blocks as it passes their

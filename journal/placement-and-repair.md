@@ -47,7 +47,8 @@ profile at 200 servers gave all timer work 7%, and JSON encoding of records 20%.
 - Random faults, seed 148: a store leaked. A removed controller is locked out, so it kept its old
   assignments and created a deleted store again after the tombstone had expired by age (60 s). A
   tombstone now lasts until its store has been absent for 10 minutes. Seeds 0 to 599 then passed. The
-  complete fix is for replicas to refuse controllers that are not assigned the volume.
+  complete fix is for replicas to refuse controllers that are not assigned the volume. Replicas now
+  refuse a removed node, and require a [grant](security.md#who-may-open-a-volume).
 - On real processes, `node drain` returned before the old stores were deleted, and `node remove` then
   locked the node out with tenant data still on it. A drain now also waits for the deletions.
 - Ten deliberate bugs were applied one at a time. Two survived at first: replacing replicas of an

@@ -10,9 +10,10 @@ replica back.
 
 **The durable marker is in a superblock, not in the log.** Markers in the log disappear with a truncated
 log, and finding one behind a damaged record needs a search for record boundaries. A marker in the log's
-first sector would add a page to every flush. The superblock is a separate one-sector file. It is written
-after each sync, and synced only at checkpoints, on `SyncAll` and every two seconds. The gap that this
-leaves is stated in docs/format.md; closing it would put a second sync in every flush.
+first sector would add a page to every flush. The superblock is a separate one-sector file. At first it
+was written after each sync, and synced only at checkpoints, on `SyncAll` and every two seconds, to keep a
+second sync out of every flush. [The simulator](simulator.md) turned that gap into a stale read, so each
+flush now syncs the marker too.
 
 **The superblock also commits checkpoints.** With two manifests and "the newest valid one wins", a damaged
 manifest would select the older one, whose slots are already reused.

@@ -123,7 +123,7 @@ pub struct ControllerConfig {
     pub socket_dir: PathBuf,
     /// The default depends on the core count.
     pub event_loop_count: Option<usize>,
-    /// Time between background scrubs of a volume.
+    /// Time between two steps of a volume's background scrub. A step reads about 1 MiB.
     pub scrub_interval_ms: Option<u64>,
     pub node: NodeConfig,
     pub cluster: ClusterConfig,
