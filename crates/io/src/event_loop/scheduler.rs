@@ -189,10 +189,10 @@ impl Scheduler {
     }
 
     fn sleep_until_event(&mut self) {
-        self.timers.arm_timer(self.trim_deadline);
+        let may_sleep = self.timers.arm_timer(self.trim_deadline);
         let mut inbox = lock_mutex(&self.event_loop.0.inbox);
-        inbox.is_sleeping = !inbox.has_work();
-        let timeout = inbox.has_work().then_some(Duration::ZERO);
+        inbox.is_sleeping = may_sleep && !inbox.has_work();
+        let timeout = (!inbox.is_sleeping).then_some(Duration::ZERO);
         drop(inbox);
         self.poll_sources(timeout);
         lock_mutex(&self.event_loop.0.inbox).is_sleeping = false;

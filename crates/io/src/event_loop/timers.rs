@@ -47,6 +47,7 @@ impl Timers {
 
     /// Makes the timerfd readable by the first deadline of any task, and by `extra_deadline`.
     /// Returns false if the caller must not sleep, because that time has passed.
+    #[must_use]
     pub fn arm_timer(&mut self, extra_deadline: Option<Instant>) -> bool {
         let first_deadline = self.deadlines.first().map(|(deadline, _)| *deadline);
         let Some(deadline) = first_deadline.into_iter().chain(extra_deadline).min() else {
