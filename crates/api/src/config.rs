@@ -45,9 +45,18 @@ pub fn write_private_file(path: &Path, text: &str) -> Result<(), ConfigError> {
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        Ok(())
+        sync_file_name(path)
     };
     write_file().map_err(|cause| ConfigError::Io { path: path.into(), cause })
+}
+
+/// Makes the name of `path` durable, and that of its directory, which may be new too.
+pub fn sync_file_name(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    // This process did not create a directory in one that it cannot open.
+    let mut directories =
+        path.ancestors().skip(1).take(2).map_while(|name| std::fs::File::open(name).ok());
+    directories.try_for_each(|directory| directory.sync_all())
 }
 
 /// `client.toml`.

@@ -105,6 +105,8 @@ impl RequestRouter {
         *next_expiry = request.deadline.min(*next_expiry);
         let key = self.requests.insert(request);
         match operation {
+            // A snapshot has nothing to flush, and must not consume the report of a lost write.
+            Operation::Flush if self.config.view != View::Head => self.complete_request(key),
             Operation::Flush => {
                 for shard in self.striping.iter_shards() {
                     self.submit_part(key, shard, ShardOperation::Flush);

@@ -42,6 +42,7 @@ impl Stream {
         socket.set_nodelay(true)?;
         // Detects a peer that disappeared while the connection was idle.
         rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
+        rustix::net::sockopt::set_tcp_keepidle(&socket, std::time::Duration::from_secs(60))?;
         Ok(Self { socket: socket.into_std()?.into(), tls: None })
     }
 

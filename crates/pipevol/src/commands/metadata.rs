@@ -54,7 +54,7 @@ fn write_backup(path: &Path, backup: &MetadataBackup) -> Result<()> {
     file.write_all(&serde_json::to_vec(backup)?)?;
     file.as_file().sync_all()?;
     file.persist_noclobber(path).map_err(|failure| failure.error)?;
-    Ok(())
+    Ok(pipevol_api::sync_file_name(path)?)
 }
 
 fn read_backup(path: &Path) -> Result<MetadataBackup> {
