@@ -97,10 +97,9 @@ membership", which needs a restored backup and has a scripted scenario. Eleven f
 | 1 | The final verification ran on two of three replicas, so a damaged block was not repaired yet (bug 6) | It must cover every member |
 | 1 | The disks were compared during the repair of a lost block | Lost blocks may differ where no member had an intact copy |
 | 1 | Bug 2, but the other members could not prove their continuity, so an I/O error is the safe answer | The loss model counts an unproven member as no copy |
-| 3 | Power loss undid the durable marker, and flushed data above it was then damaged. Recovery took that for a torn tail | Allowed by the loss model |
+| 3 | Power loss undid the durable marker, and flushed data above it was then damaged. Recovery took that for a torn tail | A flush now syncs the marker |
 
-The last row is a real limit of the store, which [format.md](../docs/format.md) states. Twice the
+The last row was a real defect of the store, whose marker lagged by up to two seconds. Twice the
 watermark exposed the loss. Once it did not: no other member was intact, the controller had died, and
-a read returned zeros for an acknowledged write. Closing the gap needs a second, serial sync in every
-flush. The loss model allows it after any damage to a segment, which is wider than the two seconds for
-which the marker lags.
+a read returned zeros for an acknowledged write. The loss model at first allowed that. Commit 3997e58
+removed the allowance and closed the gap, at the cost of a second, serial sync in every flush.
