@@ -86,6 +86,9 @@ pub struct Manager {
     tombstones: BTreeMap<(DiskId, VolumeId), Tombstone>,
     /// One for each placed replica outside its volume's healthy set.
     rebuilds: BTreeMap<(VolumeId, DiskId), Rebuild>,
+    /// Rebuilds that have lost their admission. Each counts toward the limits until its controller
+    /// has applied this assignments counter and reports that it is not running.
+    ending_rebuilds: BTreeMap<(VolumeId, DiskId), u64>,
 
     /// The disks that accept new replicas.
     disks_by_load: BTreeSet<(placement::DiskRank, DiskId)>,
@@ -111,6 +114,7 @@ impl Manager {
             started_at: now,
             swept_at: now,
             scheduled_at: now,
+            ending_rebuilds: BTreeMap::new(),
             needs_scheduling: false,
             wall_clock: (now, options.unix_time_ms),
             options,

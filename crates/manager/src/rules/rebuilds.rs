@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{DiskId, ReplicaState, VolumeId};
 
-use super::state::Volume;
+use super::state::{Disk, Volume};
 use super::{Manager, SWEEP_INTERVAL};
 
 /// An admitted rebuild that does not run for this long yields to the waiting ones.
@@ -55,7 +55,9 @@ impl Manager {
         let record = &self.volumes[&id].record;
         let needs_rebuild = |disk: DiskId| record.is_placed(disk) && !record.is_member(disk);
         let range = (id, DiskId(0))..=(id, DiskId(u128::MAX));
-        self.rebuilds.extract_if(range, |(_, disk), _| !needs_rebuild(*disk)).for_each(drop);
+        let ended = self.rebuilds.extract_if(range, |(_, disk), _| !needs_rebuild(*disk));
+        let admitted = ended.filter(|(_, rebuild)| rebuild.is_admitted);
+        self.ending_rebuilds.extend(admitted.map(|(key, _)| (key, 0)));
         for disk in record.iter_disks().filter(|disk| needs_rebuild(*disk)) {
             self.rebuilds.entry((id, disk)).or_insert(Rebuild {
                 is_admitted: false,
@@ -101,20 +103,50 @@ impl Manager {
     }
 
     pub(super) fn admit_rebuilds(&mut self, now: Instant) {
-        let selected = self.select_rebuilds(now);
-        let mut changed_volumes = Vec::new();
-        for (key, rebuild) in &mut self.rebuilds {
-            let active_at = selected.get(key);
-            if std::mem::replace(&mut rebuild.is_admitted, active_at.is_some())
-                != active_at.is_some()
-            {
-                changed_volumes.push(key.0);
+        let mut ending = std::mem::take(&mut self.ending_rebuilds);
+        ending.retain(|&(id, disk), counter| {
+            self.can_rebuild(id, disk) && {
+                let volume = &self.volumes[&id];
+                volume.is_rebuilding(disk)
+                    || !self.nodes[&volume.record.controller].has_applied(*counter)
             }
-            if let Some(active_at) = active_at {
-                (rebuild.active_at, rebuild.was_admitted) = (*active_at, true);
+        });
+        self.ending_rebuilds = ending;
+
+        let mut selected = self.select_rebuilds(now);
+        while self.withdraw_admissions(&selected) {
+            selected = self.select_rebuilds(now);
+        }
+        for (key, active_at) in selected {
+            self.ending_rebuilds.remove(&key);
+            let rebuild = self.rebuilds.get_mut(&key).expect("a selected rebuild exists");
+            (rebuild.active_at, rebuild.was_admitted) = (active_at, true);
+            if !std::mem::replace(&mut rebuild.is_admitted, true) {
+                self.notify_controller(key.0);
             }
         }
-        changed_volumes.into_iter().for_each(|id| self.notify_controller(id));
+    }
+
+    /// Returns whether any admitted rebuild was not in `selected`.
+    fn withdraw_admissions(&mut self, selected: &BTreeMap<(VolumeId, DiskId), Instant>) -> bool {
+        let mut withdrawn = Vec::new();
+        for (key, rebuild) in &mut self.rebuilds {
+            if !selected.contains_key(key) && std::mem::take(&mut rebuild.is_admitted) {
+                withdrawn.push(*key);
+            }
+        }
+        for &(id, disk) in &withdrawn {
+            self.notify_controller(id);
+            if self.can_rebuild(id, disk) {
+                self.ending_rebuilds.insert((id, disk), self.volumes[&id].assignments_counter);
+            }
+        }
+        !withdrawn.is_empty()
+    }
+
+    fn can_rebuild(&self, id: VolumeId, disk: DiskId) -> bool {
+        self.disks.get(&disk).is_some_and(Disk::is_reachable)
+            && self.volumes.get(&id).is_some_and(|volume| volume.is_available())
     }
 
     /// The rebuilds that may run, each with its new `active_at`. Those that are under way
@@ -123,10 +155,11 @@ impl Manager {
         let mut candidates = Vec::new();
         for (&(id, disk), rebuild) in &self.rebuilds {
             let volume = &self.volumes[&id];
-            if !self.disks[&disk].is_reachable() || !volume.is_available() {
+            let is_running = volume.is_rebuilding(disk);
+            let is_ending = !is_running && self.ending_rebuilds.contains_key(&(id, disk));
+            if is_ending || !self.can_rebuild(id, disk) {
                 continue;
             }
-            let is_running = volume.is_rebuilding(disk);
             let active_at = if is_running { now } else { rebuild.active_at };
             let is_starting = rebuild.is_admitted && now - active_at < START_TIMEOUT;
             let is_waiting = !is_running && !is_starting;
@@ -137,12 +170,16 @@ impl Manager {
 
         let limit = self.options.policy.max_rebuilds_per_node;
         let get_node_name = |disk: &DiskId| self.disks[disk].record.node.as_str();
+        let list_sources = |id: &VolumeId| -> Vec<&str> {
+            self.volumes[id].record.membership.healthy_set.iter().map(get_node_name).collect()
+        };
         let mut load = RebuildLoad::default();
+        for (id, disk) in self.ending_rebuilds.keys() {
+            load.add_rebuild(get_node_name(disk), &list_sources(id));
+        }
         let mut selected = BTreeMap::new();
         for (is_waiting, _, active_at, id, disk) in candidates {
-            let members = &self.volumes[&id].record.membership.healthy_set;
-            let sources: Vec<&str> = members.iter().map(get_node_name).collect();
-            let target = get_node_name(&disk);
+            let (target, sources) = (get_node_name(&disk), list_sources(&id));
             if !is_waiting || load.has_capacity(target, &sources, limit) {
                 load.add_rebuild(target, &sources);
                 selected.insert((id, disk), if is_waiting { now } else { active_at });

@@ -274,6 +274,7 @@ impl Manager {
         name: &str,
         mut reports: BTreeMap<VolumeId, VolumeReport>,
     ) {
+        self.needs_scheduling |= !self.ending_rebuilds.is_empty();
         for id in Vec::from_iter(self.nodes[name].volumes.iter().copied()) {
             let volume = self.get_volume_mut(id);
             let was_available = volume.is_available();

@@ -222,6 +222,35 @@ fn rebuilds_are_limited_and_start_with_the_fewest_copies() {
 }
 
 #[test]
+fn admission_passes_on_only_after_the_controller_has_seen_its_withdrawal() {
+    let policy = ManagerPolicy { node_timeout_ms: 60_000, ..ManagerPolicy::default() };
+    let limit = policy.max_rebuilds_per_node;
+    let mut fleet = Fleet::with_policy(1, 3, 3, policy);
+    create_volumes(&mut fleet, 20);
+    fleet.stop_node("r0");
+    fleet.run_step();
+    // The controller's messages are delayed, so it may still act on any of these assignments.
+    fleet.get_node_mut("c0").is_running = false;
+    let mut admitted = std::collections::BTreeSet::new();
+    for _ in 0..20 {
+        fleet.run_seconds(1);
+        let assignments =
+            fleet.manager.get_assignments(&fleet.nodes["c0"].identity, Default::default());
+        for VolumeAssignment { spec, .. } in assignments.unwrap().unwrap().volumes {
+            if spec.replicas.iter().all(|replica| replica.directive == ReplicaDirective::Active) {
+                admitted.insert(spec.id);
+            }
+        }
+    }
+    assert_eq!(admitted.len(), limit);
+    fleet.get_node_mut("c0").is_running = true;
+    fleet.start_node("r0");
+    fleet.deliver_assignments("c0");
+    fleet.run_seconds(20);
+    fleet.assert_converged();
+}
+
+#[test]
 fn drain_waits_for_a_target_and_adds_each_copy_before_dropping_one() {
     let mut fleet = Fleet::new(1, 3, 3);
     create_volumes(&mut fleet, 6);

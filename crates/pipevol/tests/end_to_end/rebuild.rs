@@ -207,7 +207,7 @@ fn rebuilds_of_a_hundred_replicas_are_admitted_gradually() {
             VolumeEventKind::RebuildStarted => rebuilding.insert(volume),
             _ => rebuilding.remove(&volume),
         };
-        // A join admits the next rebuild when it is committed, which is before its event.
+        // The events also cover the other nodes, whose replicas an overloaded host can evict.
         assert!(rebuilding.len() <= 2 * limit, "{rebuilding:?}");
     }
 }

@@ -40,7 +40,7 @@ impl Fleet {
         registered_names.iter().for_each(|name| self.deliver_assignments(name));
     }
 
-    pub(super) fn deliver_assignments(&mut self, name: &str) {
+    pub fn deliver_assignments(&mut self, name: &str) {
         let node = &self.nodes[name];
         let assignments = self.manager.get_assignments(&node.identity, node.assignments.version);
         let Some(assignments) = assignments.ok().flatten().filter(|_| node.is_running) else {
