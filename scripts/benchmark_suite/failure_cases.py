@@ -57,9 +57,10 @@ def measure_incremental_rebuild(fixture, _load):
     report = fixture.export.run_load(MISSED_WRITES_LOAD)
     restarted_at = time.time()
     fixture.cluster.start_nodes(FAILING_NODE)
-    _, joined_at = rebuild.wait_for_interval()
+    started_at, joined_at = rebuild.wait_for_interval()
     return {
         "restart_to_join_s": joined_at - restarted_at,
+        "rebuild_s": joined_at - started_at,
         "missed_mib": report["write"]["count"] * BLOCK_BYTES / MIB,
         "copied_mib": (get_copied_bytes() - initial_copied_bytes) / MIB,
         "data_mib": fixture.data_bytes / MIB,
@@ -75,9 +76,14 @@ def measure_recovery(fixture, load):
         fixture.cluster.kill_nodes(*fixture.replica_nodes)
     restarted_at = time.monotonic()
     fixture.cluster.start_nodes(*fixture.replica_nodes)
+    node_start_s = time.monotonic() - restarted_at
     with NbdClient(fixture.export.uri) as client:
         client.execute_request(CMD_READ, 0, BLOCK_BYTES)
-    return {"recovery_s": time.monotonic() - restarted_at, "data_mib": fixture.data_bytes / MIB}
+    return {
+        "recovery_s": time.monotonic() - restarted_at,
+        "node_start_s": node_start_s,
+        "data_mib": fixture.data_bytes / MIB,
+    }
 
 
 def measure_during_rebuild(fixture, load):
