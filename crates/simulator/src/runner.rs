@@ -154,11 +154,9 @@ fn run_simulation(
         .for_each(|request| simulation.start_admin_request(request));
     simulation.may_salvage = true;
     match simulation.check_recovery() {
-        Err(Violation { checker: CheckerKind::Progress, .. })
-            if progress::has_destroyed_volume(simulation) =>
-        {
+        Err(Violation { checker: CheckerKind::Progress, .. }) if simulation.has_aborted_wait => {
             tracing::debug!("faults destroyed every copy of a volume");
-            Ok(())
+            progress::check_surviving_volumes(simulation)
         }
         result => result,
     }

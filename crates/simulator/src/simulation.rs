@@ -20,6 +20,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
 /// More events than this in one virtual second without a client reply are a busy loop.
 const MAX_STEPS_WITHOUT_REPLY: u64 = 500_000;
 const MAX_VERIFY_COUNT: usize = 8;
+/// The repair that a verification starts must end within this time.
+const REPAIR_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
 pub struct VolumeConfig {
@@ -46,6 +48,8 @@ pub struct Simulation {
     pub(crate) inventory: Inventory,
     /// Whether the operator salvages a volume that no member has every flushed write of.
     pub(crate) may_salvage: bool,
+    /// Whether a wait was aborted because the faults have left no copy of some volume.
+    pub(crate) has_aborted_wait: bool,
     /// The virtual second and the client change count, and the step count when either last changed.
     last_activity: ((u64, u64), u64),
 }
@@ -59,6 +63,7 @@ impl Simulation {
             operator: AdminClient::default(),
             inventory: Inventory::new(),
             may_salvage: false,
+            has_aborted_wait: false,
             last_activity: Default::default(),
         }
     }
@@ -253,6 +258,9 @@ impl Simulation {
                 && report.replica_count == self.cluster.get_membership(volume).healthy_set.len()
                 && (report.mismatch_count == 0 || allowances.unreadable_blocks)
             {
+                if report.mismatch_count > 0 {
+                    self.run_for(REPAIR_DURATION)?;
+                }
                 return Ok(());
             }
             self.run_for(Duration::from_secs(2))?;

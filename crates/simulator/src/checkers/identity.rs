@@ -123,7 +123,7 @@ fn find_difference(
     {
         return Some(format!("{:?} and {:?}", first.state, second.state));
     }
-    let may_lose_blocks = checkers.losses.get_allowances(key.volume).unreadable_blocks;
+    let may_lose_blocks = !is_quiet && checkers.losses.get_allowances(key.volume).unreadable_blocks;
     first.views.iter().zip(&second.views).find_map(|((view, first), (_, second))| {
         let block = first.keys().chain(second.keys()).find(|block| {
             let is_in_flight =

@@ -62,7 +62,8 @@ struct StoreRecord {
     confirmed_at: Option<Time>,
     /// When the store last opened at or above its watermark.
     passed_watermark_at: Option<Time>,
-    /// The store could not prove its continuity when it opened, and is not confirmed yet.
+    /// The store could not prove its continuity when it reopened, and is not confirmed again yet.
+    /// A new store is never proven, so it does not count.
     is_unproven: bool,
 }
 
@@ -224,7 +225,8 @@ impl LossModel {
         let watermark =
             membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
         let store = self.stores.entry((link.disk, link.key)).or_default();
-        store.is_unproven = opened.continuity == Continuity::Unproven;
+        store.is_unproven =
+            opened.continuity == Continuity::Unproven && store.confirmed_at.is_some();
         if Some(&get_complete_position(&opened.state)) >= watermark {
             store.passed_watermark_at = Some(now);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::VolumeAction;
-use pipevol_protocol::{BLOCK_SIZE, DiskId, VolumeId, VolumeState};
+use pipevol_protocol::{BLOCK_SIZE, DiskId, OperationError, View, VolumeId, VolumeState};
 use pipevol_replication::STRIPE_BYTES;
 
 use super::observations::is_serving;
@@ -30,11 +30,10 @@ pub(crate) fn wait_with_salvage(
 ) -> CheckResult {
     let deadline = simulation.cluster.get_time() + RECOVERY_TIMEOUT;
     while !simulation.run_until(SALVAGE_DELAY, &mut condition)? {
-        let may_end_early =
-            simulation.may_salvage && simulation.cluster.count_outstanding_requests() == 0;
-        if simulation.cluster.get_time() >= deadline
-            || (may_end_early && has_destroyed_volume(simulation))
-        {
+        simulation.has_aborted_wait = simulation.may_salvage
+            && simulation.cluster.count_outstanding_requests() == 0
+            && has_destroyed_volume(simulation);
+        if simulation.has_aborted_wait || simulation.cluster.get_time() >= deadline {
             return report_stall(simulation, description);
         }
         if simulation.may_salvage {
@@ -48,8 +47,28 @@ pub(crate) fn wait_with_salvage(
     Ok(())
 }
 
-/// Such a volume must stay unavailable, so no progress can be required.
-pub(crate) fn has_destroyed_volume(simulation: &mut Simulation) -> bool {
+/// Every volume that still has its flushed writes must answer reads beside a destroyed one. It need
+/// not be healthy, because an uncordon can be queued behind a command on the destroyed volume.
+pub(crate) fn check_surviving_volumes(simulation: &mut Simulation) -> CheckResult {
+    simulation.may_salvage = false;
+    for volume in simulation.list_volumes() {
+        if may_need_salvage(simulation.cluster.get_checkers(), volume) {
+            continue;
+        }
+        simulation.wait_until(RECOVERY_TIMEOUT, "a surviving volume", |simulation| {
+            get_state(simulation, volume).is_some_and(|state| state != VolumeState::Unavailable)
+        })?;
+        let results = simulation.read_regions(volume, View::Head)?;
+        if results.is_empty() || results.contains(&Err(OperationError::TimedOut)) {
+            return report_stall(simulation, "reads of a surviving volume");
+        }
+        tracing::debug!("volume serves beside a destroyed one");
+    }
+    Ok(())
+}
+
+/// Such a volume must stay unavailable, so no progress can be required of it.
+fn has_destroyed_volume(simulation: &mut Simulation) -> bool {
     list_salvage_candidates(simulation)
         .into_iter()
         .any(|volume| simulation.cluster.is_volume_destroyed(volume))
@@ -113,8 +132,7 @@ pub(crate) fn check_serves_requests(simulation: &mut Simulation, volume: VolumeI
     loop {
         let mut has_succeeded = true;
         for batch in &batches {
-            let results =
-                simulation.execute_requests(volume, pipevol_protocol::View::Head, batch)?;
+            let results = simulation.execute_requests(volume, View::Head, batch)?;
             has_succeeded &= results.len() == batch.len() && results.iter().all(Result::is_ok);
         }
         if has_succeeded {
