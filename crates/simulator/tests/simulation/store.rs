@@ -8,18 +8,6 @@ use pipevol_store::disk::{FileInfo, FileKind};
 
 use crate::support::*;
 
-fn start_single_copy(seed: u64) -> CheckResult<Simulation> {
-    let config = ClusterConfig {
-        replica_node_count: 1,
-        controller_node_count: 1,
-        ..build_small_config(seed)
-    };
-    start_empty_volume(
-        config,
-        VolumeConfig { replica_count: 1, shard_count: 1, ..Default::default() },
-    )
-}
-
 #[test]
 fn power_loss_leaves_a_whole_version_no_older_than_the_last_flush() -> CheckResult {
     let mut rollback_count = 0;
@@ -175,15 +163,21 @@ fn flush_with_one_failed_sync(
 
 #[test]
 fn sync_that_fails_once_is_never_retried_and_trusted() -> CheckResult {
-    // A flush syncs the segment and the log.
-    for sync_index in 0..2 {
-        let mut failure_count = 0;
+    // A flush syncs the segment and the log, and then the durable marker.
+    for sync_index in 0..3 {
         for seed in 0..20 {
             let config = ClusterConfig { seed, inspection_probability: 1.0, ..Default::default() };
             let mut simulation = start_used_volume(config)?;
             assert_eq!(flush_with_one_failed_sync(&mut simulation, sync_index)?, Ok(()));
             assert_eq!(simulation.get_eviction_count(), 1);
+        }
+    }
 
+    // The first flush of a volume also syncs the directory before the marker.
+    const MARKER_SYNC_INDEX: u32 = 3;
+    for sync_index in 0..=MARKER_SYNC_INDEX {
+        let mut failure_count = 0;
+        for seed in 0..20 {
             let mut simulation = start_single_copy(seed)?;
             simulation.cluster.set_errors_forbidden(false);
             let flush_result = flush_with_one_failed_sync(&mut simulation, sync_index)?;
@@ -193,7 +187,8 @@ fn sync_that_fails_once_is_never_retried_and_trusted() -> CheckResult {
             assert_eq!(simulation.execute_request(build_read(0))?.map(drop), flush_result);
             simulation.check_recovery()?;
         }
-        assert_ne!(failure_count, 0);
+        // The data is durable before the marker's sync starts.
+        assert_eq!(failure_count == 0, sync_index == MARKER_SYNC_INDEX, "sync_index {sync_index}");
     }
     Ok(())
 }

@@ -55,6 +55,18 @@ pub fn start_used_volume(config: ClusterConfig) -> CheckResult<Simulation> {
     Ok(simulation)
 }
 
+pub fn start_single_copy(seed: u64) -> CheckResult<Simulation> {
+    let config = ClusterConfig {
+        replica_node_count: 1,
+        controller_node_count: 1,
+        ..build_small_config(seed)
+    };
+    start_empty_volume(
+        config,
+        VolumeConfig { replica_count: 1, shard_count: 1, ..Default::default() },
+    )
+}
+
 pub trait Scenario {
     fn get_client(&self) -> ClientInfo;
     fn get_state(&self) -> Option<VolumeState>;

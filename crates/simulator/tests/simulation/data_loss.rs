@@ -1,0 +1,159 @@
+//! Faults that hit every member must never lead to old data without an error.
+
+use pipevol_api::AttachRequest;
+use pipevol_checker::Request;
+use pipevol_manager::rules::{SnapshotAction, VolumeAction, prepare_restored_records};
+use pipevol_protocol::{OperationError, SnapshotId, View, VolumeEventKind};
+use pipevol_store::disk::{FileId, FileKind};
+
+use crate::support::*;
+
+/// Overwrites the first stripe on stable storage, and returns the new content of block 0.
+fn write_durable_block(simulation: &mut Simulation) -> CheckResult<Vec<u8>> {
+    simulation.write_stripes(1)?;
+    simulation.read_block(0)
+}
+
+/// The files of replica 0 in the first shard.
+fn list_files(simulation: &Simulation, kind: FileKind) -> Vec<FileId> {
+    let files = simulation.cluster.get_disk(REPLICAS[0]).files.list_files(FIRST_SHARD);
+    files.into_iter().map(|info| info.file).filter(|file| file.kind == kind).collect()
+}
+
+fn truncate_files(simulation: &mut Simulation, kind: FileKind) {
+    for file in list_files(simulation, kind) {
+        let damage = Damage::Truncate { size_bytes: 20 };
+        simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, file, damage);
+    }
+}
+
+/// Restarts every replica from `images`, and returns the images that it replaced.
+fn replace_disks(
+    simulation: &mut Simulation,
+    images: [DiskImage; 3],
+) -> CheckResult<[DiskImage; 3]> {
+    let replaced = copy_disks(simulation);
+    for (node, image) in REPLICAS.into_iter().zip(images) {
+        simulation.cluster.restore_disk(node, image)?;
+    }
+    simulation.start_nodes(&REPLICAS);
+    Ok(replaced)
+}
+
+fn copy_disks(simulation: &Simulation) -> [DiskImage; 3] {
+    REPLICAS.map(|node| simulation.cluster.get_disk(node).clone())
+}
+
+#[test]
+fn takeover_after_a_metadata_restore_waits_for_every_replica() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    simulation.reduce_members(&REPLICAS[2..])?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    // The backup lists both stale replicas as members, and both prove a process crash.
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
+    simulation.wait_for_members(&REPLICAS)?;
+    simulation.assert_unavailable()?;
+
+    simulation.cluster.start_node(REPLICAS[2]);
+    assert_eq!(simulation.read_block(0)?, expected);
+    simulation.check_recovery()
+}
+
+#[test]
+fn detected_rollback_stays_detected_after_a_controller_restart() -> CheckResult {
+    for stop_node in [Cluster::restart_node, Cluster::kill_node] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let old_images = copy_disks(&simulation);
+        let expected = write_durable_block(&mut simulation)?;
+        let latest_images = replace_disks(&mut simulation, old_images)?;
+        assert_reaches_path("controller takes over from itself", || {
+            simulation.run_for(3 * SECOND)
+        })?;
+        let owner = simulation.get_client().owner;
+        stop_node(&mut simulation.cluster, CONTROLLER)?;
+        simulation.cluster.start_node(CONTROLLER);
+        simulation.wait_until(10 * SECOND, "a new owner", |simulation| {
+            simulation.cluster.get_membership(VOLUME).owner != owner
+        })?;
+        simulation.assert_unavailable()?;
+
+        replace_disks(&mut simulation, latest_images)?;
+        assert_eq!(simulation.read_block(0)?, expected);
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn salvage_discards_no_damaged_store_and_selects_no_empty_store() -> CheckResult {
+    for is_emptied in [false, true] {
+        let mut simulation = Simulation::start(ClusterConfig::default(), WorkloadConfig::default());
+        simulation.run_for(10 * MILLISECOND)?;
+        let empty_image = simulation.cluster.get_disk(REPLICAS[0]).clone();
+        simulation.create_volume(VOLUME, VolumeConfig::default())?;
+        let expected = write_durable_block(&mut simulation)?;
+        simulation.reduce_members(&REPLICAS[..1])?;
+        write_durable_block(&mut simulation)?;
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        match is_emptied {
+            true => simulation.cluster.restore_disk(REPLICAS[0], empty_image)?,
+            false => truncate_files(&mut simulation, FileKind::Manifest),
+        }
+        let segments = list_files(&simulation, FileKind::Segment);
+        assert_eq!(segments.is_empty(), is_emptied);
+        simulation.cluster.start_node(REPLICAS[0]);
+        simulation.run_for(5 * SECOND)?;
+        simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Salvage));
+        simulation.assert_unavailable()?;
+        assert_eq!(list_files(&simulation, FileKind::Segment), segments);
+
+        // The pending salvage selects a stale replica.
+        simulation.start_nodes(&REPLICAS[1..]);
+        assert_eq!(simulation.read_block(0)?, expected);
+        assert_eq!(simulation.cluster.count_events(VolumeEventKind::VolumeSalvaged), 1);
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn damage_after_a_flush_and_power_loss_is_not_a_torn_tail() -> CheckResult {
+    for seed in 0..10 {
+        let mut simulation = start_single_copy(seed)?;
+        simulation.cluster.set_errors_forbidden(false);
+        for request in [build_write(0), Request::Flush] {
+            simulation.execute_request(request)?.unwrap();
+        }
+        simulation.cut_all_power()?;
+        truncate_files(&mut simulation, FileKind::Segment);
+        simulation.cluster.remove_all_faults();
+        assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+    }
+    Ok(())
+}
+
+#[test]
+fn snapshot_flush_does_not_consume_the_error_of_lost_writes() -> CheckResult {
+    let mut simulation = start_single_copy(0)?;
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+    let snapshot = SnapshotId(simulation.cluster.get_membership(VOLUME).completed_intent.0);
+    simulation.execute_snapshot_action("old", SnapshotAction::Attach(AttachRequest::default()))?;
+    let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    for request in (0..3).map(build_write) {
+        simulation.execute_request(request)?.unwrap();
+    }
+    simulation.cluster.cut_power(REPLICAS[0])?;
+    simulation.cluster.remove_all_faults();
+    simulation.wait_for_event(VolumeEventKind::DataLost)?;
+
+    let results =
+        simulation.execute_requests(VOLUME, View::Snapshot(snapshot), &[Request::Flush])?;
+    assert!(matches!(results[..], [Ok(_)]), "{results:?}");
+    assert_eq!(simulation.execute_request(Request::Flush)?, Err(OperationError::DataLost));
+    simulation.check_recovery()
+}
