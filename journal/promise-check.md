@@ -22,6 +22,7 @@ cluster were rolled back together.
 
 Each was found by reading, reproduced on real processes, and absent in one rerun after 50bf474. Each
 lost flushed writes with no error to the client, and each needs an operator's action after a fault.
+Each now has a [scripted scenario](simulator.md#regression-scenarios).
 
 | Steps | Cause | Fix |
 |---|---|---|

@@ -45,7 +45,19 @@ reading only. Most followed the [22,878 fresh seeds](#22878-fresh-seeds).
 | 078bc15 | Such a run first waits for its requests | As strict. Each request must still end at its timeout. |
 | 23b2561 | A scenario in which exactly one sync fails | Stricter. It does not fail the sync of the marker. |
 
-None of the three wide allowances relaxes the history or the acknowledgement checker.
+None of the three wide allowances relaxes the history or the acknowledgement checker. All three
+were then narrowed as the review proposed. The last is stricter than proposed: only a wait that was
+aborted for the destroyed volume is excused, so a busy loop is not.
+
+## Regression scenarios
+
+Five fixes had no test: the three of the [independent check](promise-check.md), the synced marker, and
+a snapshot's flush, which could consume the error that the writer's flush was due. Each now has a
+scenario in `data_loss.rs`. In one build with the five fixes disabled, all five failed.
+
+The failed-sync scenario now includes the marker's sync, which must not fail the flush, because the
+data is already durable. The first attempt assumed that it is always the third sync. The first flush
+of a volume also syncs the directory, so there it is the fourth.
 
 ## Spending 0.1 s of CPU for each seed
 
