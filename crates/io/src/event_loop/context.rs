@@ -29,10 +29,6 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn get_event_loop(&self) -> &EventLoop {
-        &self.event_loop
-    }
-
     /// Schedules a turn of this task, from any thread.
     pub fn get_waker(&self) -> &Waker {
         &self.waker

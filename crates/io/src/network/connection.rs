@@ -48,16 +48,23 @@ impl Connection {
 
     /// Sends `output` until the socket is full. The task gets a turn when the rest can be sent.
     pub fn flush(&mut self) -> io::Result<()> {
-        while self.output.queued_bytes() > 0 && self.stream.is_writable() {
-            if self.output.send_to(&mut self.stream.source)?.is_exhausted {
-                self.stream.clear_writable();
-            }
+        while self.send_batch()? {}
+        Ok(())
+    }
+
+    /// Makes at most one bounded write, and returns whether another could follow at once.
+    pub fn send_batch(&mut self) -> io::Result<bool> {
+        if self.output.queued_bytes() > 0
+            && self.stream.is_writable()
+            && self.output.send_to(&mut self.stream.source)?.is_exhausted
+        {
+            self.stream.clear_writable();
         }
         let is_blocked = !self.stream.is_writable();
         if std::mem::replace(&mut self.has_write_interest, is_blocked) != is_blocked {
             let both = Interest::READABLE | Interest::WRITABLE;
             self.stream.set_interest(if is_blocked { both } else { Interest::READABLE })?;
         }
-        Ok(())
+        Ok(!is_blocked && self.output.queued_bytes() > 0)
     }
 }

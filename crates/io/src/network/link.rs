@@ -127,9 +127,13 @@ impl Link {
 
     /// Sends the queued frames until the socket is full.
     pub fn flush(&mut self) -> Result<(), LinkError> {
-        if let State::Connected(connection) = &mut self.state {
-            connection.flush()?;
-        }
+        while self.send_batch()? {}
         Ok(())
+    }
+
+    /// See [`Connection::send_batch`]. The task must yield if it returns true.
+    pub fn send_batch(&mut self) -> Result<bool, LinkError> {
+        let State::Connected(connection) = &mut self.state else { return Ok(false) };
+        Ok(connection.send_batch()?)
     }
 }

@@ -14,6 +14,9 @@ const MIN_SHARED_BYTES: usize = 256;
 /// Bounds the sent prefix of the inline buffer, and its capacity while it is empty.
 const MAX_IDLE_INLINE_BYTES: usize = 64 << 10;
 
+/// One system call takes no further part once it has this many bytes.
+const BATCH_BYTES: usize = 272 << 10;
+
 /// The owner bounds the queue, by producing no more output while `queued_bytes` is high.
 #[derive(Default)]
 pub struct SendQueue {
@@ -66,12 +69,20 @@ impl SendQueue {
     pub(super) fn send_to(&mut self, stream: &mut Stream) -> io::Result<Transfer> {
         let mut inline = &self.inline[self.inline_offset..];
         let mut slices = SmallVec::<[IoSlice<'_>; MAX_IO_SLICES]>::new();
-        slices.extend(self.parts.iter().take(MAX_IO_SLICES).map(|part| match part {
-            Part::Inline { length } => {
-                IoSlice::new(inline.split_off(..*length).expect("inline parts are in the buffer"))
+        let mut batch_bytes = 0;
+        for part in self.parts.iter().take(MAX_IO_SLICES) {
+            let slice = match part {
+                Part::Inline { length } => {
+                    inline.split_off(..*length).expect("inline parts are in the buffer")
+                }
+                Part::Shared(bytes) => &bytes[..],
+            };
+            slices.push(IoSlice::new(slice));
+            batch_bytes += slice.len();
+            if batch_bytes >= BATCH_BYTES {
+                break;
             }
-            Part::Shared(bytes) => IoSlice::new(bytes),
-        }));
+        }
         let transfer = stream.send(&slices)?;
         drop(slices);
         self.discard_sent(transfer.byte_count);

@@ -83,11 +83,14 @@ impl Task for ShardTask {
         // Replies leave first, so that other event loops send them during the calls below.
         self.clients.iter_mut().for_each(|client| client.mailbox.send_batch(&mut client.replies));
         let link_count = self.links.len();
-        self.visit_links(|_, _, link| link.flush());
+        // One bounded write for each link, so that a deep queue delays no other volume for long.
+        let mut can_send_more = false;
+        self.visit_links(|_, _, link| link.send_batch().map(|can_send| can_send_more |= can_send));
 
         if self.is_exiting {
             Turn::Exit
-        } else if self.links.len() < link_count
+        } else if can_send_more
+            || self.links.len() < link_count
             || self.links.iter().any(|(_, link)| link.is_readable())
         {
             Turn::Yield
