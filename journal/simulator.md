@@ -115,3 +115,13 @@ The last row was a real defect of the store, whose marker lagged by up to two se
 watermark exposed the loss. Once it did not: no other member was intact, the controller had died, and
 a read returned zeros for an acknowledged write. The loss model at first allowed that. Commit 3997e58
 removed the allowance and closed the gap, at the cost of a second, serial sync in every flush.
+
+## 31,658 fresh seeds with the narrowed allowances
+
+They took 60 s on a 32-core VM, with 7.9 million successful requests in 136 virtual hours. No seed
+violated a guarantee on data. In 661 the faults destroyed a volume, whose final checks are skipped.
+
+One seed, 542120598484, stalled a command. A deposed controller created a store again 3.5 ms after its
+deletion, before the next heartbeat. The manager saw no change, and waited for the deletion forever.
+The fault was in the simulator's driver: the daemon refuses a link while a deletion order stands, and
+the driver did not. It now does, and the seed reaches that refusal and passes. No checker changed.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use pipevol_api::{DiskReport, NodeReport};
+use pipevol_api::{DiskReport, NodeReport, ReplicaDeletion};
 use pipevol_protocol::{DiskId, Frame, Position, Refusal, Request, Response, ShardKey, VolumeId};
 use pipevol_replication::{
     DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig,
@@ -36,6 +36,8 @@ pub(super) struct ReplicaProcess {
     shards: BTreeMap<ShardKey, ReplicaShard>,
     /// The route to the controller of each link.
     links: BTreeMap<LinkId, Route>,
+    /// The orders in the latest assignments. Like the daemon, the process opens none of these stores.
+    deletions: Vec<ReplicaDeletion>,
     is_stopping: bool,
 }
 
@@ -48,6 +50,7 @@ impl ReplicaNode {
             directory_locks: DirectoryLocks::default(),
             shards: BTreeMap::new(),
             links: BTreeMap::new(),
+            deletions: Vec::new(),
             is_stopping: false,
         });
     }
@@ -130,6 +133,10 @@ impl ReplicaNode {
         if process.is_stopping {
             return None;
         }
+        if process.deletions.contains(&ReplicaDeletion { disk: request.disk, volume: key.volume }) {
+            tracing::debug!("connection reached a replica whose deletion is ordered");
+            return None;
+        }
         process.shards.entry(key).or_insert_with(|| {
             ReplicaShard::new(ReplicaShardConfig {
                 key,
@@ -186,10 +193,12 @@ impl ReplicaNode {
         let Some(process) = &mut self.process else { return };
         let now = context.environment.read_clock(self.node);
         let keys = Vec::from_iter(process.shards.keys().copied());
-        let assignments = process.agent.receive_assignments(now, turn);
-        for deletion in assignments.into_iter().flat_map(|assignments| assignments.deletions) {
-            if deletion.disk == self.disk.image.id {
-                self.delete_replica(context, deletion.volume);
+        if let Some(assignments) = process.agent.receive_assignments(now, turn) {
+            process.deletions.clone_from(&assignments.deletions);
+            for deletion in assignments.deletions {
+                if deletion.disk == self.disk.image.id {
+                    self.delete_replica(context, deletion.volume);
+                }
             }
         }
         keys.into_iter().for_each(|key| self.execute_actions(context, key));
