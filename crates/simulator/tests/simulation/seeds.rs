@@ -19,7 +19,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "event VolumeSalvaged",
     "live mutation superseded a pending copy",
     "member resumed after a reconnect",
-    "member returned without acknowledged writes",
+    "member returned unproven or without acknowledged writes",
     "mutations arrived before their predecessors",
     "read hedged",
     "replica refused a fenced controller",
