@@ -108,6 +108,7 @@ fn open_is_refused_until_the_clone_has_finished_or_failed() {
         for request in source.disk_requests.drain(..usize::from(has_disk_error)) {
             source.shard.handle_disk_completion(source.now, request.id, Err(DiskError::NoSpace));
         }
+        source.collect_actions();
         let response = source.finish_request(&mut disk).unwrap();
         assert_eq!(matches!(response, Response::Refused(_)), has_disk_error);
         clone.send_open();
