@@ -8,6 +8,7 @@ use super::driver::*;
 use crate::StoreTuning;
 use crate::disk::{DiskOperation, FileKind};
 use crate::memory_disk::MemoryDisk;
+use crate::superblock::SUPERBLOCK_FILE;
 
 fn open_empty(tuning: StoreTuning) -> Driver {
     Driver::open(MemoryDisk::default(), build_options(tuning, 1 << 24)).unwrap()
@@ -51,11 +52,13 @@ fn writes_take_effect_in_sequence_order_whatever_their_completion_order() {
 fn a_read_or_a_sync_does_not_wait_for_an_unrelated_write() {
     let mut driver = open_empty(StoreTuning::default());
     driver.apply_mutations([build_write(1, 1), build_write(2, 2)]);
-    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { .. });
+    // The superblock's write is part of the sync.
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { file, .. } if *file != SUPERBLOCK_FILE);
     driver.apply_mutations([build_write(3, 3)]);
     assert_eq!(driver.read_blocks(1..2), [get_content(1)]);
     driver.send_request(StoreRequest::Sync { through: Sequence(2) }).unwrap();
-    assert_eq!(driver.store.get_progress().durable.sequence, Sequence(2));
+    let Progress { held, durable, .. } = driver.store.get_progress();
+    assert_eq!([held.sequence, durable.sequence], [Sequence(2); 2]);
 }
 
 #[test]
