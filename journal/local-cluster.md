@@ -59,4 +59,5 @@ silently on a vectored write to a closed socket. The `anstream` print macros ign
   sync fail. On real processes the last replica gets random errors under a checked load instead.
 - On an overloaded machine, the events of the 100 volumes showed 9 concurrent rebuilds under a limit of
   4. The likely cause, from reading: the manager withdraws an admission after 5 s, and the controller
-  still started the rebuild once the replica had opened. It now waits for a new admission.
+  still started the rebuild once the replica had opened. It now waits for a new admission. The manager
+  needed [a fix too](test-suite.md#rebuild-admission).
