@@ -41,3 +41,5 @@ withdrawal and reports that it is not running. This delays the next rebuild by o
   directory.
 - The scenarios for a failed sync failed every sync for 5 ms, so an immediate retry would have failed
   too, and passed the test. A new scenario fails exactly one sync.
+- The test of injected I/O errors expected a failed write to leave no file, but its first write went
+  to a segment that already existed. It failed whenever that write drew an error: one run in four.

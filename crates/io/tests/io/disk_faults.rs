@@ -95,7 +95,7 @@ fn operations_fail_at_the_error_rate_and_have_no_effect() {
     let faults = DiskFaults { error_rate: 0.25, ..DiskFaults::default() };
     let driver = start_driver(DiskEngine::Inline, faults);
     let mut failure_count = 0;
-    for number in 0..400 {
+    for number in 1..=400 {
         let has_failed = driver.execute_operation(build_write(number)).is_err();
         assert_eq!(driver.get_path(build_segment_id(number)).exists(), !has_failed);
         failure_count += usize::from(has_failed);
