@@ -83,7 +83,7 @@ One round reported 727 blocks with lost flushed writes. The script measured a ti
 power loss then came before the full read. The checker took the clean stop to mean that no fault
 followed, and required unflushed writes too. Under the rule of every other power loss, the same record
 loses no flushed write, and the table counts it that way. A power loss after clock steps was repeated
-with a correct script, and passed.
+with a correct script, and passed. A second reader checked the checker's rule and agreed.
 
 ## Not shown
 

@@ -83,6 +83,17 @@ volume, and they were loaded in turn, three times for 0.75 s. The table gives th
 - **`SCHED_BATCH`** for all processes gave 132,000 writes/s against 111,000 in one run. It was not kept:
   beside busy guests, a thread that cannot preempt waits a whole time slice.
 
+## Later measurements
+
+- **Neighbours.** Beside a volume at depth 2,048, light volumes had a p99 of 18 ms, because a shard wrote
+  its whole queue to three sockets in one turn. One bounded write for each link and turn gave 7.5 ms.
+  A request still waits for a busy turn at each of its five hops.
+- **Peak rate.** At 507,000 writes/s the four shard loops of the controller were saturated, mostly in
+  TCP sends, and the machine was 38% idle. The queue collects at the slowest shard, so p50 was 1.8 ms
+  and p99 18.5 ms.
+- **A mistake.** The first polling commit dropped the result of arming the timer, so a loop could sleep
+  through an expired deadline. A review found it. It had made a 0.3 s rebuild take 13 s.
+
 ## Not tried yet
 
 - **Longer runs of free slots.** They are the limit on a real disk, and a sixth of the time on tmpfs.
