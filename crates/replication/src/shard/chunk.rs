@@ -60,7 +60,7 @@ pub(super) struct Findings {
 struct LiveMutation {
     range: BlockRange,
     generation: Generation,
-    is_trim: bool,
+    excludes_all_versions: bool,
 }
 
 enum Transfer {
@@ -140,13 +140,17 @@ impl Chunk {
     }
 
     pub fn observe_mutation(&mut self, mutation: &Mutation, generation: Generation) {
-        let range = get_range(mutation);
+        // A version whose last view is deleted must not be copied either, because the target may
+        // then discard the `Zero` that hides it.
+        let (range, excludes_all_versions) = match mutation {
+            Mutation::ChangeCatalog(_) => (0..BlockIndex::MAX, true),
+            _ => (get_range(mutation), matches!(mutation, Mutation::Trim(_))),
+        };
         if range.end <= self.first_block() || self.ranges[self.ranges.len() - 1].end <= range.start
         {
             return;
         }
-        let live =
-            LiveMutation { range, generation, is_trim: matches!(mutation, Mutation::Trim(_)) };
+        let live = LiveMutation { range, generation, excludes_all_versions };
         match &mut self.state {
             State::Scanning { live_mutations, .. } => live_mutations.push(live),
             State::Copying(copying) => live.exclude_from(&mut copying.differences),
@@ -427,8 +431,9 @@ impl LiveMutation {
     fn exclude_from(&self, differences: &mut Differences) {
         let to_key = |block| VersionKey { block, generation: Generation(0) };
         let keys = to_key(self.range.start)..to_key(self.range.end);
-        let is_excluded =
-            |key: &VersionKey, _: &mut _| self.is_trim || key.generation == self.generation;
+        let is_excluded = |key: &VersionKey, _: &mut _| {
+            self.excludes_all_versions || key.generation == self.generation
+        };
         if differences.extract_if(keys, is_excluded).count() > 0 {
             tracing::debug!("live mutation superseded a pending copy");
         }
