@@ -92,6 +92,10 @@ impl ShardController {
     pub(super) fn fail_link(&mut self, now: Instant, index: usize, failure: Failure) {
         if !self.is_retained(&self.replicas.peers[index]) {
             self.report_step(index, AttemptStep::Failed(failure));
+            if self.phase == Phase::Reconciling {
+                // Finishing without this member would record a position that it never had.
+                (self.phase, self.jobs) = (Phase::Suspended, Default::default());
+            }
             return self.remove_peer(index);
         }
         self.close_link(index);
