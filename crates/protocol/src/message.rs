@@ -46,6 +46,8 @@ pub struct OpenRequest {
     pub disk: DiskId,
     pub key: ShardKey,
     pub owner: OwnerId,
+    /// Increases with each link of the owner, so that a delayed request displaces no newer link.
+    pub link_number: u64,
     /// Replace the store with an empty one if its metadata is damaged.
     pub discards_damaged: bool,
 }

@@ -51,6 +51,7 @@ pub enum ReplicaAction {
 struct Session {
     link: LinkId,
     fence: Fence,
+    link_number: u64,
     is_open: bool,
     next_sequence: Sequence,
     reordered: BTreeMap<Sequence, Vec<Mutation>>,
@@ -215,7 +216,14 @@ impl ReplicaShard {
         epoch: Epoch,
         request: &OpenRequest,
     ) -> Result<(), Refusal> {
-        let fence = Fence { epoch, owner: request.owner };
+        let (fence, link_number) = (Fence { epoch, owner: request.owner }, request.link_number);
+        if self
+            .session
+            .as_ref()
+            .is_some_and(|old| old.fence == fence && old.link_number > link_number)
+        {
+            return Err(Refusal::InvalidRequest(format!("link {link_number} has been replaced")));
+        }
         if self.is_recovered {
             check_fence(self.get_store().get_fence(), fence)?;
         } else if let Some(session) = &self.session {
@@ -231,7 +239,8 @@ impl ReplicaShard {
             None => {}
         }
         let (next_sequence, reordered) = Default::default();
-        self.session = Some(Session { link, fence, is_open: false, next_sequence, reordered });
+        self.session =
+            Some(Session { link, fence, link_number, is_open: false, next_sequence, reordered });
         if self.is_recovered {
             self.persist_fence(now, link, fence);
         }

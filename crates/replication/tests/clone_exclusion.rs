@@ -46,7 +46,7 @@ impl Replica {
 
     fn send_open(&mut self) {
         let (disk, key, owner) = (DiskId(1), self.key, OwnerId(1));
-        let request = OpenRequest { disk, key, owner, discards_damaged: false };
+        let request = OpenRequest { disk, key, owner, link_number: 1, discards_damaged: false };
         self.send_request(Request::Open(request));
     }
 

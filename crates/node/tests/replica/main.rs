@@ -36,7 +36,8 @@ async fn send_open_on_link(
     volume: VolumeId,
 ) -> (TestLink, Option<Response>) {
     let key = ShardKey { volume, shard: ShardIndex(0) };
-    let request = OpenRequest { disk, key, owner: OwnerId(1), discards_damaged: false };
+    let request =
+        OpenRequest { disk, key, owner: OwnerId(1), link_number: 1, discards_damaged: false };
     link.send_request(Request::Open(request));
     let response = link.find_response(|_| true).await;
     (link, response)

@@ -100,7 +100,8 @@ impl ReplicaSet {
         peer.link = Some(Link::new(link, now));
         let (disk, owner) = (peer.disk, self.outbox.fence.owner);
         self.outbox.actions.push_back(ShardAction::Connect { link, disk, address: peer.address });
-        let request = OpenRequest { disk, key: self.key, owner, discards_damaged };
+        let request =
+            OpenRequest { disk, key: self.key, owner, link_number: link.0, discards_damaged };
         self.outbox.send_request(link, Request::Open(request));
     }
 
