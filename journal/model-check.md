@@ -29,10 +29,13 @@ redialled member that held all that this controller had acknowledged.
 
 The fix evicts an unproven member or starts a new epoch. Both need a commit, which reveals the owner.
 
-A wrong guess: I expected that the witness must also record the fence, or an image from just before
-the fence would pass as a process crash. The model found no counterexample with one write, proposal,
-takeover and fault. A new owner resets the position before it serves, so the witness exposes any image
-that matters.
+**The witness must record the fence.** The model found no counterexample with one takeover, so the
+fence was first left out. With two takeovers it found one in 22 steps:
+
+1. Controller 1 evicts B, which holds an unacknowledged write, and is cut off with A and C.
+2. Controller 2 fences A and B, and adopts B because it is ahead. A is restored from an image taken
+   before the fence, at the same position, so it passes as a process crash.
+3. Controller 2 serves from B alone. Controller 1 resumes A, gets its leases and returns old data.
 
 A miss: the simulator found that a superseded controller answered flushes. The model's flush covers
 only the writes of its own controller, so it had no property to break.

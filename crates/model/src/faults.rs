@@ -45,6 +45,7 @@ impl Protocol {
         };
         let reaches_witness = !matches!(fault, Fault::Reboot | Fault::PowerLoss)
             && replica.continuity != Continuity::Unproven
+            && fence >= replica.fence
             && content.reaches(replica.held.positions);
         replica.continuity =
             if reaches_witness { Continuity::ProcessCrash } else { Continuity::Unproven };

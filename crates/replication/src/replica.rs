@@ -275,8 +275,9 @@ impl ReplicaShard {
 
     fn finish_recovery(&mut self, now: Instant) {
         self.is_recovered = true;
-        let position = self.get_store().get_progress().held;
-        if self.config.witness.is_some_and(|witness| position >= witness) {
+        let held = self.get_store().get_progress().held;
+        let recovered = self.build_witness(held);
+        if self.config.witness.is_some_and(|witness| recovered >= witness) {
             self.continuity = Continuity::ProcessCrash;
         } else {
             self.record_witness(None);
@@ -475,10 +476,16 @@ impl ReplicaShard {
         self.get_store().handle_request(now, StoreRequest::SyncAll { tag });
     }
 
+    /// The epoch is that of the fence, so that an image from before a fence is unproven too.
+    fn build_witness(&mut self, held: Position) -> Position {
+        Position { epoch: self.get_store().get_fence().epoch, ..held }
+    }
+
     /// An unproven store keeps no witness, so that a further restart cannot make it look proven.
     fn advance_witness(&mut self, position: Position) {
         if self.continuity != Continuity::Unproven {
-            self.record_witness(Some(position));
+            let witness = self.build_witness(position);
+            self.record_witness(Some(witness));
         }
     }
 
