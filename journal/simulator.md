@@ -125,3 +125,16 @@ One seed, 542120598484, stalled a command. A deposed controller created a store 
 deletion, before the next heartbeat. The manager saw no change, and waited for the deletion forever.
 The fault was in the simulator's driver: the daemon refuses a link while a deletion order stands, and
 the driver did not. It now does, and the seed reaches that refusal and passes. No checker changed.
+
+A second reader checked the driver fix and the narrowed allowances, and found them as strict.
+
+## The first 100,000 fresh seeds
+
+They took 171 s on a 32-core VM and found three violations. All three were bugs in the product, and
+none had appeared in the 55,000 seeds before.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 948602397807 | A read returned data from before a trim | A scrub repaired a snapshot's version just after the snapshot was deleted. The target had dropped the trim marker above it, which no longer hid anything. | A catalog change cancels all pending copies |
+| 948602370974 | A volume with an intact member needed a salvage | A reconciliation that lost that member finished without it. The controller then took the member for an old image. | The shard abandons the reconciliation |
+| 948602457527 | Evictions without a fault | After a partition, each delayed `Open` of an abandoned link displaced the current link | `Open` carries a link number |

@@ -42,6 +42,16 @@ fn thousand_fixed_seeds_keep_every_guarantee() {
     }
 }
 
+/// Each of these seeds once found a bug. `journal/simulator.md` describes them.
+#[test]
+fn seeds_that_found_bugs_pass() {
+    for seed in [948_602_370_974, 948_602_397_807, 948_602_457_527] {
+        let summary = run_seeds(seed..seed + 1, 1, |_, _| true);
+        assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+        assert_eq!(summary.seed_count, 1);
+    }
+}
+
 fn run_traced_seed(seed: u64) -> (SeedReport, u64) {
     let hasher = Rc::new(RefCell::new(DefaultHasher::new()));
     let sink_hasher = hasher.clone();
