@@ -138,3 +138,6 @@ none had appeared in the 55,000 seeds before.
 | 948602397807 | A read returned data from before a trim | A scrub repaired a snapshot's version just after the snapshot was deleted. The target had dropped the trim marker above it, which no longer hid anything. | A catalog change cancels all pending copies |
 | 948602370974 | A volume with an intact member needed a salvage | A reconciliation that lost that member finished without it. The controller then took the member for an old image. | The shard abandons the reconciliation |
 | 948602457527 | Evictions without a fault | After a partition, each delayed `Open` of an abandoned link displaced the current link | `Open` carries a link number |
+
+The next 100,000 found one more, 557016907435. A rebuild that was refused for a full disk set no timer
+for its retry, so an idle volume stayed degraded after the space returned.

@@ -126,6 +126,7 @@ impl VolumeController {
         tracker.retry_at = Some(now + interval);
         tracker.failure_count = tracker.failure_count.saturating_add(1);
         tracker.last_failure = Some(failure.clone());
+        self.wait_until(now, now + interval);
         if was_rebuilding {
             let message = format!(
                 "the rebuild on {} stopped because {failure}; it will resume",
