@@ -31,6 +31,29 @@ extends the file or fills a hole, and for an extending write also waits for the 
 therefore grows by `fallocate`, doubling up to steps of 4 MiB, which keeps an almost empty store
 small. A write into a punched hole still takes the exclusive lock on a kernel worker.
 
+## Timings
+
+Three copies on one ext4 virtual disk of a 32-core VM, at depth 256 with 500 flushes/s, at commit a99143a:
+
+```
+scripts/benchmark write-disk --distribution uniform --duration 2s \
+    --compare replica.disk_engine=threads --compare replica.direct_io=false
+```
+
+The run reached its time limit after four of nine trials, so these are single trials, in order.
+
+| Engine | Writes/s | Write p99 | Flush p50 | Server CPU per write |
+|---|---|---|---|---|
+| io_uring, direct | 74,700 | 6.3 ms | 43 ms | 125 µs |
+| Threads, direct | 54,600 | 10.7 ms | 30 ms | 233 µs |
+| io_uring, buffered | 13,300 | 364 ms | 5,700 ms | 405 µs |
+| io_uring, direct | 34,600 | 32 ms | 70 ms | 133 µs |
+
+The defaults stay. The rates do not separate io_uring from threads, but threads cost 1.8 times the CPU.
+With buffered I/O a flush took longer than the 5 s after which a replica counts as unresponsive; it
+probably waited for the dirty pages of the preceding overwrites. The fifth trial, with threads, had not
+finished after about 50 s, and the cause was not investigated.
+
 ## Hazards
 
 | Hazard | Handling |

@@ -18,8 +18,7 @@ All three are in the product, as `free_space_strategy` in a replica's config.
 
 A full 1 GiB store, after 800,000 writes of warm-up, in batches of 64:
 `cargo run --release -p pipevol-store --example store_cost -- 1024 256 RESERVE_MIB STRATEGY DISTRIBUTION 800000`.
-"Zipf" draws log-uniform ranks. These are counted requests; **no strategy has been timed on tmpfs or on a disk
-yet.**
+"Zipf" draws log-uniform ranks. These are counted requests.
 
 | Strategy, reserve | Addresses | Blocks per data write | Blocks written per write | Blocks read per write | Peak space |
 |---|---|---|---|---|---|
@@ -34,6 +33,35 @@ yet.**
 
 Adaptive equals fill holes under load. Metadata adds 0.02 to 0.04 blocks per write to every row. The rows
 without a reserve approximate a large volume, where 256 MiB is nothing.
+
+## Timings
+
+`scripts/benchmark strategies --duration 2s` on a 32-core VM, at commit a99143a (0cb22d7 for zipf on the
+disk): three copies of a full 1 GiB volume with four shards, at depth 256. The strategies ran alternately.
+Each cell lists every trial, in thousands of writes/s.
+
+| Storage, addresses | Fill holes | Compact | Adaptive |
+|---|---|---|---|
+| tmpfs, uniform | 470, 471, 461 | 402, 352, 411 | 479, 430, 463 |
+| tmpfs, zipf | 440, 509, 521 | 334, 354, 350 | 502, 489, 481 |
+| ext4, uniform | 86, 62, 30 | 60, 73 | 35, 36 |
+| ext4, zipf | 75, 14 | 41, 23 | 28 |
+
+| On tmpfs | Fill holes | Compact | Adaptive |
+|---|---|---|---|
+| p99 | 1.1–1.5 ms | 2.1–3.2 ms | 1.3–2.0 ms |
+| Write amplification: uniform, zipf | 1.04, 1.02 | 1.15, 1.58 | 1.04, 1.02 |
+| Space per byte of data | 2.26 | 2.24–2.42 | 2.26–2.28 |
+
+- **On tmpfs compaction loses** 14% with uniform addresses and 31% with zipf, and exceeds a p99 of 2 ms.
+  Four reserves give this small volume 1 GiB of spare slots, and the trials are short, so it copies much
+  less than in the counts above.
+- **The disk runs decide nothing.** Fill holes and adaptive do the same work under load, yet range from
+  14,000 to 86,000. All nine replicas shared one virtual disk, where an idle cluster's release of space may
+  have slowed the measured one. Both runs reached their time limit before the last trials, and in the zipf
+  run the virtual CPUs waited 240 s for the host in 140 s.
+- On the disk, fill holes reached 2.85 and 3.10 times the data in one trial each, presumably because slots
+  are reused only after a sync.
 
 ## Choice
 
