@@ -202,7 +202,17 @@ pub(super) fn check_stored_data(
     for block in written.chain(blocks.keys().copied()).collect::<std::collections::BTreeSet<_>>() {
         let expected = effects.clone().find_map(|effect| effect.find_content(block));
         let stored = blocks.get(&block).copied().unwrap_or(Some(Content::Zero));
-        if expected.is_some() && stored != expected {
+        // A rebuild marks a block as lost if damage has left no member with an intact copy.
+        let has_intact_copy = |member: &DiskId| {
+            let store = inspector.recover_store(*member, key, Interruption::ProcessCrash);
+            let blocks = store.and_then(|mut store| store.read_view(View::Head));
+            blocks.is_ok_and(|blocks| blocks.get(&block) == Some(&expected))
+        };
+        let is_destroyed = stored == Some(Content::Lost)
+            && matches!(expected, Some(Content::Data(_)))
+            && losses.get_allowances(key.volume).unreadable_blocks
+            && !observations.list_members(key.volume).iter().any(has_intact_copy);
+        if expected.is_some() && stored != expected && !is_destroyed {
             return report_violation(format!(
                 "after {interruption:?}, block {block} is {stored:?} and not {expected:?}: {claim:?}"
             ));
