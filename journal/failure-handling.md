@@ -41,3 +41,8 @@ make it look like a plain crash. An unproven store records none until a controll
 **One recovery path.** When no member has every acknowledged write, the live controller runs an
 ordinary takeover against itself, and then marks the blocks that it knows are lost. A separate
 "regress in place" path would have reused sequence numbers within an epoch.
+
+**A full replica could never return.** An end-to-end test failed once in four runs: one disk filled
+before the others, its replica was evicted, and it then missed the trim that would have freed it. A
+rebuild that applies only removals cannot run under live writes, which also reach the target. The
+controller now empties such a replica if two members are a tenth smaller, and rebuilds it in full.

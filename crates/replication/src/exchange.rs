@@ -129,6 +129,8 @@ pub(crate) enum Command {
     },
     /// The committed healthy set.
     SetMembers(Vec<DiskId>),
+    /// Empty this opened, stale replica. Not answered.
+    Discard(DiskId),
     /// Answered by `Rebuilt`.
     Rebuild(DiskId),
     /// Require the rebuilt replica for every acknowledgement and lease. Answered by `Promoted`.
@@ -201,6 +203,7 @@ pub(crate) struct OpenedSummary {
     pub rank: Position,
     pub is_complete: bool,
     pub is_full: bool,
+    pub used_bytes: u64,
     /// The store lacks writes that this controller has seen on stable storage.
     pub lacks_durable_writes: bool,
     pub continuity: Continuity,

@@ -103,3 +103,15 @@ fn replica_on_a_full_disk_is_replaced() {
     volume.wait_for_replica_deletion("replica-3");
     assert_pattern(&volume.uri, LOAD_BYTES..CAPACITY_BYTES, Pattern(1));
 }
+
+#[test]
+fn replica_whose_obsolete_data_fills_its_disk_is_rebuilt() {
+    let options = format!("overrides.replica-3.capacity_bytes = {CAPACITY_BYTES}");
+    let cluster = TestCluster::start_with_options(&options);
+    let volume = cluster.create_volume();
+    write_pattern(&volume.uri, LOAD_BYTES..CAPACITY_BYTES, Pattern(1));
+    volume.wait_for_members(&["replica-1", "replica-2"]);
+    build_qemu_io_command(&volume.uri, &["discard 8M 512M"]).expect_success();
+    volume.assert_converged();
+    assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
+}

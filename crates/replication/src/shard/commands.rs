@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    BlockIndex, CatalogChange, DiskId, IntentAction, Mutation, Position, Request, ShardState,
-    StoreRequest, View,
+    BlockIndex, CatalogChange, DiskId, IntentAction, Lineage, Mutation, Position, Request,
+    ShardState, StoreRequest, View,
 };
 
 use super::jobs::{Broadcast, JobTable};
@@ -35,6 +35,7 @@ impl ShardController {
                 self.start_serving(now, scrub_start, shard_count);
             }
             Command::SetMembers(members) => self.set_members(now, &members),
+            Command::Discard(disk) => self.discard_contents(disk),
             Command::Rebuild(disk) => {
                 if let Some(index) = self.replicas.find_by_disk(disk) {
                     self.start_rebuild(now, index);
@@ -176,6 +177,23 @@ impl ShardController {
         assert_eq!(member_count, members.len(), "the shard dropped a member of the healthy set");
         self.has_link_change = true;
         self.report_status(now);
+    }
+
+    /// The replica keeps no history and no rank, so its next rebuild compares every block.
+    fn discard_contents(&mut self, disk: DiskId) {
+        let peer = self.replicas.peers.iter().find(|peer| peer.disk == disk);
+        let Some(Peer { link: Some(link), opened_state: Some(opened), .. }) = peer else { return };
+        tracing::debug!("stale replica on a full disk is emptied");
+        let mut state = Box::new(opened.clone());
+        state.catalog.snapshots.clear();
+        state.lineage = Lineage { epoch_ends: Vec::new(), rebuild: Some(Default::default()) };
+        let first_sequence = state.position.sequence.successor();
+        let mutations = vec![Mutation::Trim(0..BLOCK_LIMIT)];
+        for request in
+            [StoreRequest::Reset(state), StoreRequest::Mutate { first_sequence, mutations }]
+        {
+            self.replicas.outbox.send_store_request(link.id, request);
+        }
     }
 
     fn start_rebuild(&mut self, now: Instant, index: usize) {

@@ -44,6 +44,7 @@ impl ShardController {
                 rank,
                 is_complete,
                 is_full: space.is_full,
+                used_bytes: space.used_bytes,
                 lacks_durable_writes: rank < self.durability.durable(),
                 continuity,
                 foreign_lease: Duration::from_millis(foreign_lease_ms.into()),

@@ -7,13 +7,14 @@ use pipevol_protocol::{
     VolumeState,
 };
 
-use super::attempt::Stage;
+use super::attempt::{Attempt, Stage};
 use super::{Phase, VolumeController};
 use crate::exchange::{Command, Failure};
 
 /// Each such period in the healthy set cancels one flap.
 const FLAP_DECAY_PERIOD: Duration = Duration::from_secs(15);
 const MAX_FLAP_COUNT: u32 = 7;
+const MIN_DISCARD_GAIN_BYTES: u64 = 16 << 10;
 const WATERMARK_INTERVAL: Duration = Duration::from_secs(30);
 /// Only the watermark can expose an old image of the last copy.
 const LAST_COPY_WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
@@ -170,6 +171,19 @@ impl VolumeController {
         }
     }
 
+    /// A stale replica gets no trims, so its own obsolete data can keep its disk full. Emptying it
+    /// helps if two members show that the volume has become smaller.
+    fn is_discard_useful(&self, attempt: &Attempt) -> bool {
+        let stale_bytes: u64 =
+            attempt.summaries.iter().map(|(_, summary)| summary.used_bytes).sum();
+        let smaller_members = self.get_status().replicas.into_iter().filter(|replica| {
+            self.committer.is_member(replica.disk)
+                && self.find_failure(replica.disk).is_none()
+                && replica.statistics.used_bytes + MIN_DISCARD_GAIN_BYTES < stale_bytes / 10 * 9
+        });
+        smaller_members.count() >= 2
+    }
+
     fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {
         let disk = replica.disk;
         match replica.directive {
@@ -184,6 +198,9 @@ impl VolumeController {
         let probation_end = attempt.stage_started_at + probation;
         let (stage, command) = match attempt.stage {
             Stage::Opened if attempt.summaries.iter().any(|(_, summary)| summary.is_full) => {
+                if self.is_discard_useful(attempt) {
+                    self.broadcast_command(Command::Discard(disk));
+                }
                 return self.fail_attempt(now, disk, Failure::Full);
             }
             // The manager withdraws an admission that is not used in time, and admits another.
