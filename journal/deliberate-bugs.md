@@ -39,3 +39,10 @@ With that bug fixed, reading without a lease survived 85 s of CPU time. The like
 deposed controller's queues were full of stalled writes, so it got no read after the takeover, and that
 most partitions ended before the takeover did. Each round now sends a read to every deposed
 controller, and half of the forced takeovers keep their fault for 3 s more.
+
+## A later run
+
+After further changes, random seeds caught seven bugs, at seeds 0 to 375. They no longer caught trusting a
+restarted replica, even in 6,764 seeds. Two scripted scenarios do: the replica that kept only a later
+write, and the old image that starts first. The script now runs the scenarios when 500 seeds find nothing.
+The random workload remains weak on that bug.

@@ -87,7 +87,13 @@ volume, and they were loaded in turn, three times for 0.75 s. The table gives th
 
 - **Neighbours.** Beside a volume at depth 2,048, light volumes had a p99 of 18 ms, because a shard wrote
   its whole queue to three sockets in one turn. One bounded write for each link and turn gave 7.5 ms.
-  A request still waits for a busy turn at each of its five hops.
+  A request still waits for a busy turn at each of its five hops. The change may have cost the main job
+  its tail: one trial before it had a p99 of 6.4 ms at 400,000 writes/s without TLS, and the trials after
+  it 39 to 115 ms. An alternating comparison ran on an overloaded host and decided nothing.
+- **Longer polling.** On a 2-core VM with a busy host, each sleep also waits for the host: depth 64 took
+  41,000 to 64,000 writes/s without polling, and 69,000 to 101,000 with it. Polling for up to 600 µs after
+  large batches (`experiments/longer-polling.patch`, on commit 79ae747) removed the remaining idle time,
+  but took 91,000 to 115,000 against 105,000 to 115,000 once the host was quiet. It was not kept.
 - **Peak rate.** At 507,000 writes/s the four shard loops of the controller were saturated, mostly in
   TCP sends, and the machine was 38% idle. The queue collects at the slowest shard, so p50 was 1.8 ms
   and p99 18.5 ms.
