@@ -46,3 +46,4 @@ ordinary takeover against itself, and then marks the blocks that it knows are lo
 before the others, its replica was evicted, and it then missed the trim that would have freed it. A
 rebuild that applies only removals cannot run under live writes, which also reach the target. The
 controller now empties such a replica if two members are a tenth smaller, and rebuilds it in full.
+The first version gave that trim a sequence that a live write also had, which the simulator reported.

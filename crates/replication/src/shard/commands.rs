@@ -187,6 +187,8 @@ impl ShardController {
         let mut state = Box::new(opened.clone());
         state.catalog.snapshots.clear();
         state.lineage = Lineage { epoch_ends: Vec::new(), rebuild: Some(Default::default()) };
+        // An epoch's mutations start at sequence 2 or later, so this trim takes the sequence of none.
+        state.position.sequence = Default::default();
         let first_sequence = state.position.sequence.successor();
         let mutations = vec![Mutation::Trim(0..BLOCK_LIMIT)];
         for request in
