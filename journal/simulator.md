@@ -141,3 +141,11 @@ none had appeared in the 55,000 seeds before.
 
 The next 100,000 found one more, 557016907435. A rebuild that was refused for a full disk set no timer
 for its retry, so an idle volume stayed degraded after the space returned.
+
+Later runs of 100,000 reported these:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 54814478218 | The checker: it rejected a lost mark on a block whose last copy the faults had destroyed | It accepts the mark if no member has that block intact. A second reader rejected the first version, which excused the whole volume. |
+| 978455760952, 978455815266 | The checker: it took the trim that empties a stale replica for a mutation of the volume | It ignores sequence 1, which no volume uses |
+| 978455798091 | The product: a clone's store from before a salvage passed as a prefix of the one made after it, so a rebuild compared nothing | Epoch 0 is never a shared history |

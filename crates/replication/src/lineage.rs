@@ -33,7 +33,9 @@ pub(crate) fn derive_lineage(source: &ShardState) -> Lineage {
 /// The lineage that `target` carries while it is rebuilt from `source`: its own, cut back to what
 /// the two share.
 pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage {
-    let source_history = list_history(source);
+    // Epoch 0 has no log: two attempts to create a clone can give different contents.
+    let mut source_history = list_history(source);
+    source_history.retain(|end| end.epoch.0 > 0);
     let find_shared = |position: Position| {
         source_history.iter().find(|end| end.epoch == position.epoch).map(|end| position.min(*end))
     };

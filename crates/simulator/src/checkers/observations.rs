@@ -144,7 +144,10 @@ impl Observations {
         request: &'a Request,
     ) -> Vec<(Position, &'a Mutation)> {
         let mut new_mutations = Vec::new();
-        if let Request::Store(StoreRequest::Mutate { first_sequence, mutations }) = request {
+        // Sequence 1 empties a stale replica, and is no mutation of the volume.
+        if let Request::Store(StoreRequest::Mutate { first_sequence, mutations }) = request
+            && first_sequence.0 > 1
+        {
             for (mutation, sequence) in mutations.iter().zip(first_sequence.0..) {
                 let position = Position { epoch: link.epoch, sequence: Sequence(sequence) };
                 if let Entry::Vacant(entry) = self.effects.entry((link.key, position)) {

@@ -45,8 +45,14 @@ fn thousand_fixed_seeds_keep_every_guarantee() {
 /// Each of these seeds once found a bug. `journal/simulator.md` describes them.
 #[test]
 fn seeds_that_found_bugs_pass() {
-    for seed in [948_602_370_974, 948_602_397_807, 948_602_457_527, 557_016_907_435, 54_814_478_218]
-    {
+    for seed in [
+        948_602_370_974,
+        948_602_397_807,
+        948_602_457_527,
+        557_016_907_435,
+        54_814_478_218,
+        978_455_798_091,
+    ] {
         let summary = run_seeds(seed..seed + 1, 1, |_, _| true);
         assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
         assert_eq!(summary.seed_count, 1);
