@@ -58,3 +58,6 @@ Those counts are from the version whose witness still had the fence. Erasing the
 fenced controller and dropping steps without effect together saved less than I expected: 208,349 to
 168,252 in the first row. Before that change, a second takeover made that row 4,493,472 states (15 s of
 CPU on a 2-core VM) and a second fault 2,345,650 (9 s). So the tests raise one bound at a time.
+
+With the fence in the witness, three larger bounds have no violation. From the first row, a second
+takeover gives 3,162,476 states, a second fault 1,884,389, and two writes and proposals 3,666,554.

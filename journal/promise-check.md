@@ -48,3 +48,12 @@ Pings that were sent after the request arrived would prove the same without a cl
 - A store that recovers below its witness has provably been rolled back, but counts only as unproven.
   Using that proof would restrict the undetectable rollback to hosts that also rebooted.
 - The monotonic clock stops while a host is suspended, which extends a lease.
+
+## Later runs
+
+On a 32-core VM, the check reproduced the three losses on a build without their fixes. With the fixes it
+passed 44 episodes, then 107 on a later commit. At commit 7c5bfbf, 16 clusters ran for about two minutes
+each: 94 episodes, all 25 scenarios at least three times, 1.5 million requests, and no violation.
+
+`pipevol soak` passed 212 rounds with 12 million requests at commit 79ae747, with one to four shards,
+both frontends, TLS and a real disk.

@@ -149,3 +149,23 @@ Later runs of 100,000 reported these:
 | 54814478218 | The checker: it rejected a lost mark on a block whose last copy the faults had destroyed | It accepts the mark if no member has that block intact. A second reader rejected the first version, which excused the whole volume. |
 | 978455760952, 978455815266 | The checker: it took the trim that empties a stale replica for a mutation of the volume | It ignores sequence 1, which no volume uses |
 | 978455798091 | The product: a clone's store from before a salvage passed as a prefix of the one made after it, so a rebuild compared nothing | Epoch 0 is never a shared history |
+
+## 100,000 fresh seeds without a violation
+
+At commit 7c5bfbf, seeds from 936475701940 ran 25 million successful requests in 430 virtual hours, and
+reached 66 kinds of rare path and event. Four earlier runs of this size each reported one to three
+violations, so further runs will probably find more. The rarest paths:
+
+| Seeds | Path |
+|---|---|
+| 8 | An intent names a snapshot that a salvage has lost |
+| 9 | A takeover's source is in an earlier generation than a member |
+| 29 | A rebuild target is in a later generation than the volume |
+| 140 | A takeover drops a source with an unreadable, unacknowledged write |
+| 158 | A stale replica on a full disk is emptied |
+| 178 | Every member lost a FUA write before its sync |
+| 340 | A replica failed between its promotion and its join |
+
+A second reader left two points open. The allowance for unreadable blocks covers a volume and never
+ends, where the guarantee covers one block. And a takeover still trusts two clone stores whose states are
+equal in epoch 0; comparing them would make every clone wait for a scan of its index.
