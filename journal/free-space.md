@@ -98,3 +98,19 @@ and the same peak space before and after:
 A large volume therefore gains almost nothing. In a throwaway model of the allocator, also skipping gaps of up to
 7 slots changed nothing, and skipping up to seven eighths of the free slots took the three rows only from 2.74,
 1.74 and 1.53 to 2.86, 2.09 and 1.61, for up to four times as many segments opened.
+
+## Three complete trials on a disk
+
+`scripts/benchmark free-space --storage disk --size 256M --duration 2s` on a 2-core VM, with all copies on
+one ext4 virtual disk. The strategies ran alternately. A cell is the median (range).
+
+| Strategy | Uniform, 1,000 writes/s | Write amplification | Zipf, 1,000 writes/s | Write amplification |
+|---|---|---|---|---|
+| Fill holes | 69 (46–83) | 1.04 | 50 (24–65) | 1.03 |
+| Compact | 66 (51–66) | 1.12 | 44 (32–49) | 1.53 |
+| Adaptive | 54 (35–54) | 1.04 | 32 (16–56) | 1.03 |
+
+Adaptive fills holes under load too, so its distance from the first row shows the noise. Compaction gained
+nothing here, and filling holes stays the default. The reserve is as large as this volume, which hides the
+short runs of a large one. With zipf the store reached up to 2.92 times its data, 140 MiB above 1.25 times
+plus the reserve. The likely cause is slow syncs, during which no slot is freed.
