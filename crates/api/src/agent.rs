@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use pipevol_files::replace_private_file;
 use pipevol_protocol::{ClusterId, CommitRequest};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
@@ -203,7 +204,7 @@ impl Shared {
         let renewal: Renewal = self.post_json("agent/renew", &(), RESPONSE_TIMEOUT).await?;
         let pem = renewal.credential.format_pem();
         credential.replace_certificate(&pem)?;
-        tokio::task::spawn_blocking(move || write_private_file(&path, &pem)).await??;
+        tokio::task::spawn_blocking(move || replace_private_file(&path, pem)).await??;
         Ok(renewal.get_delay())
     }
 

@@ -1,10 +1,10 @@
 //! The TOML files of the client and the three daemons.
 
-use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use pipevol_files::replace_private_file;
 use pipevol_protocol::ClusterId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,10 @@ pub const DEFAULT_INDEX_CACHE_BYTES: u64 = 1 << 30;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
-    #[error("cannot access config file {path}: {cause}")]
-    Io { path: PathBuf, cause: io::Error },
+    #[error("cannot read config file {path}: {cause}")]
+    Read { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Write(#[from] io::Error),
     #[error("invalid config file {path}, line {line}: {message}")]
     Parse { path: PathBuf, line: usize, message: String },
     #[error("cannot encode the config as TOML: {0}")]
@@ -25,7 +27,7 @@ pub enum ConfigError {
 
 pub fn load_config<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let text =
-        fs::read_to_string(path).map_err(|cause| ConfigError::Io { path: path.into(), cause })?;
+        fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
     // The parser's own rendering quotes the line, which may hold a secret.
     toml::from_str(&text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
@@ -35,28 +37,7 @@ pub fn load_config<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
 }
 
 pub fn save_config<T: Serialize>(path: &Path, config: &T) -> Result<(), ConfigError> {
-    write_private_file(path, &toml::to_string(config)?)
-}
-
-/// Atomically replaces `path` with a file that only its owner can read.
-pub fn write_private_file(path: &Path, text: &str) -> Result<(), ConfigError> {
-    let write_file = || -> io::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        sync_file_name(path)
-    };
-    write_file().map_err(|cause| ConfigError::Io { path: path.into(), cause })
-}
-
-/// Makes the name of `path` durable, and that of its directory, which may be new too.
-pub fn sync_file_name(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    // This process did not create a directory in one that it cannot open.
-    let mut directories =
-        path.ancestors().skip(1).take(2).map_while(|name| std::fs::File::open(name).ok());
-    directories.try_for_each(|directory| directory.sync_all())
+    Ok(replace_private_file(path, toml::to_string(config)?)?)
 }
 
 /// `client.toml`.

@@ -16,10 +16,10 @@ mod workers;
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use pipevol_files::{create_private_directory, sync_directory};
 use pipevol_protocol::VolumeId;
 
 pub use self::faults::{DiskFaults, FaultInjector, Stall};
@@ -63,7 +63,7 @@ pub struct Disk {
 impl Disk {
     /// Creates `directory` if it is absent. Blocks until no earlier `Disk` can write to it.
     pub fn open(directory: &Path, options: DiskOptions) -> io::Result<Arc<Self>> {
-        create_durable_directory(directory)?;
+        create_private_directory(directory)?;
         let locked_directory = File::open(directory)?;
         if let Err(TryLockError::WouldBlock) = locked_directory.try_lock() {
             tracing::info!(?directory, "waiting for the disk requests of the previous process");
@@ -126,18 +126,6 @@ impl Disk {
     fn get_volume_directory(&self, volume: VolumeId) -> PathBuf {
         self.directory.join(volume.to_string())
     }
-}
-
-pub fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
-}
-
-/// Creates `path` and its missing ancestors for their owner alone, and makes their names durable.
-pub fn create_durable_directory(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-    path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
 }
 
 pub fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -1,10 +1,9 @@
 //! The store of a single manager, in one redb file.
 
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use pipevol_files::{create_private_directory, sync_directory};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use super::{Snapshot, StoreError, Transaction, TransactionOutcome};
@@ -78,11 +77,11 @@ impl EmbeddedStore {
 }
 
 fn open_database(directory: &Path, path: &Path) -> Result<Database, redb::Error> {
-    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    create_private_directory(directory)?;
     let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
     let writer = database.begin_write()?;
     writer.open_table(TABLE)?;
     writer.commit()?;
-    File::open(directory)?.sync_all()?;
+    sync_directory(directory)?;
     Ok(database)
 }

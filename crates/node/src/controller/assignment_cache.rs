@@ -4,10 +4,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use pipevol_api::VolumeAssignment;
+use pipevol_files::replace_private_file;
 use pipevol_protocol::{ClusterId, Membership, VolumeSpec};
 use serde::{Deserialize, Serialize};
-
-use crate::directory::replace_file;
 
 const FILE_NAME: &str = "exports.json";
 
@@ -49,7 +48,7 @@ impl AssignmentCache {
         }
         let bytes = serde_json::to_vec(&contents).expect("assignments have a JSON encoding");
         let path = self.path.clone();
-        let written = tokio::task::spawn_blocking(move || replace_file(&path, &bytes));
+        let written = tokio::task::spawn_blocking(move || replace_private_file(&path, bytes));
         match written.await.map_err(io::Error::other).flatten() {
             Ok(()) => self.contents = contents,
             Err(error) => tracing::error!(path = ?self.path, %error, "cannot cache the exports"),

@@ -15,14 +15,13 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use pipevol_api::{DiskEngineName, ReplicaConfig};
-use pipevol_io::{
-    Disk, DiskEngine, DiskOptions, create_durable_directory, ignore_not_found, sync_directory,
-};
+use pipevol_files::{create_private_directory, replace_private_file, sync_directory};
+use pipevol_io::{Disk, DiskEngine, DiskOptions, ignore_not_found};
 use pipevol_protocol::{Checksum, ClusterId, DiskId};
 use rustix::process::{Resource, getrlimit};
 
 use super::witness::{WitnessDirectory, WitnessRoot};
-use crate::directory::{replace_file, try_lock_file};
+use crate::directory::try_lock_file;
 
 const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
 const IDENTITY_MAGIC: [u8; 8] = *b"PVOLDISK";
@@ -71,7 +70,7 @@ impl DataDirectory {
         witness_root: &WitnessRoot,
     ) -> Result<Self, DataDirectoryError> {
         let path = std::path::absolute(path)?;
-        create_durable_directory(&path)?;
+        create_private_directory(&path)?;
         let lock = try_lock_file(File::open(&path)?)?.ok_or(DataDirectoryError::Locked)?;
         let id = load_or_create_identity(&path, config.cluster.id)?;
         let witnesses = witness_root.open_directory(id)?;
@@ -114,7 +113,7 @@ fn load_or_create_identity(path: &Path, expected: ClusterId) -> Result<DiskId, D
     };
     for (file_path, copy) in file_paths.iter().zip(copies) {
         if copy != Some(identity) {
-            replace_file(file_path, &encode_identity(IDENTITY_VERSION, identity))?;
+            replace_private_file(file_path, encode_identity(IDENTITY_VERSION, identity))?;
         }
     }
     // An earlier process may have been killed before it synced the names.

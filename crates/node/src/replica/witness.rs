@@ -8,10 +8,11 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use pipevol_files::create_private_directory;
 use pipevol_io::{ignore_not_found, is_memory_file_system};
 use pipevol_protocol::{DiskId, Epoch, Position, Sequence, ShardKey, VolumeId};
 use rustix::fs::{FallocateFlags, fallocate};
@@ -35,7 +36,7 @@ impl WitnessRoot {
     }
 
     pub fn open(path: &Path) -> io::Result<Self> {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        create_private_directory(path)?;
         let metadata = fs::symlink_metadata(path)?;
         if !metadata.is_dir() || metadata.uid() != geteuid().as_raw() || metadata.mode() & 0o77 != 0
         {

@@ -9,12 +9,12 @@ use anyhow::{Result, bail, ensure};
 use pipevol_api::{
     Claims, ClientConfig, ClusterConfig, ControllerConfig, EtcdConfig, ManagerConfig, NodeConfig,
     NodeRole, Principal, ReplicaConfig, Secret, Subject, load_config, save_config,
-    write_private_file,
 };
+use pipevol_files::{create_private_directory, replace_private_file};
 use pipevol_protocol::Checksum;
 use toml::{Table, Value};
 
-use super::{LocalCluster, Node, create_private_directory};
+use super::{LocalCluster, Node};
 
 /// A Unix socket's path has at most 107 bytes. This leaves room for a subdirectory for each
 /// controller and for the file name.
@@ -120,7 +120,7 @@ impl LocalCluster {
         let claims = Claims { subject: Subject::Node(identity), tls_names };
         let path = self.get_node_directory(&node.name).join("tls.pem");
         let issued = credentials.authority.issue_credential(&claims, None)?;
-        write_private_file(&path, &issued.format_pem())?;
+        replace_private_file(&path, issued.format_pem())?;
         Ok(path)
     }
 

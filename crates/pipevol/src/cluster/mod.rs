@@ -17,12 +17,12 @@ mod process;
 mod readiness;
 mod temporary;
 
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pipevol_api::{Client, NodeRole, load_config, save_config};
+use pipevol_files::create_private_directory;
 
 use self::definition::Definition;
 pub use self::definition::{ClusterOptions, Node};
@@ -155,11 +155,6 @@ impl LocalCluster {
     fn iter_nodes(&self, role: NodeRole) -> impl Iterator<Item = &Node> {
         self.list_nodes().iter().filter(move |node| node.role == role)
     }
-}
-
-pub fn create_private_directory(path: &Path) -> Result<()> {
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    result.with_context(|| format!("cannot create directory {}", path.display()))
 }
 
 /// Serializes the commands that configure, start and stop one cluster.

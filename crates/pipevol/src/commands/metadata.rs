@@ -1,12 +1,12 @@
 //! `pipevol metadata`.
 
 use std::fs::File;
-use std::io::{BufReader, Write};
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use pipevol_api::{Client, MetadataBackup, load_config};
-use tempfile::NamedTempFile;
+use pipevol_files::create_private_file;
 
 use super::Context;
 use crate::terminal::show_progress;
@@ -45,16 +45,8 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
 
 async fn create_backup(path: PathBuf, client: &Client, context: &Context) -> Result<()> {
     let backup = show_progress("Reading the metadata".into(), client.create_backup()).await?;
-    write_backup(&path, &backup).with_context(|| format!("cannot create {}", path.display()))?;
+    create_private_file(&path, serde_json::to_vec(&backup)?)?;
     context.print_message(&format!("Wrote the metadata to {}", path.display()))
-}
-
-fn write_backup(path: &Path, backup: &MetadataBackup) -> Result<()> {
-    let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-    file.write_all(&serde_json::to_vec(backup)?)?;
-    file.as_file().sync_all()?;
-    file.persist_noclobber(path).map_err(|failure| failure.error)?;
-    Ok(pipevol_api::sync_file_name(path)?)
 }
 
 fn read_backup(path: &Path) -> Result<MetadataBackup> {

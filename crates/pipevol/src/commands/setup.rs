@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context as _, Result, ensure};
 use pipevol::block_on;
-use pipevol::cluster::{CLIENT_CONFIG_FILE_NAME, create_private_directory};
+use pipevol::cluster::CLIENT_CONFIG_FILE_NAME;
 use pipevol_api::*;
+use pipevol_files::{create_private_directory, replace_private_file};
 use pipevol_protocol::ClusterId;
 use serde::Deserialize;
 
@@ -173,11 +174,11 @@ pub fn run_join(arguments: JoinArguments, context: &Context) -> Result<()> {
         (JoinReply::Node { cluster_id, credential }, Some(cluster)) => {
             let path = node.get_config_path();
             ensure!(cluster.id == cluster_id, "{} belongs to another cluster", path.display());
-            write_private_file(&cluster.credential_file, &credential.format_pem())?;
+            replace_private_file(&cluster.credential_file, credential.format_pem())?;
         }
         (JoinReply::Node { cluster_id: id, credential }, None) => {
             let credential_file = node.directory.join(format!("{role}.pem"));
-            write_private_file(&credential_file, &credential.format_pem())?;
+            replace_private_file(&credential_file, credential.format_pem())?;
             let cluster = ClusterConfig {
                 id,
                 managers,
@@ -262,7 +263,7 @@ impl NewNode {
         let ManagerCredentials { admin_token, authority, .. } = &config.credentials;
         let pem = authority.issue_credential(&Subject::Operator.into(), None)?.format_pem();
         save_config(&self.get_config_path(), &config)?;
-        write_private_file(&self.directory.join(OPERATOR_CREDENTIAL_FILE_NAME), &pem)?;
+        replace_private_file(&self.directory.join(OPERATOR_CREDENTIAL_FILE_NAME), &pem)?;
         let client = ClientConfig {
             managers: vec![format!("https://{}", self.config.get_advertised_address())],
             token: admin_token.clone(),

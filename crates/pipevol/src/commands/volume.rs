@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use pipevol::cluster::create_private_directory;
 use pipevol::units::{format_size, parse_duration, parse_size};
 use pipevol_api::{
     AttachRequest, Attachment, Client, CreateVolumeRequest, DEFAULT_REPLICA_COUNT, FailureDomain,
-    Frontend, UpdateVolumeRequest, write_private_file,
+    Frontend, UpdateVolumeRequest,
 };
+use pipevol_files::{create_private_directory, replace_private_file};
 use pipevol_protocol::VolumeState;
 use serde::de::DeserializeOwned;
 
@@ -167,9 +167,12 @@ impl ExportArguments {
             (attachment.tls_credential.take(), &self.tls_dir)
         {
             create_private_directory(directory)?;
-            write_private_file(&directory.join("ca-cert.pem"), &credential.ca_certificate)?;
-            write_private_file(&directory.join("client-cert.pem"), &credential.certificate)?;
-            write_private_file(&directory.join("client-key.pem"), credential.private_key.expose())?;
+            replace_private_file(&directory.join("ca-cert.pem"), &credential.ca_certificate)?;
+            replace_private_file(&directory.join("client-cert.pem"), &credential.certificate)?;
+            replace_private_file(
+                &directory.join("client-key.pem"),
+                credential.private_key.expose(),
+            )?;
         }
         context.print_change(&attachment, &attachment.uri)
     }
