@@ -84,6 +84,8 @@ def parse_options():
         parser.error(f"--nodes and --rack-size must give {MIN_RACK_COUNT} racks of 2 nodes or more")
     if options.volume_data < BLOCK_BYTES:
         parser.error(f"--volume-data must be at least {BLOCK_BYTES} bytes")
+    if (options.control_cores or 0) >= harness.get_core_count():
+        parser.error("--control-cores must leave a core to the other processes")
     if options.etcd and not shutil.which("etcd"):
         parser.error("--etcd needs the etcd program on PATH")
     return options
@@ -106,6 +108,7 @@ def build_parser():
         ("--rate", parse_count, None, "requests/s over all volumes (as many as --volumes)"),
         ("--workers", parse_count, max(2, core_count // 4), "load processes"),
         ("--api-threads", parse_count, 2 * core_count, "concurrent create and attach requests"),
+        ("--control-cores", parse_count, None, "cores that only the managers and etcd use"),
         ("--duration", harness.parse_duration, "30s", "the length of the steady-state phase"),
         ("--replacement-grace", harness.parse_duration, "5s", "replaces the manager's 60 s"),
         ("--timeout", harness.parse_duration, "120s", "the limit on each wait"),

@@ -38,6 +38,9 @@ class EtcdCluster:
                 process.kill()
                 process.wait()
 
+    def list_pids(self):
+        return [process.pid for process in self._processes.values()]
+
     def wait_for_leader(self):
         """Returns the leader's index."""
 

@@ -1,5 +1,7 @@
 """The processes and volumes of the fleet."""
 
+import contextlib
+import os
 import random
 import tempfile
 import time
@@ -34,6 +36,9 @@ class Fleet:
         names = [f"replica-{index + 1}" for index in range(options.nodes)]
         starts = range(0, options.nodes, options.rack_size)
         self.racks = [names[start : start + options.rack_size] for start in starts]
+        cores = sorted(os.sched_getaffinity(0))
+        self._control_cores = cores[: options.control_cores or 0]
+        os.sched_setaffinity(0, cores[len(self._control_cores) :])
 
     def create_cluster(self):
         options = self.options
@@ -54,6 +59,7 @@ class Fleet:
         )
         self.cluster = self._cleanup.enter_context(cluster)
         self.api = cluster.create_api_client()
+        self._pin_control_plane()
 
     def create_volumes(self):
         options = self.options
@@ -70,6 +76,7 @@ class Fleet:
         if self.etcd:
             self.etcd.start_members()
         self.cluster.start_nodes(*names)
+        self._pin_control_plane()
 
     def get_status(self):
         return self.api.send_request("GET", "/v1/status")
@@ -110,13 +117,27 @@ class Fleet:
     def measure_memory(self):
         metrics = {"total_thread_count": 0}
         for role in ("manager", "controller", "replica"):
-            pids = filter(None, map(self.cluster.get_pid, self.cluster.list_node_names(role)))
-            usages = [read_process_usage(pid) for pid in pids]
+            usages = [read_process_usage(pid) for pid in self._list_pids(role)]
             sizes_mib = sorted(usage.anonymous_bytes / MIB for usage in usages)
             metrics[f"{role}_median_anonymous_mib"] = sizes_mib[len(sizes_mib) // 2]
             metrics[f"{role}_max_resident_mib"] = max(item.resident_bytes for item in usages) / MIB
             metrics["total_thread_count"] += sum(usage.thread_count for usage in usages)
         return metrics
+
+    def count_manager_descriptors(self):
+        """Returns the most open files of one manager, nearly all of which are connections."""
+        return max(len(os.listdir(f"/proc/{pid}/fd")) for pid in self._list_pids("manager"))
+
+    def _list_pids(self, role):
+        return list(filter(None, map(self.cluster.get_pid, self.cluster.list_node_names(role))))
+
+    def _pin_control_plane(self):
+        if not self._control_cores:
+            return
+        for pid in self._list_pids("manager") + (self.etcd.list_pids() if self.etcd else []):
+            for thread_id in os.listdir(f"/proc/{pid}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread_id), self._control_cores)
 
     def _create_tenant(self, index, request_rate):
         name = f"volume-{index}"

@@ -13,6 +13,8 @@ from .fleet import MIB
 LIST_REPEAT_COUNT = 3
 # Longer than the managers' lease, their node timeout and the replicas' leases.
 OUTAGE_DURATION_S = 6
+# A volume that was written commits its position within this time.
+WATERMARK_INTERVAL_S = 30
 
 
 @contextlib.contextmanager
@@ -25,6 +27,7 @@ def measure_managers(fleet, metrics):
     usage, elapsed_s = fleet.cluster.get_usage("manager"), time.monotonic() - started_at
     metrics["managers_core_percent"] = 100 * (usage.cpu_s - initial_cpu_s) / elapsed_s
     metrics["managers_resident_mib"] = usage.resident_bytes / MIB
+    metrics["manager_descriptor_count"] = fleet.count_manager_descriptors()
     for key, value in fleet.read_metadata_counters().items():
         metrics[f"{key}_per_s"] = (value - initial_counters[key]) / (time.monotonic() - started_at)
     metrics["eviction_count"] = fleet.count_evictions() - initial_eviction_count
@@ -81,6 +84,24 @@ def kill_control_plane(fleet, metrics):
     if fleet.etcd:
         fleet.etcd.kill_members()
     finish_control_outage(fleet, metrics)
+
+
+def interrupt_etcd(fleet, metrics):
+    """Keeps etcd down until every volume retries a commit, then measures the managers' load."""
+    fleet.etcd.kill_members()
+    try:
+        fleet.load.run_bulk_sequence("write_one")
+        time.sleep(WATERMARK_INTERVAL_S)
+        initial_cpu_s = fleet.cluster.get_usage("manager").cpu_s
+        time.sleep(OUTAGE_DURATION_S)
+        usage = fleet.cluster.get_usage("manager")
+        metrics["managers_core_percent"] = 100 * (usage.cpu_s - initial_cpu_s) / OUTAGE_DURATION_S
+        metrics["managers_resident_mib"] = usage.resident_bytes / MIB
+        metrics["manager_descriptor_count"] = fleet.count_manager_descriptors()
+    finally:
+        restarted_at = time.monotonic()
+        fleet.restart_processes("manager-1")
+    metrics["restart_to_healthy_s"] = fleet.wait_until_healthy() - restarted_at
 
 
 def finish_control_outage(fleet, metrics):
@@ -150,8 +171,9 @@ PHASES = {
     "kill-rack": kill_rack,
     "kill-manager": kill_leading_manager,
     "kill-etcd-member": kill_etcd_leader,
+    "etcd-outage": interrupt_etcd,
     "kill-control-plane": kill_control_plane,
     "cold-start": measure_cold_start,
     "read-back": read_all_blocks,
 }
-ETCD_PHASES = ("kill-manager", "kill-etcd-member")
+ETCD_PHASES = ("kill-manager", "kill-etcd-member", "etcd-outage")

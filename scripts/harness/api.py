@@ -42,7 +42,10 @@ class ApiClient:
     def get_metrics_text(self):
         """Returns the leader's metrics."""
         self.send_request("GET", "/v1/status")
-        return self._send_with_retries("GET", "/metrics")[1].decode()
+        return self.get_text("/metrics")
+
+    def get_text(self, path):
+        return self._send_with_retries("GET", path)[1].decode()
 
     def _send_with_retries(self, method, path, body=None, timeout_s=60):
         headers = {
