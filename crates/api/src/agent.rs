@@ -3,18 +3,20 @@
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pipevol_files::replace_private_file;
 use pipevol_protocol::{ClusterId, CommitRequest};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
+use crate::backoff::{self, Backoff};
 use crate::transport::{RESPONSE_TIMEOUT, Transport};
 use crate::*;
 
@@ -23,8 +25,8 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub const ASSIGNMENTS_POLL_WAIT: Duration = Duration::from_secs(20);
 /// Changes within this interval share a heartbeat.
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
-const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+/// Each concurrent commit takes a connection to the manager.
+const MAX_CONCURRENT_COMMITS: usize = 4;
 const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// While no manager answers, the oldest events beyond this count are dropped.
 const MAX_QUEUED_EVENTS: usize = 4096;
@@ -43,6 +45,10 @@ struct Shared {
     outbox: Mutex<Outbox>,
     outbox_changed: Notify,
     assignments: watch::Sender<Option<Arc<Assignments>>>,
+    is_registered: AtomicBool,
+    commit_permits: Semaphore,
+    /// All volumes share it, so that the retries during an outage do not grow with their count.
+    commit_backoff: Mutex<Backoff>,
 }
 
 #[derive(Default)]
@@ -79,6 +85,9 @@ impl NodeAgent {
     ) -> Result<Self, ApiError> {
         node.validate()?;
         let transport = Transport::new(&cluster.managers, cluster.token.clone(), Some(credential))?;
+        transport.enable_discovery(&cluster.credential_file);
+        let report =
+            NodeReport { certificate_expires_at_ms: credential.get_expiry_time_ms(), ..report };
         let registration = Registration::for_current_process(cluster.id, node, data_dir);
         let (shared, mut tasks) = Shared::start(transport, registration, report);
         let path = cluster.credential_file.clone();
@@ -128,9 +137,25 @@ impl NodeAgent {
         self.shared.outbox_changed.notify_one();
     }
 
-    /// Tries each manager once. `None` means that the commit may or may not take effect.
+    /// Whether a manager acknowledged the latest heartbeat.
+    pub fn is_registered(&self) -> bool {
+        self.shared.is_registered.load(Ordering::Relaxed)
+    }
+
+    /// Tries each manager at most once. `None` means that the commit may or may not take effect.
     pub async fn commit_membership(&self, request: &CommitRequest) -> Option<CommitReply> {
+        let _permit = self.shared.commit_permits.acquire().await;
+        let lock_backoff = || self.shared.commit_backoff.lock().expect("no panic occurs under it");
+        if lock_backoff().is_waiting(Instant::now()) {
+            return None;
+        }
         let result = self.shared.post_json("agent/commit", request, RESPONSE_TIMEOUT).await;
+        // Any other error concerns one volume, and must not delay the others.
+        if let Err(ApiError { code: ErrorCode::Unavailable, .. }) = result {
+            lock_backoff().record_failure(Instant::now());
+        } else {
+            *lock_backoff() = Backoff::default();
+        }
         result.inspect_err(|error| tracing::debug!(%error, "membership commit failed")).ok()
     }
 }
@@ -141,12 +166,17 @@ impl Shared {
         registration: Registration,
         report: NodeReport,
     ) -> (Arc<Self>, JoinSet<()>) {
+        let report =
+            NodeReport { software_version: Some(env!("CARGO_PKG_VERSION").into()), ..report };
         let shared = Arc::new(Self {
             transport,
             registration,
             outbox: Mutex::new(Outbox { report, ..Outbox::default() }),
             outbox_changed: Notify::new(),
             assignments: watch::Sender::new(None),
+            is_registered: AtomicBool::new(false),
+            commit_permits: Semaphore::new(MAX_CONCURRENT_COMMITS),
+            commit_backoff: Mutex::default(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(shared.clone().run_sessions());
@@ -158,14 +188,14 @@ impl Shared {
     }
 
     async fn run_sessions(self: Arc<Self>) {
-        let mut delay = MIN_RECONNECT_DELAY;
+        let mut backoff = Backoff::default();
         let mut logged_code = None;
         loop {
             let registered = self.post_json("agent/register", &self.registration, RESPONSE_TIMEOUT);
             let error = match registered.await {
                 Ok(()) => {
                     tracing::info!("registered with the manager");
-                    (delay, logged_code) = (MIN_RECONNECT_DELAY, None);
+                    logged_code = None;
                     tokio::select! {
                         error = self.send_heartbeats() => error,
                         error = self.poll_assignments() => error,
@@ -173,11 +203,14 @@ impl Shared {
                 }
                 Err(error) => error,
             };
+            // A session that ends before its first heartbeat is one more failure.
+            if self.is_registered.swap(false, Ordering::Relaxed) {
+                backoff = Backoff::default();
+            }
             if logged_code.replace(error.code) != Some(error.code) {
                 tracing::warn!(%error, "not registered with a manager; retrying");
             }
-            sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            delay = MAX_RECONNECT_DELAY.min(delay * 2);
+            sleep_until(backoff.record_failure(Instant::now()).into()).await;
         }
     }
 
@@ -205,6 +238,8 @@ impl Shared {
         let pem = renewal.credential.format_pem();
         credential.replace_certificate(&pem)?;
         tokio::task::spawn_blocking(move || replace_private_file(&path, pem)).await??;
+        // Reported only once it is stored, because a restart loads the stored one.
+        self.lock_outbox().report.certificate_expires_at_ms = credential.get_expiry_time_ms();
         Ok(renewal.get_delay())
     }
 
@@ -213,13 +248,15 @@ impl Shared {
         loop {
             let heartbeat = self.build_heartbeat(acknowledged_report.as_ref());
             let sent = self.post_json::<()>("agent/heartbeat", &heartbeat, RESPONSE_TIMEOUT);
-            match sent.await {
+            let result = sent.await;
+            self.is_registered.store(result.is_ok(), Ordering::Relaxed);
+            match result {
                 Ok(()) => {}
                 // Ending the session would close the poll, which the manager takes for a crash.
                 Err(ApiError { code: ErrorCode::Unavailable, .. }) => {
                     // The manager may have applied the unanswered report.
                     acknowledged_report = None;
-                    sleep(MAX_RECONNECT_DELAY).await;
+                    sleep(backoff::MAX_DELAY).await;
                     continue;
                 }
                 Err(error) => return error,

@@ -1,5 +1,6 @@
 //! The administrator's client.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::VerifyReport;
@@ -31,6 +32,13 @@ impl Client {
         let transport =
             Transport::new(&config.managers, Some(config.token.clone()), credential.as_ref())?;
         Ok(Self { transport, completion_timeout: DEFAULT_COMPLETION_TIMEOUT })
+    }
+
+    /// Also uses the managers that a leader names, and caches them beside `config_path`.
+    #[must_use]
+    pub fn with_discovery(self, config_path: &Path) -> Self {
+        self.transport.enable_discovery(config_path);
+        self
     }
 
     /// Sets how long a call waits before it fails with [`ErrorCode::Pending`]. A request that the

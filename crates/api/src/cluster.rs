@@ -72,6 +72,10 @@ pub struct NodeInfo {
     pub data_dir: PathBuf,
     pub host: String,
     pub rack: Option<String>,
+    /// The pipevol version. Absent until the node has reported to the current leader.
+    pub version: Option<String>,
+    /// Unix time. Also absent for a manager, which issues its own certificate.
+    pub certificate_expires_at_ms: Option<u64>,
     /// The volumes that have their controller or a replica on this node.
     pub volume_count: usize,
     pub disks: Vec<DiskInfo>,
@@ -174,6 +178,25 @@ pub enum EventKind {
     PlacementRefused,
     #[serde(untagged)]
     Volume(VolumeEventKind),
+}
+
+impl EventKind {
+    pub fn iter_all() -> impl Iterator<Item = Self> {
+        let kinds = [
+            Self::Audit,
+            Self::LeaderElected,
+            Self::NodeUp,
+            Self::NodeDown,
+            Self::DiskLost,
+            Self::DiskReturned,
+            Self::DiskError,
+            Self::ControllerMoved,
+            Self::ReplicaPlaced,
+            Self::ReplicaRemoved,
+            Self::PlacementRefused,
+        ];
+        kinds.into_iter().chain(VolumeEventKind::ALL.iter().copied().map(Self::Volume))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

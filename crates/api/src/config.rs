@@ -111,10 +111,16 @@ pub struct ControllerConfig {
     pub data_dir: PathBuf,
     /// Holds the Unix sockets of exports.
     pub socket_dir: PathBuf,
+    /// Lets the sockets' group connect too, such as a QEMU that runs as another user. It is off
+    /// because that group can then read and write every volume that is attached on this node.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub socket_group_access: bool,
     /// The default depends on the core count.
     pub event_loop_count: Option<usize>,
     /// Time between two steps of a volume's background scrub. A step reads about 1 MiB.
     pub scrub_interval_ms: Option<u64>,
+    /// Serves `/health/live` and `/health/registered` over plain HTTP, without authentication.
+    pub health_listen: Option<SocketAddr>,
     pub node: NodeConfig,
     pub cluster: ClusterConfig,
 }
@@ -125,8 +131,10 @@ impl ControllerConfig {
         Self {
             data_dir,
             socket_dir,
+            socket_group_access: false,
             event_loop_count: None,
             scrub_interval_ms: None,
+            health_listen: None,
             node,
             cluster,
         }
@@ -158,6 +166,8 @@ pub struct ReplicaConfig {
     /// Allows `pipevol fault set` on this node.
     #[serde(default)]
     pub fault_injection: bool,
+    /// Serves `/health/live` and `/health/registered` over plain HTTP, without authentication.
+    pub health_listen: Option<SocketAddr>,
     pub node: NodeConfig,
     pub cluster: ClusterConfig,
 }
@@ -195,6 +205,7 @@ impl ReplicaConfig {
             free_space_strategy: None,
             witness_dir: None,
             fault_injection: false,
+            health_listen: None,
             node,
             cluster,
         }

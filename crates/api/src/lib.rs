@@ -2,12 +2,14 @@
 
 mod agent;
 mod authority;
+mod backoff;
 mod client;
 mod cluster;
 mod config;
 mod credentials;
 mod error;
 mod join;
+mod manager_list;
 mod node_protocol;
 mod statistics;
 mod tls;
@@ -22,6 +24,7 @@ pub use config::*;
 pub use credentials::*;
 pub use error::*;
 pub use join::*;
+pub use manager_list::STANDBYS_HEADER;
 pub use node_protocol::*;
 pub use statistics::*;
 pub use tls::{SubjectFilter, TlsCredential, allow_role};

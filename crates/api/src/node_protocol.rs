@@ -60,6 +60,10 @@ pub struct NodeReport {
     /// deletions have ended. On a controller node, sizes, limits and specifications have reached
     /// the volumes, and removed exports are closed.
     pub applied_version: AssignmentsVersion,
+    /// The agent sets this.
+    pub software_version: Option<String>,
+    /// Unix time. The agent sets this if it renews the certificate.
+    pub certificate_expires_at_ms: Option<u64>,
     /// Replica nodes only.
     pub allows_fault_injection: bool,
     /// Replica nodes only.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::Path;
 use std::sync::{Arc, LazyLock, RwLock};
+use std::time::Duration;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, Resumption};
@@ -71,6 +72,18 @@ impl TlsCredential {
     pub fn list_tls_names(&self) -> Vec<String> {
         Claims::from_certificate(&self.get_key().cert[0])
             .map_or(Vec::new(), |claims| claims.tls_names)
+    }
+
+    /// Unix time.
+    pub fn get_expiry_time_ms(&self) -> Option<u64> {
+        // webpki exposes the validity period only in the error for an expired certificate.
+        let (key, end_of_time) = (self.get_key(), UnixTime::since_unix_epoch(Duration::MAX));
+        let certificate = EndEntityCert::try_from(&key.cert[0]).ok()?;
+        let usage = KeyUsage::client_auth();
+        match certificate.verify_for_usage(&[], &[], &[], end_of_time, usage, None, None).err()? {
+            webpki::Error::CertExpired { not_after, .. } => Some(not_after.as_secs() * 1000),
+            _ => None,
+        }
     }
 
     pub fn is_grant_signed(&self, grant: &Grant<'_>, signature: &[u8]) -> bool {

@@ -2,13 +2,15 @@
 
 use std::error::Error;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use pipevol_files::replace_private_file;
 use reqwest::{Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
+use crate::manager_list::{ManagerList, STANDBYS_HEADER};
 use crate::{
     ApiError, ErrorCode, EtcdConfig, NEXT_PAGE_HEADER, NodeRole, Secret, TlsCredential, allow_role,
 };
@@ -24,15 +26,15 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) struct Reply<T> {
     pub body: T,
     pub next_after: Option<String>,
+    standbys: Option<String>,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Transport {
     http: reqwest::Client,
-    managers: Arc<[Url]>,
+    /// Clones share it.
+    managers: Arc<Mutex<ManagerList>>,
     token: Option<Secret>,
-    /// The manager to try first. Clones share it.
-    preferred_index: Arc<AtomicUsize>,
 }
 
 impl Transport {
@@ -67,8 +69,12 @@ impl Transport {
         token: Option<Secret>,
         http: reqwest::Client,
     ) -> Result<Self, ApiError> {
-        let managers = parse_server_urls("managers", managers)?.into();
-        Ok(Self { http, managers, token, preferred_index: Arc::default() })
+        let managers = ManagerList::new(parse_server_urls("managers", managers)?);
+        Ok(Self { http, managers: Arc::new(managers.into()), token })
+    }
+
+    pub fn enable_discovery(&self, sibling_path: &Path) {
+        self.lock_managers().enable_discovery(sibling_path);
     }
 
     /// Tries every manager, in rounds, until one answers or `failover_timeout` has passed.
@@ -82,9 +88,8 @@ impl Transport {
         let started_at = Instant::now();
         loop {
             let mut failures = Vec::new();
-            let first_index = self.preferred_index.load(Ordering::Relaxed);
-            for index in (first_index..self.managers.len()).chain(0..first_index) {
-                let manager = &self.managers[index];
+            let managers = self.lock_managers().list_urls();
+            for manager in managers {
                 let request = self.http.request(method.clone(), format!("{manager}v1/{path}"));
                 let mut request = request.timeout(RESPONSE_TIMEOUT);
                 if let Some(token) = &self.token {
@@ -95,15 +100,18 @@ impl Transport {
                         failures.push(format!("{}: {error}", manager.authority()));
                     }
                     result => {
-                        self.preferred_index.store(index, Ordering::Relaxed);
+                        let standbys = result
+                            .as_ref()
+                            .ok()
+                            .and_then(|reply: &Reply<T>| reply.standbys.clone());
+                        self.record_answer(manager, standbys).await;
                         return result;
                     }
                 }
             }
             if started_at.elapsed() >= failover_timeout {
                 return Err(ErrorCode::Unavailable.with_message(format!(
-                    "no manager is available ({}); check that the managers are running, or start \
-                     a local cluster with `pipevol up`",
+                    "no manager is available ({}); check that the managers are running and reachable",
                     failures.join("; ")
                 )));
             }
@@ -112,7 +120,20 @@ impl Transport {
     }
 
     pub fn get_manager_count(&self) -> usize {
-        self.managers.len()
+        self.lock_managers().list_urls().len()
+    }
+
+    async fn record_answer(&self, leader: Url, standbys: Option<String>) {
+        let update = self.lock_managers().record_answer(leader, standbys.as_deref());
+        let Some((path, text)) = update else { return };
+        let written = tokio::task::spawn_blocking(move || replace_private_file(&path, text));
+        if let Ok(Err(error)) = written.await {
+            tracing::warn!(%error, "cannot cache the list of managers");
+        }
+    }
+
+    fn lock_managers(&self) -> MutexGuard<'_, ManagerList> {
+        self.managers.lock().expect("no panic occurs under this lock")
     }
 }
 
@@ -126,11 +147,13 @@ async fn execute_request<T: DeserializeOwned>(
     };
     let response = request.send().await.map_err(convert_error)?;
     let status = response.status();
-    let next_after = response.headers().get(NEXT_PAGE_HEADER);
-    let next_after = next_after.and_then(|value| value.to_str().ok()).map(String::from);
+    let [next_after, standbys] = [NEXT_PAGE_HEADER, STANDBYS_HEADER]
+        .map(|name| response.headers().get(name)?.to_str().ok().map(String::from));
     let bytes = response.bytes().await.map_err(convert_error)?;
     let result = match status {
-        StatusCode::OK => serde_json::from_slice(&bytes).map(|body| Ok(Reply { body, next_after })),
+        StatusCode::OK => {
+            serde_json::from_slice(&bytes).map(|body| Ok(Reply { body, next_after, standbys }))
+        }
         _ => serde_json::from_slice(&bytes).map(Err),
     };
     result.unwrap_or_else(|error| {
@@ -169,7 +192,7 @@ pub fn parse_server_urls(key: &str, urls: &[String]) -> Result<Vec<Url>, ApiErro
     urls.iter().map(|text| parse_url(key, text)).collect()
 }
 
-fn parse_url(key: &str, text: &str) -> Result<Url, ApiError> {
+pub(crate) fn parse_url(key: &str, text: &str) -> Result<Url, ApiError> {
     let is_allowed = |url: &Url| {
         let is_loopback = url.host_str() == Some("localhost")
             || url.authority().parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());

@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use pipevol_protocol::{DiskId, ReplicaState, ReplicaStatistics, VolumeId, VolumeState};
+use pipevol_protocol::{
+    DiskId, ReplicaLatencies, ReplicaState, ReplicaStatistics, VolumeId, VolumeState,
+};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +151,9 @@ pub struct NodeReplicaStatistics {
     pub state: ReplicaState,
     #[serde(flatten)]
     pub statistics: ReplicaStatistics,
+    /// Over about the last second.
+    #[serde(default)]
+    pub recent_latencies: ReplicaLatencies,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

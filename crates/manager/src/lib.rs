@@ -15,14 +15,19 @@ mod term;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pipevol_api::{ApiError, ManagerConfig};
 use pipevol_protocol::ClusterId;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use self::election::Candidate;
 pub use self::restore::restore_backup;
 use self::server::Server;
 use self::store::{MetadataStore, StoreError};
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ManagerError {
@@ -46,7 +51,7 @@ pub enum ManagerError {
     ConcurrentRestore,
 }
 
-/// Serves the API until `shutdown` completes.
+/// Serves the API until `shutdown` completes, then resigns and answers the open requests.
 pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result<(), ManagerError> {
     config.node.validate().and(config.credentials.validate()).map_err(ManagerError::Config)?;
     let store = Arc::new(MetadataStore::open(&config)?);
@@ -55,16 +60,27 @@ pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result
         server::bind_listener(address).map_err(|cause| ManagerError::Listen { address, cause })?;
     let credential = certificate::issue_own_credential(&config).map_err(ManagerError::Config)?;
     let mut candidate = Candidate::new(config.clone(), store.clone(), credential.clone());
-    let server = Server { config: config.clone(), store, current_term: candidate.subscribe_term() };
+    let open_requests = watch::Sender::new(());
+    let server = Server {
+        config: config.clone(),
+        store,
+        current_term: candidate.subscribe_term(),
+        open_requests: open_requests.clone(),
+    };
+    // On a task of its own, a burst of connections cannot delay the renewal of the lease.
+    let mut server_task = JoinSet::new();
+    server_task.spawn(server.serve_connections(listener, credential.clone()));
     let result = tokio::select! {
         biased;
         Err(error) = candidate.run_elections() => Err(error),
         Err(error) = certificate::run_renewals(&config, &credential) => {
             Err(ManagerError::Config(error))
         }
-        never = server.serve_connections(listener, &credential) => match never {},
+        Some(Err(error)) = server_task.join_next() => std::panic::resume_unwind(error.into_panic()),
         _ = shutdown => Ok(()),
     };
     candidate.resign_leadership().await;
+    let _ = tokio::time::timeout(DRAIN_TIMEOUT, open_requests.closed()).await;
+    server_task.shutdown().await;
     result
 }

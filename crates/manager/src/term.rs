@@ -1,6 +1,7 @@
 //! Drives the rules during one term of leadership: group commit, timers and wake-ups.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -122,6 +123,11 @@ impl Term {
             node_signals.get(&name).inspect(|signal| signal.notify_waiters());
         }
         Ok(result)
+    }
+
+    /// The result may not be stored yet, which is harmless for a hint about where to connect.
+    pub fn list_standby_addresses(&self) -> Result<Vec<SocketAddr>, ApiError> {
+        Ok(self.lock_state()?.rules.list_standby_addresses())
     }
 
     pub fn get_node_signal(&self, name: &str) -> Result<Arc<Notify>, ApiError> {

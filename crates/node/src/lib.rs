@@ -2,7 +2,9 @@
 
 mod controller;
 mod directory;
+mod health;
 mod replica;
 
 pub use controller::{ControllerError, run_controller};
+pub use health::HealthListenError;
 pub use replica::{ReplicaError, run_replica};

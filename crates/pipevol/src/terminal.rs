@@ -156,6 +156,14 @@ pub fn report_progress(spinner: &ProgressBar, message: String) {
     spinner.set_message(message);
 }
 
+/// Adds a bar to `spinner`, or updates it.
+pub fn show_bar(spinner: &ProgressBar, completed_count: usize, total_count: usize) {
+    let style = ProgressStyle::with_template("{spinner} [{bar:24}] {elapsed} {wide_msg}");
+    spinner.set_style(style.expect("the template is valid").progress_chars("=> "));
+    spinner.set_length(total_count as u64);
+    spinner.set_position(completed_count as u64);
+}
+
 /// Shows `message` and the elapsed time while `work` runs.
 pub async fn show_progress<T>(message: String, work: impl Future<Output = T>) -> T {
     let spinner = start_spinner(escape_controls(&message));

@@ -49,6 +49,55 @@ pub struct ReplicaStatistics {
     /// Block data that rebuilds and repairs have copied to the replica.
     pub copied_bytes: u64,
     pub checksum_error_count: u64,
+    /// Since the replica last connected for a takeover or a rebuild.
+    #[serde(default)]
+    pub latencies: ReplicaLatencies,
+}
+
+/// Round trips from the controller. Each link times one write and one sync at a time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ReplicaLatencies {
+    pub write: LatencyHistogram,
+    pub sync: LatencyHistogram,
+}
+
+impl ReplicaLatencies {
+    /// Applies `operator` to each pair of counters.
+    pub fn combine_with(self, other: Self, operator: fn(u64, u64) -> u64) -> Self {
+        let combine = |left: LatencyHistogram, right: LatencyHistogram| LatencyHistogram {
+            total_us: operator(left.total_us, right.total_us),
+            counts: std::array::from_fn(|index| operator(left.counts[index], right.counts[index])),
+        };
+        Self { write: combine(self.write, other.write), sync: combine(self.sync, other.sync) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LatencyHistogram {
+    pub total_us: u64,
+    /// The samples of up to 1 ms, 1 to 10 ms, 10 to 100 ms, and longer.
+    pub counts: [u64; 4],
+}
+
+impl LatencyHistogram {
+    /// They are few because every heartbeat and scrape has two histograms for each replica.
+    pub const BOUNDS_US: [u64; 3] = [1_000, 10_000, 100_000];
+
+    pub fn record_sample(&mut self, latency: std::time::Duration) {
+        let latency_us = latency.as_micros() as u64;
+        self.total_us += latency_us;
+        self.counts[Self::BOUNDS_US.partition_point(|bound_us| *bound_us < latency_us)] += 1;
+    }
+
+    /// Returns 0 without samples.
+    pub fn get_mean_us(&self) -> u64 {
+        self.total_us.checked_div(self.counts.iter().sum()).unwrap_or(0)
+    }
+
+    /// The highest bound that a sample exceeded.
+    pub fn get_exceeded_bound_us(&self) -> Option<u64> {
+        self.counts[1..].iter().rposition(|count| *count > 0).map(|index| Self::BOUNDS_US[index])
+    }
 }
 
 #[derive(
@@ -67,6 +116,22 @@ pub enum VolumeEventKind {
     ReplicaJoined,
     CorruptionRepaired,
     DataLost,
+}
+
+impl VolumeEventKind {
+    pub const ALL: &[Self] = &[
+        Self::TakeoverCompleted,
+        Self::VolumeUnavailable,
+        Self::VolumeSalvaged,
+        Self::OwnershipLost,
+        Self::ReplicaEvicted,
+        Self::ReplicaRetired,
+        Self::RebuildStarted,
+        Self::RebuildFailed,
+        Self::ReplicaJoined,
+        Self::CorruptionRepaired,
+        Self::DataLost,
+    ];
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

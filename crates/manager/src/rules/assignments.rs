@@ -41,7 +41,7 @@ impl Manager {
             volumes: volumes.collect(),
             deletions: self.list_deletions(node),
             faults: node.record.faults,
-            min_serials: self.list_min_serials(),
+            min_serials: self.min_serials.clone(),
         }))
     }
 

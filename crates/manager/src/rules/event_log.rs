@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
-use pipevol_api::{Event, EventKind, EventQuery, MAX_PAGE_LENGTH};
+use pipevol_api::{Event, EventKind, EventQuery, MAX_PAGE_LENGTH, get_variant_name};
 
 use super::write_queue::WriteQueue;
 
@@ -19,9 +19,19 @@ pub(super) struct EventLog {
     /// The request id and message of each audit event. An audit event is stored atomically with
     /// its request's effect, so any later leader recognizes a repeated request.
     executed_requests: BTreeSet<(String, String)>,
+    counts: Vec<(EventKind, u64)>,
 }
 
 impl EventLog {
+    pub fn new() -> Self {
+        Self { counts: EventKind::iter_all().map(|kind| (kind, 0)).collect(), ..Self::default() }
+    }
+
+    /// Counts only the appended events.
+    pub fn get_counts(&self) -> &[(EventKind, u64)] {
+        &self.counts
+    }
+
     pub fn get_next_id(&self) -> u64 {
         self.events.last_key_value().map_or(1, |(id, _)| id + 1)
     }
@@ -48,7 +58,12 @@ impl EventLog {
                 self.executed_requests.remove(&(request_id, oldest.message));
             }
         }
-        tracing::info!(kind = ?event.kind, volume = event.volume, node = event.node, "{}", event.message);
+        let Event { volume, node, actor, message, .. } = &event;
+        tracing::info!(kind = get_variant_name(&event.kind), volume, node, actor, "{message}");
+        match self.counts.iter_mut().find(|(kind, _)| *kind == event.kind) {
+            Some((_, count)) => *count += 1,
+            None => self.counts.push((event.kind, 1)),
+        }
         write_queue.put_record(&event);
         self.insert_event(event);
     }

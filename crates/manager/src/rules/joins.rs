@@ -1,6 +1,5 @@
 //! Decides which nodes get a credential, and which credentials are revoked.
 
-use std::collections::BTreeMap;
 use std::time::Instant;
 
 use pipevol_api::{
@@ -60,10 +59,5 @@ impl Manager {
         self.write_queue.start_group();
         let event = self.build_event(now, EventKind::Audit, None, None, message);
         self.event_log.append_event(Event { actor: Some(actor), ..event }, &mut self.write_queue);
-    }
-
-    pub(super) fn list_min_serials(&self) -> BTreeMap<String, u64> {
-        let revoked = self.nodes.iter().filter(|(_, node)| node.record.min_serial > 0);
-        revoked.map(|(name, node)| (name.clone(), node.record.min_serial)).collect()
     }
 }

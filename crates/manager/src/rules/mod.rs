@@ -7,6 +7,7 @@ mod disks;
 mod event_log;
 mod joins;
 mod node_commands;
+mod observation;
 mod placement;
 mod queries;
 mod rebalance;
@@ -22,6 +23,7 @@ mod volume_commands;
 mod write_queue;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{Event, EventKind, ManagerPolicy};
@@ -90,6 +92,9 @@ pub struct Manager {
     /// has applied this assignments counter and reports that it is not running.
     ending_rebuilds: BTreeMap<(VolumeId, DiskId), u64>,
 
+    /// See [`pipevol_api::Assignments::min_serials`].
+    min_serials: BTreeMap<String, u64>,
+    standby_addresses: BTreeMap<String, SocketAddr>,
     /// The disks that accept new replicas.
     disks_by_load: BTreeSet<(placement::DiskRank, DiskId)>,
     /// The controller nodes that accept new volumes, by volume count.
@@ -119,13 +124,15 @@ impl Manager {
             wall_clock: (now, options.unix_time_ms),
             options,
             write_queue: WriteQueue::default(),
-            event_log: EventLog::default(),
+            event_log: EventLog::new(),
             nodes: BTreeMap::new(),
             disks: BTreeMap::new(),
             volumes: BTreeMap::new(),
             volume_ids: BTreeMap::new(),
             tombstones: BTreeMap::new(),
             rebuilds: BTreeMap::new(),
+            min_serials: BTreeMap::new(),
+            standby_addresses: BTreeMap::new(),
             disks_by_load: BTreeSet::new(),
             controllers_by_load: BTreeSet::new(),
             repair_queue: BTreeSet::new(),
@@ -148,7 +155,9 @@ impl Manager {
                 if !record.is_removed() {
                     self.unreported_nodes.insert(record.name.clone());
                 }
-                self.nodes.insert(record.name.clone(), Node::new(record, now));
+                let name = record.name.clone();
+                self.nodes.insert(name.clone(), Node::new(record, now));
+                self.index_node(&name);
             }
             Record::Disk(record) => {
                 let id = record.id;

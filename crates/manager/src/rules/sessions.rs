@@ -5,20 +5,19 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    ApiError, DiskReport, ErrorCode, EventKind, FaultSettings, Heartbeat, IoRates,
-    MAX_HEARTBEAT_EVENTS, NodeEvent, NodeIdentity, NodeReport, NodeRole, Registration,
-    VolumeReport, validate_name,
+    ApiError, DiskReport, ErrorCode, EventKind, FaultSettings, Heartbeat, MAX_HEARTBEAT_EVENTS,
+    NodeEvent, NodeIdentity, NodeReport, NodeRole, Registration, VolumeReport, validate_name,
 };
 use pipevol_protocol::{VolumeId, define_counter};
 
 use super::Manager;
+use super::observation::Observation;
 use super::records::{NodeMode, NodeRecord};
-use super::state::{Node, Observation};
+use super::state::Node;
 
 const MAX_DISKS_PER_NODE: usize = 64;
 const MAX_PATH_LENGTH: usize = 4096;
 const MAX_EVENT_MESSAGE_LENGTH: usize = 1024;
-const MIN_RATE_INTERVAL: Duration = Duration::from_millis(900);
 
 define_counter! {
     /// Distinguishes the registrations of one node within a term.
@@ -252,6 +251,10 @@ impl Manager {
         let applied = report.applied_version;
         let applied_counter = (applied.term == self.options.term).then_some(applied.counter);
         let node = self.get_node_mut(name);
+        // The version becomes a metric label.
+        node.software_version =
+            report.software_version.filter(|version| validate_name("version", version).is_ok());
+        node.certificate_expires_at_ms = report.certificate_expires_at_ms;
         let session = node.session.as_mut().expect("a heartbeat has a session");
         session.applied_counter = applied_counter;
         session.allows_fault_injection = report.allows_fault_injection;
@@ -282,7 +285,7 @@ impl Manager {
             let previous = volume.observation.take();
             let is_first_report = previous.is_none() && reports.contains_key(&id);
             volume.observation =
-                reports.remove(&id).map(|report| observe_volume(now, previous, report));
+                reports.remove(&id).map(|report| Observation::new(now, previous, report));
             if is_first_report {
                 volume.unavailable_since = now;
             }
@@ -313,23 +316,6 @@ impl Manager {
             }
         }
     }
-}
-
-fn observe_volume(
-    now: Instant,
-    previous: Option<Observation>,
-    report: VolumeReport,
-) -> Observation {
-    let rates = match previous {
-        Some(previous) if now - previous.sampled_at < MIN_RATE_INTERVAL => {
-            return Observation { report, ..previous };
-        }
-        Some(previous) => {
-            report.counters.compute_rates(&previous.sampled_counters, now - previous.sampled_at)
-        }
-        None => IoRates::default(),
-    };
-    Observation { sampled_at: now, sampled_counters: report.counters.clone(), rates, report }
 }
 
 fn validate_heartbeat(heartbeat: &Heartbeat) -> Result<(), ApiError> {

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use pipevol_api::{ApiError, DiskReport, ErrorCode, IoCounters, IoRates, VolumeReport};
+use pipevol_api::{ApiError, DiskReport, ErrorCode, NodeRole, VolumeReport};
 use pipevol_protocol::{DiskId, ReplicaStatus, VolumeId, VolumeState, VolumeStatus};
 
 use super::Manager;
+use super::observation::Observation;
 use super::placement::{DiskRank, DomainHashes};
 use super::queries::ActiveQuery;
 use super::records::{DiskRecord, NodeMode, NodeRecord, VolumeRecord};
@@ -28,6 +29,9 @@ pub(super) struct Node {
     pub queries: BTreeMap<(VolumeId, u64), ActiveQuery>,
     /// The node's key in `controllers_by_load`.
     pub indexed_load: Option<usize>,
+    /// As last reported in this term, also while the node is down.
+    pub software_version: Option<String>,
+    pub certificate_expires_at_ms: Option<u64>,
 }
 
 impl Node {
@@ -43,6 +47,8 @@ impl Node {
             volumes: BTreeSet::new(),
             queries: BTreeMap::new(),
             indexed_load: None,
+            software_version: None,
+            certificate_expires_at_ms: None,
         }
     }
 
@@ -114,14 +120,6 @@ pub(super) struct Volume {
     pub export_failure: Option<String>,
 }
 
-pub(super) struct Observation {
-    pub report: VolumeReport,
-    pub rates: IoRates,
-    /// The end of the interval of `rates`, and the counters at that time.
-    pub sampled_at: Instant,
-    pub sampled_counters: IoCounters,
-}
-
 impl Volume {
     /// The report of the current owner.
     pub fn get_report(&self) -> Option<&VolumeReport> {
@@ -189,6 +187,20 @@ impl Manager {
     pub(super) fn update_node(&mut self, name: &str, update: impl FnOnce(&mut NodeRecord)) {
         update(&mut self.get_node_mut(name).record);
         self.write_queue.put_record(&self.nodes[name].record);
+        self.index_node(name);
+    }
+
+    /// Every node is told these facts often, so they must not take a pass over all nodes.
+    pub(super) fn index_node(&mut self, name: &str) {
+        let record = &self.nodes[name].record;
+        if record.min_serial > 0 {
+            self.min_serials.insert(name.into(), record.min_serial);
+        }
+        if record.is_removed() {
+            self.standby_addresses.remove(name);
+        } else if record.role == NodeRole::Manager && name != self.options.name {
+            self.standby_addresses.insert(name.into(), record.registration.address);
+        }
     }
 
     /// Gives the node's assignments a new version, and returns its counter.

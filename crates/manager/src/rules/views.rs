@@ -1,11 +1,12 @@
 //! Read-only descriptions of volumes, nodes and the cluster.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::Bound;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pipevol_api::{
-    ApiError, ClusterStatus, DiskInfo, Event, EventQuery, MAX_PAGE_LENGTH, NodeInfo,
+    ApiError, ClusterStatus, DiskInfo, Event, EventKind, EventQuery, MAX_PAGE_LENGTH, NodeInfo,
     NodeReplicaStatistics, NodeRole, NodeState, PageQuery, ReplicaInfo, VolumeInfo,
     VolumeStatistics,
 };
@@ -14,9 +15,6 @@ use pipevol_protocol::{DiskId, ReplicaState, View, VolumeState};
 use super::Manager;
 use super::records::NodeMode;
 use super::state::{Disk, Node, Volume};
-
-/// A node sends no report while its counters are constant, so older rates mean an idle volume.
-const MAX_RATE_AGE: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Debug)]
 pub struct Page<T> {
@@ -77,6 +75,16 @@ impl Manager {
 
     pub fn list_events(&self, query: &EventQuery) -> Vec<Event> {
         self.event_log.list_events(query)
+    }
+
+    /// The number of events of each kind in this term.
+    pub fn get_event_counts(&self) -> Vec<(EventKind, u64)> {
+        self.event_log.get_counts().to_vec()
+    }
+
+    /// The other managers of the cluster, running or not.
+    pub fn list_standby_addresses(&self) -> Vec<SocketAddr> {
+        self.standby_addresses.values().copied().collect()
     }
 
     pub fn get_status(&self) -> ClusterStatus {
@@ -206,7 +214,7 @@ impl Manager {
 
     fn build_statistics(&self, now: Instant, volume: &Volume) -> VolumeStatistics {
         let observation = volume.observation.as_ref();
-        let recent = observation.filter(|observation| now - observation.sampled_at < MAX_RATE_AGE);
+        let recent = observation.and_then(|observation| observation.get_recent_activity(now));
         let mut replicas = Vec::from_iter(volume.record.iter_disks().map(|disk| {
             NodeReplicaStatistics {
                 node: self.disks[&disk].record.node.clone(),
@@ -215,6 +223,9 @@ impl Manager {
                 statistics: volume
                     .get_replica_status(disk)
                     .map(|status| status.statistics)
+                    .unwrap_or_default(),
+                recent_latencies: recent
+                    .map(|activity| activity.get_latencies(disk))
                     .unwrap_or_default(),
             }
         }));
@@ -225,7 +236,7 @@ impl Manager {
             counters: observation
                 .map(|observation| observation.report.counters.clone())
                 .unwrap_or_default(),
-            rates: recent.map(|observation| observation.rates).unwrap_or_default(),
+            rates: recent.map(|activity| activity.rates).unwrap_or_default(),
             replicas,
         }
     }
@@ -251,6 +262,8 @@ impl Manager {
             data_dir: registration.data_dir.clone(),
             host: registration.host.clone(),
             rack: registration.rack.clone(),
+            version: node.software_version.clone(),
+            certificate_expires_at_ms: node.certificate_expires_at_ms,
             volume_count,
             disks: disks
                 .filter(|disk| !disk.record.is_lost)

@@ -16,16 +16,17 @@ use hyper_util::service::TowerToHyperService;
 use pipevol_api::{Claims, TlsCredential};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_rustls::TlsAcceptor;
 
 use super::Server;
 
-/// A node keeps two connections, and a controller one more for each concurrent commit.
+/// A node keeps two connections, and a controller up to four more for commits.
 const MAX_CONNECTIONS: usize = 32_768;
 /// After the loss of a rack or of the leader, thousands of nodes and commits connect at once.
 const LISTEN_BACKLOG: u32 = 4096;
-/// Beyond this count, each new connection closes the oldest one that has shown no credential.
+/// A connection that has shown no credential is closed after this many later ones.
 const MAX_UNAUTHENTICATED_CONNECTIONS: usize = LISTEN_BACKLOG as usize;
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// Also limits the idle time between requests.
@@ -65,6 +66,7 @@ struct Acceptor {
     router: Router,
     tls: TlsAcceptor,
     requires_tls: bool,
+    open_requests: watch::Sender<()>,
 }
 
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -79,13 +81,17 @@ impl Server {
     pub async fn serve_connections(
         self,
         listener: TcpListener,
-        credential: &TlsCredential,
+        credential: TlsCredential,
     ) -> Infallible {
         let tls = credential.build_api_server_config().into();
-        let acceptor =
-            Acceptor { requires_tls: self.config.require_tls, tls, router: self.build_router() };
+        let acceptor = Acceptor {
+            requires_tls: self.config.require_tls,
+            open_requests: self.open_requests.clone(),
+            tls,
+            router: self.build_router(),
+        };
         let mut tasks = JoinSet::new();
-        let mut unauthenticated = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
+        let mut newest = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
         loop {
             let (stream, address) = match listener.accept().await {
                 Ok(connection) => connection,
@@ -96,17 +102,17 @@ impl Server {
                 }
             };
             while tasks.try_join_next().is_some() {}
-            unauthenticated.retain(|(is_authenticated, task)| {
-                !is_authenticated.load(Ordering::Relaxed) && !task.is_finished()
-            });
-            if unauthenticated.len() >= MAX_UNAUTHENTICATED_CONNECTIONS {
-                unauthenticated.pop_front().inspect(|(_, task)| task.abort());
+            if newest.len() >= MAX_UNAUTHENTICATED_CONNECTIONS
+                && let Some((is_authenticated, task)) = newest.pop_front()
+                && !is_authenticated.load(Ordering::Relaxed)
+            {
+                task.abort();
             }
             if tasks.len() < MAX_CONNECTIONS {
                 let is_authenticated = Arc::new(AtomicBool::new(false));
                 let served =
                     acceptor.clone().serve_connection(stream, address, is_authenticated.clone());
-                unauthenticated.push_back((is_authenticated, tasks.spawn(served)));
+                newest.push_back((is_authenticated, tasks.spawn(served)));
             }
         }
     }
@@ -124,7 +130,7 @@ impl Acceptor {
             tracing::debug!(%address, %error, "refused an API connection");
         })?;
         let peer = Arc::new(Peer { address, transport, is_authenticated });
-        serve_requests(socket, peer, self.router).await
+        self.serve_requests(socket, peer).await
     }
 
     async fn negotiate_transport(
@@ -143,22 +149,22 @@ impl Acceptor {
         let claims = chain.and_then(|chain| Claims::from_certificate(chain.first()?));
         Ok((Box::new(stream), Transport::Tls(claims)))
     }
-}
 
-async fn serve_requests(
-    stream: Box<dyn Socket>,
-    peer: Arc<Peer>,
-    router: Router,
-) -> io::Result<()> {
-    let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request| {
-        request.extensions_mut().insert(peer.clone());
-        router.call(request)
-    });
-    let mut builder = http1::Builder::new();
-    builder
-        .timer(TokioTimer::new())
-        .header_read_timeout(HEADER_TIMEOUT)
-        .max_buf_size(MAX_HEADER_BYTES);
-    builder.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
+    async fn serve_requests(self, stream: Box<dyn Socket>, peer: Arc<Peer>) -> io::Result<()> {
+        let router = TowerToHyperService::new(self.router);
+        let service = service_fn(move |mut request| {
+            request.extensions_mut().insert(peer.clone());
+            let (response, open_request) = (router.call(request), self.open_requests.subscribe());
+            async move {
+                let _open_request = open_request;
+                response.await
+            }
+        });
+        let mut builder = http1::Builder::new();
+        builder
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(MAX_HEADER_BYTES);
+        builder.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
+    }
 }

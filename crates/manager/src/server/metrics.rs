@@ -5,10 +5,10 @@ use std::fmt;
 use axum::http::header;
 use axum::response::IntoResponse;
 use pipevol_api::{
-    ApiError, ErrorCode, NodeInfo, NodeState, OperationCounters, PageQuery, VolumeInfo,
+    ApiError, ErrorCode, EventKind, NodeInfo, NodeState, OperationCounters, PageQuery, VolumeInfo,
     VolumeStatistics, get_variant_name,
 };
-use pipevol_protocol::ReplicaState;
+use pipevol_protocol::{LatencyHistogram, ReplicaState};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -30,6 +30,7 @@ type Metric<T> = (&'static str, &'static str, MetricType, fn(&T) -> u64);
 struct ClusterMetrics {
     /// Absent on a standby.
     progress: Option<StoreProgress>,
+    event_counts: Vec<(EventKind, u64)>,
     nodes: Vec<NodeInfo>,
     volumes: Vec<VolumeInfo>,
     statistics: Vec<VolumeStatistics>,
@@ -39,6 +40,7 @@ pub async fn get_metrics(operator: Operator) -> Result<impl IntoResponse, ErrorR
     let metrics = match operator.server.get_term() {
         Ok(term) => ClusterMetrics {
             progress: Some(term.get_progress()),
+            event_counts: term.call_rules(|rules, _| Ok(rules.get_event_counts())).await?,
             nodes: list_all(&term, |rules, _, query| rules.list_nodes(query)).await?,
             volumes: list_all(&term, |rules, _, query| rules.list_volumes(query)).await?,
             statistics: list_all(&term, Manager::list_volume_statistics).await?,
@@ -76,6 +78,7 @@ impl Collector for ClusterMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_manager(&mut encoder)?;
         self.encode_nodes(&mut encoder)?;
+        self.encode_disks(&mut encoder)?;
         self.encode_volumes(&mut encoder)?;
         self.encode_replicas(&mut encoder)?;
         self.encode_requests(&mut encoder)
@@ -97,6 +100,16 @@ mod tables {
             |store| store.transaction_count),
         ("metadata_written_bytes", "Keys and values written in this term", Counter,
             |store| store.written_bytes),
+    ];
+    pub const EVENTS: &[Metric<u64>] = &[
+        ("events", "Events in this term", Counter, |count| *count),
+    ];
+    pub const NODE_STATE: &[Metric<NodeInfo>] = &[
+        ("node_state", "1, with the state, failure domains and version as labels", Gauge, |_| 1),
+    ];
+    pub const CERTIFICATE: &[Metric<u64>] = &[
+        ("node_certificate_expiry_timestamp_seconds", "When the node's certificate expires", Gauge,
+            |expires_at_ms| expires_at_ms / 1000),
     ];
     pub const NODE: &[Metric<NodeInfo>] = &[
         ("node_up", "Whether the node sends heartbeats", Gauge,
@@ -153,6 +166,9 @@ mod tables {
 impl ClusterMetrics {
     fn encode_manager(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         encode_table(encoder, tables::LEADERSHIP, [(vec![], &self.progress.is_some())])?;
+        let counts = self.event_counts.iter();
+        let counts = counts.map(|(kind, count)| (vec![("kind", get_variant_name(kind))], count));
+        encode_table(encoder, tables::EVENTS, counts)?;
         encode_table(
             encoder,
             tables::STORE,
@@ -165,11 +181,27 @@ impl ClusterMetrics {
             .nodes
             .iter()
             .map(|node| (vec![("node", node.name.clone()), ("role", node.role.to_string())], node));
-        encode_table(encoder, tables::NODE, nodes)?;
+        encode_table(encoder, tables::NODE, nodes.clone())?;
+        let certificates = nodes
+            .clone()
+            .filter_map(|(labels, node)| Some((labels, node.certificate_expires_at_ms.as_ref()?)));
+        encode_table(encoder, tables::CERTIFICATE, certificates)?;
+        let states = nodes.map(|(mut labels, node)| {
+            labels.push(("state", get_variant_name(&node.state)));
+            labels.push(("host", node.host.clone()));
+            labels.push(("rack", node.rack.clone().unwrap_or_default()));
+            labels.push(("version", node.version.clone().unwrap_or_default()));
+            (labels, node)
+        });
+        encode_table(encoder, tables::NODE_STATE, states)
+    }
+
+    fn encode_disks(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let disks =
             self.nodes.iter().filter(|node| node.state != NodeState::Down).flat_map(|node| {
                 node.disks.iter().map(|disk| {
-                    (vec![("node", node.name.clone()), ("disk", disk.id.to_string())], disk)
+                    let (id, path) = (disk.id.to_string(), disk.path.display().to_string());
+                    (vec![("node", node.name.clone()), ("disk", id), ("path", path)], disk)
                 })
             });
         encode_table(encoder, tables::DISK, disks)
@@ -197,7 +229,16 @@ impl ClusterMetrics {
                 .iter()
                 .map(|replica| (build_labels(&volume.name, &replica.node, replica.disk), replica))
         });
-        encode_table(encoder, tables::REPLICA, replicas)?;
+        encode_table(encoder, tables::REPLICA, replicas.clone())?;
+        let histograms = replicas.flat_map(|(labels, replica)| {
+            let latencies = replica.statistics.latencies;
+            [("write", latencies.write), ("sync", latencies.sync)].map(|(operation, histogram)| {
+                let labels = [&labels[..], &[("operation", operation.into())]].concat();
+                (labels, histogram.total_us, histogram.counts.to_vec())
+            })
+        });
+        let (name, help) = ("replica_request_duration_seconds", "Sampled round trips to a replica");
+        encode_histograms(encoder, (name, help), &LatencyHistogram::BOUNDS_US, histograms)?;
         let rebuilds = self.volumes.iter().flat_map(|volume| {
             let replicas =
                 volume.replicas.iter().filter(|replica| replica.rebuild_percent.is_some());
@@ -228,19 +269,33 @@ impl ClusterMetrics {
             });
         encode_table(encoder, tables::OPERATION, operations.clone())?;
         let (name, help) = ("volume_request_duration_seconds", "Latency of client requests");
-        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
-        for (labels, counters) in operations {
-            let sum = counters.total_latency_us as f64 / 1e6;
-            let buckets = merge_latency_buckets(&counters.latency_buckets);
-            family.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
-                sum,
-                counters.request_count,
-                &buckets,
-                None,
-            )?;
-        }
-        Ok(())
+        let histograms = operations.map(|(labels, counters)| {
+            (labels, counters.total_latency_us, merge_latency_buckets(&counters.latency_buckets))
+        });
+        let bounds_us = LATENCY_BOUND_EXPONENTS.map(|exponent| 1 << exponent);
+        encode_histograms(encoder, (name, help), &bounds_us, histograms)
     }
+}
+
+/// Each histogram has its total in microseconds, and one more count than `bounds_us` has bounds.
+/// An empty histogram has no series.
+fn encode_histograms(
+    encoder: &mut DescriptorEncoder,
+    (name, help): (&str, &str),
+    bounds_us: &[u64],
+    histograms: impl Iterator<Item = (Labels, u64, Vec<u64>)>,
+) -> fmt::Result {
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    let bounds = bounds_us.iter().map(|bound_us| *bound_us as f64 / 1e6).chain([f64::INFINITY]);
+    for (labels, total_us, counts) in histograms {
+        let (sum, count) = (total_us as f64 / 1e6, counts.iter().sum());
+        if count > 0 {
+            let buckets = Vec::from_iter(bounds.clone().zip(counts));
+            let mut series = family.encode_family(&labels)?;
+            series.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+        }
+    }
+    Ok(())
 }
 
 fn encode_table<'a, T: 'a>(
@@ -264,12 +319,11 @@ fn encode_table<'a, T: 'a>(
     Ok(())
 }
 
-/// The upper bound in seconds and the count of each exported bucket. `f64::MAX` encodes as +Inf.
-fn merge_latency_buckets(counts: &[u64]) -> Vec<(f64, u64)> {
-    let bounds = LATENCY_BOUND_EXPONENTS.iter().map(|exponent| f64::from(1 << exponent) / 1e6);
-    let mut buckets = Vec::from_iter(bounds.chain([f64::MAX]).map(|bound| (bound, 0)));
+/// The count of each exported bucket.
+fn merge_latency_buckets(counts: &[u64]) -> Vec<u64> {
+    let mut buckets = vec![0; LATENCY_BOUND_EXPONENTS.len() + 1];
     for (index, count) in counts.iter().enumerate() {
-        buckets[LATENCY_BOUND_EXPONENTS.partition_point(|exponent| *exponent < index)].1 += count;
+        buckets[LATENCY_BOUND_EXPONENTS.partition_point(|exponent| *exponent < index)] += count;
     }
     buckets
 }

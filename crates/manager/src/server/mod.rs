@@ -11,10 +11,12 @@ mod request;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::{Method, Uri};
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::map_response_with_state;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use pipevol_api::{ApiError, ErrorCode, ManagerConfig};
+use pipevol_api::{ApiError, ErrorCode, ManagerConfig, STANDBYS_HEADER};
 use tokio::sync::watch;
 
 pub use self::connections::bind_listener;
@@ -27,18 +29,22 @@ pub struct Server {
     pub config: ManagerConfig,
     pub store: Arc<MetadataStore>,
     pub current_term: watch::Receiver<Option<Arc<Term>>>,
+    /// Each request holds a receiver until it has a response.
+    pub open_requests: watch::Sender<()>,
 }
 
 impl Server {
     fn build_router(self) -> Router {
+        let server = Arc::new(self);
         admin_routes::build_router()
             .merge(agent_routes::build_router())
+            .layer(map_response_with_state(server.clone(), add_standbys_header))
             .route("/metrics", get(metrics::get_metrics))
             .route("/health/live", get(async || Json("live")))
             .route("/health/leader", get(check_leadership))
             .fallback(reject_unknown_route)
             .method_not_allowed_fallback(reject_unknown_route)
-            .with_state(Arc::new(self))
+            .with_state(server)
     }
 
     fn get_term(&self) -> Result<Arc<Term>, ApiError> {
@@ -48,6 +54,15 @@ impl Server {
                 .with_message("this manager is a standby, or cannot reach the metadata store")
         })
     }
+}
+
+/// Lets nodes and clients discover the managers that their configs lack.
+async fn add_standbys_header(State(server): State<Arc<Server>>, response: Response) -> Response {
+    let term = server.get_term().ok().filter(|_| response.status() == StatusCode::OK);
+    let header = term.and_then(|term| term.list_standby_addresses().ok()).map(|addresses| {
+        [(STANDBYS_HEADER, Vec::from_iter(addresses.iter().map(ToString::to_string)).join(","))]
+    });
+    (header, response).into_response()
 }
 
 async fn check_leadership(State(server): State<Arc<Server>>) -> Reply<&'static str> {

@@ -18,7 +18,7 @@ use rustls::ServerConfig;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Sleep, sleep, timeout};
 
-use super::listener::{ClientSocket, Listener};
+use super::listener::{ClientSocket, Listener, SocketDirectory};
 use super::nbd_negotiation::negotiate_stream;
 use super::vhost_server::VhostServer;
 
@@ -40,7 +40,7 @@ pub enum ClientTransport {
 }
 
 pub struct ExportSet {
-    socket_dir: PathBuf,
+    socket_dir: SocketDirectory,
     credential: TlsCredential,
     volume: VolumeId,
     volume_size_bytes: u64,
@@ -48,7 +48,7 @@ pub struct ExportSet {
 }
 
 impl ExportSet {
-    pub fn new(socket_dir: PathBuf, credential: TlsCredential, volume: VolumeId) -> Self {
+    pub fn new(socket_dir: SocketDirectory, credential: TlsCredential, volume: VolumeId) -> Self {
         Self { socket_dir, credential, volume, volume_size_bytes: 0, exports: Vec::new() }
     }
 
@@ -72,7 +72,7 @@ impl ExportSet {
     /// A socket path has at most 107 bytes, which ids fit better than names.
     fn build_socket_path(&self, spec: &ExportSpec) -> PathBuf {
         let extension = if spec.frontend == Frontend::Nbd { "nbd" } else { "blk" };
-        self.socket_dir.join(match spec.view {
+        self.socket_dir.path.join(match spec.view {
             View::Head => format!("{}.{extension}", self.volume),
             View::Snapshot(snapshot) => format!("{}-{snapshot}.{extension}", self.volume),
         })
@@ -96,6 +96,7 @@ impl ExportSet {
 struct Export {
     spec: ExportSpec,
     socket_path: PathBuf,
+    socket_mode: u32,
     listener: Result<Listener, ListenerFailure>,
     permits: Arc<Semaphore>,
     credential: TlsCredential,
@@ -120,7 +121,8 @@ impl From<String> for ListenerFailure {
 impl Export {
     fn open(spec: ExportSpec, set: &ExportSet) -> Self {
         let (socket_path, credential) = (set.build_socket_path(&spec), set.credential.clone());
-        let listener = bind_listener(&spec, &socket_path, &credential);
+        let socket_mode = set.socket_dir.socket_mode;
+        let listener = bind_listener(&spec, &socket_path, socket_mode, &credential);
         let client = Subject::ExportClient { volume: set.volume, export_id: spec.id };
         let is_client = move |subject: &Subject| *subject == client;
         let tls = spec.requires_tls.then(|| credential.build_server_config(is_client));
@@ -131,6 +133,7 @@ impl Export {
         let export = Self {
             spec,
             socket_path,
+            socket_mode,
             listener,
             permits,
             credential,
@@ -180,7 +183,7 @@ impl Export {
                 },
                 Err(failure) => {
                     std::task::ready!(failure.retry_timer.as_mut().poll(context));
-                    bind_listener(&self.spec, &self.socket_path, &self.credential)
+                    bind_listener(&self.spec, &self.socket_path, self.socket_mode, &self.credential)
                 }
             };
             return Poll::Ready(None);
@@ -231,11 +234,12 @@ fn acquire_permit(permits: Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
 fn bind_listener(
     spec: &ExportSpec,
     socket_path: &Path,
+    socket_mode: u32,
     credential: &TlsCredential,
 ) -> Result<Listener, ListenerFailure> {
     Ok(match (spec.frontend, spec.listen) {
         (Frontend::Nbd, None) | (Frontend::VhostUserBlk, _) => {
-            Listener::bind_unix(socket_path.into()).map_err(|error| {
+            Listener::bind_unix(socket_path.into(), socket_mode).map_err(|error| {
                 format!("cannot listen on {socket_path:?} in the controller's socket_dir: {error}")
             })
         }

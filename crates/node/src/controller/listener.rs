@@ -5,7 +5,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::task::{Context, Poll};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
@@ -15,6 +15,25 @@ const LISTEN_BACKLOG: u32 = 128;
 /// The bytes to escape in the path and in a query value of a URI.
 const ESCAPED_BYTES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'/').remove(b'@');
+
+#[derive(Clone)]
+pub struct SocketDirectory {
+    /// Absolute.
+    pub path: PathBuf,
+    pub socket_mode: u32,
+}
+
+impl SocketDirectory {
+    pub fn open(path: &Path, allows_group: bool) -> io::Result<Self> {
+        const GROUP_SEARCH: u32 = 0o010;
+        let mode = fs::metadata(path)?.permissions().mode();
+        if allows_group && mode & GROUP_SEARCH == 0 {
+            fs::set_permissions(path, Permissions::from_mode(mode | GROUP_SEARCH))?;
+        }
+        let socket_mode = if allows_group { 0o660 } else { 0o600 };
+        Ok(Self { path: std::path::absolute(path)?, socket_mode })
+    }
+}
 
 pub enum Listener {
     Unix(UnixListener, PathBuf),
@@ -28,14 +47,14 @@ pub enum ClientSocket {
 }
 
 impl Listener {
-    /// Replaces the file at `path` with a socket that only its owner can connect to.
-    pub fn bind_unix(path: PathBuf) -> io::Result<Self> {
+    /// Replaces the file at `path` with a socket that has the permissions `mode`.
+    pub fn bind_unix(path: PathBuf, mode: u32) -> io::Result<Self> {
         let socket = UnixSocket::new_stream()?;
         // If the file exists and cannot be removed, `bind` fails.
         let _ = fs::remove_file(&path);
         socket.bind(&path)?;
         // Nobody can connect before `listen`.
-        fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+        fs::set_permissions(&path, Permissions::from_mode(mode))?;
         Ok(Self::Unix(socket.listen(LISTEN_BACKLOG)?, path))
     }
 
@@ -111,7 +130,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("a b&c=%é#.nbd");
         fs::write(&path, "stale").unwrap();
-        let listener = Listener::bind_unix(path.clone()).unwrap();
+        let listener = Listener::bind_unix(path.clone(), 0o600).unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         let uri = listener.format_nbd_uri("db@monday");
         assert!(uri.starts_with("nbd+unix:///db@monday?socket=/"), "{uri}");
@@ -123,7 +142,7 @@ mod tests {
     #[tokio::test]
     async fn overlong_socket_path_is_refused() {
         let directory = tempfile::tempdir().unwrap();
-        assert!(Listener::bind_unix(directory.path().join("x".repeat(108))).is_err());
+        assert!(Listener::bind_unix(directory.path().join("x".repeat(108)), 0o600).is_err());
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
     }
 }

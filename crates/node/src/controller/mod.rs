@@ -31,8 +31,10 @@ use pipevol_replication::ShardLimits;
 use tokio::net::TcpListener;
 
 use self::assignment_cache::AssignmentCache;
+use self::listener::SocketDirectory;
 use self::supervisor::Supervisor;
 use crate::directory::lock_directory;
+use crate::health::{HealthListenError, start_health_server};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -44,6 +46,8 @@ pub enum ControllerError {
     Directory { path: PathBuf, cause: io::Error },
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    HealthListen(#[from] HealthListenError),
 }
 
 /// What the volumes of one process share.
@@ -53,8 +57,7 @@ struct NodeContext {
     credential: TlsCredential,
     connector: LinkConnector,
     shard_limits: ShardLimits,
-    /// Absolute.
-    socket_dir: PathBuf,
+    socket_dir: SocketDirectory,
 }
 
 /// Runs until `shutdown` completes and every volume has drained and stopped.
@@ -67,7 +70,7 @@ pub async fn run_controller(
         .map_err(|cause| ControllerError::Directory { path: data_dir.clone(), cause })?;
     // This lock proves that an existing socket file is stale.
     let (_socket_lock, socket_dir) = lock_directory(socket_dir, "sockets.lock")
-        .and_then(|lock| Ok((lock, std::path::absolute(socket_dir)?)))
+        .and_then(|lock| Ok((lock, SocketDirectory::open(socket_dir, config.socket_group_access)?)))
         .map_err(|cause| ControllerError::Directory { path: socket_dir.clone(), cause })?;
 
     let mut shard_limits = ShardLimits::default();
@@ -83,6 +86,7 @@ pub async fn run_controller(
         shard_limits,
         socket_dir,
     };
+    let _health_server = start_health_server(config.health_listen, &context.agent).await?;
     let mut supervisor = Supervisor::start(context, AssignmentCache::load(data_dir, cluster.id));
     let result = tokio::select! {
         () = shutdown => Ok(()),

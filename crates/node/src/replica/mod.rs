@@ -27,6 +27,7 @@ use self::data_directory::{DataDirectory, DataDirectoryError};
 use self::disk_monitor::DiskMonitor;
 use self::host::ReplicaHost;
 use self::witness::WitnessRoot;
+use crate::health::{HealthListenError, start_health_server};
 
 const DELETION_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -43,6 +44,8 @@ pub enum ReplicaError {
     WitnessDirectory { path: PathBuf, cause: io::Error },
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    HealthListen(#[from] HealthListenError),
     #[error("a disk did not finish its requests within {SHUTDOWN_TIMEOUT:?} of the shutdown")]
     ShutdownTimeout,
 }
@@ -63,6 +66,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
     };
     let agent =
         NodeAgent::start(&config.node, &config.cluster, &credential, &config.data_dirs[0], report)?;
+    let _health_server = start_health_server(config.health_listen, &agent).await?;
     tracing::info!(%address, "replica node is listening");
 
     let space_measured = Arc::new(Notify::new());

@@ -17,7 +17,9 @@ use serde::Serialize;
 use super::Context;
 use super::fault::{FaultArguments, build_faults};
 use super::temporary_volume::{TemporaryVolume, TemporaryVolumeArguments};
-use crate::terminal::{Confirmation, Table, format_optional, report_progress, start_spinner};
+use crate::terminal::{
+    Confirmation, Table, format_optional, report_progress, show_bar, start_spinner,
+};
 
 /// Measure an export or a temporary local cluster, and check every answer
 #[derive(clap::Args)]
@@ -231,6 +233,7 @@ impl Observer for TerminalObserver<'_> {
             };
             let rate = progress.iops.map(|iops| format!(", {} IOPS", HumanCount(iops as u64)));
             let (percent, rate) = (progress.fraction * 100.0, rate.unwrap_or_default());
+            show_bar(&self.spinner, percent as usize, 100);
             report_progress(&self.spinner, format!("{phase}: {percent:.0}%{rate}"));
         }
         Ok(())

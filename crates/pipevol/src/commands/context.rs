@@ -2,12 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use pipevol::cluster::{CLIENT_CONFIG_FILE_NAME, LocalCluster};
-use pipevol_api::{Client, load_config};
+use pipevol_api::{ApiError, Client, ErrorCode, load_config};
 use serde::Serialize;
 
-use crate::terminal::print_json;
+use crate::terminal::{print_json, quote_argument};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -33,7 +33,19 @@ impl Context {
              --config FILE or PIPEVOL_CONFIG",
             path.display()
         );
-        pipevol::block_on(run_command(arguments, &Client::new(&load_config(&path)?)?, self))
+        let client = Client::new(&load_config(&path)?)?;
+        let local_directory = find_local_cluster(&path);
+        // `up` keeps the config of a local cluster complete.
+        let client = if local_directory.is_some() { client } else { client.with_discovery(&path) };
+        pipevol::block_on(run_command(arguments, &client, self)).map_err(|error| {
+            match (error.downcast_ref(), local_directory) {
+                (Some(ApiError { code: ErrorCode::Unavailable, .. }), Some(directory)) => anyhow!(
+                    "{error:#}, or start them with `pipevol up --detach --data-dir {}`",
+                    quote_argument(directory.display())
+                ),
+                _ => error,
+            }
+        })
     }
 
     pub fn get_client_config_path(&self) -> Result<PathBuf> {
@@ -45,10 +57,9 @@ impl Context {
 
     /// Without `--data-dir`, `up` and `down` act on the local cluster that other commands use.
     pub fn select_data_dir(&self, data_dir: Option<&Path>) -> Result<PathBuf> {
-        let config_path = self.config.as_ref().map(std::path::absolute).transpose()?;
-        let config_directory = config_path.as_deref().and_then(Path::parent);
-        let selected = data_dir.or(config_directory.filter(|path| LocalCluster::exists(path)));
-        selected.map_or_else(get_default_data_dir, |path| Ok(path.into()))
+        let selected =
+            data_dir.map(PathBuf::from).or_else(|| find_local_cluster(self.config.as_ref()?));
+        selected.map_or_else(get_default_data_dir, Ok)
     }
 
     /// Prints `value` as JSON or with `print_text`.
@@ -73,6 +84,12 @@ impl Context {
     pub fn print_message(&self, message: &str) -> Result<()> {
         self.print_change(&serde_json::json!({ "message": message }), message)
     }
+}
+
+/// The directory of the local cluster that the client config at `config_path` belongs to.
+fn find_local_cluster(config_path: &Path) -> Option<PathBuf> {
+    let path = std::path::absolute(config_path).ok()?;
+    path.parent().filter(|directory| LocalCluster::exists(directory)).map(PathBuf::from)
 }
 
 fn get_default_data_dir() -> Result<PathBuf> {

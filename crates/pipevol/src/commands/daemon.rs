@@ -17,15 +17,44 @@ pub struct Arguments {
     /// Least severe level to log: error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", env = "PIPEVOL_LOG_LEVEL", default_value = "info")]
     log_level: tracing::Level,
+    /// Format of the log on stderr
+    #[arg(long, value_name = "FORMAT", env = "PIPEVOL_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
     /// Stop when stdin is closed, so that a temporary cluster ends with its creator
     #[arg(long, hide = true)]
     stop_on_stdin_close: bool,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object on each line
+    Json,
+}
+
 pub fn run(role: NodeRole, arguments: Arguments) -> Result<()> {
     // Reporting a failed log write would panic when the disk that holds the log is full.
     let subscriber = tracing_subscriber::fmt().log_internal_errors(false);
-    subscriber.with_writer(io::stderr).with_max_level(arguments.log_level).init();
+    let subscriber = subscriber.with_writer(io::stderr).with_max_level(arguments.log_level);
+    match arguments.log_format {
+        LogFormat::Text => {
+            subscriber.init();
+            run_daemon(role, &arguments)
+        }
+        LogFormat::Json => {
+            subscriber.json().flatten_event(true).with_span_list(false).init();
+            // The default hook and `main` would each print a line that is not JSON.
+            std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
+            run_daemon(role, &arguments).inspect_err(|error| {
+                tracing::error!("{error:#}");
+                std::process::exit(1);
+            })
+        }
+    }
+}
+
+fn run_daemon(role: NodeRole, arguments: &Arguments) -> Result<()> {
+    tracing::info!(%role, version = env!("CARGO_PKG_VERSION"), "starting");
     let stop_signal = listen_for_stop_signal()?;
     let shutdown = async {
         stop_signal.await;

@@ -11,9 +11,11 @@ use crate::terminal::show_progress;
 
 /// Inject disk faults into a replica node that was started with fault injection
 #[derive(clap::Subcommand)]
+#[command(after_help = "Example:\n  pipevol fault set replica-1 --latency 5ms")]
 pub enum Command {
     Set(SetArguments),
     /// Remove all faults of a node
+    #[command(after_help = "Example:\n  pipevol fault clear replica-1")]
     Clear {
         node: String,
     },

@@ -62,6 +62,7 @@ pub struct UpArguments {
 
 /// Stop the cluster on this machine and keep its data
 #[derive(clap::Args)]
+#[command(after_help = "Example:\n  pipevol down --data-dir ./cluster")]
 pub struct DownArguments {
     /// Directory that `pipevol up` used [default: ~/.pipevol]
     #[arg(long, value_name = "DIR")]

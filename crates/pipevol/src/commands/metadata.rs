@@ -19,8 +19,12 @@ Examples:
   pipevol metadata restore metadata.json --manager-config manager.toml")]
 pub enum Command {
     /// Write a consistent copy of the metadata to a new file
+    #[command(after_help = "Example:\n  pipevol metadata backup metadata.json")]
     Backup { file: PathBuf },
     /// Load a backup into a metadata store that holds no volume, while the managers are stopped
+    #[command(after_help = "\
+Example:
+  pipevol metadata restore metadata.json --manager-config /var/lib/pipevol/manager.toml")]
     Restore {
         file: PathBuf,
         /// The manager config that names the store, embedded or etcd

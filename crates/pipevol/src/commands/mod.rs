@@ -49,6 +49,7 @@ enum Command {
     #[command(subcommand)]
     Cluster(setup::Command),
     /// Summarize the cluster and list what needs attention
+    #[command(after_help = "Example:\n  pipevol status")]
     Status,
     Events(events::Arguments),
     Top(top::Arguments),
@@ -63,10 +64,19 @@ enum Command {
     #[command(subcommand)]
     Metadata(metadata::Command),
     /// Run a manager daemon, which serves the API and places and repairs volumes
+    #[command(after_help = "\
+Example:
+  pipevol manager --config /var/lib/pipevol/manager.toml --log-format json")]
     Manager(daemon::Arguments),
     /// Run a controller daemon, which exports volumes and replicates their requests
+    #[command(after_help = "\
+Example:
+  pipevol controller --config /var/lib/pipevol/controller.toml --log-format json")]
     Controller(daemon::Arguments),
     /// Run a replica daemon, which stores the replicas on a server's disks
+    #[command(after_help = "\
+Example:
+  pipevol replica --config /var/lib/pipevol/replica.toml --log-format json")]
     Replica(daemon::Arguments),
     Bench(Box<bench::Arguments>),
     Soak(soak::Arguments),
@@ -105,4 +115,26 @@ fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     clap_complete::generate(shell, &mut Arguments::command(), "pipevol", &mut script);
     print!("{}", String::from_utf8(script)?);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_command_has_examples_that_parse() {
+        let mut commands = vec![Arguments::command()];
+        while let Some(command) = commands.pop() {
+            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            assert!(help.contains("Example"), "`{command}` has no example");
+            for line in help.lines().filter(|line| line.starts_with("  pipevol ")) {
+                // Two spaces start an explanation, and quotes enclose a command substitution.
+                let example = line.trim().split("  ").next().unwrap();
+                let example = Vec::from_iter(example.split('"').step_by(2)).join("VALUE");
+                let error = Arguments::try_parse_from(example.split(' ')).err();
+                assert!(error.is_none(), "{line}: {error:?}");
+            }
+            commands.extend(command.get_subcommands().cloned());
+        }
+    }
 }

@@ -8,7 +8,8 @@ use pipevol_api::{Client, DiskInfo, NodeInfo, get_variant_name};
 
 use super::Context;
 use crate::terminal::{
-    Confirmation, Table, format_count, format_optional, report_progress, start_spinner,
+    Confirmation, Table, format_count, format_optional, format_time, report_progress, show_bar,
+    start_spinner,
 };
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -21,6 +22,10 @@ Example, to retire a server:
   pipevol node remove replica-4")]
 pub enum Command {
     /// Write the config and the credential of a new node on this host
+    #[command(after_help = "\
+Examples:
+  pipevol node join https://host-1:7400 --token TOKEN --role controller --host host-2
+  pipevol node join https://host-1:7400 --token TOKEN --role replica --host host-2 --disks /a,/b")]
     Join(Box<super::setup::JoinArguments>),
     #[command(flatten)]
     Admin(AdminCommand),
@@ -29,14 +34,19 @@ pub enum Command {
 #[derive(clap::Subcommand)]
 pub enum AdminCommand {
     /// List the nodes
+    #[command(after_help = "Example:\n  pipevol node list --json")]
     List,
     /// Show a node and its disks
+    #[command(after_help = "Example:\n  pipevol node show replica-1")]
     Show { node: String },
     /// Place nothing new on a node
+    #[command(after_help = "Example:\n  pipevol node cordon replica-4")]
     Cordon { node: String },
     /// Allow placement on a node again, and end its drain
+    #[command(after_help = "Example:\n  pipevol node uncordon replica-4")]
     Uncordon { node: String },
     /// Move everything off a node; each new replica is healthy before the old one is dropped
+    #[command(after_help = "Example:\n  pipevol node drain replica-4")]
     Drain {
         node: String,
         /// Return once the drain has started
@@ -44,12 +54,20 @@ pub enum AdminCommand {
         no_wait: bool,
     },
     /// Declare a node and its replicas lost, and revoke its credential
+    #[command(after_help = "\
+Examples:
+  pipevol node drain replica-4
+  pipevol node remove replica-4")]
     Remove {
         node: String,
         #[command(flatten)]
         confirmation: Confirmation,
     },
     /// Delete the replicas on a node that belong to no known volume
+    #[command(after_help = "\
+Examples:
+  pipevol node show replica-4
+  pipevol node delete-orphans replica-4")]
     DeleteOrphans {
         node: String,
         #[command(flatten)]
@@ -101,6 +119,7 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
 async fn drain_node(node: &str, client: &Client, context: &Context) -> Result<()> {
     let spinner = start_spinner(format!("Draining {node}"));
     let mut progress = client.drain_node(node).await?;
+    let mut total_count = 0;
     while progress.remaining_count > 0 {
         if let Some(reason) = progress.blocked_reason {
             bail!(
@@ -108,6 +127,8 @@ async fn drain_node(node: &str, client: &Client, context: &Context) -> Result<()
                  resolved; `pipevol node uncordon {node}` ends it."
             );
         }
+        total_count = progress.remaining_count.max(total_count);
+        show_bar(&spinner, total_count - progress.remaining_count, total_count);
         let remaining = format_count(progress.remaining_count, "volume");
         report_progress(&spinner, format!("Draining {node}: {remaining} left"));
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
@@ -118,8 +139,9 @@ async fn drain_node(node: &str, client: &Client, context: &Context) -> Result<()
 }
 
 fn print_nodes(nodes: &[NodeInfo]) {
-    let mut table =
-        Table::new(&["NAME", "ROLE", "STATE", "ADDRESS", "PID", "RACK", "VOLUMES", "FREE"]);
+    let mut table = Table::new(&[
+        "NAME", "ROLE", "STATE", "ADDRESS", "PID", "RACK", "VOLUMES", "FREE", "VERSION",
+    ]);
     for node in nodes {
         let available_bytes = node.disks.iter().map(|disk| disk.available_bytes).sum();
         table.add_row([
@@ -131,6 +153,7 @@ fn print_nodes(nodes: &[NodeInfo]) {
             format_optional(node.rack.as_ref()),
             node.volume_count.to_string(),
             format_optional((!node.disks.is_empty()).then(|| format_size(available_bytes))),
+            format_optional(node.version.as_ref()),
         ]);
     }
     table.print();
@@ -146,6 +169,8 @@ fn print_node(node: &NodeInfo) {
         ("Host", node.host.clone()),
         ("Rack", format_optional(node.rack.as_ref())),
         ("Data directory", node.data_dir.display().to_string()),
+        ("Version", format_optional(node.version.as_ref())),
+        ("Certificate expiry", format_optional(node.certificate_expires_at_ms.map(format_time))),
         ("Volumes", node.volume_count.to_string()),
     ])
     .print();

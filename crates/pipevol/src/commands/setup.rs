@@ -28,8 +28,13 @@ Example:
   host-2$ pipevol replica --config /var/lib/pipevol/replica.toml")]
 pub enum Command {
     /// Create a cluster's credentials, the config of its first manager and a client.toml
+    #[command(after_help = "\
+Examples:
+  pipevol cluster init --host host-1
+  pipevol cluster init --host host-1 --etcd https://etcd-1:2379 --etcd-ca /etc/etcd/ca.pem")]
     Init(Box<InitArguments>),
     /// Print a short-lived token for `pipevol node join`
+    #[command(after_help = "Example:\n  pipevol cluster token --lifetime 1h")]
     Token(TokenArguments),
 }
 
@@ -66,7 +71,7 @@ pub struct TokenArguments {
 
 #[derive(clap::Args)]
 pub struct JoinArguments {
-    /// Every manager, such as https://host-1:7400
+    /// Managers, including the leader, such as https://host-1:7400
     #[arg(value_name = "URL,...", value_delimiter = ',', required = true)]
     managers: Vec<String>,
     /// The output of `pipevol cluster token`
@@ -142,7 +147,7 @@ fn initialize_cluster(arguments: InitArguments, context: &Context) -> Result<()>
     });
     let (id, credentials) = (ClusterId(rand::random()), ManagerCredentials::generate());
     let config = ManagerConfig::new(node.config.clone(), id, credentials, node.get_data_dir());
-    node.write_manager_files(ManagerConfig { etcd, ..config })?;
+    node.write_manager_files(ManagerConfig { etcd, ..config }, Vec::new())?;
     node.print_start_command(context)
 }
 
@@ -170,7 +175,7 @@ pub fn run_join(arguments: JoinArguments, context: &Context) -> Result<()> {
     let tls_names = [&[address], &node.tls_names[..]].concat();
     let request = JoinRequest { role, name: node.config.name.clone(), tls_names };
     match (block_on(join_cluster(&managers, &Secret::new(token), &request))?, existing) {
-        (JoinReply::Manager(template), _) => node.write_manager_files(*template)?,
+        (JoinReply::Manager(template), _) => node.write_manager_files(*template, managers)?,
         (JoinReply::Node { cluster_id, credential }, Some(cluster)) => {
             let path = node.get_config_path();
             ensure!(cluster.id == cluster_id, "{} belongs to another cluster", path.display());
@@ -244,7 +249,7 @@ impl NewNode {
         Ok(Some(cluster))
     }
 
-    fn write_manager_files(&self, template: ManagerConfig) -> Result<()> {
+    fn write_manager_files(&self, template: ManagerConfig, other_urls: Vec<String>) -> Result<()> {
         let client_path = self.directory.join(CLIENT_CONFIG_FILE_NAME);
         for path in [&self.get_config_path(), &client_path] {
             ensure!(!path.exists(), "{} already exists; pass another --data-dir", path.display());
@@ -264,8 +269,9 @@ impl NewNode {
         let pem = authority.issue_credential(&Subject::Operator.into(), None)?.format_pem();
         save_config(&self.get_config_path(), &config)?;
         replace_private_file(&self.directory.join(OPERATOR_CREDENTIAL_FILE_NAME), &pem)?;
+        let url = format!("https://{}", self.config.get_advertised_address());
         let client = ClientConfig {
-            managers: vec![format!("https://{}", self.config.get_advertised_address())],
+            managers: [vec![url], other_urls].concat(),
             token: admin_token.clone(),
             tls_credential: Some(Secret::new(pem)),
         };

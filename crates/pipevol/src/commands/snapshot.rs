@@ -20,13 +20,16 @@ Example, to back up a volume while it is in use:
   pipevol snapshot detach db@nightly")]
 pub enum Command {
     /// Create a crash-consistent snapshot, without copying data
+    #[command(after_help = "Example:\n  pipevol snapshot create db@nightly")]
     Create {
         #[arg(value_name = "VOLUME@SNAPSHOT")]
         name: SnapshotName,
     },
     /// List the snapshots of a volume, and the space that deleting each would release
+    #[command(after_help = "Example:\n  pipevol snapshot list db")]
     List { volume: String },
     /// Export a snapshot read-only and print its URI
+    #[command(after_help = "Example:\n  pipevol snapshot attach db@nightly")]
     Attach {
         #[arg(value_name = "VOLUME@SNAPSHOT")]
         name: SnapshotName,
@@ -34,11 +37,16 @@ pub enum Command {
         export: ExportArguments,
     },
     /// Close the export of a snapshot
+    #[command(after_help = "Example:\n  pipevol snapshot detach db@nightly")]
     Detach {
         #[arg(value_name = "VOLUME@SNAPSHOT")]
         name: SnapshotName,
     },
     /// Return a detached volume to a snapshot; all snapshots are kept
+    #[command(after_help = "\
+Examples:
+  pipevol volume detach db
+  pipevol snapshot revert db@nightly")]
     Revert {
         #[arg(value_name = "VOLUME@SNAPSHOT")]
         name: SnapshotName,
@@ -46,6 +54,7 @@ pub enum Command {
         confirmation: Confirmation,
     },
     /// Delete a snapshot and release its space
+    #[command(after_help = "Example:\n  pipevol snapshot delete db@nightly --yes")]
     Delete {
         #[arg(value_name = "VOLUME@SNAPSHOT")]
         name: SnapshotName,

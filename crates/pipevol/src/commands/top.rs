@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use pipevol::units::format_size;
-use pipevol_api::{Client, IoRates, VolumeStatistics, get_variant_name};
+use pipevol_api::{Client, IoRates, NodeReplicaStatistics, VolumeStatistics, get_variant_name};
+use pipevol_protocol::ReplicaLatencies;
 
 use super::Context;
-use super::volume_report::format_p99_latency;
+use super::volume_report::{format_p99_latency, format_round_trips};
 use crate::terminal::{Table, format_optional};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,6 +19,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 ///
 /// On a terminal the table refreshes every second until Ctrl-C. Otherwise it is printed once.
 #[derive(clap::Args)]
+#[command(after_help = "Example:\n  pipevol top --limit 5")]
 pub struct Arguments {
     /// Show this many volumes
     #[arg(long, value_name = "N", default_value_t = 20)]
@@ -55,10 +57,6 @@ fn print_volumes(volumes: &[VolumeStatistics]) {
     ]);
     for volume in volumes {
         let IoRates { read, write, flush, .. } = &volume.rates;
-        let slowest = (volume.replicas.iter())
-            .filter(|replica| replica.statistics.lag_count > 0)
-            .max_by_key(|replica| replica.statistics.lag_count)
-            .map(|replica| format!("{} (lag {})", replica.node, replica.statistics.lag_count));
         table.add_row([
             volume.name.clone(),
             get_variant_name(&volume.state),
@@ -69,8 +67,26 @@ fn print_volumes(volumes: &[VolumeStatistics]) {
             format_p99_latency(read),
             format_p99_latency(write),
             volume.counters.inflight_count.to_string(),
-            format_optional(slowest),
+            format_optional(describe_slowest_replica(volume)),
         ]);
     }
     table.print();
+}
+
+/// A stall barely moves a mean, so the longest round trip decides first.
+fn describe_slowest_replica(volume: &VolumeStatistics) -> Option<String> {
+    let get_delays = |replica: &&NodeReplicaStatistics| {
+        let ReplicaLatencies { write, sync } = replica.recent_latencies;
+        let exceeded_bound_us = write.get_exceeded_bound_us().max(sync.get_exceeded_bound_us());
+        (exceeded_bound_us, write.get_mean_us() + sync.get_mean_us())
+    };
+    let is_measured =
+        |replica: &&NodeReplicaStatistics| replica.recent_latencies != ReplicaLatencies::default();
+    let mut lagging = volume.replicas.iter().filter(|replica| replica.statistics.lag_count > 0);
+    if let Some(replica) = lagging.find(|replica| !is_measured(replica)) {
+        return Some(format!("{}: no reply, lag {}", replica.node, replica.statistics.lag_count));
+    }
+    let replica = volume.replicas.iter().filter(is_measured).max_by_key(get_delays)?;
+    let [write, sync] = format_round_trips(replica.recent_latencies);
+    Some(format!("{}: write {write}, sync {sync}", replica.node))
 }

@@ -17,8 +17,12 @@ use serde::de::DeserializeOwned;
 
 use super::Context;
 use super::snapshot::SnapshotName;
-use super::volume_report::{describe_state, print_statistics, print_volume, print_volumes};
-use crate::terminal::{Confirmation, format_count, report_progress, show_progress, start_spinner};
+use super::volume_report::{
+    describe_state, get_rebuild_percent, print_statistics, print_volume, print_volumes,
+};
+use crate::terminal::{
+    Confirmation, format_count, report_progress, show_bar, show_progress, start_spinner,
+};
 
 const WAIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -32,12 +36,15 @@ Examples:
 pub enum Command {
     Create(CreateArguments),
     /// List the volumes
+    #[command(after_help = "Example:\n  pipevol volume list --json")]
     List,
     /// Show a volume's state, settings and replicas
+    #[command(after_help = "Example:\n  pipevol volume show db")]
     Show {
         name: String,
     },
     /// Show a volume's request rates and latencies, and the counters of its replicas
+    #[command(after_help = "Example:\n  pipevol volume stats db")]
     Stats {
         name: String,
     },
@@ -59,6 +66,7 @@ Examples:
         force: bool,
     },
     /// Close the export of a volume
+    #[command(after_help = "Example:\n  pipevol volume detach db")]
     Detach {
         name: String,
     },
@@ -87,10 +95,12 @@ Examples:
         name: String,
     },
     /// Compare the stored bytes of the healthy replicas, snapshots included
+    #[command(after_help = "Example:\n  pipevol volume verify db")]
     Verify {
         name: String,
     },
     /// Wait until a volume is healthy, and show the progress of its rebuilds
+    #[command(after_help = "Example:\n  pipevol volume wait db --timeout 10m")]
     Wait {
         name: String,
         /// Fail after this long [default: no limit]
@@ -98,12 +108,16 @@ Examples:
         timeout: Option<Duration>,
     },
     /// Restart an unavailable volume from its best reachable replica, accepting data loss
+    #[command(after_help = "Example:\n  pipevol volume salvage db")]
     Salvage {
         name: String,
         #[command(flatten)]
         confirmation: Confirmation,
     },
     /// Delete a detached volume and its snapshots
+    #[command(
+        after_help = "Examples:\n  pipevol volume detach db\n  pipevol volume delete db --yes"
+    )]
     Delete {
         name: String,
         #[command(flatten)]
@@ -321,6 +335,7 @@ async fn wait_until_healthy(
     while volume.state != VolumeState::Healthy {
         let state = describe_state(&volume);
         ensure!(started_at.elapsed() < timeout, "after {timeout:?}, volume {name} is {state}");
+        show_bar(&spinner, get_rebuild_percent(&volume).unwrap_or(0).into(), 100);
         report_progress(&spinner, format!("Volume {name} is {state}"));
         tokio::time::sleep(WAIT_POLL_INTERVAL).await;
         volume = client.get_volume(name).await?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pipevol::units::format_size;
 use pipevol_api::{OperationRates, VolumeInfo, VolumeLimits, VolumeStatistics, get_variant_name};
-use pipevol_protocol::ReplicaState;
+use pipevol_protocol::{ReplicaLatencies, ReplicaState};
 
 use crate::terminal::{Table, format_optional};
 
@@ -80,8 +80,10 @@ pub fn print_statistics(VolumeStatistics { counters, rates, replicas, .. }: &Vol
     }
     table.print();
     println!("\nRequests in flight: {}\n", counters.inflight_count);
-    let mut table = Table::new(&["NODE", "STATE", "USED", "LAG", "COPIED", "CHECKSUM ERRORS"]);
+    let mut table =
+        Table::new(&["NODE", "STATE", "USED", "LAG", "COPIED", "CHECKSUM ERRORS", "WRITE", "SYNC"]);
     for replica in replicas {
+        let [write, sync] = format_round_trips(replica.recent_latencies);
         table.add_row([
             replica.node.clone(),
             get_variant_name(&replica.state),
@@ -89,14 +91,21 @@ pub fn print_statistics(VolumeStatistics { counters, rates, replicas, .. }: &Vol
             replica.statistics.lag_count.to_string(),
             format_size(replica.statistics.copied_bytes),
             replica.statistics.checksum_error_count.to_string(),
+            write,
+            sync,
         ]);
     }
     table.print();
 }
 
-/// The state, the progress of the slowest rebuild, and the reason.
+/// The progress of the slowest rebuild.
+pub fn get_rebuild_percent(volume: &VolumeInfo) -> Option<u8> {
+    volume.replicas.iter().filter_map(|replica| replica.rebuild_percent).min()
+}
+
+/// The state, the rebuild progress, and the reason.
 pub fn describe_state(volume: &VolumeInfo) -> String {
-    let percent = volume.replicas.iter().filter_map(|replica| replica.rebuild_percent).min();
+    let percent = get_rebuild_percent(volume);
     let progress = percent.map(|percent| format!(" ({percent}% rebuilt)")).unwrap_or_default();
     let reason = volume.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     format!("{}{progress}{reason}", get_variant_name(&volume.state))
@@ -104,6 +113,16 @@ pub fn describe_state(volume: &VolumeInfo) -> String {
 
 pub fn format_p99_latency(rates: &OperationRates) -> String {
     format_latency("<", rates.p99_latency_bound_us)
+}
+
+/// For writes and for syncs: the mean, and the highest bucket bound above it that a sample exceeded.
+pub fn format_round_trips(latencies: ReplicaLatencies) -> [String; 2] {
+    [latencies.write, latencies.sync].map(|histogram| {
+        let mean_us = histogram.get_mean_us();
+        let bound_us = histogram.get_exceeded_bound_us().filter(|bound_us| *bound_us > mean_us);
+        let maximum = bound_us.map(|bound_us| format!(" (max >{} ms)", bound_us / 1000));
+        format_latency("", mean_us) + &maximum.unwrap_or_default()
+    })
 }
 
 fn format_latency(prefix: &str, latency_us: u64) -> String {

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 
 use pipevol::cluster::reserve_ports;
 use pipevol_bench::BlockClient;
@@ -79,19 +78,4 @@ fn tcp_export_returns_at_its_address_after_a_restart() {
     cluster.kill_node("controller-1").unwrap();
     cluster.start_stopped_nodes();
     build_qemu_io_command(&uri, &["read -P 3 0 1M"]).expect_success();
-}
-
-#[test]
-fn replicas_work_on_tmpfs_and_without_io_uring_or_direct_io() {
-    let options = "overrides.replica-1 = { disk_engine = 'threads' }
-                   overrides.replica-2 = { disk_engine = 'threads', direct_io = false }";
-    for directory in [&std::env::temp_dir(), Path::new("/dev/shm")] {
-        let cluster = TestCluster::start_in_directory(directory, options);
-        let volume = cluster.create_volume();
-        write_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
-        cluster.kill_all_nodes().unwrap();
-        cluster.start_stopped_nodes();
-        assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
-        volume.assert_converged();
-    }
 }

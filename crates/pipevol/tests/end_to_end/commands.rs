@@ -100,7 +100,7 @@ fn invalid_requests_name_their_cause_and_change_nothing() {
     assert_eq!(volumes.as_array().unwrap().len(), 1);
     assert_eq!((&volumes[0]["size_bytes"], &volumes[0]["uri"]), (&json!(1 << 30), &json!(null)));
     cluster.kill_node("manager-1").unwrap();
-    cluster.build_command("status").expect_failure("no manager is available");
+    cluster.build_command("status").expect_failure("start them with `pipevol up --detach");
 }
 
 #[test]

@@ -194,10 +194,17 @@ fn joined_manager_takes_over_through_an_etcd_that_requires_tls() {
         deployment.format_host_flags(0)
     ));
     deployment.start_daemon(0, "manager");
+    let token = deployment.run_command("cluster token");
+    deployment.build_join_command(2, "controller", &token).expect_success();
+    deployment.start_daemon(2, "controller");
     let token = deployment.run_command("cluster token --manager");
     deployment.build_join_command(1, "manager", &token).expect_success();
     deployment.start_daemon(1, "manager");
-    deployment.daemons.remove(1);
-    let mut list = deployment.build_command("node list --config host-1/client.toml");
-    wait_until(|| list.output().unwrap(), |output| output.status.success());
+    deployment.run_command("status --config host-1/client.toml");
+
+    // The configs of the client and of the controller list only the first manager.
+    let cache_path = deployment.directory.path().join("host-2/controller.pem.managers");
+    wait_until(|| cache_path.exists(), |exists| *exists);
+    deployment.daemons.drain(1..3);
+    deployment.start_daemon(2, "controller");
 }

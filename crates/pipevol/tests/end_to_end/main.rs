@@ -5,6 +5,7 @@
 mod bench;
 mod clients;
 mod commands;
+mod compatibility;
 mod daemons;
 mod deployment;
 mod fleet;
@@ -12,6 +13,7 @@ mod harness;
 mod integrity;
 mod local_cluster;
 mod managers;
+mod monitoring;
 mod nbd;
 mod rebuild;
 mod replica_faults;

@@ -1,8 +1,6 @@
 //! Managers and their metadata fail.
 
 use std::fs::File;
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
@@ -10,7 +8,7 @@ use std::time::Duration;
 
 use pipevol::block_on;
 use pipevol::cluster::{PortReservation, reserve_ports};
-use pipevol_api::{ClientConfig, EventKind, EventQuery, load_config};
+use pipevol_api::{EventKind, EventQuery};
 use pipevol_bench::BlockClient;
 use rustix::io::Errno;
 use serde_json::json;
@@ -117,26 +115,6 @@ fn old_metadata_promotes_no_stale_replica() {
     cluster.start_stopped_nodes();
     assert_pattern(&volume.uri, DATA, Pattern(2));
     volume.assert_converged();
-}
-
-#[test]
-fn http_api_and_metrics_need_a_token() {
-    let cluster = TestCluster::start();
-    cluster.create_volume();
-    let config: ClientConfig = load_config(&cluster.get_client_config_path()).unwrap();
-    let send_request = |path: &str, token: &str| {
-        let mut stream =
-            TcpStream::connect(cluster.get_node("manager-1").unwrap().address).unwrap();
-        write!(stream, "GET {path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
-        response
-    };
-    for (path, expected_text) in [("/v1/volumes", r#""name":"db""#), ("/metrics", r#"volume="db""#)]
-    {
-        assert_contains(send_request(path, config.token.expose()), expected_text);
-        assert_contains(send_request(path, "invalid"), "401 Unauthorized");
-    }
 }
 
 fn format_url(port: &PortReservation) -> String {

@@ -67,16 +67,20 @@ fn removed_node_can_neither_register_nor_renew_its_certificate() {
 
 #[test]
 fn encrypted_links_reconnect_to_a_restarted_replica_while_the_manager_is_down() {
-    let cluster = TestCluster::start_with_options("encrypts_loopback = true");
+    let cluster = TestCluster::start();
+    cluster.run_command("down");
+    cluster.run_command("up --detach --encrypt-loopback");
+    let config: ReplicaConfig = load_config(&cluster.get_config_path("replica-1")).unwrap();
+    assert!(config.cluster.encrypt_loopback);
     let volume = cluster.create_volume();
     let load = volume.start_load();
     load.wait_for_progress();
     cluster.kill_node("manager-1").unwrap();
     cluster.kill_node("replica-1").unwrap();
-    cluster.start_nodes(&["replica-1"]).unwrap();
+    cluster.run_command("up --detach --only replica-1");
     load.wait_for_progress();
     load.stop_without_errors();
-    cluster.start_stopped_nodes();
+    cluster.run_command("up --detach");
     volume.assert_converged();
 }
 

@@ -168,6 +168,7 @@ impl ShardController {
             rebuild_cursor: peer.rebuild_cursor,
             statistics: ReplicaStatistics {
                 used_bytes: peer.used_bytes,
+                latencies: peer.latencies,
                 lag_count: match &peer.link {
                     Some(link) if !link.unheld_frames.is_empty() => link.sent.0 - peer.held.0,
                     _ => 0,

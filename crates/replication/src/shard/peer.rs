@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{BlockIndex, DiskId, Progress, Sequence, ShardState};
+use pipevol_protocol::{BlockIndex, DiskId, Progress, ReplicaLatencies, Sequence, ShardState};
 
 use crate::exchange::{AttemptId, Failure, LinkId};
 use crate::timing::MIN_REDIAL_INTERVAL;
@@ -36,6 +36,7 @@ pub(super) struct Peer {
     pub durable: Sequence,
     pub is_full: bool,
     pub used_bytes: u64,
+    pub latencies: ReplicaLatencies,
     /// A lease outlives its link, because the replica honours it by time alone.
     pub lease_expiry: Option<Instant>,
     pub rebuild_cursor: BlockIndex,
@@ -66,6 +67,9 @@ pub(super) struct Link {
     pub sync_progress_at: Instant,
     /// A sequence that another member held at that instant, and that this replica still lacks.
     pub lag: Option<(Sequence, Instant)>,
+    /// The sequence and the send time of the write, and of the sync, that is being timed.
+    pub timed_write: Option<(Sequence, Instant)>,
+    pub timed_sync: Option<(Sequence, Instant)>,
     pub pending_ping: Option<Ping>,
     /// When the latest answered ping was sent.
     pub answered_ping_at: Instant,
@@ -93,6 +97,8 @@ impl Link {
             write_progress_at: now,
             sync_progress_at: now,
             lag: None,
+            timed_write: None,
+            timed_sync: None,
             pending_ping: None,
             answered_ping_at: now,
             read_count: 0,
@@ -114,6 +120,7 @@ impl Peer {
             durable: Sequence(0),
             is_full: false,
             used_bytes: 0,
+            latencies: ReplicaLatencies::default(),
             lease_expiry: None,
             rebuild_cursor: 0,
             suspicion: None,
@@ -148,6 +155,12 @@ impl Peer {
         (self.held, self.durable) = (progress.held.sequence, progress.durable.sequence);
         (self.is_full, self.used_bytes) = (progress.space.is_full, progress.space.used_bytes);
         link.lag.take_if(|(sequence, _)| *sequence <= self.held);
+        if let Some((_, sent_at)) = link.timed_write.take_if(|(last, _)| *last <= self.held) {
+            self.latencies.write.record_sample(now - sent_at);
+        }
+        if let Some((_, sent_at)) = link.timed_sync.take_if(|(last, _)| *last <= self.durable) {
+            self.latencies.sync.record_sample(now - sent_at);
+        }
         while let Some((_, count)) = link.unheld_frames.pop_front_if(|(last, _)| *last <= self.held)
         {
             link.unheld_block_count -= count;

@@ -136,6 +136,7 @@ impl ReplicaSet {
                 link.sent.0 += mutations.len() as u64;
                 link.unheld_frames.push_back((link.sent, block_count));
                 link.unheld_block_count += block_count;
+                link.timed_write.get_or_insert((link.sent, now));
                 self.outbox.send_store_request(
                     link.id,
                     StoreRequest::Mutate { first_sequence, mutations },
@@ -153,6 +154,7 @@ impl ReplicaSet {
                     link.sync_progress_at = now;
                 }
                 link.sync_requested = through;
+                link.timed_sync.get_or_insert((through, now));
                 self.outbox.send_store_request(link.id, StoreRequest::Sync { through });
             }
         }

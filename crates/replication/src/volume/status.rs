@@ -148,6 +148,8 @@ impl VolumeController {
             statistics.lag_count += peer.statistics.lag_count;
             statistics.copied_bytes += peer.statistics.copied_bytes;
             statistics.checksum_error_count += peer.statistics.checksum_error_count;
+            statistics.latencies =
+                statistics.latencies.combine_with(peer.statistics.latencies, u64::saturating_add);
             rebuilt_block_count += peer.rebuild_cursor.min(self.count_shard_blocks(shard));
         }
         let (state, rebuild_percent) = match self.get_attempt(disk) {

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use pipevol::block_on;
 use pipevol::cluster::{ClusterOptions, LocalCluster, TemporaryCluster};
-use pipevol_api::{Client, EventKind, EventQuery};
+use pipevol_api::{Client, ClientConfig, EventKind, EventQuery, load_config};
 use pipevol_protocol::VolumeEventKind;
 use tempfile::TempDir;
 
@@ -55,6 +55,10 @@ impl TestCluster {
     #[track_caller]
     pub fn run_command(&self, arguments: &str) -> String {
         self.build_command(arguments).expect_success()
+    }
+
+    pub fn get_admin_token(&self) -> String {
+        load_config::<ClientConfig>(&self.get_client_config_path()).unwrap().token.expose().into()
     }
 
     /// Starts every node that is not running.

@@ -1,5 +1,7 @@
 //! Runs `pipevol` and the client tools.
 
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command};
 
@@ -59,6 +61,15 @@ pub fn build_qemu_io_command(uri: &str, commands: &[&str]) -> Command {
     let mut command = build_command("qemu-io", "--format raw --discard unmap");
     command.args(commands.iter().flat_map(|command| ["-c", command])).arg(uri);
     command
+}
+
+/// Returns the whole response to a GET request.
+pub fn send_http_request(address: SocketAddr, path: &str, token: &str) -> String {
+    let mut stream = TcpStream::connect(address).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
 }
 
 pub fn send_signal(pid: u32, signal: Signal) {
