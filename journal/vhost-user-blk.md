@@ -77,9 +77,9 @@ socket). That needs a compromised QEMU; a guest cannot cause it.
 cannot cancel out between client and server. It hides its socket and has no timeouts, so one thread
 per connection makes the handshake and then reads the configuration every 50 ms to notice a close. It
 has no indirect descriptors and no inflight region; the scripted guest in
-`crates/frontend/tests/vhost_user` and the real one in `scripts/test-guest` cover those.
+`crates/frontend/tests/vhost_user` and the real one in `scripts/test-workloads guest` cover those.
 
-`scripts/test-guest` passed with QEMU 7.2.22 and Linux 6.1 the first time that the guest loaded its
+`scripts/test-workloads guest` passed with QEMU 7.2.22 and Linux 6.1 the first time that the guest loaded its
 drivers: two queues, three controller restarts under load, then growth.
 
 ## One unexplained failure

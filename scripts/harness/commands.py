@@ -41,6 +41,12 @@ class BackgroundCommand:
     def is_running(self):
         return self.process.poll() is None
 
+    def check_running(self):
+        """Raises HarnessError if the command has exited."""
+        if not self.is_running():
+            self.wait_for_output()
+            raise HarnessError(f"`{shlex.join(self.arguments)}` exited early with code 0")
+
     def wait_for_output(self, timeout_s=120):
         """Returns stdout. Raises HarnessError after timeout_s or on a non-zero exit code."""
         try:

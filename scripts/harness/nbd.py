@@ -14,18 +14,21 @@ SIMPLE_REPLY_MAGIC = 0x67446698
 CMD_READ, CMD_WRITE, CMD_FLUSH, CMD_TRIM = 0, 1, 3, 4
 
 
+def parse_socket_path(uri):
+    return unquote(urlsplit(uri).query.removeprefix("socket="))
+
+
 class NbdClient:
     """Raises OSError if the connection fails, and HarnessError if the server reports an error."""
 
     def __init__(self, uri, timeout_s=60):
-        parts = urlsplit(uri)
         self._cookie = 0
         self._reply_length = 0
         self.socket = socket.socket(socket.AF_UNIX)
         self.socket.settimeout(timeout_s)
         try:
-            self.socket.connect(unquote(parts.query.removeprefix("socket=")))
-            self.size_bytes = self._select_export(unquote(parts.path[1:]).encode())
+            self.socket.connect(parse_socket_path(uri))
+            self.size_bytes = self._select_export(unquote(urlsplit(uri).path[1:]).encode())
         except BaseException:
             self.socket.close()
             raise
@@ -35,6 +38,12 @@ class NbdClient:
 
     def __exit__(self, *_):
         self.socket.close()
+
+    def read_range(self, offset, length):
+        return self.execute_request(CMD_READ, offset, length)
+
+    def write_range(self, offset, data):
+        self.execute_request(CMD_WRITE, offset, data=data)
 
     def execute_request(self, command, offset=0, length=0, data=b""):
         self.send_request(command, offset, length, data)

@@ -1,4 +1,4 @@
-//! vhost-user-blk exports, through libblkio's driver. `scripts/test-guest` runs a real guest.
+//! vhost-user-blk exports, through libblkio's driver. `scripts/test-workloads` runs a real guest.
 
 use std::fs;
 use std::io::{Read, Write};

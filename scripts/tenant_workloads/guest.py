@@ -1,0 +1,143 @@
+"""A guest's checked I/O through controller restarts.
+
+Volume `vhost` uses vhost-user-blk, `nbd` uses QEMU's NBD client, and `kernel` uses the NBD driver
+of the guest's kernel over TCP.
+"""
+
+import concurrent.futures
+import contextlib
+import hashlib
+import threading
+import time
+
+from harness import report_progress, select_free_ports
+from harness.nbd import NbdClient
+
+from .block_device import format_qemu_nbd_options
+from .checks import check_flush_count, expect_failure, require_condition, verify_replicas
+from .guest_machine import QEMU, boot_guest, format_vhost_arguments
+
+# The kernel's NBD driver does not reconnect by itself.
+RECONNECTING_VOLUMES = ("vhost", "nbd")
+VOLUMES = (*RECONNECTING_VOLUMES, "kernel")
+HASHED_BYTES = 8 << 20
+# Writer N of guest-init uses the start of MiB N.
+WRITERS_PER_DISK = 4
+
+
+def list_programs():
+    return {QEMU: "qemu-system-x86", "busybox": "busybox-static", "nbd-client": "nbd-client"}
+
+
+def run_workload(cluster, options):
+    with boot_guest(cluster.directory, options.kernel, create_volumes(cluster)) as guest:
+        guest.run_step("check_vhost_properties")
+        guest.run_step("check_snapshot")
+        hashes = {"kernel": check_kernel_client(cluster, guest)}
+        for volume in RECONNECTING_VOLUMES:
+            check_disk(cluster, guest, volume)
+        guest.run_step(f"start_load {' '.join(RECONNECTING_VOLUMES)}")
+        stop_methods = [cluster.kill_nodes, cluster.stop_nodes, cluster.kill_nodes] * options.rounds
+        for stop_nodes in stop_methods:
+            guest.run_step("wait_for_progress")
+            restart_controller(cluster, stop_nodes)
+        guest.run_step("wait_for_progress")
+        cluster.run_command("volume", "resize", "vhost", "--size", "128M")
+        guest.run_step("check_growth 128")
+        guest.run_step("stop_load")
+        hashes |= {volume: guest.run_step(f"hash_disk {volume}") for volume in RECONNECTING_VOLUMES}
+        guest.power_off()
+    for volume, guest_hash in hashes.items():
+        check_hash(cluster, volume, guest_hash)
+        verify_replicas(cluster, volume)
+    return {"restart_count": len(stop_methods)}
+
+
+def run_negative_tests(cluster, options):
+    with boot_guest(cluster.directory, options.kernel, create_volumes(cluster)) as guest:
+        guest_hash = guest.run_step("hash_disk nbd")
+        check_hash(cluster, "nbd", guest_hash)
+        with corrupt_continuously(cluster.get_volume("nbd")["uri"]):
+            with expect_failure("differs from what the guest read"):
+                check_hash(cluster, "nbd", guest_hash)
+            guest.run_step("start_load nbd")
+            with expect_failure(f"{WRITERS_PER_DISK} writers failed"):
+                # No stop was requested, so this returns when every writer has exited.
+                guest.run_step("wait_for_writers stopped")
+
+
+@contextlib.contextmanager
+def corrupt_continuously(uri):
+    """Keeps overwriting the first bytes of each guest writer's range."""
+
+    def overwrite_until_stopped():
+        while not stop_event.is_set():
+            for index in range(WRITERS_PER_DISK):
+                client.write_range(index << 20, b"corrupt")
+
+    stop_event = threading.Event()
+    with NbdClient(uri) as client, concurrent.futures.ThreadPoolExecutor() as executor:
+        client.write_range(0, b"corrupt")
+        future = executor.submit(overwrite_until_stopped)
+        try:
+            yield
+        finally:
+            stop_event.set()
+            future.result()
+
+
+def create_volumes(cluster):
+    """Returns QEMU's arguments for the guest's devices."""
+    for volume in VOLUMES:
+        cluster.run_command("volume", "create", volume, "--size", "64M", "--shards", 2)
+    uri = cluster.run_command("volume", "attach", "nbd")
+    with NbdClient(uri) as client:
+        client.write_range(0, b"AAAA")
+    cluster.run_command("snapshot", "create", "nbd@old")
+    arguments = ["-blockdev", f"{format_qemu_nbd_options(uri)},node-name=nbd,discard=unmap"]
+    arguments += ["-device", "virtio-blk-pci,drive=nbd,serial=nbd,physical_block_size=4096"]
+    for kind, name in (("volume", "vhost"), ("snapshot", "nbd@old")):
+        socket_path = cluster.run_command(kind, "attach", name, "--frontend", "vhost-user-blk")
+        arguments += format_vhost_arguments(kind, socket_path)
+    arguments += ["-netdev", "user,id=network,ipv6=off"]
+    return arguments + ["-device", "virtio-net-pci,netdev=network,romfile="]
+
+
+def check_disk(cluster, guest, volume):
+    guest.run_step(f"check_discard {volume}")
+    guest.run_step(f"check_file_system {volume}")
+    check_flush_count(cluster, volume, 1)
+
+
+def check_kernel_client(cluster, guest):
+    """Returns the guest's hash of the volume."""
+    [port] = select_free_ports(1)
+    cluster.run_command("volume", "attach", "kernel", "--listen", f"127.0.0.1:{port}")
+    guest.run_step(f"connect_kernel_client {port}")
+    check_disk(cluster, guest, "kernel")
+    for call in ("start_load kernel", "wait_for_progress", "stop_load"):
+        guest.run_step(call)
+    guest_hash = guest.run_step("hash_disk kernel")
+    guest.run_step("disconnect_kernel_client")
+    cluster.run_command("volume", "detach", "kernel")
+    return guest_hash
+
+
+def restart_controller(cluster, stop_nodes):
+    # Later requests pass a stalled flush, so the outstanding ones are not a suffix of the ring.
+    cluster.run_command("fault", "set", "replica-1", "--flush-stall", "3s", "--every", "3100ms")
+    time.sleep(2)
+    report_progress(f"{stop_nodes.__name__} controller-1")
+    stop_nodes("controller-1")
+    cluster.run_command("fault", "clear", "replica-1")
+    cluster.start_nodes()
+
+
+def check_hash(cluster, volume, guest_hash):
+    uri = cluster.run_command("volume", "attach", volume, "--frontend", "nbd", "--force")
+    with NbdClient(uri) as client:
+        host_hash = hashlib.md5(client.read_range(0, HASHED_BYTES)).hexdigest()
+    require_condition(
+        host_hash == guest_hash,
+        f"volume {volume} differs from what the guest read: MD5 {host_hash}, expected {guest_hash}",
+    )

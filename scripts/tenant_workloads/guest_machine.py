@@ -1,0 +1,106 @@
+"""A Linux guest under QEMU's software emulation, driven through its serial console."""
+
+import contextlib
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from harness import BackgroundCommand, HarnessError, report_progress, run_command, wait_until
+
+from .checks import require_condition
+
+QEMU = "qemu-system-x86_64"
+STEP_TIMEOUT_S = 600
+MODULE_PATTERN = r"(virtio(_ring|_pci.*|_blk|_net)?|(net_)?failover|nbd)\.ko.*"
+CONSOLE_TAIL_LENGTH = 1500
+
+
+class Guest:
+    def __init__(self, qemu, console_input, console_log_path):
+        self._qemu = qemu
+        self._console_input = console_input
+        self._console_log_path = console_log_path
+        self._step_index = 0
+        self._wait_for_step("boot")
+
+    def run_step(self, call):
+        """Calls a function of guest-init, and returns its output."""
+        report_progress(f"guest: {call}")
+        self._step_index += 1
+        self._console_input.write(f"{self._step_index} {call}\n".encode())
+        return self._wait_for_step(call)
+
+    def power_off(self):
+        self._console_input.write(b"0 poweroff -f\n")
+        self._qemu.wait_for_output()
+
+    def _wait_for_step(self, call):
+        def find_result():
+            self._qemu.check_running()
+            pattern = rf"step {self._step_index} (passed|failed): (.*?);"
+            return re.search(pattern, self._read_console(), re.DOTALL)
+
+        try:
+            result = wait_until(find_result, f"the guest completes {call}", STEP_TIMEOUT_S, 0.2)
+            require_condition(result[1] == "passed", f"{call} failed in the guest")
+        except HarnessError as error:
+            raise HarnessError(f"{error}\n{self._read_console()[-CONSOLE_TAIL_LENGTH:]}") from None
+        return result[2]
+
+    def _read_console(self):
+        return self._console_log_path.read_text(errors="replace")
+
+
+@contextlib.contextmanager
+def boot_guest(directory, kernel_path, device_arguments):
+    # QEMU's pipe backend reads console.in and writes console.out.
+    os.mkfifo(directory / "console.in")
+    (directory / "console.out").touch()
+    arguments = [QEMU, "-nodefaults", "-no-reboot", "-display", "none", "-accel", "tcg"]
+    arguments += ["-smp", 2, "-m", "256M", "-machine", "q35,memory-backend=memory"]
+    arguments += ["-object", "memory-backend-memfd,id=memory,size=256M,share=on"]
+    arguments += ["-serial", f"pipe:{directory}/console"]
+    arguments += ["-kernel", kernel_path, "-initrd", build_initramfs(directory, kernel_path)]
+    arguments += ["-append", "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests"]
+    with open(directory / "console.in", "r+b", buffering=0) as console_input:
+        with BackgroundCommand(arguments + device_arguments) as qemu:
+            yield Guest(qemu, console_input, directory / "console.out")
+
+
+def build_initramfs(directory, kernel_path):
+    root = directory / "initramfs-root"
+    for name in ("bin", "dev", "modules", "mnt", "proc", "sys", "tmp", "usr/sbin"):
+        (root / name).mkdir(parents=True)
+    shutil.copy(Path(__file__).with_name("guest-init"), root / "init")
+    copy_program("busybox", root, "bin")
+    copy_program("nbd-client", root, "usr/sbin")
+    for path in get_module_directory(kernel_path).rglob("*.ko*"):
+        if re.fullmatch(MODULE_PATTERN, path.name):
+            shutil.copy(path, root / "modules")
+    run_command(["sh", "-c", "find . | busybox cpio -o -H newc > ../initramfs"], cwd=root)
+    return directory / "initramfs"
+
+
+def copy_program(program, root, directory_name):
+    """Copies the program and its shared libraries. ldd fails on a static program."""
+    path = shutil.which(program)
+    shutil.copy(path, root / directory_name)
+    dependencies = subprocess.run(["ldd", path], capture_output=True, text=True).stdout
+    for library in re.findall(r"/(\S+) \(0x", dependencies):
+        (root / library).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(f"/{library}", root / library)
+
+
+def get_module_directory(kernel_path):
+    """Maps ROOT/boot/vmlinuz-VERSION to ROOT/lib/modules/VERSION."""
+    path = kernel_path.resolve()
+    return path.parent.parent / "lib/modules" / path.name.removeprefix("vmlinuz-")
+
+
+def format_vhost_arguments(name, socket_path):
+    version = re.search(r"version (\d+)\.(\d+)", run_command([QEMU, "--version"])).groups()
+    reconnect = "reconnect-ms=1000" if tuple(map(int, version)) >= (9, 2) else "reconnect=1"
+    chardev = f"socket,id={name},path={socket_path.replace(',', ',,')},{reconnect}"
+    return ["-chardev", chardev, "-device", f"vhost-user-blk-pci,chardev={name}"]
