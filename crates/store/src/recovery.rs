@@ -13,7 +13,7 @@ use crate::log::sync::sync_all_batches;
 use crate::manifest::read_manifest;
 use crate::slot::build_file_id;
 use crate::space::release::observe_files;
-use crate::superblock::{SUPERBLOCK_FILE, Status, Superblock, clear_directory, save_superblock};
+use crate::superblock::{SUPERBLOCK_FILE, Status, Superblock, clear_directory};
 use crate::tables::Tables;
 
 /// Returns once the recovered state is durable.
@@ -45,8 +45,9 @@ pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: 
     });
     context.metadata_files.borrow_mut().extend_file(SUPERBLOCK_FILE, 1);
     context.execute_operation(&LogOperation::Open);
+    // This sync also saves the superblock.
     sync_all_batches(context).await;
-    save_superblock(context).await
+    Ok(())
 }
 
 async fn load_state(context: &Context, superblock: &Superblock) -> Result<()> {

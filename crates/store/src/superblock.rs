@@ -63,17 +63,12 @@ impl Superblock {
         Ok((superblock.status != Status::Incomplete).then_some(superblock))
     }
 
-    async fn write_to(self, directory: Directory<'_>, key: ShardKey) -> Result<()> {
+    pub async fn write_durably(self, directory: Directory<'_>, key: ShardKey) -> Result<()> {
         let mut buffer = start_envelope(SECTOR_BYTES);
         append_value(&mut buffer, &(key, self));
         Structure::Superblock.seal_envelope(&mut buffer);
         buffer.resize(SECTOR_BYTES, 0);
-        directory.write_file(SUPERBLOCK_FILE, buffer).await
-    }
-
-    /// Writes the superblock of a store that is not open.
-    pub async fn write_durably(self, directory: Directory<'_>, key: ShardKey) -> Result<()> {
-        self.write_to(directory, key).await?;
+        directory.write_file(SUPERBLOCK_FILE, buffer).await?;
         directory.sync_files(&[SUPERBLOCK_FILE]).await
     }
 }
