@@ -103,6 +103,8 @@ pub enum StoreError {
     UnknownFormat(u32),
     #[error("invalid store request: {0}")]
     InvalidRequest(String),
+    #[error("its obsolete data was discarded to free its disk")]
+    Discarded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,11 +157,13 @@ pub enum StoreRequest {
     /// Sent by the replica to its own store, never over a link. Not answered.
     SetFence(Fence),
     /// Creates the store of `volume` on the same disk, sharing the data of `snapshot`, unless that
-    /// store exists. Its position is this store's sequence in epoch 0, and its catalog is
-    /// [`Catalog::derive_clone`]. Answered by `Done` when it is on stable storage.
+    /// store exists. It has this store's position, and its catalog is [`Catalog::derive_clone`].
+    /// Answered by `Done` when it is on stable storage.
     Clone { tag: Tag, snapshot: SnapshotId, volume: VolumeId },
     /// Answered by `Usage`.
     GetUsage { tag: Tag },
+    /// Fails the store with [`StoreError::Discarded`]. The next open deletes its files.
+    Discard,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -270,7 +274,8 @@ impl StoreRequest {
             | Self::Sync { .. }
             | Self::Reset(_)
             | Self::SetLineage(_)
-            | Self::SetFence(_) => None,
+            | Self::SetFence(_)
+            | Self::Discard => None,
         }
     }
 }

@@ -87,7 +87,7 @@ pub struct Membership {
     pub eviction_count: u64,
     pub completed_intent: IntentId,
     pub salvage_count: u64,
-    /// The record comes from a backup, so any placed replica may have the latest writes.
+    /// The record was restored or found to be old, so any placed replica may have the latest writes.
     #[serde(default)]
     pub is_restored: bool,
 }
@@ -98,9 +98,11 @@ impl Membership {
     }
 
     /// The watermarks exclude an empty store from being the source of a clone's first takeover.
-    pub fn for_clone(healthy_set: Vec<DiskId>, shard_count: u16) -> Self {
+    /// `epoch` is the source's, which the clone's epochs continue.
+    pub fn for_clone(healthy_set: Vec<DiskId>, shard_count: u16, epoch: Epoch) -> Self {
         let watermark = Position { epoch: Epoch(0), sequence: Sequence(1) };
-        Self { healthy_set, watermarks: vec![watermark; shard_count.into()], ..Self::default() }
+        let watermarks = vec![watermark; shard_count.into()];
+        Self { epoch, healthy_set, watermarks, ..Self::default() }
     }
 }
 

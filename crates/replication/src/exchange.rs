@@ -122,7 +122,11 @@ pub(crate) enum Command {
     /// Only for a replica that is neither in the healthy set nor proposed for it.
     Close(DiskId),
     /// Make these opened replicas identical and durable. Answered by `Reconciled`.
-    Reconcile(Vec<DiskId>),
+    Reconcile {
+        members: Vec<DiskId>,
+        /// Only a salvage starts below this position.
+        watermark: Position,
+    },
     Serve {
         scrub_start: BlockIndex,
         shard_count: u16,
@@ -201,6 +205,8 @@ pub(crate) enum AttemptStep {
 pub(crate) struct OpenedSummary {
     /// See [`crate::lineage::get_rank`].
     pub rank: Position,
+    /// The latest epoch whose mutations the store has received.
+    pub epoch: Epoch,
     pub is_complete: bool,
     pub is_full: bool,
     pub used_bytes: u64,

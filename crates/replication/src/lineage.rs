@@ -1,8 +1,8 @@
 //! Finds the point from which two stores may differ.
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockIndex, Lineage, MAX_VOLUME_BYTES, Position, RebuildMarker, Sequence,
-    ShardState,
+    BLOCK_SIZE, BlockIndex, Catalog, Generation, Lineage, MAX_VOLUME_BYTES, Position,
+    RebuildMarker, Sequence, ShardState, SnapshotId,
 };
 
 /// Above the last block of any shard.
@@ -33,9 +33,7 @@ pub(crate) fn derive_lineage(source: &ShardState) -> Lineage {
 /// The lineage that `target` carries while it is rebuilt from `source`: its own, cut back to what
 /// the two share.
 pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage {
-    // Epoch 0 has no log: two attempts to create a clone can give different contents.
-    let mut source_history = list_history(source);
-    source_history.retain(|end| end.epoch.0 > 0);
+    let source_history = list_history(source);
     let find_shared = |position: Position| {
         source_history.iter().find(|end| end.epoch == position.epoch).map(|end| position.min(*end))
     };
@@ -54,15 +52,43 @@ pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage 
         earlier_cursors.drain(..earlier_cursors.len().saturating_sub(MAX_CURSOR_COUNT));
     }
 
+    let mut first_incomplete_generation = get_first_incomplete_generation(target);
     // A catalog change that the source never had may have released versions without a stamp.
     let shared = find_shared(target.position).or(base).unwrap_or_default();
     if target.catalog.changed_at > shared.sequence {
         tracing::debug!("rebuild compares every block after an uncommitted catalog change");
         epoch_ends.clear();
         earlier_cursors.clear();
+        first_incomplete_generation = first_incomplete_generation
+            .min(find_first_unshared_generation(&source.catalog, &target.catalog));
     }
-    let marker = RebuildMarker { last_complete: get_rank(target), cursor: 0, earlier_cursors };
+    let marker = RebuildMarker {
+        last_complete: get_rank(target),
+        cursor: 0,
+        earlier_cursors,
+        first_incomplete_generation,
+    };
     Lineage { epoch_ends, rebuild: Some(marker) }
+}
+
+/// The snapshots that a store lists although its rebuild has not copied all of their blocks.
+pub(crate) fn iter_incomplete_snapshots(state: &ShardState) -> impl Iterator<Item = SnapshotId> {
+    let first = get_first_incomplete_generation(state);
+    let snapshots = state.catalog.snapshots.iter();
+    snapshots.filter(move |(_, generation)| *generation >= first).map(|(id, _)| *id)
+}
+
+fn get_first_incomplete_generation(state: &ShardState) -> Generation {
+    let marker = state.lineage.rebuild.as_ref();
+    marker.map_or(state.catalog.head, |marker| marker.first_incomplete_generation)
+}
+
+/// The newest snapshot of `target` counts as unshared, because the volume may have created it again
+/// at another point.
+fn find_first_unshared_generation(source: &Catalog, target: &Catalog) -> Generation {
+    let mut older_snapshots = target.snapshots.iter().rev().skip(1);
+    let shared = older_snapshots.find(|snapshot| source.snapshots.contains(snapshot));
+    shared.map_or(Generation(0), |(_, generation)| generation.successor())
 }
 
 /// Returns `(since, end)`: from `block` to `end`, only blocks stamped above `since` can differ.

@@ -148,6 +148,7 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
     let mut cost_ns = 1000;
     match request {
         StoreRequest::Mutate { .. } => unreachable!("mutations are queued separately"),
+        StoreRequest::Discard => unreachable!("a discard is not queued"),
         StoreRequest::Sync { through } => context.log.borrow_mut().request_sync(through),
         StoreRequest::SyncAll { tag } => {
             let batch = context.log.borrow_mut().request_full_sync();

@@ -4,9 +4,7 @@
 
 use std::cell::RefCell;
 
-use pipevol_protocol::{
-    Checksum, Position, ShardKey, ShardState, SnapshotId, StoreError, VolumeId,
-};
+use pipevol_protocol::{Checksum, Fence, ShardKey, ShardState, SnapshotId, StoreError, VolumeId};
 
 use crate::Result;
 use crate::checkpoint::run_checkpoint;
@@ -20,11 +18,11 @@ use crate::manifest::{Label, get_manifest_file, write_manifest};
 use crate::slot::build_file_id;
 use crate::superblock::{SUPERBLOCK_FILE, Status, Superblock, clear_directory};
 
-/// Returns `None` if `snapshot` does not exist.
+/// Returns `None` if `snapshot` does not exist. The clone keeps the source's epoch, because a
+/// snapshot has one content within an epoch, and a salvage can give it another in the next.
 pub fn derive_clone_state(source: &ShardState, snapshot: SnapshotId) -> Option<ShardState> {
-    let position = Position { sequence: source.position.sequence, ..Position::default() };
     let catalog = source.catalog.derive_clone(snapshot)?;
-    Some(ShardState { position, catalog, ..ShardState::default() })
+    Some(ShardState { position: source.position, catalog, ..ShardState::default() })
 }
 
 /// The source's snapshots must not change until this returns. Later writes are harmless: they go to
@@ -84,7 +82,8 @@ async fn populate_directory(
         .map(|partition| Partition { needs_sweep: !partition.runs.is_empty(), ..partition })
         .collect();
     let (segments, used_pages) = (source.segments.clone(), source.used_pages.clone());
-    let label = Label { state, ..Label::default() };
+    // Every epoch of the clone must rank above the position that it starts from.
+    let label = Label { fence: Fence { epoch: state.position.epoch, ..Fence::default() }, state };
     let manifest =
         write_manifest(directory, 0, &label, &Index { partitions, segments, used_pages }).await?;
     // The manifest's name is new, so this syncs the directory, with the links.

@@ -48,8 +48,8 @@ pub enum StoreEvent {
 enum Phase {
     Recovering,
     Open,
-    /// Damage was found, and is being recorded in the superblock before it is reported.
-    RecordingDamage,
+    /// Damage or a discard is being recorded in the superblock before it is reported.
+    RecordingFailure,
     Failed,
 }
 
@@ -103,12 +103,16 @@ impl Store {
             self.pacer.record_client_request(now);
         }
         let result = match self.phase {
+            Phase::Open if matches!(request, StoreRequest::Discard) => {
+                self.record_failure(Status::Incomplete, StoreError::Discarded);
+                Ok(())
+            }
             Phase::Open => accept_request(&mut self.accepted, &request, self.context.key.volume)
                 .and_then(|()| self.admission.enqueue_request(request)),
             Phase::Recovering => {
                 Err(StoreError::InvalidRequest("the store is not open".to_owned()))
             }
-            Phase::RecordingDamage | Phase::Failed => return,
+            Phase::RecordingFailure | Phase::Failed => return,
         };
         match result {
             Ok(()) => self.advance(now),
@@ -244,10 +248,11 @@ impl Store {
                 self.events.push_back(StoreEvent::Response(StoreResponse::Reply { tag, reply }));
             }
             Ok(Outcome::Finished(job)) => self.context.set_running(job, false),
-            Ok(Outcome::DamageRecorded(error)) => self.fail(error),
-            Err(StoreError::Damaged(_)) if self.phase == Phase::RecordingDamage => {}
+            Ok(Outcome::FailureRecorded(error)) => self.fail(error),
+            Err(StoreError::Damaged(_)) if self.phase == Phase::RecordingFailure => {}
             Err(error @ StoreError::Damaged(_)) if self.phase == Phase::Open => {
-                self.record_damage(error)
+                tracing::debug!("store found damage after it had opened");
+                self.record_failure(Status::Damaged, error);
             }
             Err(error) => self.fail(error),
         }
@@ -287,15 +292,15 @@ impl Store {
         self.tasks.spawn_task(&self.context, task);
     }
 
-    /// Recovery reads no index page, so only this record makes the next open report the damage.
-    fn record_damage(&mut self, error: StoreError) {
-        tracing::debug!("store found damage after it had opened");
-        self.phase = Phase::RecordingDamage;
+    /// Fails the store once `status` is durable. Recovery reads no index page, so only this record
+    /// makes the next open report damage to one.
+    fn record_failure(&mut self, status: Status, error: StoreError) {
+        self.phase = Phase::RecordingFailure;
         let context = self.context.clone();
-        context.superblock.borrow_mut().current.status = Status::Damaged;
+        context.superblock.borrow_mut().current.status = status;
         self.tasks.spawn_task(&self.context, async move {
             save_superblock(&context).await?;
-            Ok(Outcome::DamageRecorded(error))
+            Ok(Outcome::FailureRecorded(error))
         });
     }
 

@@ -13,7 +13,7 @@ pub enum Outcome {
     Opened,
     Reply(Tag, StoreReply),
     Finished(Job),
-    DamageRecorded(StoreError),
+    FailureRecorded(StoreError),
 }
 
 type Task = Pin<Box<dyn Future<Output = Result<Outcome>>>>;

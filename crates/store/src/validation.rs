@@ -103,7 +103,8 @@ pub fn accept_request(label: &mut Label, request: &StoreRequest, volume: VolumeI
         }
         StoreRequest::Sync { .. }
         | StoreRequest::SyncAll { .. }
-        | StoreRequest::GetUsage { .. } => {}
+        | StoreRequest::GetUsage { .. }
+        | StoreRequest::Discard => {}
     }
     Ok(())
 }

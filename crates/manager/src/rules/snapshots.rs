@@ -254,11 +254,12 @@ impl Manager {
         let (members, others): (Vec<_>, Vec<_>) =
             source.iter_disks().partition(|disk| !is_deleted && source.is_member(*disk));
         if !is_deleted {
+            let epoch = source.membership.epoch;
             self.get_volume_mut(id).unavailable_since = now;
             self.reconfigure_volume(now, id, |record| {
                 record.clone_source = None;
                 record.replicas = members.iter().copied().map(ReplicaRecord::new).collect();
-                record.membership = Membership::for_clone(members, record.shard_count);
+                record.membership = Membership::for_clone(members, record.shard_count, epoch);
             });
             self.queue_repair(id);
         }

@@ -1,11 +1,13 @@
-//! The exports of this node on disk, so that they listen after a restart without a manager.
+//! What this node keeps on disk: its exports, so that they listen after a restart without a manager,
+//! and the healthy sets that it has seen, which expose a rollback of the metadata store.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use pipevol_api::VolumeAssignment;
 use pipevol_files::replace_private_file;
-use pipevol_protocol::{ClusterId, Membership, VolumeSpec};
+use pipevol_protocol::{ClusterId, DiskId, Membership, Revision, VolumeId, VolumeSpec};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "exports.json";
@@ -14,6 +16,15 @@ const FILE_NAME: &str = "exports.json";
 struct CacheContents {
     cluster_id: ClusterId,
     volumes: Vec<VolumeAssignment>,
+    #[serde(default)]
+    healthy_sets: BTreeMap<VolumeId, KnownHealthySet>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct KnownHealthySet {
+    members: Vec<DiskId>,
+    /// The first revision seen with these members, so that other commits do not rewrite the file.
+    revision: Revision,
 }
 
 /// The managers hold the same data, so a failure to read or write the cache is only logged.
@@ -29,7 +40,7 @@ impl AssignmentCache {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(?path, %error, "ignoring the cached exports");
             }
-            CacheContents { cluster_id, volumes: Vec::new() }
+            CacheContents { cluster_id, volumes: Vec::new(), healthy_sets: BTreeMap::new() }
         });
         Self { path, contents }
     }
@@ -39,10 +50,20 @@ impl AssignmentCache {
         &self.contents.volumes
     }
 
+    pub fn get_known_revision(&self, volume: VolumeId) -> Revision {
+        self.contents.healthy_sets.get(&volume).map(|known| known.revision).unwrap_or_default()
+    }
+
     pub async fn store_volumes(&mut self, volumes: &[VolumeAssignment]) {
         let attached = volumes.iter().filter(|volume| !volume.exports.is_empty());
-        let volumes = attached.map(strip_replication_state).collect();
-        let contents = CacheContents { volumes, ..self.contents };
+        let contents = CacheContents {
+            cluster_id: self.contents.cluster_id,
+            volumes: attached.map(strip_replication_state).collect(),
+            healthy_sets: volumes
+                .iter()
+                .map(|volume| (volume.spec.id, self.select_newer_set(volume)))
+                .collect(),
+        };
         if contents == self.contents {
             return;
         }
@@ -53,6 +74,15 @@ impl AssignmentCache {
             Ok(()) => self.contents = contents,
             Err(error) => tracing::error!(path = ?self.path, %error, "cannot cache the exports"),
         }
+    }
+
+    fn select_newer_set(&self, volume: &VolumeAssignment) -> KnownHealthySet {
+        let known = self.contents.healthy_sets.get(&volume.spec.id).cloned().unwrap_or_default();
+        let Membership { revision, ref healthy_set, .. } = volume.membership;
+        if revision > known.revision && *healthy_set != known.members {
+            return KnownHealthySet { members: healthy_set.clone(), revision };
+        }
+        known
     }
 }
 

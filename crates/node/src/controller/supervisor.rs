@@ -112,7 +112,8 @@ impl Supervisor {
         let volume = assignment.spec.id;
         let _span = tracing::info_span!("volume", name = assignment.name).entered();
         let (sender, updates) = mpsc::unbounded_channel();
-        let task = VolumeTask::new(self.context.clone(), assignment.clone(), updates);
+        let revision = self.cache.get_known_revision(volume);
+        let task = VolumeTask::new(self.context.clone(), assignment.clone(), revision, updates);
         self.volumes.insert(volume, sender);
         self.tasks.spawn(supervise_volume(volume, task).in_current_span());
     }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use pipevol_api::{
     EventKind, NodeEvent, Query, QueryKind, QueryResult, VolumeAssignment, VolumeReport,
 };
-use pipevol_protocol::{CommitOutcome, OwnerId, VolumeEvent};
+use pipevol_protocol::{CommitOutcome, OwnerId, Revision, VolumeEvent};
 use pipevol_replication::{VolumeAction, VolumeController};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -40,6 +40,7 @@ pub enum StopCause {
 pub struct VolumeTask {
     context: Arc<NodeContext>,
     assignment: VolumeAssignment,
+    known_revision: Revision,
     /// `None` until the first update, because the initial assignment may come from the cache.
     controller: Option<VolumeController>,
     exports: ExportSet,
@@ -60,6 +61,7 @@ impl VolumeTask {
     pub fn new(
         context: Arc<NodeContext>,
         assignment: VolumeAssignment,
+        known_revision: Revision,
         updates: mpsc::UnboundedReceiver<VolumeUpdate>,
     ) -> io::Result<Self> {
         let data_path = DataPath::start(&context, &assignment)?;
@@ -72,6 +74,7 @@ impl VolumeTask {
         Ok(Self {
             context,
             assignment,
+            known_revision,
             controller: None,
             exports,
             data_path,
@@ -164,7 +167,8 @@ impl VolumeTask {
 
         let VolumeAssignment { spec, membership, queries, .. } = &self.assignment;
         let controller = self.controller.get_or_insert_with(|| {
-            VolumeController::new(OwnerId(rand::random()), spec.clone(), membership.clone(), now)
+            let owner = OwnerId(rand::random());
+            VolumeController::new(owner, spec.clone(), membership.clone(), self.known_revision, now)
         });
         controller.handle_spec(now, spec.clone());
         controller.handle_recorded_membership(now, membership);

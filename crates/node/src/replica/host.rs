@@ -241,6 +241,9 @@ async fn stop_tasks(handles: Vec<ShardHandle>) {
 
 /// After a failure the volume stays in the inventory, so the manager keeps its order.
 async fn delete_replica(monitor: Arc<DiskMonitor>, volume: VolumeId, agent: NodeAgent) {
+    let Some(_locks) = monitor.directory_locks.try_lock_for_deletion(volume) else {
+        return tracing::info!(%volume, "deferred a deletion until the clone has been created");
+    };
     let (disk, reporter) = (monitor.clone(), agent.clone());
     let deleted = run_blocking(move || {
         disk.directory.witnesses.delete_volume(volume)?;

@@ -117,6 +117,26 @@ fn old_metadata_promotes_no_stale_replica() {
     volume.assert_converged();
 }
 
+/// The two stale replicas prove a process crash, so only the controller node's record exposes them.
+#[test]
+fn old_metadata_promotes_no_pair_of_stale_replicas() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    cluster.save_disk_image("manager-1");
+    ["replica-1", "replica-2"].into_iter().for_each(|node| cluster.kill_node(node).unwrap());
+    write_pattern(&volume.uri, DATA, Pattern(2));
+    // This returns once the controller node has applied the assignments with both evictions.
+    cluster.run_command("volume set db --max-iops 1000000");
+    cluster.kill_all_nodes().unwrap();
+    cluster.restore_disk_image("manager-1");
+    cluster.run_command("up --detach --only manager-1,controller-1,replica-1,replica-2");
+    volume.assert_waits_for_node("replica-3");
+    cluster.start_stopped_nodes();
+    assert_pattern(&volume.uri, DATA, Pattern(2));
+    volume.assert_converged();
+}
+
 fn format_url(port: &PortReservation) -> String {
     format!("http://{}", port.address)
 }

@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    BlockIndex, CatalogChange, DiskId, IntentAction, Lineage, Mutation, Position, Request,
-    ShardState, StoreRequest, View,
+    BlockIndex, CatalogChange, DiskId, IntentAction, Mutation, Position, Request, ShardState,
+    StoreRequest, View,
 };
 
 use super::jobs::{Broadcast, JobTable};
@@ -12,7 +12,9 @@ use super::log::MutationLog;
 use super::peer::{Peer, Role};
 use super::{Phase, ShardController};
 use crate::exchange::{Command, Report, ShardCommand};
-use crate::lineage::{BLOCK_LIMIT, derive_lineage, get_rank, plan_rebuild};
+use crate::lineage::{
+    BLOCK_LIMIT, derive_lineage, get_rank, iter_incomplete_snapshots, plan_rebuild,
+};
 
 impl ShardController {
     pub fn handle_command(&mut self, now: Instant, command: ShardCommand) {
@@ -30,12 +32,14 @@ impl ShardController {
                 }
             }
             Command::Close(disk) => self.remove_peers(|peer| peer.disk == disk),
-            Command::Reconcile(members) => self.start_reconciliation(now, &members),
+            Command::Reconcile { members, watermark } => {
+                self.start_reconciliation(now, &members, watermark);
+            }
             Command::Serve { scrub_start, shard_count } => {
                 self.start_serving(now, scrub_start, shard_count);
             }
             Command::SetMembers(members) => self.set_members(now, &members),
-            Command::Discard(disk) => self.discard_contents(disk),
+            Command::Discard(disk) => self.discard_store(disk),
             Command::Rebuild(disk) => {
                 if let Some(index) = self.replicas.find_by_disk(disk) {
                     self.start_rebuild(now, index);
@@ -109,7 +113,7 @@ impl ShardController {
             .extend(entries.filter(|entry| !matches!(entry.mutation, Mutation::ChangeCatalog(_))));
     }
 
-    fn start_reconciliation(&mut self, now: Instant, members: &[DiskId]) {
+    fn start_reconciliation(&mut self, now: Instant, members: &[DiskId], watermark: Position) {
         self.remove_peers(|peer| !members.contains(&peer.disk));
         let peers = self.replicas.peers.iter();
         let states: Vec<_> = peers.filter_map(|peer| peer.opened_state.clone()).collect();
@@ -126,6 +130,13 @@ impl ShardController {
         let start = highest_sequence.unwrap_or_default().successor();
         self.log = MutationLog::starting_after(start);
         (self.catalog, self.lineage) = (source.catalog.clone(), derive_lineage(source));
+        // A source at the watermark had every committed snapshot when it was last complete.
+        if get_rank(source) < watermark {
+            for snapshot in iter_incomplete_snapshots(source) {
+                tracing::debug!("salvage deletes a snapshot that its source has only in part");
+                self.catalog.apply_change(CatalogChange::DeleteSnapshot(snapshot), start);
+            }
+        }
         for state in &states {
             if state.catalog.head > self.catalog.head {
                 tracing::debug!("takeover source is in an earlier generation than a member");
@@ -179,22 +190,11 @@ impl ShardController {
         self.report_status(now);
     }
 
-    /// The replica keeps no history and no rank, so its next rebuild compares every block.
-    fn discard_contents(&mut self, disk: DiskId) {
+    fn discard_store(&mut self, disk: DiskId) {
         let peer = self.replicas.peers.iter().find(|peer| peer.disk == disk);
-        let Some(Peer { link: Some(link), opened_state: Some(opened), .. }) = peer else { return };
-        tracing::debug!("stale replica on a full disk is emptied");
-        let mut state = Box::new(opened.clone());
-        state.catalog.snapshots.clear();
-        state.lineage = Lineage { epoch_ends: Vec::new(), rebuild: Some(Default::default()) };
-        // An epoch's mutations start at sequence 2 or later, so this trim takes the sequence of none.
-        state.position.sequence = Default::default();
-        let first_sequence = state.position.sequence.successor();
-        let mutations = vec![Mutation::Trim(0..BLOCK_LIMIT)];
-        for request in
-            [StoreRequest::Reset(state), StoreRequest::Mutate { first_sequence, mutations }]
-        {
-            self.replicas.outbox.send_store_request(link.id, request);
+        if let Some(link) = peer.and_then(Peer::get_open_link) {
+            tracing::debug!("stale replica on a full disk is emptied");
+            self.replicas.outbox.send_store_request(link.id, StoreRequest::Discard);
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use pipevol_protocol::{BlockRange, Mutation, OperationError, Position, Sequence};
 
+use super::lease::Lease;
 use super::log::get_range;
 use super::outbox::Outbox;
 use crate::exchange::{Requester, ShardOutput};
@@ -22,6 +23,8 @@ struct Waiter {
     requester: Requester,
     /// Otherwise it is a FUA write, which covers only itself.
     is_flush: bool,
+    /// See [`Lease::permits_reply`].
+    waiting_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -62,7 +65,7 @@ impl Durability {
 
     pub fn add_waiter(&mut self, through: Sequence, requester: Requester, is_flush: bool) {
         self.require_sync(through);
-        self.waiters.push_back(Waiter { through, requester, is_flush });
+        self.waiters.push_back(Waiter { through, requester, is_flush, waiting_since: None });
     }
 
     pub fn record_commit(&mut self, sequence: Sequence, mutation: &Mutation) {
@@ -75,14 +78,19 @@ impl Durability {
 
     /// `durable` is committed, and on stable storage on every required replica. A flush also needs
     /// the lease, because it covers the writes of every connection, those to a successor included.
-    pub fn advance(&mut self, durable: Sequence, has_lease: bool, outbox: &mut Outbox) {
+    pub fn advance(&mut self, durable: Sequence, lease: Lease, outbox: &mut Outbox) {
         if durable > self.durable.sequence {
             self.unsynced.drain(..(durable.0 - self.durable.sequence.0) as usize);
             self.durable.sequence = durable;
         }
         let fails_flush = self.fails_next_flush;
-        let is_ready =
-            |waiter: &mut Waiter| waiter.through <= durable && (has_lease || !waiter.is_flush);
+        let is_ready = |waiter: &mut Waiter| {
+            waiter.through <= durable
+                && (!waiter.is_flush || lease.permits_reply(&mut waiter.waiting_since))
+        };
+        // Every synced flush is visited, so that one round of pings covers all of them.
+        let synced = self.waiters.iter_mut().take_while(|waiter| waiter.through <= durable);
+        synced.for_each(|waiter| _ = is_ready(waiter));
         while let Some(waiter) = self.waiters.pop_front_if(is_ready) {
             self.fails_next_flush &= !waiter.is_flush;
             let is_failed = fails_flush && waiter.is_flush;

@@ -42,6 +42,7 @@ impl ShardController {
             self.record_progress(now, index, progress);
             let summary = OpenedSummary {
                 rank,
+                epoch: position.epoch,
                 is_complete,
                 is_full: space.is_full,
                 used_bytes: space.used_bytes,
@@ -80,7 +81,7 @@ impl ShardController {
         let ping = link.pending_ping.take().ok_or(Failure::InvalidResponse)?;
         let previous_ping_at = std::mem::replace(&mut link.answered_ping_at, ping.sent_at);
         if ping.requests_lease {
-            peer.lease_expiry = Some(ping.sent_at + LEASE_DURATION);
+            peer.lease_requested_at = Some(ping.sent_at);
         }
         // One more responsive member may be what an eviction needs.
         let suspicions = self.replicas.peers.iter_mut().filter_map(|peer| peer.suspicion.as_mut());
@@ -252,7 +253,7 @@ impl ShardController {
             };
             if link.answered_ping_at + interval <= now
                 || Some(link.answered_ping_at) < suspected_at
-                || (requests_lease && peer.lease_expiry < Some(now + LEASE_DURATION / 2))
+                || (requests_lease && !is_recent(peer.lease_requested_at, now, LEASE_DURATION / 2))
             {
                 link.pending_ping = Some(Ping { sent_at: now, requests_lease });
                 let ping = Request::Ping { requests_lease };

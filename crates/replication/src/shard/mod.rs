@@ -9,6 +9,7 @@ mod comparison;
 mod durability;
 mod health;
 mod jobs;
+mod lease;
 mod log;
 mod outbox;
 mod peer;
@@ -29,6 +30,7 @@ use slotmap::KeyData;
 
 use self::durability::Durability;
 use self::jobs::JobTable;
+use self::lease::Lease;
 use self::log::{LogEntry, MutationLog};
 use self::reads::{FinishedRead, ReadTable, Reader};
 use self::replica_set::{QueryKey, QueryOwner, ReplicaSet};
@@ -217,9 +219,9 @@ impl ShardController {
             self.jobs.wake();
         }
         if self.phase == Phase::Serving {
-            let has_lease = self.replicas.has_lease(now);
-            self.commit_mutations(has_lease);
-            self.finish_reads(now, has_lease);
+            let lease = self.replicas.get_lease(now);
+            self.commit_mutations(lease);
+            self.finish_reads(now, lease);
             self.admit_changes(now);
             self.transmit_mutations(now);
             self.replicas.request_syncs(now, self.durability.sync_target());
@@ -270,9 +272,9 @@ impl ShardController {
         Ok(())
     }
 
-    fn finish_reads(&mut self, now: Instant, has_lease: bool) {
+    fn finish_reads(&mut self, now: Instant, lease: Lease) {
         for _ in 0..self.reads.answered_count() {
-            match self.reads.poll_answered(self.log.committed(), has_lease) {
+            match self.reads.poll_answered(self.log.committed(), lease) {
                 Some(FinishedRead { reader: Reader::Client(requester), result, .. }) => {
                     self.replicas.outbox.send_reply(requester, result);
                 }

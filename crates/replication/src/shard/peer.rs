@@ -37,8 +37,9 @@ pub(super) struct Peer {
     pub is_full: bool,
     pub used_bytes: u64,
     pub latencies: ReplicaLatencies,
-    /// A lease outlives its link, because the replica honours it by time alone.
-    pub lease_expiry: Option<Instant>,
+    /// When the latest granted request was sent. A lease outlives its link, because the replica
+    /// honours it by time alone.
+    pub lease_requested_at: Option<Instant>,
     pub rebuild_cursor: BlockIndex,
     pub suspicion: Option<Suspicion>,
     pub redial_at: Instant,
@@ -121,7 +122,7 @@ impl Peer {
             is_full: false,
             used_bytes: 0,
             latencies: ReplicaLatencies::default(),
-            lease_expiry: None,
+            lease_requested_at: None,
             rebuild_cursor: 0,
             suspicion: None,
             redial_at: now,

@@ -10,6 +10,7 @@ use pipevol_protocol::{
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 
+use super::lease::Lease;
 use super::log::MutationLog;
 use super::peer::Peer;
 use super::replica_set::{QueryOwner, ReplicaSet};
@@ -42,6 +43,8 @@ struct Read {
     damaged_links: Vec<LinkId>,
     intact_blocks: Vec<Option<Bytes>>,
     result: Option<Result<ShardOutput, OperationError>>,
+    /// See [`Lease::permits_reply`].
+    waiting_since: Option<Instant>,
 }
 
 pub(super) struct FinishedRead {
@@ -87,6 +90,7 @@ impl ReadTable {
             damaged_links,
             intact_blocks,
             result,
+            waiting_since: None,
         };
         let key = self.reads.insert(read);
         self.unsent.push(key);
@@ -205,10 +209,12 @@ impl ReadTable {
 
     /// Examines the oldest answered read: returns it if its result may be revealed, and otherwise
     /// moves it to the back.
-    pub fn poll_answered(&mut self, committed: Sequence, has_lease: bool) -> Option<FinishedRead> {
+    pub fn poll_answered(&mut self, committed: Sequence, lease: Lease) -> Option<FinishedRead> {
         let key = self.answered.pop_front()?;
-        let read = self.reads.get(key)?;
-        if read.barrier > committed || (!has_lease && matches!(read.reader, Reader::Client(_))) {
+        let read = self.reads.get_mut(key)?;
+        let is_permitted =
+            matches!(read.reader, Reader::Merge) || lease.permits_reply(&mut read.waiting_since);
+        if read.barrier > committed || !is_permitted {
             self.answered.push_back(key);
             return None;
         }

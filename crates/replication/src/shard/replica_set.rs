@@ -10,6 +10,7 @@ use pipevol_protocol::{
 use slotmap::{Key, SlotMap};
 
 use super::jobs::JobId;
+use super::lease::Lease;
 use super::log::{MutationLog, count_data_blocks};
 use super::outbox::{Outbox, ShardAction};
 use super::peer::{Link, Peer, Role};
@@ -90,8 +91,8 @@ impl ReplicaSet {
         links.filter(|links| !links.is_empty())
     }
 
-    pub fn has_lease(&self, now: Instant) -> bool {
-        self.iter_required().all(|peer| peer.lease_expiry.is_some_and(|expiry| now < expiry))
+    pub fn get_lease(&self, now: Instant) -> Lease {
+        Lease::new(now, self.iter_required().map(|peer| peer.lease_requested_at).min().flatten())
     }
 
     pub fn dial_peer(&mut self, now: Instant, index: usize, discards_damaged: bool) {

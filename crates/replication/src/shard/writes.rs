@@ -8,6 +8,7 @@ use pipevol_protocol::{
 };
 
 use super::ShardController;
+use super::lease::Lease;
 use super::log::{LogEntry, get_range};
 use super::reads::{ReadKey, Reader};
 use crate::exchange::{Change, ClientId, ReadKind, Requester, ShardOutput, get_zeros};
@@ -89,7 +90,7 @@ impl ShardController {
     }
 
     /// Acknowledges the mutations that every required replica holds, and the finished flushes.
-    pub(super) fn commit_mutations(&mut self, has_lease: bool) {
+    pub(super) fn commit_mutations(&mut self, lease: Lease) {
         let held = self.replicas.iter_required().map(|peer| peer.held).min().unwrap_or_default();
         let limit = self.unreleased_cut.map_or(held, |cut| held.min(cut));
         while let Some(entry) = self.log.commit_next(limit) {
@@ -107,7 +108,7 @@ impl ShardController {
         }
         let durable = self.replicas.iter_required().map(|peer| peer.durable).min();
         let durable = durable.unwrap_or_default().min(self.log.committed());
-        self.durability.advance(durable, has_lease, &mut self.replicas.outbox);
+        self.durability.advance(durable, lease, &mut self.replicas.outbox);
     }
 
     fn start_merge(&mut self, block: BlockIndex, queued: QueuedChange) {

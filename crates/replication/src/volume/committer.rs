@@ -121,7 +121,7 @@ impl Committer {
 
     fn build_request(&self, mut membership: Membership) -> CommitRequest {
         let expected_revision = self.membership.revision;
-        membership.revision = expected_revision.successor();
+        membership.revision = membership.revision.max(expected_revision).successor();
         CommitRequest { volume: self.volume, expected_revision, membership }
     }
 }

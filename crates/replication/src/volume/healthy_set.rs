@@ -161,11 +161,8 @@ impl VolumeController {
             ReplicaDirective::Lost => 1,
             ReplicaDirective::Active | ReplicaDirective::RebuildDeferred => return,
         };
-        let remaining = self.spec.replicas.iter().filter(|other| {
-            ![ReplicaDirective::Lost, member.directive].contains(&other.directive)
-                && self.committer.is_member(other.disk)
-                && self.find_failure(other.disk).is_none()
-        });
+        let remaining =
+            self.iter_working_members().filter(|other| other.directive != member.directive);
         if remaining.count() >= needed_count {
             self.propose_removal(now, member.disk, member.directive == ReplicaDirective::Lost);
         }
@@ -176,12 +173,20 @@ impl VolumeController {
     fn is_discard_useful(&self, attempt: &Attempt) -> bool {
         let stale_bytes: u64 =
             attempt.summaries.iter().map(|(_, summary)| summary.used_bytes).sum();
-        let smaller_members = self.get_status().replicas.into_iter().filter(|replica| {
-            self.committer.is_member(replica.disk)
-                && self.find_failure(replica.disk).is_none()
-                && replica.statistics.used_bytes + MIN_DISCARD_GAIN_BYTES < stale_bytes / 10 * 9
+        let smaller_members = self.iter_working_members().filter(|member| {
+            let used_bytes = self.get_replica_status(member.disk).statistics.used_bytes;
+            used_bytes + MIN_DISCARD_GAIN_BYTES < stale_bytes / 10 * 9
         });
-        smaller_members.count() >= 2
+        // An unsettled proposal may remove one of them.
+        self.committer.is_idle() && smaller_members.count() >= 2
+    }
+
+    fn iter_working_members(&self) -> impl Iterator<Item = &ReplicaSpec> {
+        self.spec.replicas.iter().filter(|replica| {
+            replica.directive != ReplicaDirective::Lost
+                && self.committer.is_member(replica.disk)
+                && self.find_failure(replica.disk).is_none()
+        })
     }
 
     fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {
@@ -198,10 +203,12 @@ impl VolumeController {
         let probation_end = attempt.stage_started_at + probation;
         let (stage, command) = match attempt.stage {
             Stage::Opened if attempt.summaries.iter().any(|(_, summary)| summary.is_full) => {
+                let mut failure = Failure::Full;
                 if self.is_discard_useful(attempt) {
                     self.broadcast_command(Command::Discard(disk));
+                    failure = Failure::Refused(Refusal::Store(StoreError::Discarded));
                 }
-                return self.fail_attempt(now, disk, Failure::Full);
+                return self.fail_attempt(now, disk, failure);
             }
             // The manager withdraws an admission that is not used in time, and admits another.
             Stage::Opened if replica.directive == ReplicaDirective::RebuildDeferred => return,

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 pub use operations::VerifyError;
 use pipevol_protocol::{
     CommitOutcome, CommitRequest, DiskId, Epoch, Membership, OwnerId, Position, ReplicaSpec,
-    ShardIndex, SnapshotId, VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
+    Revision, ShardIndex, SnapshotId, VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
 };
 
 use self::attempt::ReplicaTracker;
@@ -72,6 +72,8 @@ pub struct VolumeController {
     has_served: bool,
     /// The highest epoch that a replica has seen and the metadata store has not.
     unexplained_fence: Option<Epoch>,
+    /// A stored revision below this one shows that the metadata store was rolled back.
+    known_revision: Revision,
     /// Replicas that the current takeover treats as empty.
     unreadable_sources: Vec<DiskId>,
     /// Committed with the next epoch, so that a rollback stays detected if this process restarts.
@@ -89,14 +91,22 @@ pub struct VolumeController {
 }
 
 impl VolumeController {
-    /// `owner` must be random. `membership` may be out of date.
-    pub fn new(owner: OwnerId, spec: VolumeSpec, membership: Membership, now: Instant) -> Self {
+    /// `owner` must be random. `membership` may be out of date. `known_revision` is one that this
+    /// node has seen committed, possibly before it restarted.
+    pub fn new(
+        owner: OwnerId,
+        spec: VolumeSpec,
+        membership: Membership,
+        known_revision: Revision,
+        now: Instant,
+    ) -> Self {
         let mut controller = Self {
             phase: Phase::Acquiring { start_at: now },
             committer: Committer::new(spec.id, owner, membership),
             last_proposal_at: now,
             has_served: false,
             unexplained_fence: None,
+            known_revision,
             unreadable_sources: Vec::new(),
             uncommitted_watermarks: None,
             trackers: BTreeMap::new(),
@@ -120,6 +130,12 @@ impl VolumeController {
             if self.find_replica(disk).is_some_and(|old| old.address != address) {
                 self.broadcast_command(Command::SetAddress { disk, address });
             }
+        }
+        if spec.salvage_count > self.spec.salvage_count
+            && matches!(self.phase, Phase::Fencing { .. })
+        {
+            // The operator may have started replicas since their last attempts failed.
+            self.restart_takeover(now);
         }
         self.spec = spec;
         self.advance(now);

@@ -87,6 +87,31 @@ pub(super) fn select_healthy_set(
     Ok(members.iter().chain(ahead).map(|(replica, _)| replica.disk).collect())
 }
 
+/// Whether a reached replica indicates a change of the healthy set that the record lacks.
+pub(super) fn suggests_old_membership(
+    replicas: &[ObservedReplica],
+    watermarks: &[Position],
+) -> bool {
+    watermarks.iter().enumerate().any(|(index, watermark)| {
+        let iter_stores = |is_member| {
+            let selected =
+                iter_opened(replicas).filter(move |(replica, _)| replica.is_member == is_member);
+            selected.map(|(_, shards)| shards[index])
+        };
+        // A member's marker comes from a reconciliation, whose epoch has not served, or from an old
+        // image, which is unproven.
+        let was_evicted = |store: OpenedSummary| {
+            !store.is_complete
+                && store.epoch <= watermark.epoch
+                && store.continuity > Continuity::Unproven
+        };
+        let [member_rank, other_rank] =
+            [true, false].map(|is_member| iter_stores(is_member).map(|store| store.rank).max());
+        iter_stores(true).any(was_evicted)
+            || (member_rank >= Some(*watermark) && other_rank > member_rank)
+    })
+}
+
 /// The most recent opened replica of each shard, whatever it lacks. It is empty if some shard has
 /// only empty stores, from which the volume would serve zeros and erase the absent replicas.
 pub(super) fn select_salvage_set(replicas: &[ObservedReplica], shard_count: usize) -> Vec<DiskId> {

@@ -140,7 +140,7 @@ impl VolumeController {
         })
     }
 
-    fn get_replica_status(&self, disk: DiskId) -> ReplicaStatus {
+    pub(super) fn get_replica_status(&self, disk: DiskId) -> ReplicaStatus {
         let mut statistics = ReplicaStatistics::default();
         let mut rebuilt_block_count = 0;
         for (shard, peer) in self.iter_peer_statuses(disk) {

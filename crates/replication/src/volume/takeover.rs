@@ -12,6 +12,7 @@ use pipevol_protocol::{
 use super::attempt::Stage;
 use super::selection::{
     Observation, ObservedReplica, Obstacle, select_healthy_set, select_salvage_set,
+    suggests_old_membership,
 };
 use super::{Phase, VolumeController};
 use crate::exchange::{Command, Failure};
@@ -65,6 +66,10 @@ impl VolumeController {
         let (owner, fence) = (self.committer.owner, self.unexplained_fence.unwrap_or_default());
         let watermarks = self.uncommitted_watermarks.clone();
         self.committer.propose(now, |membership| {
+            if self.unexplained_fence.is_some() || membership.revision < self.known_revision {
+                tracing::debug!("takeover marks the membership as old");
+                (membership.is_restored, membership.revision) = (true, self.known_revision);
+            }
             (membership.epoch, membership.owner) = (membership.epoch.max(fence).successor(), owner);
             if let Some(watermarks) = watermarks {
                 membership.watermarks = watermarks;
@@ -104,9 +109,13 @@ impl VolumeController {
         let unreached =
             replicas.iter().filter(|replica| matches!(replica.observation, Observation::Unreached));
         let Membership { is_restored, watermarks, .. } = self.committer.membership.clone();
-        // The recorded healthy set may be out of date, so any replica may be the latest.
-        let needs_every_replica = is_restored || self.unexplained_fence.is_some();
-        let selection = if needs_every_replica && unreached.clone().next().is_some() {
+        let has_unreached = unreached.clone().next().is_some();
+        if has_unreached && !is_restored && suggests_old_membership(&replicas, &watermarks) {
+            tracing::debug!("takeover found a replica that is newer than the membership");
+            // The record keeps this evidence if that replica or this process stops.
+            return self.committer.propose(now, |membership| membership.is_restored = true);
+        }
+        let selection = if is_restored && has_unreached {
             Err(Obstacle::Unreached(unreached.clone().map(|replica| replica.disk).collect()))
         } else {
             select_healthy_set(&replicas, &watermarks)
@@ -121,14 +130,26 @@ impl VolumeController {
         if is_incomplete && !self.wait_until(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
             return;
         }
-        let salvage_set = select_salvage_set(&replicas, self.spec.shard_count.into());
         match selection {
             Ok(healthy_set) => self.adopt_healthy_set(now, healthy_set, may_salvage),
-            Err(_) if may_salvage && !salvage_set.is_empty() => {
-                self.adopt_healthy_set(now, salvage_set, true)
-            }
+            // A replica that is still opening may be the newest.
+            Err(_) if may_salvage && has_every_answer => self.execute_salvage(now, &replicas),
             Err(obstacle) => self.phase = Phase::Fencing { started_at, obstacle: Some(obstacle) },
         }
+    }
+
+    /// A salvage that finds no data ends, since it would otherwise select the first replica that
+    /// returns, however old that is.
+    fn execute_salvage(&mut self, now: Instant, replicas: &[ObservedReplica]) {
+        let salvage_set = select_salvage_set(replicas, self.spec.shard_count.into());
+        if !salvage_set.is_empty() {
+            return self.adopt_healthy_set(now, salvage_set, true);
+        }
+        let message = "the salvage failed, because no reachable replica has data; start every \
+                       replica that still exists, and salvage again";
+        self.emit_event(VolumeEventKind::VolumeUnavailable, message.to_owned());
+        let salvage_count = self.spec.salvage_count;
+        self.committer.propose(now, |membership| membership.salvage_count = salvage_count);
     }
 
     fn observe_replicas(&self) -> Vec<ObservedReplica> {
@@ -191,7 +212,14 @@ impl VolumeController {
         {
             tracker.attempt = None;
         }
-        self.broadcast_command(Command::Reconcile(healthy_set));
+        for shard in self.get_striping().iter_shards() {
+            let watermarks = &self.committer.membership.watermarks;
+            let watermark = watermarks.get(usize::from(shard.0)).copied().unwrap_or_default();
+            self.send_command(
+                shard,
+                Command::Reconcile { members: healthy_set.clone(), watermark },
+            );
+        }
         self.phase = Phase::Reconciling(Reconciliation { is_salvage, ..Default::default() });
     }
 

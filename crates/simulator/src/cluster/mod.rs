@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use pipevol_api::ManagerPolicy;
 use pipevol_checker::{OperationId, Request};
 use pipevol_manager::rules::{Manager, Records};
-use pipevol_protocol::{Membership, Operation, VolumeEventKind, VolumeId, VolumeStatus};
+use pipevol_protocol::{Membership, Operation, Revision, VolumeEventKind, VolumeId, VolumeStatus};
 use pipevol_replication::ShardLimits;
 use pipevol_store::StoreTuning;
 use rand::{Rng, SeedableRng};
@@ -81,6 +81,8 @@ struct Context {
     environment: Environment,
     checkers: Checkers,
     listeners: BTreeMap<SocketAddr, NodeId>,
+    /// What each controller node keeps on its disk.
+    known_revisions: BTreeMap<(NodeId, VolumeId), Revision>,
     commit_faults: CommitFaults,
     completions: Vec<Completion>,
     volume_events: Vec<VolumeEventKind>,
@@ -136,6 +138,7 @@ impl Cluster {
             environment,
             checkers,
             listeners: replicas.values().map(|replica| (replica.address, replica.node)).collect(),
+            known_revisions: BTreeMap::new(),
             commit_faults: CommitFaults::default(),
             completions: Vec::new(),
             volume_events: Vec::new(),

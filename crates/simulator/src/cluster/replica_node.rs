@@ -38,6 +38,7 @@ pub(super) struct ReplicaProcess {
     links: BTreeMap<LinkId, Route>,
     /// The orders in the latest assignments. Like the daemon, the process opens none of these stores.
     deletions: Vec<ReplicaDeletion>,
+    undeleted_volumes: Vec<VolumeId>,
     is_stopping: bool,
 }
 
@@ -51,6 +52,7 @@ impl ReplicaNode {
             shards: BTreeMap::new(),
             links: BTreeMap::new(),
             deletions: Vec::new(),
+            undeleted_volumes: Vec::new(),
             is_stopping: false,
         });
     }
@@ -195,11 +197,12 @@ impl ReplicaNode {
         let keys = Vec::from_iter(process.shards.keys().copied());
         if let Some(assignments) = process.agent.receive_assignments(now, turn) {
             process.deletions.clone_from(&assignments.deletions);
-            for deletion in assignments.deletions {
-                if deletion.disk == self.disk.image.id {
-                    self.delete_replica(context, deletion.volume);
-                }
-            }
+            let deletions = assignments.deletions.iter();
+            let own_deletions = deletions.filter(|deletion| deletion.disk == self.disk.image.id);
+            process.undeleted_volumes = own_deletions.map(|deletion| deletion.volume).collect();
+        }
+        for volume in std::mem::take(&mut process.undeleted_volumes) {
+            self.delete_replica(context, volume);
         }
         keys.into_iter().for_each(|key| self.execute_actions(context, key));
         if let Some(process) = &mut self.process {
@@ -210,6 +213,10 @@ impl ReplicaNode {
 
     fn delete_replica(&mut self, context: &mut Context, volume: VolumeId) {
         let Some(process) = &mut self.process else { return };
+        if process.directory_locks.try_lock_for_deletion(volume).is_none() {
+            tracing::debug!("deletion waits for an unfinished clone");
+            return process.undeleted_volumes.push(volume);
+        }
         tracing::debug!(node = %self.node, ?volume, "manager ordered the deletion of a replica");
         let environment = &mut context.environment;
         let is_deleted = |endpoint: Endpoint| {

@@ -55,9 +55,16 @@ impl VolumeTask {
         let shards = (0..spec.shard_count).map(ShardIndex).map(|shard| {
             (shard, ShardTask::new(node, owner, ShardKey { volume: spec.id, shard }, limits))
         });
+        let revision = context.known_revisions.get(&(node, spec.id)).copied().unwrap_or_default();
         let mut task = Self {
             volume: spec.id,
-            controller: VolumeController::new(owner, spec.clone(), membership.clone(), now),
+            controller: VolumeController::new(
+                owner,
+                spec.clone(),
+                membership.clone(),
+                revision,
+                now,
+            ),
             clients: BTreeMap::new(),
             has_urgent_report: false,
             node,
@@ -88,6 +95,8 @@ impl VolumeTask {
     ) {
         let now = context.environment.read_clock(self.node);
         if let Some(assignment) = assignment.filter(|_| !self.is_stopping) {
+            let revision = context.known_revisions.entry((self.node, self.volume)).or_default();
+            *revision = assignment.membership.revision.max(*revision);
             self.retain_exports(context, &assignment.exports);
             self.open_exports(context, assignment);
             self.controller.handle_spec(now, assignment.spec.clone());

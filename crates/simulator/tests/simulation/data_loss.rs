@@ -2,7 +2,7 @@
 
 use pipevol_api::AttachRequest;
 use pipevol_checker::Request;
-use pipevol_manager::rules::{SnapshotAction, VolumeAction, prepare_restored_records};
+use pipevol_manager::rules::{Records, SnapshotAction, VolumeAction, prepare_restored_records};
 use pipevol_protocol::{OperationError, SnapshotId, View, VolumeEventKind};
 use pipevol_store::disk::{FileId, FileKind};
 
@@ -62,6 +62,70 @@ fn takeover_after_a_metadata_restore_waits_for_every_replica() -> CheckResult {
     simulation.check_recovery()
 }
 
+/// Restarts the cluster from an unmarked copy of the metadata, without its newest replica. The
+/// volume must wait for that replica, also after `controller` has restarted.
+fn assert_old_metadata_is_detected(
+    mut simulation: Simulation,
+    copy: Records,
+    controller: NodeId,
+) -> CheckResult {
+    simulation.reduce_members(&REPLICAS[2..])?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, controller]);
+    simulation.run_for(SECOND)?;
+    simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(controller)));
+    for _ in 0..2 {
+        simulation.run_for(10 * SECOND)?;
+        simulation.assert_unavailable()?;
+        simulation.cluster.kill_node(controller)?;
+        simulation.cluster.start_node(controller);
+    }
+    simulation.cluster.start_node(REPLICAS[2]);
+    assert_eq!(simulation.read_block(0)?, expected);
+    simulation.check_recovery()
+}
+
+#[test]
+fn controller_node_detects_an_unmarked_copy_of_old_metadata() -> CheckResult {
+    let simulation = start_used_volume(ClusterConfig::default())?;
+    let copy = simulation.cluster.get_metadata().clone();
+    assert_old_metadata_is_detected(simulation, copy, CONTROLLER)
+}
+
+#[test]
+fn higher_fence_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let copy = simulation.cluster.get_metadata().clone();
+    simulation.cluster.restart_node(CONTROLLER)?;
+    simulation.wait_for_event(VolumeEventKind::TakeoverCompleted)?;
+    assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
+}
+
+#[test]
+fn newer_non_member_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.reduce_members(&REPLICAS[..1])?;
+    let copy = simulation.cluster.get_metadata().clone();
+    simulation.check_recovery()?;
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.write_stripes(2)?;
+    assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
+}
+
+#[test]
+fn rebuilding_member_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
+    let mut simulation = start_used_volume(build_small_config(0))?;
+    let copy = simulation.cluster.get_metadata().clone();
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.write_stripes(2)?;
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
+    simulation.run_for(3 * MILLISECOND)?;
+    assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
+}
+
 #[test]
 fn detected_rollback_stays_detected_after_a_controller_restart() -> CheckResult {
     for stop_node in [Cluster::restart_node, Cluster::kill_node] {
@@ -110,13 +174,63 @@ fn salvage_discards_no_damaged_store_and_selects_no_empty_store() -> CheckResult
         simulation.assert_unavailable()?;
         assert_eq!(list_files(&simulation, FileKind::Segment), segments);
 
-        // The pending salvage selects a stale replica.
+        // The salvage has failed, so it must not select the first stale replica that returns.
         simulation.start_nodes(&REPLICAS[1..]);
+        simulation.assert_unavailable()?;
+        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
         assert_eq!(simulation.read_block(0)?, expected);
         assert_eq!(simulation.cluster.count_events(VolumeEventKind::VolumeSalvaged), 1);
         simulation.check_recovery()?;
     }
     Ok(())
+}
+
+fn create_attached_snapshot(simulation: &mut Simulation, name: &str) -> CheckResult<View> {
+    simulation.execute_snapshot_action(name, SnapshotAction::Create)?;
+    let snapshot = SnapshotId(simulation.cluster.get_membership(VOLUME).completed_intent.0);
+    simulation.execute_snapshot_action(name, SnapshotAction::Attach(AttachRequest::default()))?;
+    Ok(View::Snapshot(snapshot))
+}
+
+#[test]
+fn salvage_from_an_interrupted_rebuild_keeps_only_complete_snapshots() -> CheckResult {
+    let mut simulation = start_used_volume(build_small_config(0))?;
+    simulation.cluster.set_errors_forbidden(false);
+    let complete = create_attached_snapshot(&mut simulation, "complete")?;
+    let expected = simulation.execute_requests(VOLUME, complete, &[build_read(0)])?;
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.write_stripes(2)?;
+    let incomplete = create_attached_snapshot(&mut simulation, "incomplete")?;
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
+    simulation.run_for(3 * MILLISECOND)?;
+    REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+    simulation.run_for(5 * SECOND)?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+
+    assert_eq!(simulation.execute_requests(VOLUME, complete, &[build_read(0)])?, expected);
+    let results = simulation.execute_requests(VOLUME, incomplete, &[build_read(200)])?;
+    assert!(results == [Err(OperationError::DataLost)], "the incomplete snapshot is readable");
+    simulation.check_recovery()
+}
+
+#[test]
+fn salvage_waits_for_a_newer_replica_that_is_still_opening() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.reduce_members(&REPLICAS[1..])?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.reduce_members(&REPLICAS[2..])?;
+    simulation.kill_all_nodes()?;
+    simulation.start_nodes(&[REPLICAS[0], NodeId::Manager, CONTROLLER]);
+    simulation.run_for(10 * SECOND)?;
+    let faults = DiskFaults { stalls_all_requests: true, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[1], faults);
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Salvage));
+    simulation.run_for(3 * SECOND)?;
+    simulation.cluster.set_disk_faults(REPLICAS[1], DiskFaults::default());
+    assert!(simulation.read_block(0)? == expected, "the salvage selected the older replica");
+    simulation.check_recovery()
 }
 
 #[test]
@@ -139,9 +253,7 @@ fn damage_after_a_flush_and_power_loss_is_not_a_torn_tail() -> CheckResult {
 fn snapshot_flush_does_not_consume_the_error_of_lost_writes() -> CheckResult {
     let mut simulation = start_single_copy(0)?;
     simulation.cluster.set_errors_forbidden(false);
-    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
-    let snapshot = SnapshotId(simulation.cluster.get_membership(VOLUME).completed_intent.0);
-    simulation.execute_snapshot_action("old", SnapshotAction::Attach(AttachRequest::default()))?;
+    let snapshot = create_attached_snapshot(&mut simulation, "old")?;
     let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
     simulation.cluster.set_disk_faults(REPLICAS[0], faults);
     for request in (0..3).map(build_write) {
@@ -151,8 +263,7 @@ fn snapshot_flush_does_not_consume_the_error_of_lost_writes() -> CheckResult {
     simulation.cluster.remove_all_faults();
     simulation.wait_for_event(VolumeEventKind::DataLost)?;
 
-    let results =
-        simulation.execute_requests(VOLUME, View::Snapshot(snapshot), &[Request::Flush])?;
+    let results = simulation.execute_requests(VOLUME, snapshot, &[Request::Flush])?;
     assert!(matches!(results[..], [Ok(_)]), "{results:?}");
     assert_eq!(simulation.execute_request(Request::Flush)?, Err(OperationError::DataLost));
     simulation.check_recovery()

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use pipevol_api::{ErrorCode, ManagerPolicy, UpdateVolumeRequest};
+use pipevol_checker::Request;
 use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
 use pipevol_protocol::{Operation, ReplicaState, VolumeEventKind, VolumeId};
 
@@ -224,6 +225,46 @@ fn replaced_replica_is_deleted_only_once_the_volume_is_healthy_elsewhere() -> Ch
     simulation.wait_until(5 * SECOND, "the deletion", |simulation| {
         simulation.cluster.get_disk(replaced_node).files.get_used_bytes() == 0
     })
+}
+
+/// [`TARGET`] is down, and its disk is full of data that the volume has trimmed since.
+fn start_volume_with_obsolete_replica() -> CheckResult<Simulation> {
+    let mut simulation = start_empty_volume(build_small_config(0), VolumeConfig::default())?;
+    simulation.write_stripes(4)?;
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.cluster.limit_free_space(TARGET, Some(64 << 10));
+    let length = VolumeConfig::default().size_bytes;
+    simulation.execute_request(Request::Zero { offset: 0, length, is_durable: true })?.unwrap();
+    simulation.run_for(30 * SECOND)?;
+    Ok(simulation)
+}
+
+#[test]
+fn stale_replica_that_fills_its_disk_is_emptied_and_rebuilt() -> CheckResult {
+    let mut simulation = start_volume_with_obsolete_replica()?;
+    simulation.cluster.start_node(TARGET);
+    assert_reaches_path("stale replica on a full disk is emptied", || {
+        simulation.wait_for_members(&REPLICAS)
+    })?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn stale_replica_is_not_emptied_while_one_of_two_members_is_lost() -> CheckResult {
+    let mut simulation = start_volume_with_obsolete_replica()?;
+    simulation.cluster.set_commit_faults(CommitFaults {
+        late_request_probability: 1.0,
+        late_request_delay: 60 * SECOND,
+        ..Default::default()
+    });
+    simulation.start_admin_request(AdminRequest::Node(REPLICAS[2], NodeAction::Remove));
+    simulation.run_for(SECOND)?;
+    simulation.cluster.start_node(TARGET);
+    simulation.run_for(20 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    let used_bytes = simulation.cluster.get_disk(TARGET).files.get_used_bytes();
+    assert!(used_bytes >= VolumeConfig::default().size_bytes, "{used_bytes}");
+    Ok(())
 }
 
 /// Writes one buffer at each of `offsets`. The disks share the buffer, which saves memory.

@@ -392,3 +392,24 @@ fn rolling_restarts_under_load_converge_to_healthy() -> CheckResult {
     simulation.wait_until(5 * SECOND, "a healthy volume", is_healthy)?;
     simulation.check_recovery()
 }
+
+#[test]
+fn reads_and_flushes_succeed_with_a_round_trip_longer_than_the_lease() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.run_for(2 * SECOND)?;
+    for request in [build_read(0), build_write(1), Request::Flush] {
+        simulation.submit_request(request);
+    }
+    // The directions open in turn, so each round trip to this member takes 1.2 s or more.
+    for _ in 0..5 {
+        for (from, to) in [(CONTROLLER, REPLICAS[1]), (REPLICAS[1], CONTROLLER)] {
+            simulation.cluster.cut_one_way(from, to);
+            simulation.cluster.remove_cuts(&[(to, from)]);
+            simulation.run_for(1400 * MILLISECOND)?;
+        }
+    }
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 0);
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    simulation.check_recovery()
+}

@@ -2,7 +2,9 @@
 
 use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
-use pipevol_manager::rules::{Records, SnapshotAction, VolumeAction, prepare_restored_records};
+use pipevol_manager::rules::{
+    NodeAction, Records, SnapshotAction, VolumeAction, prepare_restored_records,
+};
 use pipevol_protocol::{OperationError, View, VolumeEventKind, VolumeId};
 use pipevol_store::disk::{FileInfo, FileKind};
 
@@ -262,6 +264,27 @@ fn unreadable_replica_does_not_affect_other_volumes_in_its_process() -> CheckRes
     simulation.run_requests(100)?;
     assert_eq!(simulation.get_eviction_count(), 1);
     assert_eq!(simulation.cluster.get_membership(other_volume).eviction_count, 0);
+    simulation.check_recovery()
+}
+
+#[test]
+fn deletion_of_an_unfinished_clone_does_not_fail_its_source() -> CheckResult {
+    let clone = VolumeId(2);
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.execute_snapshot_action("base", SnapshotAction::Create)?;
+    // The disk is slow enough for the deletion order to arrive in the middle of the clone.
+    let faults = DiskFaults { extra_latency: 400 * MILLISECOND, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    let update = UpdateVolumeRequest { replica_count: Some(2), ..Default::default() };
+    simulation.execute_command(AdminRequest::Node(REPLICAS[0], NodeAction::Cordon))?;
+    simulation.start_admin_request(AdminRequest::for_clone(VOLUME, "base", clone));
+    simulation.start_admin_request(AdminRequest::Volume(clone, VolumeAction::Update(update)));
+    let (result, path_counts) = record_events(None, || simulation.run_with_load(30 * SECOND));
+    result?;
+    assert!(path_counts.contains_key("manager ordered the deletion of a replica"));
+    assert!(!path_counts.contains_key("store failed"));
+    let directories = simulation.cluster.get_disk(REPLICAS[0]).files.list_directories();
+    assert!(directories.iter().all(|key| key.volume == VOLUME), "{directories:?}");
     simulation.check_recovery()
 }
 

@@ -68,7 +68,8 @@ impl Model {
 
     pub fn derive_clone(&self, snapshot: SnapshotId) -> Self {
         let mut clone = Self { versions: self.versions.clone(), ..Self::default() };
-        clone.state.position.sequence = self.state.position.sequence;
+        clone.state.position = self.state.position;
+        clone.fence.epoch = self.state.position.epoch;
         clone.state.catalog = self.state.catalog.derive_clone(snapshot).unwrap();
         clone.drop_hidden_versions(0..u64::MAX);
         clone

@@ -187,3 +187,24 @@ fn invalid_requests_are_refused_and_change_nothing() {
         );
     }
 }
+
+/// A salvage can repeat a clone at the same sequence with other data, and a takeover does not
+/// compare stores whose states are equal.
+#[test]
+fn clones_from_different_epochs_have_different_states() {
+    let (snapshot, key) = (SnapshotId(1), ShardKey { volume: VolumeId(2), ..KEY });
+    let [earlier, later] = [1, 2].map(|epoch| {
+        let options = build_options(StoreTuning::tiny(), 0);
+        let mut source = Driver::open(MemoryDisk::default(), options).unwrap();
+        let mut state = Box::<ShardState>::default();
+        state.position.epoch = Epoch(epoch);
+        source.store.handle_request(source.now, StoreRequest::Reset(state));
+        let cut = Mutation::ChangeCatalog(CatalogChange::CreateSnapshot(snapshot));
+        source.apply_mutations([build_write(0, epoch), cut]);
+        let request = StoreRequest::Clone { tag: TAG, snapshot, volume: key.volume };
+        assert_eq!(source.send_request(request), Ok(Some(StoreReply::Done)));
+        source.options.key = key;
+        Driver::open(source.disk, source.options).unwrap().store.get_state()
+    });
+    assert!(earlier.position < later.position, "{earlier:?}, {later:?}");
+}

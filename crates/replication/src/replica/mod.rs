@@ -1,22 +1,23 @@
 //! The replica side of one shard: fencing, leases, ordering and continuity in front of a store.
 
+mod opening;
+mod sequencer;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Continuity, Epoch, Fence, Frame, Message, Mutation, OpenRequest, OpenedShard, Position,
-    Refusal, Request, Response, Sequence, ShardKey, StoreError, StoreReply, StoreRequest,
-    StoreResponse, Tag,
+    Continuity, Epoch, Fence, Frame, Message, Position, Refusal, Request, Response, ShardKey,
+    StoreError, StoreReply, StoreRequest, StoreResponse, Tag,
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
-use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
+use pipevol_store::{IndexCache, Store, StoreEvent, StoreTuning};
 
+use self::sequencer::Sequencer;
 use crate::directory_locks::{DirectoryLock, DirectoryLocks};
 use crate::exchange::LinkId;
 use crate::timing::GRANTED_LEASE_DURATION;
 
-/// Bounds the mutation frames that wait for an earlier one.
-const MAX_REORDERED_FRAME_COUNT: usize = 16;
 /// Bounds the requests that wait for the store's reply.
 const MAX_PENDING_REPLY_COUNT: usize = 1 << 16;
 
@@ -53,8 +54,7 @@ struct Session {
     fence: Fence,
     link_number: u64,
     is_open: bool,
-    next_sequence: Sequence,
-    reordered: BTreeMap<Sequence, Vec<Mutation>>,
+    sequencer: Sequencer,
 }
 
 /// The recipient of a store reply. Tags are translated because each link chooses its own.
@@ -209,119 +209,6 @@ impl ReplicaShard {
         self.store.as_mut().expect("a session or a store event implies a store")
     }
 
-    fn start_session(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        epoch: Epoch,
-        request: &OpenRequest,
-    ) -> Result<(), Refusal> {
-        let (fence, link_number) = (Fence { epoch, owner: request.owner }, request.link_number);
-        if self
-            .session
-            .as_ref()
-            .is_some_and(|old| old.fence == fence && old.link_number > link_number)
-        {
-            return Err(Refusal::InvalidRequest(format!("link {link_number} has been replaced")));
-        }
-        if self.is_recovered {
-            check_fence(self.get_store().get_fence(), fence)?;
-        } else if let Some(session) = &self.session {
-            check_fence(session.fence, fence)?;
-        } else if self.store.is_none() {
-            self.open_store(now, request.discards_damaged)?;
-        }
-        match self.session.take() {
-            Some(old) if old.fence != fence => {
-                self.refuse_link(old.link, old.fence.epoch, Refusal::Fenced(epoch));
-            }
-            Some(old) => self.actions.push_back(ReplicaAction::Close { link: old.link }),
-            None => {}
-        }
-        let (next_sequence, reordered) = Default::default();
-        self.session =
-            Some(Session { link, fence, link_number, is_open: false, next_sequence, reordered });
-        if self.is_recovered {
-            self.persist_fence(now, link, fence);
-        }
-        Ok(())
-    }
-
-    fn open_store(&mut self, now: Instant, discards_damaged: bool) -> Result<(), Refusal> {
-        if self.disk_request_count > 0 {
-            let cause = "disk requests from before an earlier failure have not completed";
-            return Err(Refusal::Store(StoreError::Io(cause.to_owned())));
-        }
-        let key = self.config.key;
-        self.directory_lock = self.config.directory_locks.try_lock(key, key.volume);
-        if self.directory_lock.is_none() {
-            let cause = "the source volume is still creating this clone on the disk";
-            return Err(Refusal::Store(StoreError::Io(cause.to_owned())));
-        }
-        self.config.random_seed = self.config.random_seed.wrapping_add(1);
-        let options = StoreOptions {
-            key: self.config.key,
-            tuning: self.config.tuning.clone(),
-            cache: self.config.cache.clone(),
-            discards_damaged,
-            random_seed: self.config.random_seed,
-        };
-        self.store = Some(Store::open(options, now));
-        if let Some(available_bytes) = self.available_bytes {
-            self.set_available_bytes(now, available_bytes);
-        }
-        Ok(())
-    }
-
-    fn finish_recovery(&mut self, now: Instant) {
-        self.is_recovered = true;
-        let held = self.get_store().get_progress().held;
-        let recovered = self.build_witness(held);
-        if self.config.witness.is_some_and(|witness| recovered >= witness) {
-            self.continuity = Continuity::ProcessCrash;
-        } else {
-            self.record_witness(None);
-        }
-        let stored_fence = self.get_store().get_fence();
-        if stored_fence != Fence::default() {
-            // The previous process may have granted a lease just before it ended.
-            let expiry = self.config.process_started_at + GRANTED_LEASE_DURATION;
-            self.foreign_lease_expiry = self.foreign_lease_expiry.max(Some(expiry));
-        }
-        if let Some(Session { link, fence, .. }) = self.session {
-            match check_fence(stored_fence, fence) {
-                Ok(()) => self.persist_fence(now, link, fence),
-                Err(refusal) => self.refuse_link(link, fence.epoch, refusal),
-            }
-        }
-    }
-
-    fn persist_fence(&mut self, now: Instant, link: LinkId, fence: Fence) {
-        if self.get_store().get_fence() != fence {
-            self.foreign_lease_expiry = self.foreign_lease_expiry.max(self.lease_expiry.take());
-            self.get_store().handle_request(now, StoreRequest::SetFence(fence));
-        }
-        self.request_sync(now, Recipient::Open { link });
-    }
-
-    fn finish_open(&mut self, now: Instant) {
-        let state = self.get_store().get_state();
-        let foreign_lease =
-            self.foreign_lease_expiry.map(|expiry| expiry - now).unwrap_or_default();
-        if let Some(session) = &mut self.session {
-            session.is_open = true;
-            session.next_sequence = state.position.sequence.successor();
-        }
-        self.advance_witness(state.position);
-        let opened = OpenedShard {
-            state,
-            continuity: self.continuity,
-            foreign_lease_ms: foreign_lease.as_micros().div_ceil(1000) as u32,
-            space: self.get_store().get_progress().space,
-        };
-        self.send_response(Response::Opened(Box::new(opened)));
-    }
-
     fn execute_request(
         &mut self,
         now: Instant,
@@ -349,7 +236,10 @@ impl ReplicaShard {
                 self.advance_witness(position);
             }
             Request::Store(StoreRequest::Mutate { first_sequence, mutations }) => {
-                return self.apply_in_order(now, first_sequence, mutations);
+                if let (Some(session), Some(store)) = (&mut self.session, &mut self.store) {
+                    let apply = |request| store.handle_request(now, request);
+                    session.sequencer.push_frame(first_sequence, mutations, apply)?;
+                }
             }
             Request::Store(_) if self.recipients.len() >= MAX_PENDING_REPLY_COUNT => {
                 return refuse("too many requests are outstanding");
@@ -369,43 +259,13 @@ impl ReplicaShard {
             }
             Request::Store(mut request) => {
                 if let (StoreRequest::Reset(state), Some(session)) = (&request, &mut self.session) {
-                    session.next_sequence = state.position.sequence.successor();
+                    session.sequencer.continue_after(state.position.sequence);
                 }
                 if let Some(tag) = request.get_tag_mut() {
                     *tag = self.register_recipient(Recipient::Controller { link, tag: *tag });
                 }
                 self.get_store().handle_request(now, request);
             }
-        }
-        Ok(())
-    }
-
-    /// Passes mutations to the store in sequence order, whatever their order of arrival.
-    fn apply_in_order(
-        &mut self,
-        now: Instant,
-        first_sequence: Sequence,
-        mutations: Vec<Mutation>,
-    ) -> Result<(), Refusal> {
-        let (Some(session), Some(store)) = (&mut self.session, &mut self.store) else {
-            return Ok(());
-        };
-        let expected = session.next_sequence;
-        if first_sequence != expected {
-            if first_sequence < expected || session.reordered.len() >= MAX_REORDERED_FRAME_COUNT {
-                let cause = format!("received sequence {first_sequence}, expected {expected}");
-                return Err(Refusal::InvalidRequest(cause));
-            }
-            tracing::debug!("mutations arrived before their predecessors");
-            session.reordered.insert(first_sequence, mutations);
-            return Ok(());
-        }
-        let mut ready = Some(mutations);
-        while let Some(mutations) = ready {
-            let first_sequence = session.next_sequence;
-            session.next_sequence.0 += mutations.len() as u64;
-            store.handle_request(now, StoreRequest::Mutate { first_sequence, mutations });
-            ready = session.reordered.remove(&session.next_sequence);
         }
         Ok(())
     }
@@ -507,12 +367,4 @@ impl ReplicaShard {
         let frame = Frame { epoch, message: Response::Refused(refusal) };
         self.actions.extend([ReplicaAction::Send { link, frame }, ReplicaAction::Close { link }]);
     }
-}
-
-fn check_fence(current: Fence, offered: Fence) -> Result<(), Refusal> {
-    if offered == current || offered.epoch > current.epoch {
-        return Ok(());
-    }
-    tracing::debug!("replica refused a fenced controller");
-    Err(Refusal::Fenced(current.epoch))
 }

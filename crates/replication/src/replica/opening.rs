@@ -1,0 +1,136 @@
+//! Answers an `Open`: checks the fence, recovers the store, persists the fence, and reports the
+//! store's continuity and the leases of earlier epochs.
+
+use std::time::Instant;
+
+use pipevol_protocol::{
+    Continuity, Epoch, Fence, OpenRequest, OpenedShard, Refusal, Response, StoreError, StoreRequest,
+};
+use pipevol_store::{Store, StoreOptions};
+
+use super::sequencer::Sequencer;
+use super::{Recipient, ReplicaAction, ReplicaShard, Session};
+use crate::exchange::LinkId;
+use crate::timing::GRANTED_LEASE_DURATION;
+
+impl ReplicaShard {
+    pub(super) fn start_session(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        epoch: Epoch,
+        request: &OpenRequest,
+    ) -> Result<(), Refusal> {
+        let (fence, link_number) = (Fence { epoch, owner: request.owner }, request.link_number);
+        if self
+            .session
+            .as_ref()
+            .is_some_and(|old| old.fence == fence && old.link_number > link_number)
+        {
+            return Err(Refusal::InvalidRequest(format!("link {link_number} has been replaced")));
+        }
+        if self.is_recovered {
+            check_fence(self.get_store().get_fence(), fence)?;
+        } else if let Some(session) = &self.session {
+            check_fence(session.fence, fence)?;
+        } else if self.store.is_none() {
+            self.open_store(now, request.discards_damaged)?;
+        }
+        match self.session.take() {
+            Some(old) if old.fence != fence => {
+                self.refuse_link(old.link, old.fence.epoch, Refusal::Fenced(epoch));
+            }
+            Some(old) => self.actions.push_back(ReplicaAction::Close { link: old.link }),
+            None => {}
+        }
+        let sequencer = Sequencer::default();
+        self.session = Some(Session { link, fence, link_number, is_open: false, sequencer });
+        if self.is_recovered {
+            self.persist_fence(now, link, fence);
+        }
+        Ok(())
+    }
+
+    fn open_store(&mut self, now: Instant, discards_damaged: bool) -> Result<(), Refusal> {
+        if self.disk_request_count > 0 {
+            let cause = "disk requests from before an earlier failure have not completed";
+            return Err(Refusal::Store(StoreError::Io(cause.to_owned())));
+        }
+        let key = self.config.key;
+        self.directory_lock = self.config.directory_locks.try_lock(key, key.volume);
+        if self.directory_lock.is_none() {
+            let cause = "the source volume is still creating this clone on the disk";
+            return Err(Refusal::Store(StoreError::Io(cause.to_owned())));
+        }
+        self.config.random_seed = self.config.random_seed.wrapping_add(1);
+        let options = StoreOptions {
+            key: self.config.key,
+            tuning: self.config.tuning.clone(),
+            cache: self.config.cache.clone(),
+            discards_damaged,
+            random_seed: self.config.random_seed,
+        };
+        self.store = Some(Store::open(options, now));
+        if let Some(available_bytes) = self.available_bytes {
+            self.set_available_bytes(now, available_bytes);
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish_recovery(&mut self, now: Instant) {
+        self.is_recovered = true;
+        let held = self.get_store().get_progress().held;
+        let recovered = self.build_witness(held);
+        if self.config.witness.is_some_and(|witness| recovered >= witness) {
+            self.continuity = Continuity::ProcessCrash;
+        } else {
+            self.record_witness(None);
+        }
+        let stored_fence = self.get_store().get_fence();
+        if stored_fence != Fence::default() {
+            // The previous process may have granted a lease just before it ended.
+            let expiry = self.config.process_started_at + GRANTED_LEASE_DURATION;
+            self.foreign_lease_expiry = self.foreign_lease_expiry.max(Some(expiry));
+        }
+        if let Some(Session { link, fence, .. }) = self.session {
+            match check_fence(stored_fence, fence) {
+                Ok(()) => self.persist_fence(now, link, fence),
+                Err(refusal) => self.refuse_link(link, fence.epoch, refusal),
+            }
+        }
+    }
+
+    fn persist_fence(&mut self, now: Instant, link: LinkId, fence: Fence) {
+        if self.get_store().get_fence() != fence {
+            self.foreign_lease_expiry = self.foreign_lease_expiry.max(self.lease_expiry.take());
+            self.get_store().handle_request(now, StoreRequest::SetFence(fence));
+        }
+        self.request_sync(now, Recipient::Open { link });
+    }
+
+    pub(super) fn finish_open(&mut self, now: Instant) {
+        let state = self.get_store().get_state();
+        let foreign_lease =
+            self.foreign_lease_expiry.map(|expiry| expiry - now).unwrap_or_default();
+        if let Some(session) = &mut self.session {
+            session.is_open = true;
+            session.sequencer.continue_after(state.position.sequence);
+        }
+        self.advance_witness(state.position);
+        let opened = OpenedShard {
+            state,
+            continuity: self.continuity,
+            foreign_lease_ms: foreign_lease.as_micros().div_ceil(1000) as u32,
+            space: self.get_store().get_progress().space,
+        };
+        self.send_response(Response::Opened(Box::new(opened)));
+    }
+}
+
+fn check_fence(current: Fence, offered: Fence) -> Result<(), Refusal> {
+    if offered == current || offered.epoch > current.epoch {
+        return Ok(());
+    }
+    tracing::debug!("replica refused a fenced controller");
+    Err(Refusal::Fenced(current.epoch))
+}
