@@ -54,14 +54,18 @@ def add_option(parser, flag, parse_value, default, description):
     parser.add_argument(flag, type=parse_value, default=default, help=description)
 
 
-def add_cluster_options(parser):
-    """Adds --binary and --set, as `binary` and `settings` for TemporaryCluster."""
+def add_binary_option(parser):
     parser.add_argument(
         "--binary",
         type=parse_binary_path,
         default=str(RELEASE_BINARY),
         help="the pipevol executable (default: target/release/pipevol)",
     )
+
+
+def add_cluster_options(parser):
+    """Adds --binary and --set, as `binary` and `settings` for TemporaryCluster."""
+    add_binary_option(parser)
     parser.add_argument(
         "--set",
         dest="settings",
