@@ -46,6 +46,8 @@ pub(crate) enum FaultKind {
     ControllerCrash,
     /// The controller crashes when its latest mutations have reached only one replica.
     PartialReplication,
+    /// A replica and the controllers lose power, and the takeover reaches only that replica.
+    TakeoverAfterPowerLoss,
     ManagerOutage,
     UnreliableCommits,
     ForcedTakeover,
@@ -58,8 +60,8 @@ impl FaultKind {
         Self::Shutdown, Self::PowerLoss, Self::IoErrors, Self::FailedSyncs, Self::SlowDisk,
         Self::StalledDisk, Self::FullDisk, Self::DataDamage, Self::MetadataDamage, Self::Wipe,
         Self::OldImage, Self::SwappedAddresses, Self::ClusterCrash, Self::ClusterPowerLoss,
-        Self::ControllerCrash, Self::PartialReplication, Self::ManagerOutage,
-        Self::UnreliableCommits, Self::ForcedTakeover,
+        Self::ControllerCrash, Self::PartialReplication, Self::TakeoverAfterPowerLoss,
+        Self::ManagerOutage, Self::UnreliableCommits, Self::ForcedTakeover,
     ];
 
     pub fn affects_one_replica(self) -> bool {
@@ -172,6 +174,7 @@ impl FaultInjector {
                 self.replicate_partially(cluster, replica);
                 Vec::new()
             }
+            FaultKind::TakeoverAfterPowerLoss => reboot_with_controllers(cluster, replica)?,
             FaultKind::ManagerOutage => {
                 let kind = self.random.choose_value(&[
                     FaultKind::Crash,
@@ -201,7 +204,8 @@ impl FaultInjector {
             }
             _ => Vec::from_iter(self.destroy_data(cluster, kind, replica)?),
         };
-        let outlasts_takeover = kind == FaultKind::ForcedTakeover && self.random.random();
+        let outlasts_takeover = kind == FaultKind::TakeoverAfterPowerLoss
+            || (kind == FaultKind::ForcedTakeover && self.random.random());
         let min_duration = if outlasts_takeover { TAKEOVER_DURATION } else { Duration::ZERO };
         for repair in repairs {
             self.schedule_repair(simulation.cluster.get_time() + min_duration, repair);
@@ -383,6 +387,15 @@ impl FaultInjector {
     fn sample_delay(&mut self) -> Duration {
         self.random.sample_log_uniform(Duration::from_millis(1), Duration::from_millis(500))
     }
+}
+
+fn reboot_with_controllers(cluster: &mut Cluster, replica: NodeId) -> CheckResult<Vec<Repair>> {
+    for node in cluster.list_controller_nodes().into_iter().chain([replica]) {
+        cluster.cut_power(node)?;
+        cluster.start_node(node);
+    }
+    let others = cluster.list_replica_nodes().into_iter().filter(|node| *node != replica);
+    Ok(others.inspect(|node| cluster.pause_node(*node)).map(Repair::StartNode).collect())
 }
 
 fn holds_last_copy(cluster: &mut Cluster, node: NodeId) -> bool {

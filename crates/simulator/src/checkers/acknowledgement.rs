@@ -10,16 +10,13 @@ use std::collections::BTreeMap;
 use pipevol_checker::{OperationId, Request, SECTOR_SIZE};
 use pipevol_protocol::{
     BLOCK_SIZE, BlockIndex, BlockRange, Content, DiskId, Membership, Mutation, Operation, Position,
-    Sequence, ShardIndex, ShardKey, View,
+    Sequence, ShardKey, View,
 };
-use pipevol_replication::STRIPE_BYTES;
 
 use super::inspector::{Inspector, Interruption};
 use super::loss_model::Loss;
-use super::observations::{Effect, Observations};
+use super::observations::{BLOCK_BYTES, Effect, Observations};
 use super::{CheckResult, CheckerKind, Checkers, Invocation};
-
-const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// What one acknowledgement says about one store.
 #[derive(Clone, Copy, Debug)]
@@ -230,14 +227,10 @@ fn list_trimmed_ranges(
     observations: &Observations,
     invocation: &Invocation,
 ) -> BTreeMap<ShardKey, BlockRange> {
-    const STRIPE_BLOCKS: u64 = STRIPE_BYTES / BLOCK_BYTES;
     let (volume, bytes) = (invocation.volume, invocation.request.get_byte_range());
-    let shard_count = u64::from(observations.get_shard_count(volume));
     let mut ranges = BTreeMap::new();
     for block in bytes.start.div_ceil(BLOCK_BYTES)..bytes.end / BLOCK_BYTES {
-        let stripe = block / STRIPE_BLOCKS;
-        let key = ShardKey { volume, shard: ShardIndex((stripe % shard_count) as u16) };
-        let index: BlockIndex = stripe / shard_count * STRIPE_BLOCKS + block % STRIPE_BLOCKS;
+        let (key, index) = observations.locate_block(volume, block);
         ranges.entry(key).or_insert(index..index).end = index + 1;
     }
     ranges

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{DiskId, OperationError};
 
+use super::observations::BLOCK_BYTES;
 use super::{CheckResult, CheckerKind, Checkers, Invocation};
 
 const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
@@ -37,7 +38,7 @@ pub(super) fn check_error(
     invocation: &Invocation,
     error: OperationError,
 ) -> CheckResult {
-    let Checkers { observations, losses, .. } = checkers;
+    let Checkers { observations, losses, unreadable, .. } = checkers;
     let allowances = losses.get_allowances(invocation.volume);
     let since = invocation.invoked_at.saturating_sub(SHARED_READ_AGE);
     let commits = observations.list_commits(invocation.volume);
@@ -47,15 +48,27 @@ pub(super) fn check_error(
         let record = losses.get_disk(*disk);
         record.has_damaged_data || record.read_failed_at >= Some(since)
     };
+    let bytes = invocation.request.get_byte_range();
+    let has_no_copy = |block| {
+        let (key, index) = observations.locate_block(invocation.volume, block);
+        let has_failed = |disk: &DiskId| unreadable.has_failed(key, index, *disk, since);
+        healthy_sets.clone().any(|members| members.iter().all(has_failed))
+    };
+    let has_unreadable_block =
+        (bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)).any(has_no_copy);
     let is_explained = match (error, invocation.request) {
         (OperationError::TimedOut, _) => true,
         (OperationError::NoSpace, Request::Write { .. } | Request::Zero { .. }) => {
             losses.has_full_disk()
         }
-        (OperationError::DataLost, Request::Flush) => allowances.lost_writes || allowances.old_data,
-        (OperationError::DataLost, _) => {
+        (OperationError::DataLost, _) if allowances.old_data => true,
+        // The sync of a FUA write can fail, and a partial write can follow a lost mark in the log.
+        (
+            OperationError::DataLost,
+            Request::Flush | Request::Write { .. } | Request::Zero { .. },
+        ) if allowances.lost_writes => true,
+        (OperationError::DataLost, _) if has_unreadable_block => {
             allowances.lost_writes
-                || allowances.old_data
                 || allowances.unreadable_blocks
                 || healthy_sets.any(|members| members.iter().all(is_unreadable))
         }

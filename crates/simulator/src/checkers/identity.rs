@@ -4,8 +4,8 @@
 //! mutations that only some members hold yet.
 
 use pipevol_protocol::{
-    BlockRun, Content, DiskId, Refusal, Response, ShardKey, ShardState, StoreError, StoreReply,
-    StoreResponse, VerifyReport, View, VolumeId,
+    BlockIndex, BlockRun, Content, DiskId, Refusal, Response, ShardKey, ShardState, StoreError,
+    StoreReply, StoreResponse, VerifyReport, View, VolumeId,
 };
 
 use super::inspector::{Inspector, Interruption, ViewContents};
@@ -26,15 +26,12 @@ pub(super) fn check_members(
     volume: VolumeId,
     is_quiet: bool,
 ) -> CheckResult {
-    let Checkers { observations, losses, .. } = checkers;
-    let is_repaired = is_quiet && !losses.get_allowances(volume).unreadable_blocks;
+    let Checkers { observations, losses, unreadable, .. } = checkers;
     for key in observations.iter_shards(volume) {
         let mut stores = Vec::new();
         for &disk in observations.list_members(volume) {
             let record = losses.get_disk(disk);
-            if (record.has_damaged_data && !is_repaired)
-                || (losses.get_loss(disk, key) > Loss::None && !is_quiet)
-            {
+            if !is_quiet && (record.has_damaged_data || losses.get_loss(disk, key) > Loss::None) {
                 continue;
             }
             match read_store(inspector, disk, key) {
@@ -43,8 +40,21 @@ pub(super) fn check_members(
                 Err(error) => return report_violation(format!("{key:?} on {disk:?}: {error}")),
             }
         }
-        for pair in stores.windows(2) {
-            if let Some(difference) = find_difference(checkers, key, &pair[0], &pair[1], is_quiet) {
+        let is_excused = |view_index: usize, block: &BlockIndex| {
+            let mut copies =
+                stores.iter().filter_map(|store| Some(store.views.get(view_index)?.1.get(block)));
+            let is_lost = |copy| {
+                copy == Some(&Some(Content::Lost)) && unreadable.find_mark(key, *block).is_some()
+            };
+            losses.get_allowances(volume).unreadable_blocks
+                && match is_quiet {
+                    true => copies.all(|copy| copy == Some(&None) || is_lost(copy)),
+                    // The repair from a copy that has become readable may be under way.
+                    false => copies.any(is_lost),
+                }
+        };
+        for pair in stores.array_windows() {
+            if let Some(difference) = find_difference(checkers, key, pair, is_quiet, is_excused) {
                 let disks = [pair[0].disk, pair[1].disk];
                 return report_violation(format!("{key:?} differs on {disks:?}: {difference}"));
             }
@@ -106,9 +116,9 @@ fn read_store(
 fn find_difference(
     checkers: &Checkers,
     key: ShardKey,
-    first: &StoreContents,
-    second: &StoreContents,
+    [first, second]: &[StoreContents; 2],
     is_quiet: bool,
+    is_excused: impl Fn(usize, &BlockIndex) -> bool,
 ) -> Option<String> {
     let mut positions = [first.state.position, second.state.position];
     positions.sort();
@@ -123,22 +133,20 @@ fn find_difference(
     {
         return Some(format!("{:?} and {:?}", first.state, second.state));
     }
-    let may_lose_blocks = !is_quiet && checkers.losses.get_allowances(key.volume).unreadable_blocks;
-    first.views.iter().zip(&second.views).find_map(|((view, first), (_, second))| {
-        let block = first.keys().chain(second.keys()).find(|block| {
-            let is_in_flight =
-                || in_flight.clone().any(|effect| effect.find_content(**block).is_some());
-            // The repair of a lost block from a copy that has become readable may be under way.
-            let is_lost = may_lose_blocks
-                && [first, second].iter().any(|view| view.get(block) == Some(&Some(Content::Lost)));
-            first.get(block) != second.get(block)
-                && !is_lost
-                && !(*view == View::Head && is_in_flight())
-        })?;
-        Some(format!(
-            "block {block} of {view:?} is {:?} and {:?}",
-            first.get(block),
-            second.get(block)
-        ))
-    })
+    first.views.iter().zip(&second.views).enumerate().find_map(
+        |(index, ((view, first), (_, second)))| {
+            let block = first.keys().chain(second.keys()).find(|block| {
+                let is_in_flight =
+                    || in_flight.clone().any(|effect| effect.find_content(**block).is_some());
+                (first.get(block) != second.get(block) || first.get(block) == Some(&None))
+                    && !is_excused(index, block)
+                    && !(*view == View::Head && is_in_flight())
+            })?;
+            Some(format!(
+                "block {block} of {view:?} is {:?} and {:?}",
+                first.get(block),
+                second.get(block)
+            ))
+        },
+    )
 }

@@ -13,13 +13,14 @@ use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
 use rand::SeedableRng;
 
 use super::observations::get_complete_position;
+use super::unreadable::iter_blocks;
 use crate::environment::START_INSTANT;
 use crate::random::Random;
 
 const BLOCK_LIMIT: BlockIndex = MAX_VOLUME_BYTES / BLOCK_SIZE as u64;
 
-/// The blocks of a view that are not holes. Each checksum is computed from the bytes that were read.
-/// `None` is a block that cannot be read.
+/// The blocks of a view that are not holes. `None` is a block that cannot be read, or whose bytes do
+/// not match its checksum.
 pub(super) type ViewContents = BTreeMap<BlockIndex, Option<Content>>;
 
 #[derive(Clone, Copy, Debug)]
@@ -108,16 +109,14 @@ impl RecoveredStore {
         };
         let read_block = |run: &BlockRun, index: usize| match run {
             BlockRun::Data(data) => {
-                Some(Content::Data(Checksum::compute(&data.slice_block(index).bytes)))
+                let checksum = Checksum::compute(&data.slice_block(index).bytes);
+                (checksum == data.checksums[index]).then_some(Content::Data(checksum))
             }
             BlockRun::Zero(_) => Some(Content::Zero),
             BlockRun::Lost(_) => Some(Content::Lost),
             BlockRun::Absent(_) => None,
         };
-        let blocks = runs
-            .iter()
-            .flat_map(|run| (0..run.block_count() as usize).map(move |index| (run, index)));
-        Ok(blocks.map(|(run, index)| read_block(run, index)).collect())
+        Ok(iter_blocks(&runs).map(|(run, index)| read_block(run, index)).collect())
     }
 
     fn execute_query(&mut self, request: StoreRequest) -> Result<StoreReply, StoreError> {

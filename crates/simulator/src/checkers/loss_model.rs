@@ -81,7 +81,8 @@ pub(crate) struct Allowances {
     pub rollback: bool,
     /// Flushes, reads and partial writes may fail, because every member has lost unflushed writes.
     pub lost_writes: bool,
-    /// Blocks may be unreadable for good, because no member had an intact copy.
+    /// No member was free of faults, so damage may have destroyed the last copy of some blocks.
+    /// Each use of this also needs evidence for the block in question.
     pub unreadable_blocks: bool,
     /// Reads may return any earlier version: the volume was salvaged, or its only copy was rolled
     /// back to a point above the watermark while no controller was alive.

@@ -12,6 +12,7 @@ mod loss_model;
 mod observations;
 pub(crate) mod progress;
 mod staleness;
+mod unreadable;
 
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
@@ -27,6 +28,7 @@ use self::loss_model::LossModel;
 pub(crate) use self::observations::LinkKey;
 use self::observations::Observations;
 use self::staleness::StalenessChecker;
+use self::unreadable::UnreadableBlocks;
 use crate::cluster::ClientInfo;
 use crate::environment::Time;
 use crate::random::Random;
@@ -80,6 +82,7 @@ pub(crate) struct Checkers {
     pub observations: Observations,
     pub losses: LossModel,
     pub history: HistoryChecker,
+    pub unreadable: UnreadableBlocks,
     acknowledgement: AcknowledgementChecker,
     staleness: StalenessChecker,
     inspections: Vec<Inspection>,
@@ -95,6 +98,7 @@ impl Checkers {
             observations: Observations::default(),
             losses: LossModel::default(),
             history: HistoryChecker::default(),
+            unreadable: UnreadableBlocks::default(),
             acknowledgement: AcknowledgementChecker::default(),
             staleness: StalenessChecker::default(),
             inspections: Vec::new(),
@@ -157,7 +161,15 @@ impl Checkers {
     ) -> CheckResult {
         for (position, mutation) in self.observations.record_mutations(link, request) {
             self.acknowledgement.record_mutation(link.key, position, mutation);
+            self.unreadable.record_mutation(link.key, position, mutation);
         }
+        self.unreadable.record_request(
+            self.now,
+            &self.observations,
+            &self.staleness,
+            link,
+            request,
+        );
         if *request == pipevol_protocol::Request::Confirm {
             self.losses.record_confirmation(link);
             self.update_allowances(link.key.volume, false);
@@ -177,6 +189,7 @@ impl Checkers {
         if let Response::Opened(_) = response {
             self.losses.record_opened_arrival(self.now, link);
         }
+        self.unreadable.record_response(self.now, &self.observations, link, response);
         identity::check_reported_damage(self, link, response)
     }
 

@@ -5,13 +5,16 @@ use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Checksum, Content, DiskId, Epoch, Membership, Mutation, Position,
-    Progress, Request, Response, Sequence, ShardIndex, ShardKey, ShardState, StoreRequest,
-    StoreResponse, VolumeId,
+    BLOCK_SIZE, BlockIndex, BlockRange, Checksum, Content, DiskId, Epoch, Membership, Mutation,
+    Position, Progress, Request, Response, Sequence, ShardIndex, ShardKey, ShardState,
+    StoreRequest, StoreResponse, VolumeId,
 };
+use pipevol_replication::STRIPE_BYTES;
 
 use crate::environment::Time;
 use crate::message::Route;
+
+pub(super) const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// Names one connection in the same way at both of its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +108,15 @@ impl Observations {
             .map(move |index| ShardKey { volume, shard: ShardIndex(index) })
     }
 
+    /// The shard of the volume's block `block`, and its index there.
+    pub(super) fn locate_block(&self, volume: VolumeId, block: u64) -> (ShardKey, BlockIndex) {
+        const STRIPE_BLOCKS: u64 = STRIPE_BYTES / BLOCK_BYTES;
+        let (stripe, shard_count) =
+            (block / STRIPE_BLOCKS, u64::from(self.get_shard_count(volume)));
+        let key = ShardKey { volume, shard: ShardIndex((stripe % shard_count) as u16) };
+        (key, stripe / shard_count * STRIPE_BLOCKS + block % STRIPE_BLOCKS)
+    }
+
     pub(super) fn list_commits(&self, volume: VolumeId) -> &[(Time, Membership)] {
         &self.volumes[&volume].commits
     }
@@ -144,10 +156,7 @@ impl Observations {
         request: &'a Request,
     ) -> Vec<(Position, &'a Mutation)> {
         let mut new_mutations = Vec::new();
-        // Sequence 1 empties a stale replica, and is no mutation of the volume.
-        if let Request::Store(StoreRequest::Mutate { first_sequence, mutations }) = request
-            && first_sequence.0 > 1
-        {
+        if let Request::Store(StoreRequest::Mutate { first_sequence, mutations }) = request {
             for (mutation, sequence) in mutations.iter().zip(first_sequence.0..) {
                 let position = Position { epoch: link.epoch, sequence: Sequence(sequence) };
                 if let Entry::Vacant(entry) = self.effects.entry((link.key, position)) {

@@ -14,7 +14,7 @@ use crate::admin_client::AdminRequest;
 use crate::environment::Time;
 use crate::simulation::Simulation;
 
-/// Covers the longest probation of a flapping replica and the retries of an unreadable block.
+/// Covers the longest rebuild delay of a flapping replica and the retries of an unreadable block.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(150);
 /// How long the operator lets a volume recover by itself before a salvage.
 const SALVAGE_DELAY: Duration = Duration::from_secs(15);

@@ -64,6 +64,10 @@ impl StalenessChecker {
             .report_violation(format!("{request:?} was sent to a stale replica: {link:?}"))
     }
 
+    pub fn is_rebuilt(&self, disk: DiskId, key: ShardKey, epoch: Epoch) -> bool {
+        self.rebuilds.get(&(disk, key, epoch)).is_some_and(|rebuild| rebuild.is_finished)
+    }
+
     pub fn check_join(
         &self,
         observations: &Observations,
@@ -71,9 +75,7 @@ impl StalenessChecker {
         epoch: Epoch,
         disk: DiskId,
     ) -> CheckResult {
-        let is_rebuilt =
-            |key| self.rebuilds.get(&(disk, key, epoch)).is_some_and(|rebuild| rebuild.is_finished);
-        if observations.iter_shards(volume).all(is_rebuilt) {
+        if observations.iter_shards(volume).all(|key| self.is_rebuilt(disk, key, epoch)) {
             return Ok(());
         }
         CheckerKind::Staleness

@@ -1,0 +1,154 @@
+//! Tracks, block by block, which members could not return their copy, so that one destroyed block
+//! excuses no error on another.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pipevol_protocol::{
+    BlockIndex, BlockRun, DiskId, Mutation, Position, Request, Response, Sequence, ShardKey,
+    StoreReply, StoreRequest, StoreResponse, Tag, View, VolumeId,
+};
+
+use super::observations::{Effect, LinkKey, Observations};
+use super::staleness::StalenessChecker;
+use crate::environment::Time;
+
+/// A rebuild must have tried every source within this time before it marks a block as lost.
+const MAX_SOURCE_FAILURE_AGE: Duration = Duration::from_secs(30);
+
+struct PendingRead {
+    blocks: Vec<BlockIndex>,
+    /// For a read of the head, a position that the reply must reflect.
+    head_position: Option<Position>,
+}
+
+#[derive(Default)]
+pub(crate) struct UnreadableBlocks {
+    reads: BTreeMap<(LinkKey, Tag), PendingRead>,
+    /// When each disk last returned the block damaged, absent or with a justified lost mark.
+    failure_times: BTreeMap<(ShardKey, BlockIndex, DiskId), Time>,
+    /// The position of the latest justified lost mark of each block.
+    marks: BTreeMap<(ShardKey, BlockIndex), Position>,
+    clone_sources: BTreeMap<VolumeId, VolumeId>,
+}
+
+/// Yields the run of each block, and the block's index within it.
+pub(super) fn iter_blocks(runs: &[BlockRun]) -> impl Iterator<Item = (&BlockRun, usize)> {
+    runs.iter().flat_map(|run| (0..run.block_count() as usize).map(move |index| (run, index)))
+}
+
+impl UnreadableBlocks {
+    pub fn register_clone(&mut self, source: VolumeId, clone: VolumeId) {
+        self.clone_sources.insert(clone, source);
+    }
+
+    pub(super) fn has_failed(
+        &self,
+        key: ShardKey,
+        block: BlockIndex,
+        disk: DiskId,
+        since: Time,
+    ) -> bool {
+        self.failure_times.get(&(key, block, disk)) >= Some(&since)
+    }
+
+    /// A mark that a clone inherits precedes all of the clone's mutations.
+    pub(super) fn find_mark(&self, key: ShardKey, block: BlockIndex) -> Option<Position> {
+        self.marks.get(&(key, block)).copied().or_else(|| {
+            let source = ShardKey { volume: *self.clone_sources.get(&key.volume)?, ..key };
+            self.find_mark(source, block).map(|_| Position::default())
+        })
+    }
+
+    pub(super) fn record_mutation(
+        &mut self,
+        key: ShardKey,
+        position: Position,
+        mutation: &Mutation,
+    ) {
+        if let Mutation::MarkLost(range) = mutation {
+            self.marks.extend(range.clone().map(|block| ((key, block), position)));
+        }
+    }
+
+    pub(super) fn record_request(
+        &mut self,
+        now: Time,
+        observations: &Observations,
+        staleness: &StalenessChecker,
+        link: LinkKey,
+        request: &Request,
+    ) {
+        let Request::Store(request) = request else { return };
+        let (key, held) = (link.key, observations.get_progress(link.disk, link.key).held);
+        match request {
+            StoreRequest::Read { tag, view, range } => {
+                let head_position = (*view == View::Head).then_some(held);
+                let read = PendingRead { blocks: range.clone().collect(), head_position };
+                self.reads.insert((link, *tag), read);
+            }
+            StoreRequest::ReadVersions { tag, keys } => {
+                let blocks = keys.iter().map(|version| version.block).collect();
+                self.reads.insert((link, *tag), PendingRead { blocks, head_position: None });
+            }
+            StoreRequest::Repair { versions, .. } => {
+                let since = now.saturating_sub(MAX_SOURCE_FAILURE_AGE);
+                let members = observations.list_members(key.volume).iter();
+                let sources = members.filter(|disk| staleness.is_rebuilt(**disk, key, link.epoch));
+                for (version, run) in versions {
+                    let has_failed =
+                        |disk: &DiskId| self.has_failed(key, version.block, *disk, since);
+                    if matches!(run, BlockRun::Lost(_)) && sources.clone().all(has_failed) {
+                        self.marks.insert((key, version.block), held);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn record_response(
+        &mut self,
+        now: Time,
+        observations: &Observations,
+        link: LinkKey,
+        response: &Response,
+    ) {
+        let Response::Store(StoreResponse::Reply { tag, reply: StoreReply::Blocks(runs) }) =
+            response
+        else {
+            return;
+        };
+        let read = self.reads.remove(&(link, *tag)).expect("a reply follows its request");
+        for (block, (run, index)) in read.blocks.into_iter().zip(iter_blocks(runs)) {
+            let has_failed = match run {
+                BlockRun::Data(data) => !data.slice_block(index).is_intact(),
+                BlockRun::Zero(_) => false,
+                BlockRun::Absent(_) => true,
+                BlockRun::Lost(_) => self.find_mark(link.key, block).is_some_and(|mark| {
+                    !read
+                        .head_position
+                        .is_some_and(|held| is_rewritten(observations, link.key, block, mark, held))
+                }),
+            };
+            if has_failed {
+                self.failure_times.insert((link.key, block, link.disk), now);
+            }
+        }
+    }
+}
+
+/// Whether the head at `held` has a later version than `mark`. A revert or a takeover can undo one.
+fn is_rewritten(
+    observations: &Observations,
+    key: ShardKey,
+    block: BlockIndex,
+    mark: Position,
+    held: Position,
+) -> bool {
+    let after = mark.clamp(Position { sequence: Sequence(0), ..held }, held);
+    let effects = observations.iter_effects(key, after, held);
+    effects
+        .take_while(|effect| !matches!(effect, Effect::ChangeCatalog))
+        .any(|effect| effect.find_content(block).is_some())
+}
