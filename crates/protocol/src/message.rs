@@ -103,8 +103,11 @@ pub enum StoreError {
     UnknownFormat(u32),
     #[error("invalid store request: {0}")]
     InvalidRequest(String),
-    #[error("its obsolete data was discarded to free its disk")]
+    #[error("its stale data was discarded for a full rebuild")]
     Discarded,
+    /// Recovery reads no index page, so the store opens again even if the cause persists.
+    #[error("the index is unreadable: {0}")]
+    UnreadableIndex(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

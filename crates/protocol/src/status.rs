@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, Revision};
+use crate::{DiskId, Revision, SnapshotId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
@@ -29,6 +29,9 @@ pub struct VolumeStatus {
     /// The revision of the membership that this status reflects.
     pub revision: Revision,
     pub replicas: Vec<ReplicaStatus>,
+    /// The snapshots that any shard holds, in ascending order. Empty until a takeover completes.
+    #[serde(default)]
+    pub snapshots: Vec<SnapshotId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

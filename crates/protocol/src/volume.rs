@@ -86,6 +86,10 @@ pub struct Membership {
     pub watermarks: Vec<Position>,
     pub eviction_count: u64,
     pub completed_intent: IntentId,
+    /// The latest intent that was completed without effect: a shard lacks its snapshot, or has no
+    /// room for another.
+    #[serde(default)]
+    pub failed_intent: IntentId,
     pub salvage_count: u64,
     /// The record was restored or found to be old, so any placed replica may have the latest writes.
     #[serde(default)]

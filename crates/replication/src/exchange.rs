@@ -144,6 +144,7 @@ pub(crate) enum Command {
     ExecuteIntent(IntentAction),
     ReleaseCut,
     Verify(u64),
+    CancelVerify(u64),
     QueryUsage(u64),
     /// Sync, then suspend. Answered by `Stopped`.
     Stop,
@@ -175,8 +176,6 @@ pub(crate) enum Report {
     },
     /// None of these sources of a reconciliation can read a version that another member lacks.
     SourcesUnreadable(Vec<DiskId>),
-    /// The current intent has no effect on this shard.
-    SnapshotMissing,
     CutSequenced,
     IntentDurable,
     Verified {
@@ -248,6 +247,7 @@ pub(crate) struct CheckSummary {
 pub(crate) struct ShardStatus {
     /// On stable storage on every member.
     pub durable: Position,
+    pub snapshots: Vec<SnapshotId>,
     pub peers: Vec<PeerStatus>,
 }
 

@@ -45,8 +45,9 @@ pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage 
     let mut earlier_cursors = Vec::new();
     if let Some(marker) = &target.lineage.rebuild {
         tracing::debug!("rebuild resumes after an interruption");
-        let unsurpassed = marker.earlier_cursors.iter().filter(|(end, _)| *end > marker.cursor);
-        for (end, position) in [&(marker.cursor, target.position)].into_iter().chain(unsurpassed) {
+        let higher_cursors = marker.earlier_cursors.iter().filter(|(end, _)| *end > marker.cursor);
+        for (end, position) in [&(marker.cursor, target.position)].into_iter().chain(higher_cursors)
+        {
             earlier_cursors.extend(find_shared(*position).map(|shared| (*end, shared)));
         }
         earlier_cursors.drain(..earlier_cursors.len().saturating_sub(MAX_CURSOR_COUNT));

@@ -43,7 +43,6 @@ struct PendingRequest {
     deadline: Instant,
     range: Range<u64>,
     read_kind: Option<ReadKind>,
-    payload_bytes: u64,
     remaining_part_count: u32,
     outputs: SmallVec<[(u32, ShardOutput); 1]>,
     error: Option<OperationError>,
@@ -53,7 +52,6 @@ pub struct RequestRouter {
     config: RouterConfig,
     striping: Striping,
     requests: SlotMap<RequestKey, PendingRequest>,
-    outstanding_bytes: u64,
     /// No deadline is earlier.
     next_expiry: Option<Instant>,
     actions: VecDeque<RouterAction>,
@@ -65,7 +63,6 @@ impl RequestRouter {
             config,
             striping: Striping { shard_count: config.shard_count },
             requests: SlotMap::default(),
-            outstanding_bytes: 0,
             next_expiry: None,
             actions: VecDeque::new(),
         }
@@ -80,18 +77,9 @@ impl RequestRouter {
         self.config.io_timeout = io_timeout;
     }
 
-    pub fn outstanding_count(&self) -> usize {
-        self.requests.len()
-    }
-
-    /// The payload of the outstanding reads and writes.
-    pub fn outstanding_bytes(&self) -> u64 {
-        self.outstanding_bytes
-    }
-
     /// Exactly one `Complete` with `handle` follows, within the I/O timeout.
     pub fn submit(&mut self, now: Instant, handle: u64, operation: Operation) {
-        let request = match self.validate(now, handle, &operation) {
+        let request = match self.build_pending_request(now, handle, &operation) {
             Ok(request) => request,
             Err(error) => {
                 return self
@@ -100,7 +88,6 @@ impl RequestRouter {
             }
         };
         let range = request.range.clone();
-        self.outstanding_bytes += request.payload_bytes;
         let next_expiry = self.next_expiry.get_or_insert(request.deadline);
         *next_expiry = request.deadline.min(*next_expiry);
         let key = self.requests.insert(request);
@@ -161,7 +148,7 @@ impl RequestRouter {
         self.actions.pop_front()
     }
 
-    fn validate(
+    fn build_pending_request(
         &self,
         now: Instant,
         handle: u64,
@@ -193,7 +180,6 @@ impl RequestRouter {
             deadline: now + self.config.io_timeout,
             range: offset..end,
             read_kind,
-            payload_bytes,
             remaining_part_count: 0,
             outputs: SmallVec::new(),
             error: None,
@@ -260,7 +246,6 @@ impl RequestRouter {
 
     fn complete_request(&mut self, key: RequestKey) {
         let Some(mut request) = self.requests.remove(key) else { return };
-        self.outstanding_bytes -= request.payload_bytes;
         let result = match (request.error, request.read_kind) {
             (Some(error), _) => Err(error),
             (None, None) => Ok(Output::Done),

@@ -27,3 +27,8 @@ pub(crate) const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) const TAKEOVER_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a takeover waits for the first answer of a replica outside the healthy set.
 pub(crate) const TAKEOVER_STALE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The exponential backoff of redials and commits.
+pub(crate) fn compute_retry_delay(failure_count: u32) -> Duration {
+    (MIN_REDIAL_INTERVAL * (1 << failure_count.min(8))).min(MAX_REDIAL_INTERVAL)
+}

@@ -84,7 +84,7 @@ pub async fn clear_directory(
     directory.remove_files(&others.collect::<Vec<_>>()).await
 }
 
-/// The superblock of an open store. Tasks change `current`, and take turns to write it.
+/// The superblock of an open store. Tasks change `current`, and `is_locked` serializes its writes.
 #[derive(Default)]
 pub struct SuperblockWriter {
     pub current: Superblock,

@@ -63,10 +63,14 @@ struct NbdConnection {
 impl NbdConnection {
     fn run_turn(&mut self) -> Turn {
         let now = Instant::now();
+        let was_receiving = self.is_receiving;
         // Replies leave first, so that the client works while its next requests are hashed.
         self.advance_pipeline(now);
         if self.receive_requests(now) > 0 {
             self.advance_pipeline(now);
+        }
+        if was_receiving && !self.is_receiving {
+            self.pipeline.report_disconnect();
         }
 
         let close_deadline = self.pipeline.get_close_deadline();

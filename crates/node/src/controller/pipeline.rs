@@ -146,6 +146,13 @@ impl<C> Pipeline<C> {
         self.requests.is_empty()
     }
 
+    /// Tells the shards that the client may receive no further reply.
+    pub fn report_disconnect(&self) {
+        for shard in &self.config.shards {
+            shard.send(ShardInput::ClientDisconnected(self.config.client));
+        }
+    }
+
     /// See [`ClientInput::Close`].
     pub fn get_close_deadline(&self) -> Option<Instant> {
         self.close_deadline

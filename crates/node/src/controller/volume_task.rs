@@ -174,6 +174,7 @@ impl VolumeTask {
         controller.handle_recorded_membership(now, membership);
 
         self.query_results.retain(|id, _| queries.iter().any(|query| query.id == *id));
+        controller.retain_queries(|id| self.query_results.contains_key(&id));
         for &Query { id, kind } in queries {
             self.query_results.entry(id).or_insert_with(|| {
                 match kind {

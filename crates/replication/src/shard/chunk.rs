@@ -6,19 +6,18 @@
 //! finds nothing to copy, so every copy is verified. Identical ranges then stay identical.
 
 use std::collections::BTreeSet;
-use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockIndex, BlockRange, BlockRun, Catalog, Content, Generation, Mutation,
-    ScanEntry, StoreReply, StoreRequest, VersionKey,
+    BlockIndex, BlockRange, Catalog, Generation, Mutation, ScanEntry, StoreReply, StoreRequest,
+    VersionKey,
 };
 
 use super::comparison::{Differences, find_damage, find_differences};
+use super::copy::{Copying, send_repair};
 use super::jobs::JobId;
 use super::log::get_range;
-use super::reads::split_runs;
-use super::replica_set::{QueryKey, QueryOutcome, QueryOwner, ReplicaSet};
+use super::replica_set::{QueryKey, QueryOutcome, ReplicaSet};
 use crate::exchange::{CheckSummary, LinkId};
 
 /// Enough to repair each member from each other member.
@@ -63,29 +62,6 @@ struct LiveMutation {
     excludes_all_versions: bool,
 }
 
-enum Transfer {
-    /// `data_keys` are the keys from `first` to `last` that need data.
-    Reading {
-        query: QueryKey,
-        first: VersionKey,
-        last: VersionKey,
-        data_keys: Vec<VersionKey>,
-    },
-    Writing {
-        query: QueryKey,
-    },
-}
-
-struct Copying {
-    source: LinkId,
-    target: LinkId,
-    differences: Differences,
-    /// The differences after this bound are in no transfer yet.
-    cursor: Bound<VersionKey>,
-    transfers: Vec<Transfer>,
-    has_unreadable: bool,
-}
-
 enum State {
     Waiting { until: Instant },
     Scanning { links: Vec<LinkId>, queries: Vec<QueryKey>, live_mutations: Vec<LiveMutation> },
@@ -104,7 +80,7 @@ pub(super) struct Chunk {
     /// The rounds in which the source could not read some version.
     unreadable_round_count: usize,
     /// Versions that no member could read, and that the target now marks as lost.
-    abandoned: BTreeSet<VersionKey>,
+    lost_versions: BTreeSet<VersionKey>,
     unrepaired_count: u64,
 }
 
@@ -117,7 +93,7 @@ impl Chunk {
             state: State::Waiting { until: now },
             scan_count: 0,
             unreadable_round_count: 0,
-            abandoned: BTreeSet::new(),
+            lost_versions: BTreeSet::new(),
             unrepaired_count: 0,
         }
     }
@@ -239,14 +215,7 @@ impl Chunk {
         };
         let Some(((source, target), mut differences)) = plan else { return State::Finished };
         live_mutations.iter().for_each(|live| live.exclude_from(&mut differences));
-        let copying = Copying {
-            source: links[source],
-            target: links[target],
-            differences,
-            cursor: Bound::Unbounded,
-            transfers: Vec::new(),
-            has_unreadable: false,
-        };
+        let copying = Copying::new(links[source], links[target], differences);
         self.advance_copy(context, findings, copying)
     }
 
@@ -263,7 +232,7 @@ impl Chunk {
             context.replicas.queries.remove(query);
         }
         let mut differences = find_differences(scans, context.catalog);
-        differences.retain(|key, _| !self.abandoned.contains(key));
+        differences.retain(|key, _| !self.lost_versions.contains(key));
         (!differences.is_empty()).then_some(((0, 1), differences))
     }
 
@@ -306,26 +275,9 @@ impl Chunk {
         let is_timed_out = findings
             .first_unreadable_at
             .is_some_and(|since| since + UNREADABLE_TIMEOUT <= context.now);
-        let abandons_unreadable = is_timed_out && self.unreadable_round_count >= 3 * member_count;
-        for transfer in std::mem::take(&mut copying.transfers) {
-            let (Transfer::Reading { query, .. } | Transfer::Writing { query }) = transfer;
-            match (context.replicas.poll_queries(&[query]), transfer) {
-                (QueryOutcome::Pending, transfer) => copying.transfers.push(transfer),
-                (
-                    QueryOutcome::Answered(replies),
-                    Transfer::Reading { first, last, data_keys, .. },
-                ) => {
-                    let [StoreReply::Blocks(runs)] = &replies[..] else { continue };
-                    let blocks: Vec<_> = data_keys.into_iter().zip(split_runs(runs)).collect();
-                    let abandoned = abandons_unreadable.then_some(&mut self.abandoned);
-                    copying.write_versions(context, first, last, &blocks, abandoned);
-                }
-                // The next scan finds what an interrupted transfer has left.
-                _ => {}
-            }
-        }
-        while copying.transfers.len() < context.concurrency && copying.start_transfer(context) {}
-        if !copying.transfers.is_empty() {
+        let marks_lost = is_timed_out && self.unreadable_round_count >= 3 * member_count;
+        copying.advance_transfers(context, marks_lost.then_some(&mut self.lost_versions));
+        if !copying.is_finished() {
             return State::Copying(copying);
         }
 
@@ -337,91 +289,10 @@ impl Chunk {
                 findings.first_unreadable_at.get_or_insert(context.now);
                 until += UNREADABLE_RETRY_INTERVAL;
             }
-        } else if self.unreadable_round_count >= 3 * member_count && self.abandoned.is_empty() {
+        } else if self.unreadable_round_count >= 3 * member_count && self.lost_versions.is_empty() {
             findings.first_unreadable_at = None;
         }
         State::Waiting { until }
-    }
-}
-
-impl Copying {
-    /// Returns false if no transfer can start.
-    fn start_transfer(&mut self, context: &mut Context) -> bool {
-        if [self.source, self.target]
-            .iter()
-            .any(|link| context.replicas.find_by_link(*link).is_none())
-        {
-            return false;
-        }
-        let mut remaining = self.differences.range((self.cursor, Bound::Unbounded)).peekable();
-        let Some(&(&first, _)) = remaining.peek() else { return false };
-        let (mut last, mut data_keys) = (first, Vec::new());
-        for (index, (key, content)) in remaining.enumerate() {
-            // The versions of a block change in one repair, so a crash leaves the block whole.
-            if index >= context.copy_version_count && key.block != last.block {
-                break;
-            }
-            last = *key;
-            data_keys.extend(matches!(content, Some(Content::Data(_))).then_some(*key));
-        }
-        self.cursor = Bound::Excluded(last);
-        if data_keys.is_empty() {
-            self.write_versions(context, first, last, &[], None);
-        } else {
-            let (owner, keys) = (QueryOwner::Job(context.job), data_keys.clone());
-            let query = context.replicas.send_query(context.now, self.source, owner, |tag| {
-                StoreRequest::ReadVersions { tag, keys }
-            });
-            self.transfers.push(Transfer::Reading { query, first, last, data_keys });
-        }
-        true
-    }
-
-    /// Sends the target the remaining differences from `first` to `last`. A version that is not
-    /// intact in `blocks` is marked as lost if `abandoned` is given; otherwise its block is skipped.
-    fn write_versions(
-        &mut self,
-        context: &mut Context,
-        first: VersionKey,
-        last: VersionKey,
-        blocks: &[(VersionKey, BlockRun)],
-        mut abandoned: Option<&mut BTreeSet<VersionKey>>,
-    ) {
-        let (mut versions, mut skipped_blocks, mut copied_bytes) = (Vec::new(), Vec::new(), 0);
-        for (key, content) in self.differences.range(first..=last) {
-            let block =
-                blocks.binary_search_by_key(key, |block| block.0).map(|index| &blocks[index].1);
-            let run = match (content, block, &mut abandoned) {
-                (None, ..) => BlockRun::Absent(1),
-                (Some(Content::Zero), ..) => BlockRun::Zero(1),
-                (Some(Content::Lost), ..) => BlockRun::Lost(1),
-                (Some(Content::Data(checksum)), Ok(BlockRun::Data(data)), _)
-                    if data.checksums[0] == *checksum && data.is_intact() =>
-                {
-                    copied_bytes += BLOCK_SIZE as u64;
-                    BlockRun::Data(data.clone())
-                }
-                (Some(Content::Data(_)), _, Some(abandoned)) => {
-                    tracing::debug!("rebuild marked an unreadable version as lost");
-                    abandoned.insert(*key);
-                    BlockRun::Lost(1)
-                }
-                (Some(Content::Data(_)), _, None) => {
-                    skipped_blocks.push(key.block);
-                    continue;
-                }
-            };
-            versions.push((*key, run));
-        }
-        self.has_unreadable |= !skipped_blocks.is_empty();
-        versions.retain(|(key, _)| !skipped_blocks.contains(&key.block));
-        context
-            .replicas
-            .update_statistics(self.target, |statistics| statistics.copied_bytes += copied_bytes);
-        let query = send_repair(context, self.target, Vec::new(), versions);
-        if context.replicas.queries.contains_key(query) {
-            self.transfers.push(Transfer::Writing { query });
-        }
     }
 }
 
@@ -438,14 +309,4 @@ impl LiveMutation {
             tracing::debug!("live mutation superseded a pending copy");
         }
     }
-}
-
-fn send_repair(
-    context: &mut Context,
-    target: LinkId,
-    ranges: Vec<BlockRange>,
-    versions: Vec<(VersionKey, BlockRun)>,
-) -> QueryKey {
-    let build_request = |tag| StoreRequest::Repair { tag, ranges, versions };
-    context.replicas.send_query(context.now, target, QueryOwner::Job(context.job), build_request)
 }

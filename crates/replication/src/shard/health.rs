@@ -177,7 +177,11 @@ impl ShardController {
                 ..self.replicas.statistics.get(&peer.disk).copied().unwrap_or_default()
             },
         });
-        let status = ShardStatus { durable: self.durability.durable(), peers: peers.collect() };
+        let status = ShardStatus {
+            durable: self.durability.durable(),
+            snapshots: self.catalog.snapshots.iter().map(|(id, _)| *id).collect(),
+            peers: peers.collect(),
+        };
         if status != self.reported_status {
             self.reported_status = status.clone();
             self.replicas.outbox.send_report(Report::Status(status));

@@ -52,6 +52,10 @@ enum Job {
 }
 
 impl Job {
+    fn get_purpose(&self) -> Option<Purpose> {
+        if let Self::Traversal { purpose, .. } = self { Some(*purpose) } else { None }
+    }
+
     /// The link whose loss cancels the job.
     fn get_target(&self) -> Option<LinkId> {
         match self {
@@ -140,11 +144,12 @@ impl JobTable {
     }
 
     fn count_traversals(&self, expected: Purpose) -> usize {
-        let jobs = self.jobs.iter();
-        jobs.filter(
-            |(_, job)| matches!(job, Job::Traversal { purpose, .. } if *purpose == expected),
-        )
-        .count()
+        self.jobs.iter().filter(|(_, job)| job.get_purpose() == Some(expected)).count()
+    }
+
+    fn is_cloning(&self) -> bool {
+        let mut jobs = self.jobs.iter().map(|(_, job)| job);
+        jobs.any(|job| matches!(job, Job::Broadcast { broadcast: Broadcast::Clone { .. }, .. }))
     }
 
     fn start_traversal(&mut self, purpose: Purpose, traversal: Traversal) {
@@ -159,6 +164,15 @@ impl JobTable {
 }
 
 impl ShardController {
+    pub(super) fn cancel_verify(&mut self, id: u64) {
+        let jobs = &mut self.jobs.jobs;
+        let index = jobs.iter().position(|(_, job)| job.get_purpose() == Some(Purpose::Verify(id)));
+        if let Some((job, _)) = index.and_then(|index| jobs.remove(index)) {
+            tracing::debug!("verification is cancelled");
+            self.replicas.queries.retain(|_, query| query.owner != QueryOwner::Job(job));
+        }
+    }
+
     pub(super) fn advance_jobs(&mut self, now: Instant) {
         while std::mem::take(&mut self.jobs.is_awake) {
             self.jobs.wake_time = None;
@@ -172,6 +186,11 @@ impl ShardController {
                     Job::Broadcast { broadcast, queries } => {
                         self.advance_broadcast(now, id, *broadcast, target, queries)
                     }
+                    // A store holds a repair, and every later request, until its clone has ended.
+                    Job::Traversal {
+                        purpose: Purpose::ReadRepair | Purpose::Scrub { .. } | Purpose::UrgentScrub,
+                        ..
+                    } if self.jobs.is_cloning() => false,
                     Job::Traversal { purpose, traversal } => {
                         self.advance_traversal(now, id, *purpose, traversal)
                     }
@@ -234,7 +253,10 @@ impl ShardController {
                     self.report_step(index, AttemptStep::Promoted);
                 }
             }
-            Broadcast::Clone { .. } => self.replicas.outbox.send_report(Report::IntentDurable),
+            Broadcast::Clone { .. } => {
+                self.jobs.wake();
+                self.replicas.outbox.send_report(Report::IntentDurable);
+            }
             Broadcast::Usage(id) => {
                 let snapshots =
                     if let Some(StoreReply::Usage(usage)) = reply { usage } else { Vec::new() };

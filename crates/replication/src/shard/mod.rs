@@ -6,6 +6,7 @@
 mod chunk;
 mod commands;
 mod comparison;
+mod copy;
 mod durability;
 mod health;
 mod jobs;
@@ -15,6 +16,7 @@ mod outbox;
 mod peer;
 mod reads;
 mod replica_set;
+mod takeover;
 mod traversal;
 mod writes;
 
@@ -225,7 +227,7 @@ impl ShardController {
             self.admit_changes(now);
             self.transmit_mutations(now);
             self.replicas.request_syncs(now, self.durability.sync_target());
-            self.reads.dispatch(now, &mut self.replicas, &self.log);
+            self.reads.dispatch_reads(now, &mut self.replicas, &self.log);
             self.report_synced_commands(now);
         }
         self.advance_jobs(now);

@@ -110,7 +110,7 @@ impl ReadTable {
     }
 
     /// Discards every result and attempt, which belong to an epoch that has ended.
-    pub fn restart(&mut self) {
+    pub fn requeue_all(&mut self) {
         for (_, read) in std::mem::take(self).reads {
             self.insert(read.reader, read.kind, read.view, read.range);
         }
@@ -118,17 +118,18 @@ impl ReadTable {
 
     /// Queues the reads that a change of links or members has left without an outstanding query.
     pub fn requeue_orphans(&mut self, replicas: &ReplicaSet) {
-        self.unsent.clear();
         for (key, read) in self.reads.iter_mut().filter(|(_, read)| read.result.is_none()) {
             read.attempts.retain(|(link, _)| replicas.find_by_link(*link).is_some());
             if read.attempts.iter().all(|(link, _)| read.damaged_links.contains(link)) {
                 self.unsent.push(key);
             }
         }
+        self.unsent.sort_unstable();
+        self.unsent.dedup();
     }
 
     /// Sends each queued read to the least loaded member that it has not asked yet.
-    pub fn dispatch(&mut self, now: Instant, replicas: &mut ReplicaSet, log: &MutationLog) {
+    pub fn dispatch_reads(&mut self, now: Instant, replicas: &mut ReplicaSet, log: &MutationLog) {
         if self.unsent.is_empty() {
             return;
         }

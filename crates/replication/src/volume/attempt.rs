@@ -6,7 +6,7 @@ use pipevol_protocol::{DiskId, Refusal, ReplicaSpec, ShardIndex, VolumeEventKind
 
 use super::{Phase, VolumeController};
 use crate::exchange::{AttemptId, AttemptStep, Command, Failure, OpenedSummary};
-use crate::timing::{MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL};
+use crate::timing::{MAX_REDIAL_INTERVAL, compute_retry_delay};
 
 /// Each `-ing` stage ends when every shard has reported.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +42,8 @@ pub(super) struct ReplicaTracker {
     pub retry_at: Option<Instant>,
     /// Evictions that followed soon after a join.
     pub flap_count: u32,
+    /// Evictions for an unreadable index since the store was last discarded.
+    pub index_failure_count: u32,
     pub joined_at: Option<Instant>,
 }
 
@@ -62,7 +64,7 @@ impl VolumeController {
     ) {
         let ReplicaSpec { disk, address, .. } = *replica;
         let retry_at = self.get_tracker(disk).retry_at.unwrap_or(now);
-        if self.get_attempt(disk).is_some() || !self.wait_until(now, retry_at) {
+        if self.get_attempt(disk).is_some() || !self.check_deadline(now, retry_at) {
             return;
         }
         self.last_attempt = self.last_attempt.successor();
@@ -119,14 +121,12 @@ impl VolumeController {
         let tracker = self.get_tracker(disk);
         let interval = match failure {
             Failure::Full => Duration::from_secs(5),
-            _ => {
-                (MIN_REDIAL_INTERVAL * (1 << tracker.failure_count.min(8))).min(MAX_REDIAL_INTERVAL)
-            }
+            _ => compute_retry_delay(tracker.failure_count),
         };
         tracker.retry_at = Some(now + interval);
         tracker.failure_count = tracker.failure_count.saturating_add(1);
         tracker.last_failure = Some(failure.clone());
-        self.wait_until(now, now + interval);
+        self.check_deadline(now, now + interval);
         if was_rebuilding {
             let message = format!(
                 "the rebuild on {} stopped because {failure}; it will resume",

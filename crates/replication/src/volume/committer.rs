@@ -3,12 +3,11 @@
 //! A commit that timed out may still arrive. Only a later successful compare-and-swap excludes
 //! that, so a proposal is never abandoned.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pipevol_protocol::{CommitOutcome, CommitRequest, DiskId, Membership, OwnerId, VolumeId};
 
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+use crate::timing::compute_retry_delay;
 
 pub(super) enum Settlement {
     /// This owner's record has advanced from `previous`: to the proposal or, if the manager refused
@@ -26,6 +25,7 @@ struct Proposal {
     /// Absent while the request is in flight.
     send_at: Option<Instant>,
     failure_count: u32,
+    is_refused: bool,
     proposed_set: Vec<DiskId>,
 }
 
@@ -66,8 +66,19 @@ impl Committer {
         update(&mut membership);
         let proposed_set = membership.healthy_set.clone();
         let request = self.build_request(membership);
-        self.proposal =
-            Some(Proposal { request, send_at: Some(now), failure_count: 0, proposed_set });
+        self.proposal = Some(Proposal {
+            request,
+            send_at: Some(now),
+            failure_count: 0,
+            is_refused: false,
+            proposed_set,
+        });
+    }
+
+    /// The healthy set of a proposal that a manager with old metadata has refused.
+    pub fn get_refused_set_mut(&mut self) -> Option<&mut Vec<DiskId>> {
+        let proposal = self.proposal.as_mut().filter(|proposal| proposal.is_refused)?;
+        Some(&mut proposal.request.membership.healthy_set)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -102,6 +113,7 @@ impl Committer {
                 {
                     tracing::debug!("metadata store has an old membership");
                     let request = &mut proposal.request;
+                    proposal.is_refused = request.expected_revision == stored.revision;
                     request.expected_revision = stored.revision;
                     request.membership.revision =
                         request.membership.revision.max(stored.revision.successor());
@@ -112,8 +124,7 @@ impl Committer {
                 }
             }
         }
-        let interval = MIN_RETRY_INTERVAL * (1 << proposal.failure_count.min(8));
-        proposal.send_at = Some(now + interval.min(MAX_RETRY_INTERVAL));
+        proposal.send_at = Some(now + compute_retry_delay(proposal.failure_count));
         proposal.failure_count = proposal.failure_count.saturating_add(1);
         self.proposal = Some(proposal);
         None

@@ -15,12 +15,14 @@ use crate::exchange::{Command, Failure};
 const FLAP_DECAY_PERIOD: Duration = Duration::from_secs(15);
 const MAX_FLAP_COUNT: u32 = 7;
 const MIN_DISCARD_GAIN_BYTES: u64 = 16 << 10;
+/// An incremental rebuild does not read the whole index, so it leaves a bad sector there in use.
+const MAX_INDEX_FAILURE_COUNT: u32 = 2;
 const WATERMARK_INTERVAL: Duration = Duration::from_secs(30);
 /// Only the watermark can expose an old image of the last copy.
 const LAST_COPY_WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a replica must stay connected before its rebuild: zero after two flaps, then 2 to 32 s.
-fn get_probation(flap_count: u32) -> Duration {
+fn get_rebuild_delay(flap_count: u32) -> Duration {
     if flap_count <= 2 { Duration::ZERO } else { Duration::from_secs(1 << (flap_count - 2)) }
 }
 
@@ -103,7 +105,7 @@ impl VolumeController {
             let is_last_copy = membership.healthy_set.len() == 1;
             let interval =
                 if is_last_copy { LAST_COPY_WATERMARK_INTERVAL } else { WATERMARK_INTERVAL };
-            if self.wait_until(now, self.last_proposal_at + interval) {
+            if self.check_deadline(now, self.last_proposal_at + interval) {
                 self.propose_change(now, |_| {});
             }
         }
@@ -141,6 +143,9 @@ impl VolumeController {
             (tracker.flap_count.saturating_sub(decay_count) + 1).min(MAX_FLAP_COUNT);
         tracker.failure_count = 0;
         let failure = tracker.last_failure.get_or_insert(Failure::Disconnected);
+        if let Failure::Refused(Refusal::Store(StoreError::UnreadableIndex(_))) = failure {
+            tracker.index_failure_count += 1;
+        }
         let message = format!(
             "the replica on {node} was evicted because {failure}; it will be rebuilt or replaced"
         );
@@ -153,6 +158,17 @@ impl VolumeController {
             assert!(!membership.healthy_set.is_empty(), "the last member is never removed");
             membership.eviction_count += u64::from(is_eviction);
         });
+    }
+
+    /// Old metadata lacks the replicas that were placed since. The manager refuses every set that
+    /// includes one, which would block all later evictions and intents.
+    pub(super) fn remove_unplaced_members(&mut self) {
+        let working_disks = Vec::from_iter(self.iter_working_members().map(|member| member.disk));
+        if let (Phase::Serving, Some(members)) = (&self.phase, self.committer.get_refused_set_mut())
+            && members.iter().any(|disk| working_disks.contains(disk))
+        {
+            members.retain(|disk| self.spec.replicas.iter().any(|replica| replica.disk == *disk));
+        }
     }
 
     fn remove_if_directed(&mut self, now: Instant, member: &ReplicaSpec) {
@@ -173,12 +189,22 @@ impl VolumeController {
     fn is_discard_useful(&self, attempt: &Attempt) -> bool {
         let stale_bytes: u64 =
             attempt.summaries.iter().map(|(_, summary)| summary.used_bytes).sum();
-        let smaller_members = self.iter_working_members().filter(|member| {
-            let used_bytes = self.get_replica_status(member.disk).statistics.used_bytes;
+        self.may_discard_replica(|member| {
+            let used_bytes = self.get_replica_status(member).statistics.used_bytes;
             used_bytes + MIN_DISCARD_GAIN_BYTES < stale_bytes / 10 * 9
-        });
-        // An unsettled proposal may remove one of them.
-        self.committer.is_idle() && smaller_members.count() >= 2
+        })
+    }
+
+    /// A stale copy is kept unless two members pass `is_counted`, and no proposal may remove one.
+    fn may_discard_replica(&self, is_counted: impl Fn(DiskId) -> bool) -> bool {
+        let members = self.iter_working_members().filter(|member| is_counted(member.disk));
+        self.committer.is_idle() && members.count() >= 2
+    }
+
+    fn discard_replica(&mut self, now: Instant, disk: DiskId) {
+        self.get_tracker(disk).index_failure_count = 0;
+        self.broadcast_command(Command::Discard(disk));
+        self.fail_attempt(now, disk, Failure::Refused(Refusal::Store(StoreError::Discarded)));
     }
 
     fn iter_working_members(&self) -> impl Iterator<Item = &ReplicaSpec> {
@@ -198,21 +224,28 @@ impl VolumeController {
             ReplicaDirective::Active => self.open_replica_if_due(now, replica, true),
             ReplicaDirective::RebuildDeferred => {}
         }
-        let probation = get_probation(self.get_tracker(disk).flap_count);
+        let rebuild_delay = get_rebuild_delay(self.get_tracker(disk).flap_count);
         let Some(attempt) = self.get_attempt(disk) else { return };
-        let probation_end = attempt.stage_started_at + probation;
+        let rebuild_at = attempt.stage_started_at + rebuild_delay;
         let (stage, command) = match attempt.stage {
             Stage::Opened if attempt.summaries.iter().any(|(_, summary)| summary.is_full) => {
-                let mut failure = Failure::Full;
                 if self.is_discard_useful(attempt) {
-                    self.broadcast_command(Command::Discard(disk));
-                    failure = Failure::Refused(Refusal::Store(StoreError::Discarded));
+                    tracing::debug!("stale replica on a full disk is emptied");
+                    return self.discard_replica(now, disk);
                 }
-                return self.fail_attempt(now, disk, failure);
+                return self.fail_attempt(now, disk, Failure::Full);
             }
             // The manager withdraws an admission that is not used in time, and admits another.
             Stage::Opened if replica.directive == ReplicaDirective::RebuildDeferred => return,
-            Stage::Opened => (Stage::Rebuilding, Command::Rebuild(disk)),
+            Stage::Opened
+                if self.trackers[&disk].index_failure_count >= MAX_INDEX_FAILURE_COUNT
+                    && self.may_discard_replica(|_| true) =>
+            {
+                tracing::debug!("stale replica with an unreadable index is emptied");
+                return self.discard_replica(now, disk);
+            }
+            // A rebuild can start with a catalog change, which would stall I/O behind a clone.
+            Stage::Opened if self.intent.is_none() => (Stage::Rebuilding, Command::Rebuild(disk)),
             // Every member that completes an intent must have executed it.
             Stage::Rebuilt if self.intent.is_none() && !self.committer.is_failing() => {
                 (Stage::Promoting, Command::Promote(disk))
@@ -223,7 +256,7 @@ impl VolumeController {
             _ => return,
         };
         if stage == Stage::Rebuilding {
-            if !self.wait_until(now, probation_end) {
+            if !self.check_deadline(now, rebuild_at) {
                 return;
             }
             self.emit_event(

@@ -23,7 +23,7 @@ use pipevol_protocol::{
 use self::attempt::ReplicaTracker;
 use self::committer::{Committer, Settlement};
 use self::operations::{Aggregates, RunningIntent};
-use self::selection::Obstacle;
+use self::selection::SelectionError;
 use self::takeover::Reconciliation;
 use crate::exchange::{AttemptId, Command, Report, ShardCommand, ShardReport, ShardStatus};
 use crate::striping::{BLOCK_BYTES, Striping};
@@ -56,7 +56,7 @@ pub enum VolumeAction {
 
 enum Phase {
     Acquiring { start_at: Instant },
-    Fencing { started_at: Instant, obstacle: Option<Obstacle> },
+    Fencing { started_at: Instant, error: Option<SelectionError> },
     Reconciling(Reconciliation),
     Serving,
     Stopping { deadline: Instant, report_count: u16 },
@@ -160,7 +160,7 @@ impl VolumeController {
     /// `None` means that the request failed or timed out, so its effect is unknown.
     pub fn handle_commit_result(&mut self, now: Instant, result: Option<CommitOutcome>) {
         match self.committer.handle_result(now, result) {
-            None => {}
+            None => self.remove_unplaced_members(),
             Some(_) if matches!(self.phase, Phase::Stopped) => {}
             Some(Settlement::Advanced { previous }) => {
                 self.clear_completed_intent();
@@ -200,13 +200,6 @@ impl VolumeController {
             }
             (Report::SourcesUnreadable(sources), Phase::Reconciling(_), _) => {
                 self.handle_unreadable_sources(now, sources);
-            }
-            (Report::SnapshotMissing, ..) => {
-                let message = format!(
-                    "shard {shard} lost a snapshot in a salvage, so it was not reverted or \
-                     cloned; delete that snapshot and the clone"
-                );
-                self.emit_event(VolumeEventKind::DataLost, message);
             }
             (Report::CutSequenced, _, Some(intent)) => {
                 intent.sequenced_count += 1;
@@ -252,7 +245,7 @@ impl VolumeController {
         self.wake_time = None;
         match self.phase {
             Phase::Acquiring { start_at } => {
-                if self.committer.is_idle() && self.wait_until(now, start_at) {
+                if self.committer.is_idle() && self.check_deadline(now, start_at) {
                     self.acquire_epoch(now);
                 }
             }
@@ -274,12 +267,12 @@ impl VolumeController {
         self.report_outage();
         self.actions.extend(self.committer.poll_request(now).map(VolumeAction::Commit));
         if let Some(retry_at) = self.committer.poll_timeout() {
-            self.wait_until(now, retry_at);
+            self.check_deadline(now, retry_at);
         }
     }
 
     /// Returns whether `deadline` has passed, and otherwise sets a timer for it.
-    fn wait_until(&mut self, now: Instant, deadline: Instant) -> bool {
+    fn check_deadline(&mut self, now: Instant, deadline: Instant) -> bool {
         if now < deadline {
             self.wake_time = Some(self.wake_time.map_or(deadline, |time| time.min(deadline)));
         }
@@ -303,7 +296,7 @@ impl VolumeController {
             self.propose_change(now, |_| {});
         }
         let is_done = is_synced && self.committer.is_idle();
-        if is_done || self.committer.is_failing() || self.wait_until(now, deadline) {
+        if is_done || self.committer.is_failing() || self.check_deadline(now, deadline) {
             self.finish_stop();
         }
     }

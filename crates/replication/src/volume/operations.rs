@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use pipevol_protocol::{IntentId, ShardIndex, SnapshotId, VerifyReport, VolumeEventKind};
+use pipevol_protocol::{
+    CatalogChange, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, ShardIndex, SnapshotId,
+    VerifyReport, VolumeEventKind,
+};
 
 use super::attempt::Stage;
 use super::{Phase, VolumeAction, VolumeController};
-use crate::exchange::{CheckSummary, Command};
+use crate::exchange::{CheckSummary, Command, ShardStatus};
 use crate::striping::BLOCK_BYTES;
 
 const DAMAGE_EVENT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
@@ -67,9 +70,22 @@ impl VolumeController {
         self.advance(now);
     }
 
+    /// Cancels the queries whose ids fail `is_retained`. A store cannot interrupt a usage query, so
+    /// one that has started is still answered.
+    pub fn retain_queries(&mut self, is_retained: impl Fn(u64) -> bool) {
+        self.usage_queries.retain(|id, query| query.is_started || is_retained(*id));
+        for (id, _) in Vec::from_iter(self.verifications.extract_if(.., |id, _| !is_retained(*id)))
+        {
+            self.broadcast_command(Command::CancelVerify(id));
+        }
+    }
+
     pub(super) fn start_queued_queries(&mut self) {
         let verifications = take_unstarted(&mut self.verifications).map(Command::Verify);
-        let usage_queries = take_unstarted(&mut self.usage_queries).map(Command::QueryUsage);
+        // A usage query reads the whole index, so they run one at a time.
+        let free_count = usize::from(self.usage_queries.values().all(|query| !query.is_started));
+        let usage_queries =
+            take_unstarted(&mut self.usage_queries).take(free_count).map(Command::QueryUsage);
         for command in verifications.chain(usage_queries).collect::<Vec<_>>() {
             self.broadcast_command(command);
         }
@@ -154,9 +170,7 @@ impl VolumeController {
             (None, Some(intent))
                 if intent.id > self.committer.membership.completed_intent && !is_joining =>
             {
-                self.intent =
-                    Some(RunningIntent { id: intent.id, sequenced_count: 0, durable_count: 0 });
-                self.broadcast_command(Command::ExecuteIntent(intent.action));
+                self.start_intent(now, intent);
             }
             (&Some(RunningIntent { id, durable_count, .. }), _)
                 if durable_count == self.spec.shard_count && self.committer.is_idle() =>
@@ -164,6 +178,22 @@ impl VolumeController {
                 self.propose_change(now, |membership| membership.completed_intent = id);
             }
             _ => {}
+        }
+    }
+
+    fn start_intent(&mut self, now: Instant, Intent { id, action }: Intent) {
+        match find_refusal_reason(&self.shard_statuses, action) {
+            None => {
+                self.intent = Some(RunningIntent { id, sequenced_count: 0, durable_count: 0 });
+                self.broadcast_command(Command::ExecuteIntent(action));
+            }
+            Some(reason) if self.committer.is_idle() => {
+                tracing::warn!(volume = %self.spec.id, ?action, reason, "refused an intent");
+                self.propose_change(now, |membership| {
+                    (membership.completed_intent, membership.failed_intent) = (id, id);
+                });
+            }
+            Some(_) => {}
         }
     }
 
@@ -176,5 +206,40 @@ impl VolumeController {
         blocks
             .map(|block| self.get_striping().to_volume_offset(shard, block * BLOCK_BYTES))
             .collect()
+    }
+}
+
+/// After a salvage or a metadata restore, the manager's list of snapshots can differ from the
+/// catalogs. A store would fail on such a request, and again after each restart.
+fn find_refusal_reason(statuses: &[ShardStatus], action: IntentAction) -> Option<&'static str> {
+    let mut catalogs = statuses.iter().map(|status| &status.snapshots);
+    match action {
+        IntentAction::ChangeCatalog(CatalogChange::Revert(snapshot))
+        | IntentAction::Clone { snapshot, .. } => {
+            catalogs.any(|ids| !ids.contains(&snapshot)).then_some("a shard lacks the snapshot")
+        }
+        IntentAction::ChangeCatalog(CatalogChange::CreateSnapshot(snapshot)) => catalogs
+            .any(|ids| ids.len() >= MAX_SNAPSHOT_COUNT && !ids.contains(&snapshot))
+            .then_some("a shard has the maximum snapshot count"),
+        IntentAction::ChangeCatalog(_) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_shard_can_refuse_an_intent() {
+        let statuses = [1, MAX_SNAPSHOT_COUNT as u64].map(|count| ShardStatus {
+            snapshots: (1..=count).map(SnapshotId).collect(),
+            ..Default::default()
+        });
+        let is_refused =
+            |change| find_refusal_reason(&statuses, IntentAction::ChangeCatalog(change)).is_some();
+        assert!(is_refused(CatalogChange::CreateSnapshot(SnapshotId(5000))));
+        assert!(!is_refused(CatalogChange::CreateSnapshot(SnapshotId(2))));
+        assert!(is_refused(CatalogChange::Revert(SnapshotId(2))));
+        assert!(!is_refused(CatalogChange::Revert(SnapshotId(1))));
     }
 }

@@ -21,7 +21,7 @@ pub(super) struct ObservedReplica {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Obstacle {
+pub(super) enum SelectionError {
     /// These members may hold acknowledged writes that the reached ones lack.
     Unreached(Vec<DiskId>),
     /// Every member is empty or older than the watermark.
@@ -41,7 +41,7 @@ fn iter_opened(
 pub(super) fn select_healthy_set(
     replicas: &[ObservedReplica],
     watermarks: &[Position],
-) -> Result<Vec<DiskId>, Obstacle> {
+) -> Result<Vec<DiskId>, SelectionError> {
     let is_current = |shards: &[OpenedSummary]| {
         shards.iter().all(|shard| !shard.lacks_durable_writes)
             && shards.iter().zip(watermarks).all(|(shard, watermark)| shard.rank >= *watermark)
@@ -66,10 +66,10 @@ pub(super) fn select_healthy_set(
         .map(|replica| replica.disk)
         .collect();
     if !unreached.is_empty() && !may_omit_members {
-        return Err(Obstacle::Unreached(unreached));
+        return Err(SelectionError::Unreached(unreached));
     }
     if members.is_empty() {
-        return Err(Obstacle::NoCurrentMember);
+        return Err(SelectionError::NoCurrentMember);
     }
 
     // A complete replica that is ahead of every member, and behind in no shard, has a longer prefix

@@ -1,12 +1,14 @@
 //! Describes a volume to operators.
 
+use std::collections::BTreeSet;
+
 use pipevol_protocol::{
     DiskId, ReplicaDirective, ReplicaSpec, ReplicaState, ReplicaStatistics, ReplicaStatus,
     ShardIndex, VolumeState, VolumeStatus,
 };
 
 use super::attempt::Stage;
-use super::selection::Obstacle;
+use super::selection::SelectionError;
 use super::{Phase, VolumeController};
 use crate::exchange::{Failure, PeerStatus};
 
@@ -30,11 +32,13 @@ impl VolumeController {
         };
         let replicas =
             self.spec.replicas.iter().map(|replica| self.get_replica_status(replica.disk));
+        let snapshots = self.shard_statuses.iter().flat_map(|status| &status.snapshots);
         VolumeStatus {
             state,
             reason,
             revision: self.committer.membership.revision,
             replicas: replicas.collect(),
+            snapshots: BTreeSet::from_iter(snapshots.copied()).into_iter().collect(),
         }
     }
 
@@ -52,10 +56,10 @@ impl VolumeController {
             )
         };
         let needs_manager = match &self.phase {
-            Phase::Fencing { obstacle: Some(Obstacle::Unreached(disks)), .. } => {
+            Phase::Fencing { error: Some(SelectionError::Unreached(disks)), .. } => {
                 return Some(describe_wait(disks));
             }
-            Phase::Fencing { obstacle: Some(Obstacle::NoCurrentMember), .. } => {
+            Phase::Fencing { error: Some(SelectionError::NoCurrentMember), .. } => {
                 let nodes = self.join_node_names(members);
                 return Some(format!(
                     "the data on {nodes} is missing, damaged or old; restore the original disk. Otherwise {SALVAGE_ADVICE}"

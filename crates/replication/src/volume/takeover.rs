@@ -11,7 +11,7 @@ use pipevol_protocol::{
 
 use super::attempt::Stage;
 use super::selection::{
-    Observation, ObservedReplica, Obstacle, select_healthy_set, select_salvage_set,
+    Observation, ObservedReplica, SelectionError, select_healthy_set, select_salvage_set,
     suggests_old_membership,
 };
 use super::{Phase, VolumeController};
@@ -81,7 +81,7 @@ impl VolumeController {
         let fence = Fence { epoch: self.committer.membership.epoch, owner: self.committer.owner };
         self.uncommitted_watermarks = None;
         self.broadcast_command(Command::BeginEpoch(fence));
-        self.phase = Phase::Fencing { started_at: now, obstacle: None };
+        self.phase = Phase::Fencing { started_at: now, error: None };
     }
 
     pub(super) fn advance_fencing(&mut self, now: Instant, started_at: Instant) {
@@ -99,8 +99,8 @@ impl VolumeController {
         let attempts = self.trackers.values().filter_map(|tracker| tracker.attempt.as_ref());
         let lease_expiry = attempts.map(|attempt| attempt.foreign_lease_expiry).max();
         if !self.committer.is_idle()
-            || !(has_every_answer || self.wait_until(now, started_at + TAKEOVER_STALE_TIMEOUT))
-            || !self.wait_until(now, lease_expiry.unwrap_or(now))
+            || !(has_every_answer || self.check_deadline(now, started_at + TAKEOVER_STALE_TIMEOUT))
+            || !self.check_deadline(now, lease_expiry.unwrap_or(now))
         {
             return;
         }
@@ -116,25 +116,25 @@ impl VolumeController {
             return self.committer.propose(now, |membership| membership.is_restored = true);
         }
         let selection = if is_restored && has_unreached {
-            Err(Obstacle::Unreached(unreached.clone().map(|replica| replica.disk).collect()))
+            Err(SelectionError::Unreached(unreached.clone().map(|replica| replica.disk).collect()))
         } else {
             select_healthy_set(&replicas, &watermarks)
         };
-        let is_last_resort =
-            selection == Err(Obstacle::NoCurrentMember) || (selection.is_err() && may_salvage);
+        let is_last_resort = selection == Err(SelectionError::NoCurrentMember)
+            || (selection.is_err() && may_salvage);
         if is_last_resort && !std::mem::take(&mut self.unreadable_sources).is_empty() {
             return self.advance_fencing(now, started_at);
         }
         let is_incomplete =
             selection.is_err() || unreached.clone().any(|replica| replica.is_member);
-        if is_incomplete && !self.wait_until(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
+        if is_incomplete && !self.check_deadline(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
             return;
         }
         match selection {
             Ok(healthy_set) => self.adopt_healthy_set(now, healthy_set, may_salvage),
             // A replica that is still opening may be the newest.
             Err(_) if may_salvage && has_every_answer => self.execute_salvage(now, &replicas),
-            Err(obstacle) => self.phase = Phase::Fencing { started_at, obstacle: Some(obstacle) },
+            Err(error) => self.phase = Phase::Fencing { started_at, error: Some(error) },
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pipevol_protocol::{DiskId, ShardKey};
-use pipevol_store::disk::{DiskOperation, DiskRequest, DiskRequestId, DiskResult};
+use pipevol_store::disk::{DiskOperation, DiskRequest, DiskRequestId, DiskResult, FileKind};
 use pipevol_store::memory_disk::{MemoryDisk, PendingRequest};
 use rand::Rng;
 
@@ -22,6 +22,7 @@ pub struct DiskFaults {
     /// The requests that an ending stall has held complete newest first, not oldest first.
     pub reverses_stalled_requests: bool,
     pub read_error_probability: f64,
+    pub fails_index_reads: bool,
     pub write_error_probability: f64,
     pub sync_error_probability: f64,
     /// Exactly one sync fails, after this many others.
@@ -82,6 +83,11 @@ impl VirtualDisk {
                 (true, faults.sync_error_probability, Some(DiskFault::FailedSync(request.key)))
             }
             DiskOperation::SyncDirectory => (true, faults.sync_error_probability, None),
+            DiskOperation::Read { file, .. }
+                if faults.fails_index_reads && file.kind == FileKind::Index =>
+            {
+                (false, 1.0, Some(DiskFault::ReadError))
+            }
             DiskOperation::Read { .. } => {
                 (false, faults.read_error_probability, Some(DiskFault::ReadError))
             }

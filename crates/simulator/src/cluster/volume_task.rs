@@ -173,6 +173,7 @@ impl VolumeTask {
 
     fn start_queries(&mut self, now: Instant, queries: &[Query]) {
         self.query_results.retain(|id, _| queries.iter().any(|query| query.id == *id));
+        self.controller.retain_queries(|id| self.query_results.contains_key(&id));
         for &Query { id, kind } in queries {
             self.query_results.entry(id).or_insert_with(|| {
                 match kind {

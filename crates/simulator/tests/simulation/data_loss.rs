@@ -211,6 +211,11 @@ fn salvage_from_an_interrupted_rebuild_keeps_only_complete_snapshots() -> CheckR
     assert_eq!(simulation.execute_requests(VOLUME, complete, &[build_read(0)])?, expected);
     let results = simulation.execute_requests(VOLUME, incomplete, &[build_read(200)])?;
     assert!(results == [Err(OperationError::DataLost)], "the incomplete snapshot is readable");
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Detach))?;
+    let revert = AdminRequest::Snapshot(VOLUME, "incomplete".into(), SnapshotAction::Revert);
+    _ = simulation.execute_admin_request(revert)?;
+    let membership = simulation.cluster.get_membership(VOLUME);
+    assert_eq!(membership.failed_intent, membership.completed_intent);
     simulation.check_recovery()
 }
 
@@ -249,17 +254,36 @@ fn damage_after_a_flush_and_power_loss_is_not_a_torn_tail() -> CheckResult {
     Ok(())
 }
 
-#[test]
-fn snapshot_flush_does_not_consume_the_error_of_lost_writes() -> CheckResult {
-    let mut simulation = start_single_copy(0)?;
-    simulation.cluster.set_errors_forbidden(false);
-    let snapshot = create_attached_snapshot(&mut simulation, "old")?;
+fn lose_unflushed_writes(simulation: &mut Simulation) -> CheckResult {
     let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
     simulation.cluster.set_disk_faults(REPLICAS[0], faults);
     for request in (0..3).map(build_write) {
         simulation.execute_request(request)?.unwrap();
     }
-    simulation.cluster.cut_power(REPLICAS[0])?;
+    simulation.cluster.cut_power(REPLICAS[0])
+}
+
+#[test]
+fn closed_connection_does_not_consume_the_error_of_lost_writes() -> CheckResult {
+    let mut simulation = start_single_copy(0)?;
+    simulation.cluster.set_errors_forbidden(false);
+    lose_unflushed_writes(&mut simulation)?;
+    simulation.submit_request(Request::Flush);
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Detach))?;
+    simulation.cluster.remove_all_faults();
+    simulation.wait_for_event(VolumeEventKind::DataLost)?;
+    simulation.run_for(SECOND)?;
+    simulation.execute_command(AdminRequest::for_attach(VOLUME, None))?;
+    assert_eq!(simulation.execute_request(Request::Flush)?, Err(OperationError::DataLost));
+    simulation.check_recovery()
+}
+
+#[test]
+fn snapshot_flush_does_not_consume_the_error_of_lost_writes() -> CheckResult {
+    let mut simulation = start_single_copy(0)?;
+    simulation.cluster.set_errors_forbidden(false);
+    let snapshot = create_attached_snapshot(&mut simulation, "old")?;
+    lose_unflushed_writes(&mut simulation)?;
     simulation.cluster.remove_all_faults();
     simulation.wait_for_event(VolumeEventKind::DataLost)?;
 

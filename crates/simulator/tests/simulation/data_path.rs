@@ -136,3 +136,17 @@ fn flush_stall_delays_flushes_and_no_write() -> CheckResult {
     assert!(longest_write < 40 * MILLISECOND, "{longest_write:?}");
     Ok(())
 }
+
+#[test]
+fn verification_that_the_manager_has_dropped_is_cancelled() -> CheckResult {
+    let mut simulation = start_used_volume(build_small_config(0))?;
+    simulation.write_stripes(4)?;
+    let faults = DiskFaults { extra_latency: 20 * MILLISECOND, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    simulation.start_admin_request(AdminRequest::Verify(VOLUME));
+    simulation.run_for(SECOND)?;
+    // Queries are not stored, so a restarted manager has none.
+    simulation.cluster.restart_node(NodeId::Manager)?;
+    assert_reaches_path("verification is cancelled", || simulation.run_for(2 * SECOND))?;
+    simulation.check_recovery()
+}

@@ -323,6 +323,17 @@ fn hung_disk_is_evicted_from_a_set_of_two_within_seconds() -> CheckResult {
 }
 
 #[test]
+fn replica_that_stops_cleanly_while_cut_off_receives_the_missed_writes() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.cluster.partition_network(&REPLICAS[..1]);
+    simulation.cluster.restart_node(REPLICAS[0])?;
+    simulation.run_requests(100)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    simulation.check_recovery()?;
+    simulation.reduce_members(&REPLICAS[..1])
+}
+
+#[test]
 fn slow_replica_has_bounded_lag_and_causes_no_eviction_loop() -> CheckResult {
     for (extra_latency, max_eviction_count) in [(900 * MICROSECOND, 0), (300 * MILLISECOND, 8)] {
         let shard_limits = ShardLimits { max_mutation_count: 32, ..Default::default() };

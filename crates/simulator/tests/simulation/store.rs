@@ -110,6 +110,23 @@ fn damaged_file_is_detected_served_from_a_peer_and_repaired() -> CheckResult {
     Ok(())
 }
 
+#[test]
+fn replica_whose_index_is_unreadable_twice_is_rebuilt_in_full() -> CheckResult {
+    let config = ClusterConfig { index_cache_bytes: 0, ..build_small_config(0) };
+    let mut simulation = start_empty_volume(config, VolumeConfig::default())?;
+    simulation.write_stripes(4)?;
+    for expected_bytes in [0, VolumeConfig::default().size_bytes] {
+        let faults = DiskFaults { fails_index_reads: true, ..Default::default() };
+        simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+        simulation.wait_for_event(VolumeEventKind::ReplicaEvicted)?;
+        simulation.cluster.remove_all_faults();
+        simulation.wait_for_event(VolumeEventKind::ReplicaJoined)?;
+        let statistics = simulation.get_replica_status(REPLICAS[0]).statistics;
+        assert_eq!(statistics.copied_bytes, expected_bytes);
+    }
+    simulation.check_recovery()
+}
+
 /// Writes block 0 and flushes, while the syncs of replica 0 fail. Later syncs succeed.
 fn flush_with_failed_sync(simulation: &mut Simulation) -> CheckResult<Result<(), OperationError>> {
     simulation.execute_request(build_write(0))?.unwrap();
@@ -324,6 +341,32 @@ fn manager_with_old_metadata_promotes_no_stale_replica() -> CheckResult {
         };
         assert_reaches_path(path, || simulation.run_for(5 * SECOND))?;
         simulation.read_regions(VOLUME, View::Head)?;
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn manager_with_old_metadata_deletes_no_replica_that_was_placed_later() -> CheckResult {
+    for is_controller_alive in [false, true] {
+        let config = ClusterConfig { replica_node_count: 4, ..Default::default() };
+        let mut simulation = start_used_volume(config)?;
+        let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+        let nodes = simulation.cluster.list_replica_nodes();
+        let update = UpdateVolumeRequest { replica_count: Some(4), ..Default::default() };
+        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+        simulation.wait_for_members(&nodes)?;
+        simulation.run_with_load(2 * SECOND)?;
+        if !is_controller_alive {
+            simulation.kill_all_nodes()?;
+        }
+        simulation.cluster.restore_metadata(backup)?;
+        simulation.cluster.remove_all_faults();
+        simulation.run_with_load(10 * SECOND)?;
+        for node in nodes {
+            assert_eq!(simulation.cluster.get_disk(node).files.list_directories().len(), 2);
+        }
+        simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
         simulation.check_recovery()?;
     }
     Ok(())

@@ -2,7 +2,7 @@
 //! more pages of the index files, read through the cache.
 
 use bytes::Bytes;
-use pipevol_protocol::{BLOCK_SIZE, Checksum};
+use pipevol_protocol::{BLOCK_SIZE, Checksum, StoreError};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -68,7 +68,8 @@ async fn load_objects(
         // The copy keeps the cache from pinning the driver's buffer.
         let mut buffer = Vec::with_capacity(object.pages.len() * BLOCK_SIZE);
         for page in pages.by_ref().take(object.pages.len()) {
-            buffer.extend_from_slice(&page?.unwrap_or_default());
+            let page = page.map_err(|error| StoreError::UnreadableIndex(error.to_string()))?;
+            buffer.extend_from_slice(&page.unwrap_or_default());
         }
         let buffer = Bytes::from(buffer);
         let (payload, checksum) = structure.open_envelope(&buffer)?;

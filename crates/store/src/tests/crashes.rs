@@ -233,7 +233,11 @@ impl Scenario {
         match event {
             StoreEvent::Opened => self.check_recovered_state(),
             StoreEvent::Failed(error) => {
-                assert!(self.expects_failure && matches!(error, StoreError::Io(_)), "{error}");
+                assert!(
+                    self.expects_failure
+                        && matches!(error, StoreError::Io(_) | StoreError::UnreadableIndex(_)),
+                    "{error}"
+                );
                 self.restart_store(false);
             }
             StoreEvent::Response(StoreResponse::Progress(progress)) => {

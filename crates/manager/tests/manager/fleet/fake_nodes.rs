@@ -183,6 +183,7 @@ impl Fleet {
         });
         VolumeReport {
             status: VolumeStatus {
+                snapshots: Vec::new(),
                 state,
                 reason: None,
                 revision: volume.membership.revision,
