@@ -86,6 +86,9 @@ pub struct DiskReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeReport {
     pub status: VolumeStatus,
+    /// The largest size that the controller has been assigned.
+    #[serde(default)]
+    pub size_bytes: u64,
     pub counters: IoCounters,
     pub exports: Vec<ExportReport>,
     /// The result of each finished query, for as long as the assignment lists that query.

@@ -91,9 +91,12 @@ impl Hello {
     /// Returns whether the link stays encrypted.
     fn negotiate_with(&self, other: &Self) -> Result<bool, HandshakeError> {
         let (local, peer) = (self.versions.clone(), other.versions.clone());
-        if local.start().max(peer.start()) > local.end().min(peer.end()) {
+        let version = *local.end().min(peer.end());
+        if version < *local.start().max(peer.start()) {
             return Err(HandshakeError::Version { local, peer });
         }
+        // The codec takes no version yet, so a second one must also be passed to the link.
+        const { assert!(*PROTOCOL_VERSIONS.start() == *PROTOCOL_VERSIONS.end()) };
         Ok(self.requires_encryption || other.requires_encryption)
     }
 }

@@ -87,7 +87,7 @@ impl Manager {
             volume.record.takeover_revision = membership.revision;
         }
         self.update_volume(id, |record| record.membership = membership);
-        self.complete_intent(now, id);
+        self.complete_intents(now, id);
         if !has_same_members {
             self.track_rebuilds(now, id);
             self.notify_controller(id);

@@ -167,6 +167,13 @@ impl VolumeRecord {
         self.intents.iter().any(|intent| intent.action == IntentAction::ChangeCatalog(change))
     }
 
+    pub fn iter_pending_clones(&self) -> impl Iterator<Item = VolumeId> + '_ {
+        self.intents.iter().filter_map(|intent| match intent.action {
+            IntentAction::Clone { volume, .. } => Some(volume),
+            IntentAction::ChangeCatalog(_) => None,
+        })
+    }
+
     pub fn is_reverting(&self) -> bool {
         self.intents.iter().any(|intent| {
             matches!(intent.action, IntentAction::ChangeCatalog(CatalogChange::Revert(_)))

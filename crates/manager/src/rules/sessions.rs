@@ -293,6 +293,7 @@ impl Manager {
             self.write_queue.start_group();
             self.record_export_states(id);
             self.cancel_unused_salvage(id);
+            self.adopt_reported_size(now, id);
         }
     }
 

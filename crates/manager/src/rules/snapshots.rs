@@ -139,15 +139,18 @@ impl Manager {
         }
     }
 
-    /// Applies the effect of the oldest intent, if the stored membership completes it. The
-    /// controller has seen no later one.
-    pub(super) fn complete_intent(&mut self, now: Instant, id: VolumeId) {
+    /// Applies the intents that the stored membership completes. After a restore there can be
+    /// several, because the controller continued after the backup.
+    pub(super) fn complete_intents(&mut self, now: Instant, id: VolumeId) {
+        let completed_id = self.volumes[&id].record.membership.completed_intent;
+        let is_complete = |intent: &mut Intent| intent.id <= completed_id;
+        while let Some(intent) = self.get_volume_mut(id).record.intents.pop_front_if(is_complete) {
+            self.apply_intent(now, id, intent);
+        }
+    }
+
+    fn apply_intent(&mut self, now: Instant, id: VolumeId, intent: Intent) {
         let time_ms = self.get_unix_time_ms(now);
-        let record = &mut self.get_volume_mut(id).record;
-        let completed_id = record.membership.completed_intent;
-        let Some(intent) = record.intents.pop_front_if(|intent| intent.id <= completed_id) else {
-            return;
-        };
         self.update_volume(id, |record| match intent.action {
             IntentAction::ChangeCatalog(CreateSnapshot(created)) => {
                 for snapshot in

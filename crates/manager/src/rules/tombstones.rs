@@ -127,8 +127,17 @@ impl Manager {
             && self.get_disk_node(id).has_applied_all()
     }
 
+    /// The source's store would fail if the directory that it writes a clone to were deleted.
+    fn is_clone_in_progress(&self, disk: DiskId, clone: VolumeId) -> bool {
+        let sources = self.disks[&disk].volumes.iter().map(|id| &self.volumes[id].record);
+        sources.flat_map(VolumeRecord::iter_pending_clones).any(|pending| pending == clone)
+    }
+
     fn order_deletion_if_safe(&mut self, disk: DiskId, id: VolumeId) {
         if self.tombstones[&(disk, id)].is_ordered || !self.disks[&disk].reports_store(id) {
+            return;
+        }
+        if self.is_clone_in_progress(disk, id) {
             return;
         }
         // A status at another revision may mean that the metadata is older than the volume.

@@ -133,6 +133,15 @@ impl Manager {
         }
     }
 
+    /// A restored record lacks any growth after its backup, which the controller still knows.
+    pub(super) fn adopt_reported_size(&mut self, now: Instant, id: VolumeId) {
+        let volume = &self.volumes[&id];
+        let size_bytes = volume.get_report().map_or(0, |report| report.size_bytes);
+        if (volume.record.size_bytes + 1..=MAX_VOLUME_BYTES).contains(&size_bytes) {
+            self.reconfigure_volume(now, id, |record| record.size_bytes = round_size(size_bytes));
+        }
+    }
+
     fn change_settings(
         &mut self,
         now: Instant,
@@ -201,15 +210,11 @@ impl Manager {
         if let Some(export) = record.exports.first() {
             return Err(export.create_attached_error(&format!("delete volume {name}")));
         }
-        for intent in &record.intents {
-            if let IntentAction::Clone { volume, .. } = intent.action
-                && let Some(clone) = self.volumes.get(&volume)
-            {
-                return Err(ErrorCode::FailedPrecondition.with_message(format!(
-                    "volume {name} is being cloned to {}; wait for the clone, or delete it first",
-                    clone.record.name
-                )));
-            }
+        if let Some(clone) = record.iter_pending_clones().find_map(|id| self.volumes.get(&id)) {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "volume {name} is being cloned to {}; wait for the clone, or delete it first",
+                clone.record.name
+            )));
         }
         // An unfinished clone may have stores on any disk of its source.
         let disks: Vec<DiskId> =

@@ -176,7 +176,7 @@ fn build_volume_report() -> VolumeReport {
     };
     let mut counters = IoCounters::default();
     counters.write.record_request(4096, Duration::from_micros(1500), false);
-    VolumeReport { status, counters, exports: Vec::new(), query_results: Vec::new() }
+    VolumeReport { status, size_bytes: 0, counters, exports: Vec::new(), query_results: Vec::new() }
 }
 
 /// Succeeds only if the stored membership has the preceding revision.

@@ -273,6 +273,50 @@ fn clone_of_a_degraded_volume_outlives_its_source_and_regains_every_copy() {
 }
 
 #[test]
+fn deleted_clone_keeps_its_stores_until_its_source_has_finished_cloning() {
+    let mut fleet = create_fleet();
+    attach_volume(&mut fleet, None, false).unwrap();
+    fleet.change_snapshot("db", "s", SnapshotAction::Create).unwrap();
+    let action = SnapshotAction::Clone { id: VolumeId(999), name: "copy".into() };
+    let operation = Operation::Snapshot { volume: "db".into(), snapshot: "s".into(), action };
+    fleet.submit_operation(operation).unwrap();
+    fleet.stop_node("c0");
+    fleet.get_node_mut("r0").report.disks[0].volumes.insert(VolumeId(999));
+    fleet.change_volume("copy", VolumeAction::Delete).unwrap();
+    fleet.run_seconds(3);
+    assert_eq!(fleet.count_stores("r0"), 2);
+    fleet.start_node("c0");
+    fleet.run_seconds(5);
+    assert_eq!(["r0", "r1", "r2"].map(|node| fleet.count_stores(node)), [1; 3]);
+}
+
+#[test]
+fn one_commit_completes_every_intent_that_finished_after_a_backup() {
+    let mut fleet = create_fleet();
+    for name in ["a", "b"] {
+        fleet.change_snapshot("db", name, SnapshotAction::Create).unwrap();
+    }
+    for name in ["a", "b"] {
+        let (volume, action) = ("db".into(), SnapshotAction::Delete);
+        fleet
+            .submit_operation(Operation::Snapshot { volume, snapshot: name.into(), action })
+            .unwrap();
+    }
+    let backup = fleet.records.clone();
+    let get_membership =
+        |fleet: &Fleet| fleet.nodes["c0"].assignments.volumes[0].membership.clone();
+    let expected_revision = get_membership(&fleet).revision;
+    fleet.run_seconds(3);
+    let volume = fleet.get_volume("db").id;
+    let request = CommitRequest { volume, expected_revision, membership: get_membership(&fleet) };
+    fleet.records = prepare_restored_records(backup).unwrap();
+    fleet.restart_manager();
+    assert_eq!(fleet.get_volume("db").snapshot_count, 2);
+    fleet.manager.handle_commit(fleet.now, &fleet.nodes["c0"].identity, request).unwrap();
+    assert_eq!(fleet.get_volume("db").snapshot_count, 0);
+}
+
+#[test]
 fn verify_fails_instead_of_waiting_for_an_unavailable_volume() {
     let mut fleet = create_fleet();
     let report = fleet.poll_manager(|manager, now| manager.poll_verify(now, "db", 1)).unwrap();

@@ -142,7 +142,12 @@ impl VolumeTask {
         self.guards.extend(update.guard);
         self.has_pending_update = true;
         match update.assignment {
-            Some(assignment) if !self.is_stopping => self.assignment = assignment,
+            Some(mut assignment) if !self.is_stopping => {
+                // Restored metadata can be older than a resize, and a volume must not shrink.
+                assignment.spec.size_bytes =
+                    assignment.spec.size_bytes.max(self.assignment.spec.size_bytes);
+                self.assignment = assignment;
+            }
             _ => {
                 self.is_stopping = true;
                 self.assignment.exports.clear();
@@ -241,6 +246,7 @@ impl VolumeTask {
         let query_results = self.query_results.iter();
         let report = VolumeReport {
             status: controller.get_status(),
+            size_bytes: self.assignment.spec.size_bytes,
             counters: self.data_path.sum_counters(),
             exports: self.exports.list_reports(),
             query_results: query_results

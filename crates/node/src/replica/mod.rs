@@ -17,7 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pipevol_api::{
-    ApiError, NodeAgent, NodeReport, NodeRole, ReplicaConfig, TlsCredential, allow_role,
+    ApiError, EventKind, NodeAgent, NodeEvent, NodeReport, NodeRole, ReplicaConfig, TlsCredential,
+    allow_role,
 };
 use pipevol_io::LinkListener;
 use tokio::sync::Notify;
@@ -53,7 +54,7 @@ pub enum ReplicaError {
 /// Serves until `shutdown` completes, then syncs and closes every store.
 pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result<(), ReplicaError> {
     config.node.validate()?;
-    let disks = open_disks(&config)?;
+    let (disks, disk_errors) = open_disks(&config)?;
     let address = config.node.listen;
     let credential = TlsCredential::load(&config.cluster.credential_file)?;
     let tls = credential.build_server_config(allow_role(NodeRole::Controller));
@@ -66,6 +67,11 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
     };
     let agent =
         NodeAgent::start(&config.node, &config.cluster, &credential, &config.data_dirs[0], report)?;
+    for error in disk_errors {
+        tracing::error!(%error, "continuing without a disk");
+        let message = format!("{error}; the node continues without this disk");
+        agent.push_event(NodeEvent { kind: EventKind::DiskError, volume: None, message });
+    }
     let _health_server = start_health_server(config.health_listen, &agent).await?;
     tracing::info!(%address, "replica node is listening");
 
@@ -97,7 +103,9 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
 }
 
 /// A failed disk does not keep the node's other disks from serving. A misconfigured one does.
-fn open_disks(config: &ReplicaConfig) -> Result<Vec<Arc<DiskMonitor>>, ReplicaError> {
+fn open_disks(
+    config: &ReplicaConfig,
+) -> Result<(Vec<Arc<DiskMonitor>>, Vec<ReplicaError>), ReplicaError> {
     let path = config.witness_dir.clone().unwrap_or_else(WitnessRoot::get_default_path);
     let witness_root =
         WitnessRoot::open(&path).map_err(|cause| ReplicaError::WitnessDirectory { path, cause })?;
@@ -116,8 +124,7 @@ fn open_disks(config: &ReplicaConfig) -> Result<Vec<Arc<DiskMonitor>>, ReplicaEr
     if disks.is_empty() {
         return Err(errors.pop().unwrap_or(ReplicaError::NoDataDirectory));
     }
-    errors.iter().for_each(|error| tracing::error!(%error, "continuing without a disk"));
-    Ok(disks)
+    Ok((disks, errors))
 }
 
 /// Runs blocking file system calls off the async threads.

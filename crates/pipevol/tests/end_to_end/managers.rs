@@ -89,15 +89,25 @@ fn empty_metadata_deletes_nothing_and_a_backup_restores_the_volumes() {
     wait_until(list_orphans, |orphans| orphans.as_array().map(Vec::len) == Some(2));
 
     cluster.stop_node("manager-1").unwrap();
-    cluster
-        .run_command("metadata restore backup.json --manager-config nodes/manager-1/config.toml");
-    cluster.start_stopped_nodes();
+    let restore_backup = || {
+        let flags = "--manager-config nodes/manager-1/config.toml";
+        cluster.run_command(&format!("metadata restore backup.json {flags}"));
+        cluster.start_stopped_nodes();
+    };
+    restore_backup();
     assert_eq!(cluster.run_command("volume attach db"), volume.uri);
     wait_until(list_orphans, |orphans| orphans.as_array().map(Vec::len) == Some(1));
     cluster.run_command("node delete-orphans replica-1 --yes");
     orphan.wait_for_replica_deletion("replica-1");
     assert!(orphan.get_replica_directory("replica-2").exists());
     volume.assert_converged();
+
+    // This time the controller keeps running, and knows of the growth after the backup.
+    cluster.run_command("volume resize db --size 2G");
+    cluster.wipe_node("manager-1");
+    restore_backup();
+    wait_until(|| volume.get_info().size_bytes, |size_bytes| *size_bytes == 2 << 30);
+    write_pattern(&volume.uri, 2047 * MIB..2048 * MIB, Pattern(1));
 }
 
 #[test]

@@ -15,7 +15,7 @@ fn metrics_top_and_health_endpoints_show_slow_and_lost_nodes() {
     let (ports, directory) = (reserve_ports(2).unwrap(), tempfile::tempdir().unwrap());
     let cluster = TestCluster::start_with_options(&format!(
         "overrides.controller.health_listen = '{}'
-         overrides.replica-1 = {{ health_listen = '{}', data_dirs = [{:?}] }}",
+         overrides.replica-1 = {{ health_listen = '{}', data_dirs = [{:?}, '/dev/null/disk'] }}",
         ports[0].address,
         ports[1].address,
         directory.path().join("a\"b\nc")
@@ -52,7 +52,7 @@ fn metrics_top_and_health_endpoints_show_slow_and_lost_nodes() {
         r#"pipevol_node_state{node="replica-3",role="replica",state="cordoned""#,
         r#"pipevol_node_certificate_expiry_timestamp_seconds{node="controller-1""#,
         r#"pipevol_events_total{kind="data_lost"} 0"#,
-        r#"pipevol_events_total{kind="leader_elected"} 1"#,
+        r#"pipevol_events_total{kind="disk_error"} 1"#,
         concat!("version=\"", env!("CARGO_PKG_VERSION")),
         r#"/a\"b\nc"}"#,
     ] {

@@ -127,6 +127,7 @@ impl VolumeTask {
         let results = self.query_results.iter();
         VolumeReport {
             status: self.controller.get_status(),
+            size_bytes: 0,
             counters: Default::default(),
             exports: self.export_ids.iter().map(build_export).collect(),
             query_results: results

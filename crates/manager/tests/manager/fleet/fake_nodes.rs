@@ -189,6 +189,7 @@ impl Fleet {
                 revision: volume.membership.revision,
                 replicas: replicas.collect(),
             },
+            size_bytes: volume.spec.size_bytes,
             counters: IoCounters::default(),
             exports: exports.collect(),
             query_results: query_results.collect(),
