@@ -80,7 +80,7 @@ impl Manager {
 
     fn swap_membership(&mut self, now: Instant, id: VolumeId, membership: Membership) {
         let volume = self.get_volume_mut(id);
-        volume.note_availability(now);
+        volume.record_last_available_time(now);
         let previous = &volume.record.membership;
         let has_same_members = previous.healthy_set == membership.healthy_set;
         if (previous.epoch, previous.owner) != (membership.epoch, membership.owner) {

@@ -154,14 +154,11 @@ impl Manager {
             Operation::Node { node, .. } => (None, Some(node.clone())),
         };
         let event = Event {
-            id: self.event_log.get_next_id(),
-            time_ms: self.get_unix_time_ms(now),
-            kind: EventKind::Audit,
             volume,
             node,
-            message,
             actor: Some(command.actor.clone()),
             request_id: command.request_id.clone(),
+            ..self.build_event(now, EventKind::Audit, None, None, message)
         };
         self.event_log.append_event(event, &mut self.write_queue);
         Ok(())

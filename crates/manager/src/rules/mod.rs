@@ -3,6 +3,8 @@
 mod assignments;
 mod attachment;
 mod commands;
+mod controller_placement;
+mod descriptions;
 mod disks;
 mod event_log;
 mod joins;
@@ -18,7 +20,6 @@ mod sessions;
 mod snapshots;
 mod state;
 mod tombstones;
-mod views;
 mod volume_commands;
 mod write_queue;
 
@@ -30,6 +31,7 @@ use pipevol_api::{Event, EventKind, ManagerPolicy};
 use pipevol_protocol::{ClusterId, DiskId, VolumeId};
 
 pub use self::commands::{Command, NodeAction, Operation, Outcome, SnapshotAction, VolumeAction};
+pub use self::descriptions::Page;
 use self::event_log::EventLog;
 use self::rebuilds::Rebuild;
 use self::records::Record;
@@ -37,7 +39,6 @@ pub use self::records::{DecodeError, Records, contains_volumes, prepare_restored
 pub use self::sessions::SessionId;
 use self::state::{Disk, Node, Volume};
 use self::tombstones::Tombstone;
-pub use self::views::Page;
 use self::write_queue::WriteQueue;
 pub use self::write_queue::{MAX_BATCH_BYTES, MAX_BATCH_WRITES, WriteBatch, Writes, split_writes};
 

@@ -19,7 +19,7 @@ impl Manager {
             )));
         }
         let volumes = self.list_node_volumes(node);
-        let blocked_reason = self.find_controller_obstacle(node).or_else(|| {
+        let blocked_reason = self.find_controller_refusal_reason(node).or_else(|| {
             volumes.difference(&node.volumes).map(|id| &self.volumes[id]).find_map(|volume| {
                 let unavailability = self.require_available(self.swept_at, volume).err();
                 let unavailability =
@@ -37,18 +37,18 @@ impl Manager {
         action: &NodeAction,
     ) -> Result<(), ApiError> {
         let node = self.find_node(name)?;
-        let (verb, obstacle) = match action {
-            NodeAction::Drain => ("drain", self.find_drain_obstacle(node)),
-            NodeAction::Remove => ("remove", self.find_removal_obstacle(node)),
+        let (verb, reason) = match action {
+            NodeAction::Drain => ("drain", self.find_drain_refusal_reason(node)),
+            NodeAction::Remove => ("remove", self.find_removal_refusal_reason(node)),
             NodeAction::SetFaults(faults) => {
                 validate_faults(faults)?;
-                ("set the faults of", find_fault_obstacle(node, faults).map(String::from))
+                ("set the faults of", find_fault_refusal_reason(node, faults).map(String::from))
             }
             NodeAction::Cordon | NodeAction::Uncordon | NodeAction::DeleteOrphans => ("", None),
         };
-        if let Some(obstacle) = obstacle {
+        if let Some(reason) = reason {
             return Err(ErrorCode::FailedPrecondition
-                .with_message(format!("cannot {verb} node {name}: {obstacle}")));
+                .with_message(format!("cannot {verb} node {name}: {reason}")));
         }
         match action {
             NodeAction::Cordon if node.record.mode == NodeMode::Draining => {}
@@ -77,9 +77,9 @@ impl Manager {
             NodeAction::DeleteOrphans | NodeAction::SetFaults(_) => {
                 let node = self.find_node(name)?;
                 if let NodeAction::SetFaults(faults) = action
-                    && let Some(obstacle) = find_fault_obstacle(node, faults)
+                    && let Some(reason) = find_fault_refusal_reason(node, faults)
                 {
-                    let message = format!("node {name} has not confirmed its faults: {obstacle}");
+                    let message = format!("node {name} has not confirmed its faults: {reason}");
                     return Err(ErrorCode::FailedPrecondition.with_message(message));
                 }
                 node.require_applied(node.assignments_counter).map(|()| Outcome::Done)
@@ -89,7 +89,7 @@ impl Manager {
 
     fn set_node_mode(&mut self, name: &str, mode: NodeMode) {
         self.update_node(name, |record| record.mode = mode);
-        self.review_node(name);
+        self.update_node_eligibility(name);
     }
 
     fn remove_node(&mut self, now: Instant, name: &str) {
@@ -130,7 +130,7 @@ impl Manager {
     }
 
     /// A drain copies a last replica elsewhere, so it is refused only if nothing can take the copy.
-    fn find_drain_obstacle(&self, node: &Node) -> Option<String> {
+    fn find_drain_refusal_reason(&self, node: &Node) -> Option<String> {
         let record = self.list_last_copies(node).into_iter().find(|record| {
             let placed = record.iter_disks().filter(|disk| self.disks[disk].is_reachable());
             let eligible = self.disks_by_load.iter().map(|(_, disk)| *disk);
@@ -143,11 +143,11 @@ impl Manager {
         ))
     }
 
-    fn find_removal_obstacle(&self, node: &Node) -> Option<String> {
+    fn find_removal_refusal_reason(&self, node: &Node) -> Option<String> {
         if node.record.role == NodeRole::Manager && node.is_up() {
             return Some("it is a running manager; stop it first".into());
         }
-        self.find_controller_obstacle(node).or_else(|| {
+        self.find_controller_refusal_reason(node).or_else(|| {
             Some(format!(
                 "it holds the last healthy replica of volume {}; wait until another replica is \
                  healthy, drain the node, or salvage or delete the volume",
@@ -157,7 +157,7 @@ impl Manager {
     }
 
     /// Why some volume's controller cannot leave `node`.
-    fn find_controller_obstacle(&self, node: &Node) -> Option<String> {
+    fn find_controller_refusal_reason(&self, node: &Node) -> Option<String> {
         let mut exports = node.volumes.iter().flat_map(|id| &self.volumes[id].record.exports);
         if let Some(export) = exports.next() {
             return Some(format!(
@@ -173,7 +173,7 @@ impl Manager {
 }
 
 /// Faults can be cleared on a node that is down, so that a node that is cut off returns without them.
-fn find_fault_obstacle(node: &Node, faults: &FaultSettings) -> Option<&'static str> {
+fn find_fault_refusal_reason(node: &Node, faults: &FaultSettings) -> Option<&'static str> {
     match &node.session {
         _ if node.record.role != NodeRole::Replica => Some("only replica nodes have disks"),
         Some(session) if session.has_reported && !session.allows_fault_injection => Some(

@@ -25,7 +25,7 @@ impl Manager {
     }
 
     /// Reacts to a change in whether the node accepts or keeps volumes.
-    pub(super) fn review_node(&mut self, name: &str) {
+    pub(super) fn update_node_eligibility(&mut self, name: &str) {
         self.rank_controller(name);
         self.nodes[name].disks.clone().into_iter().for_each(|disk| self.rank_disk(disk));
         self.list_node_volumes(&self.nodes[name]).into_iter().for_each(|id| self.queue_repair(id));

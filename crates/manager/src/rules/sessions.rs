@@ -261,7 +261,7 @@ impl Manager {
         if !std::mem::replace(&mut session.has_reported, true) {
             node.state_changed_at = now;
             self.unreported_nodes.remove(name);
-            self.review_node(name);
+            self.update_node_eligibility(name);
         }
         match identity.role {
             NodeRole::Controller => self.apply_volume_reports(now, name, report.volumes),
@@ -281,7 +281,7 @@ impl Manager {
         for id in Vec::from_iter(self.nodes[name].volumes.iter().copied()) {
             let volume = self.get_volume_mut(id);
             let was_available = volume.is_available();
-            volume.note_availability(now);
+            volume.record_last_available_time(now);
             let previous = volume.observation.take();
             let is_first_report = previous.is_none() && reports.contains_key(&id);
             volume.observation =

@@ -140,7 +140,7 @@ impl Volume {
     }
 
     /// Call this before a change that may make the volume unavailable.
-    pub fn note_availability(&mut self, now: Instant) {
+    pub fn record_last_available_time(&mut self, now: Instant) {
         if self.is_available() {
             self.unavailable_since = now;
         }

@@ -8,8 +8,8 @@ use pipevol_api::{
     UpdateVolumeRequest, validate_name,
 };
 use pipevol_protocol::{
-    BLOCK_SIZE, DiskId, IntentAction, MAX_REPLICA_COUNT, MAX_SHARD_COUNT, MAX_VOLUME_BYTES,
-    Membership, View, VolumeId,
+    BLOCK_SIZE, DiskId, MAX_REPLICA_COUNT, MAX_SHARD_COUNT, MAX_VOLUME_BYTES, Membership, View,
+    VolumeId,
 };
 
 use super::records::{ReplicaRecord, VolumeRecord};

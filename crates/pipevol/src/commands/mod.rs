@@ -14,6 +14,7 @@ mod soak;
 mod status;
 mod temporary_volume;
 mod top;
+mod value_parsers;
 mod volume;
 mod volume_report;
 

@@ -12,7 +12,7 @@ use pipevol_protocol::ClusterId;
 use serde::Deserialize;
 
 use super::Context;
-use super::volume::{build_variant_parser, parse_milliseconds};
+use super::value_parsers::{build_variant_parser, parse_milliseconds};
 use crate::terminal::quote_argument;
 
 const OPERATOR_CREDENTIAL_FILE_NAME: &str = "operator.pem";

@@ -8,7 +8,7 @@ use pipevol::block_on;
 use pipevol::cluster::{ClusterOptions, TemporaryCluster};
 use pipevol_api::{AttachRequest, Attachment, Client, CreateVolumeRequest, Frontend, VolumeInfo};
 
-use super::volume::build_frontend_parser;
+use super::value_parsers::build_frontend_parser;
 use crate::signals::listen_for_stop_signal;
 use crate::terminal::start_spinner;
 

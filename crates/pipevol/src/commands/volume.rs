@@ -1,11 +1,10 @@
 //! `pipevol volume`.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result, ensure};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use anyhow::{Result, ensure};
 use pipevol::units::{format_size, parse_duration, parse_size};
 use pipevol_api::{
     AttachRequest, Attachment, Client, CreateVolumeRequest, DEFAULT_REPLICA_COUNT, FailureDomain,
@@ -13,10 +12,12 @@ use pipevol_api::{
 };
 use pipevol_files::{create_private_directory, replace_private_file};
 use pipevol_protocol::VolumeState;
-use serde::de::DeserializeOwned;
 
 use super::Context;
 use super::snapshot::SnapshotName;
+use super::value_parsers::{
+    build_frontend_parser, build_variant_parser, parse_milliseconds, resolve_address,
+};
 use super::volume_report::{
     describe_state, get_rebuild_percent, print_statistics, print_volume, print_volumes,
 };
@@ -373,24 +374,4 @@ async fn delete_volume(
     ))?;
     show_progress(format!("Deleting {name}"), client.delete_volume(name)).await?;
     context.print_message(&format!("Deleted volume {name}"))
-}
-
-/// Parses a unit variant from its JSON name, which must be one of `names`.
-pub fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
-    names: &'static [&'static str],
-) -> impl TypedValueParser<Value = T> {
-    PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
-}
-
-pub fn build_frontend_parser() -> impl TypedValueParser<Value = Frontend> {
-    build_variant_parser(&["nbd", "vhost-user-blk"])
-}
-
-pub fn parse_milliseconds(text: &str) -> Result<u64> {
-    Ok(parse_duration(text)?.as_micros().div_ceil(1000).try_into()?)
-}
-
-fn resolve_address(text: &str) -> Result<SocketAddr> {
-    let address = text.to_socket_addrs().ok().and_then(|addresses| addresses.min());
-    address.context("expected HOST:PORT with a known host, such as 127.0.0.1:10809")
 }

@@ -1,0 +1,76 @@
+//! Moves a volume's controller to another node.
+
+use std::time::Instant;
+
+use pipevol_api::{ApiError, AttachRequest, ErrorCode, EventKind, NodeRole};
+use pipevol_protocol::VolumeId;
+
+use super::Manager;
+use super::records::{NodeMode, VolumeRecord};
+
+impl Manager {
+    /// An attached volume never moves by itself, because its clients are on its controller's host.
+    pub(super) fn relocate_detached_volume(&mut self, now: Instant, id: VolumeId) {
+        if !self.volumes[&id].record.exports.is_empty() {
+            return;
+        }
+        match self.choose_controller() {
+            Ok(node) => {
+                self.move_controller(now, id, node, "its node is down, draining or removed")
+            }
+            Err(_) => drop(self.blocked_volumes.insert(id)),
+        }
+    }
+
+    pub(super) fn choose_attach_node(
+        &self,
+        record: &VolumeRecord,
+        request: &AttachRequest,
+    ) -> Result<String, ApiError> {
+        let Some(name) = &request.node else {
+            let current = &self.nodes[&record.controller];
+            let should_move = match record.exports.is_empty() {
+                true => !current.accepts_volumes(),
+                false => request.force && !current.is_up(),
+            };
+            let alternative = should_move.then(|| self.choose_controller().ok()).flatten();
+            return Ok(alternative.unwrap_or_else(|| record.controller.clone()));
+        };
+        let node = self.find_node(name)?;
+        let problem = if *name == record.controller {
+            return Ok(name.clone());
+        } else if node.record.role != NodeRole::Controller {
+            "is not a controller node"
+        } else if node.session.is_none() {
+            "is down"
+        } else if node.record.mode != NodeMode::Active {
+            "is cordoned"
+        } else {
+            return Ok(name.clone());
+        };
+        Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "node {name} {problem}; choose another from `pipevol node list`"
+        )))
+    }
+
+    pub(super) fn move_controller(
+        &mut self,
+        now: Instant,
+        id: VolumeId,
+        node: String,
+        cause: &str,
+    ) {
+        self.notify_controller(id);
+        let volume = self.get_volume_mut(id);
+        (volume.observation, volume.unavailable_since) = (None, now);
+        let VolumeRecord { name, controller, .. } = &volume.record;
+        let message = format!(
+            "the controller of volume {name} moves from node {controller} to {node}: {cause}"
+        );
+        self.record_event(now, EventKind::ControllerMoved, Some(id), Some(&node), message);
+        self.reconfigure_volume(now, id, |record| {
+            record.controller = node;
+            record.exports.iter_mut().for_each(|export| export.uri = None);
+        });
+    }
+}
