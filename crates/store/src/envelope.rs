@@ -13,7 +13,7 @@ const FORMAT_VERSION: u32 = 1;
 pub const HEADER_BYTES: usize = size_of::<Header>();
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<U64>();
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Structure {
     Superblock,
     Manifest,

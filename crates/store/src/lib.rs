@@ -7,6 +7,7 @@ mod admission;
 mod cache;
 mod checkpoint;
 mod clone;
+mod consistency;
 mod context;
 mod data;
 mod directory;

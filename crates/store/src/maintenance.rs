@@ -115,16 +115,21 @@ fn is_checkpoint_worthwhile(context: &Context, is_idle: bool) -> bool {
 
 async fn run_checkpoint_with_sweep(context: &Context) -> Result<()> {
     let needed_count = 2 * get_entry_limit(context);
-    start_evacuation(
-        context,
-        &context.consult_policy(|policy| policy.list_compaction_victims(needed_count)),
-    );
+    // An idle store needs no room, and each evacuation could cause the next idle checkpoint.
+    if !context.backlog.borrow().is_idle {
+        let victims = context.consult_policy(|policy| policy.list_compaction_victims(needed_count));
+        start_evacuation(context, &victims);
+    }
     let was_sweeping = context.backlog.borrow().needs_sweep;
     run_checkpoint(context).await?;
     let backlog = &mut *context.backlog.borrow_mut();
     if was_sweeping && !backlog.needs_sweep {
-        let segments = &mut context.slots.borrow_mut().segments;
-        segments.iter_mut().for_each(|segment| segment.is_evacuating = false);
+        let could_copy = context.get_pressure() != Pressure::Full;
+        for segment in &mut context.slots.borrow_mut().segments {
+            // No sweep moves a used slot that no entry refers to.
+            let was_evacuated = std::mem::take(&mut segment.is_evacuating) && could_copy;
+            segment.has_failed_evacuation |= was_evacuated && segment.committed.used_count > 0;
+        }
         backlog.needs_review = true;
     }
     Ok(())

@@ -5,6 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
+use crate::consistency::{check_index, check_state};
 use crate::directory::Directory;
 use crate::disk::{FileId, FileKind};
 use crate::envelope::{Structure, append_value, start_envelope};
@@ -60,12 +61,14 @@ pub async fn read_manifest(
     if checksum != manifest.checksum {
         return Err(Structure::Manifest.build_damage_error("is not the committed one"));
     }
-    let label = Structure::Manifest.take_value(&mut payload)?;
+    let label: Label = Structure::Manifest.take_value(&mut payload)?;
+    check_state(Structure::Manifest, &label.state)?;
     let index = Index {
         partitions: take_items(directory.scheduler, &mut payload).await?,
         segments: take_items(directory.scheduler, &mut payload).await?,
         used_pages: take_items(directory.scheduler, &mut payload).await?,
     };
+    check_index(&index)?;
     Ok((label, index))
 }
 

@@ -5,6 +5,7 @@ use pipevol_protocol::{Checksum, StoreError};
 
 use crate::Result;
 use crate::checkpoint::free_unused_space;
+use crate::consistency::check_superblock;
 use crate::context::Context;
 use crate::disk::FileKind;
 use crate::log::record::LogOperation;
@@ -22,6 +23,7 @@ pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: 
     let recovered = async {
         let superblock = Superblock::read_from(context.directory(), context.key, &files).await?;
         if let Some(superblock) = &superblock {
+            check_superblock(superblock, &files)?;
             observe_files(context, &files).await;
             load_state(context, superblock).await?;
         }

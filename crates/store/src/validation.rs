@@ -142,7 +142,7 @@ fn check_ranges(ranges: &[BlockRange]) -> Result<()> {
     Ok(())
 }
 
-fn check_catalog(catalog: &Catalog) -> Result<()> {
+pub fn check_catalog(catalog: &Catalog) -> Result<()> {
     let Catalog { head, snapshots, branches, .. } = catalog;
     require!(snapshots.len() <= MAX_SNAPSHOT_COUNT, "more than {MAX_SNAPSHOT_COUNT} snapshots");
     require!(head.0 < u32::MAX - 1, "generation {head} is too high");

@@ -14,8 +14,9 @@ use crate::space::slots::Owner;
 impl Checkpoint<'_> {
     pub(super) async fn relocate_blocks(&self, entries: &mut [Entry]) -> Result<()> {
         let is_evacuating = |slot: &&mut Slot| {
+            let segments = &self.context.slots.borrow().segments;
             slot.has_data()
-                && self.context.slots.borrow().segments[slot.file_number()].is_evacuating
+                && segments.get(slot.file_number()).is_some_and(|segment| segment.is_evacuating)
         };
         let slots = entries.iter_mut().map(|entry| &mut entry.location.slot);
         for chunk in slots.filter(is_evacuating).collect::<Vec<_>>().chunks_mut(CHUNK_BLOCKS) {
@@ -39,7 +40,7 @@ impl Checkpoint<'_> {
                 (&mut *context.slots.borrow_mut(), &mut *self.usage.borrow_mut());
             let Ok(Some(bytes)) = block else {
                 tracing::debug!("store could not read a block to relocate it");
-                allocator.segments[slot.file_number()].is_unreadable = true;
+                allocator.segments[slot.file_number()].has_failed_evacuation = true;
                 continue;
             };
             let (destination, _) = allocator.allocate_slots(1, Owner::Frozen, &context.tuning);

@@ -6,7 +6,9 @@ use pipevol_protocol::{BLOCK_SIZE, Checksum, StoreError};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::run::Descriptor;
 use crate::Result;
+use crate::consistency::check_descriptor;
 use crate::context::Context;
 use crate::directory::{AbsentFile, await_all};
 use crate::disk::FileKind;
@@ -75,6 +77,9 @@ async fn load_objects(
         let (payload, checksum) = structure.open_envelope(&buffer)?;
         if checksum != object.checksum {
             return Err(structure.build_damage_error("is not the one that the index refers to"));
+        }
+        if structure == Structure::RunDescriptor {
+            check_descriptor(Descriptor::parse(payload)?)?;
         }
         payloads[index] = buffer.slice_ref(payload);
         if policy == CachePolicy::Use {

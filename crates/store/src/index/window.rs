@@ -14,6 +14,7 @@ use super::page::decode_page;
 use super::run::{Descriptor, PageRef, Run};
 use super::{Block, StampedRange, intersect_ranges};
 use crate::Result;
+use crate::consistency::check_entries;
 use crate::context::Context;
 use crate::envelope::Structure;
 
@@ -84,6 +85,10 @@ impl<'a> Layers<'a> {
                     0 => window.entries.extend(entries),
                     _ => overlay.changes.extend(entries.map(|entry| Change { entry, order: 0 })),
                 }
+            }
+            match index {
+                0 => check_entries(window.entries.iter(), &range)?,
+                _ => check_entries(overlay.changes.iter().map(|change| &change.entry), &range)?,
             }
             window.entries = overlay.apply_to(window.entries, &mut window.garbage);
         }

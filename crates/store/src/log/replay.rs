@@ -10,6 +10,7 @@ use pipevol_protocol::Checksum;
 
 use super::record::{LogOperation, LogPosition, get_log_file};
 use crate::Result;
+use crate::consistency::{check_operation, check_state};
 use crate::context::Context;
 use crate::data::verify_blocks;
 use crate::directory::AbsentFile;
@@ -116,7 +117,7 @@ pub async fn replay_log(context: &Context, superblock: &Superblock) -> Result<()
             let problem = format!("at offset {offset} of {name} was flushed and is unreadable");
             return Err(Structure::LogRecord.build_damage_error(&problem));
         };
-        apply_record(context, &record).await;
+        apply_record(context, &record).await?;
     }
     while replay_tail_group(&mut reader).await? {}
     Ok(())
@@ -143,18 +144,22 @@ async fn replay_tail_group(reader: &mut LogReader<'_>) -> Result<bool> {
         }
         let files = record.iter_segment_files().chain([get_log_file(record.start.number)]);
         context.log.borrow_mut().dirty_files.extend(files);
-        apply_record(context, record).await;
+        apply_record(context, record).await?;
     }
     Ok(locations.len().max(records.len()) >= GROUP_BLOCKS)
 }
 
-async fn apply_record(context: &Context, record: &Record) {
+async fn apply_record(context: &Context, record: &Record) -> Result<()> {
     for operation in &record.operations {
+        check_operation(operation)?;
         for data in operation.iter_data() {
             let (number, offset) = (data.slot.file_number(), data.slot.offset());
             context.slots.borrow_mut().mark_allocated(number, offset..offset + 1, Owner::Active);
         }
         let cost_ns = context.tables.borrow_mut().apply_operation(operation, &context.tuning);
+        if matches!(operation, LogOperation::ChangeCatalog(_)) {
+            check_state(Structure::LogRecord, &context.tables.borrow().label.state)?;
+        }
         context.scheduler.charge_work(cost_ns).await;
     }
     let position = context.tables.borrow().label.state.position;
@@ -163,4 +168,5 @@ async fn apply_record(context: &Context, record: &Record) {
         tracing::debug!("store recovered during a checkpoint");
         context.freeze_memtable();
     }
+    Ok(())
 }

@@ -133,7 +133,8 @@ impl<'a> SpacePolicy<'a> {
         let (mut victims, mut gained_count, mut busy_count) = (Vec::new(), 0, 0);
         for (number, segment) in self.iter_segments() {
             busy_count += u64::from(segment.get_busy_count());
-            if segment.get_busy_count() > 0 && !segment.is_unreadable && is_victim(segment) {
+            if segment.get_busy_count() > 0 && !segment.has_failed_evacuation && is_victim(segment)
+            {
                 victims.push(number);
                 gained_count += u64::from(segment.get_spare_count());
             }

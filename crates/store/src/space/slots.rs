@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::bitmap::Bitmap;
+use crate::consistency::check_bitmap;
 use crate::context::Context;
 use crate::disk::FileInfo;
 use crate::envelope::Structure;
@@ -48,8 +49,8 @@ pub struct Segment {
     pub is_evacuating: bool,
     /// Holes are being punched, or the file is being removed.
     pub is_releasing: bool,
-    /// An evacuation could not read a slot, so another one would not empty the segment either.
-    pub is_unreadable: bool,
+    /// An evacuation left a slot behind, so another one would not empty the segment either.
+    pub has_failed_evacuation: bool,
 }
 
 impl Segment {
@@ -257,7 +258,9 @@ impl SlotAllocator {
 pub async fn read_bitmap(context: &Context, usage: &SegmentUsage) -> Result<Bitmap> {
     let objects = usage.bitmap.iter().cloned();
     let payloads = read_objects(context, Structure::SlotBitmap, objects, CachePolicy::Use).await?;
-    Ok(payloads.first().map_or_else(Bitmap::default, |payload| Bitmap::from_bytes(payload)))
+    let bitmap =
+        payloads.first().map_or_else(Bitmap::default, |payload| Bitmap::from_bytes(payload));
+    check_bitmap(&bitmap, usage).map(|()| bitmap)
 }
 
 /// Loads a segment's bitmap for the allocator. A checkpoint frees no slots meanwhile.

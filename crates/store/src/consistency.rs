@@ -1,0 +1,119 @@
+//! Checks decoded metadata against the invariants that the store's loops and indexing rely on.
+//!
+//! A checksum shows only that the bytes are those that were written. If a faulty writer stored them,
+//! the result must be a damaged replica, which is rebuilt, and not a process that aborts or hangs.
+
+use std::ops::Range;
+
+use pipevol_protocol::ShardState;
+
+use crate::Result;
+use crate::disk::FileInfo;
+use crate::envelope::Structure;
+use crate::index::entry::Entry;
+use crate::index::object::ObjectRef;
+use crate::index::page::MAX_PAGE_ENTRIES;
+use crate::index::run::{Descriptor, PageRef, Run};
+use crate::index::{BLOCK_LIMIT, Block, Index, SegmentUsage};
+use crate::log::record::LogOperation;
+use crate::manifest::get_manifest_file;
+use crate::slot::{MAX_FILE_COUNT, MAX_FILE_SLOTS};
+use crate::space::bitmap::Bitmap;
+use crate::superblock::Superblock;
+use crate::validation::check_catalog;
+
+/// No store reaches this sequence or log number, and none overflows from it.
+const MAX_COUNTER: u64 = 3 << 62;
+/// A base and two deltas.
+const MAX_RUN_COUNT: usize = 3;
+/// A merge squares the entry count of a run.
+const MAX_RUN_ENTRIES: u64 = 1 << 30;
+
+fn require(structure: Structure, is_valid: bool, defect: &str) -> Result<()> {
+    is_valid.then_some(()).ok_or_else(|| structure.build_damage_error(&format!("has {defect}")))
+}
+
+/// `files` is the listing of the store's directory.
+pub fn check_superblock(superblock: &Superblock, files: &[FileInfo]) -> Result<()> {
+    require(Structure::Superblock, superblock.log_number < MAX_COUNTER, "an invalid log number")?;
+    let info = files.iter().find(|info| info.file == get_manifest_file(superblock.log_number));
+    let file_bytes = info.map_or(0, |info| info.size_bytes);
+    let fits = superblock.manifest.is_none_or(|manifest| manifest.size_bytes <= file_bytes);
+    require(Structure::Manifest, fits, "a missing or truncated file")
+}
+
+pub fn check_state(structure: Structure, state: &ShardState) -> Result<()> {
+    require(structure, state.position.sequence.0 < MAX_COUNTER, "an invalid sequence")?;
+    require(structure, check_catalog(&state.catalog).is_ok(), "an invalid catalog")
+}
+
+pub fn check_index(Index { partitions, segments, used_pages }: &Index) -> Result<()> {
+    let is_valid_object = |ObjectRef { pages, .. }: &ObjectRef| {
+        !pages.is_empty() && pages.iter().all(|page| page.file_number() < used_pages.len())
+    };
+    let is_valid_run = |run: &Run| {
+        is_valid_object(&run.descriptor) && run.entry_count.max(run.zero_count) <= MAX_RUN_ENTRIES
+    };
+    let is_valid_usage = |usage: &SegmentUsage| {
+        usage.used_count <= usage.used_end
+            && usage.used_end <= MAX_FILE_SLOTS
+            && usage.bitmap.iter().all(is_valid_object)
+    };
+    let end = partitions.iter().try_fold(0, |start, partition| {
+        let is_valid = partition.range.start == start
+            && !partition.range.is_empty()
+            && partition.runs.len() <= MAX_RUN_COUNT
+            && partition.runs.iter().all(is_valid_run);
+        is_valid.then_some(partition.range.end)
+    });
+    require(Structure::Manifest, end == Some(BLOCK_LIMIT), "an invalid partition")?;
+    require(Structure::Manifest, segments.iter().all(is_valid_usage), "an invalid segment usage")
+}
+
+pub fn check_operation(operation: &LogOperation) -> Result<()> {
+    let is_valid_range =
+        |range: &Range<Block>| range.start <= range.end && range.end <= BLOCK_LIMIT;
+    let has_valid_blocks = match operation {
+        LogOperation::Write { first_block, locations } => {
+            *first_block as usize + locations.len() <= BLOCK_LIMIT as usize
+        }
+        LogOperation::Trim(range) => is_valid_range(range),
+        LogOperation::Repair { ranges, entries } => {
+            ranges.iter().all(is_valid_range)
+                && entries.iter().all(|entry| entry.block < BLOCK_LIMIT)
+        }
+        LogOperation::Reset(state) => return check_state(Structure::LogRecord, state),
+        _ => true,
+    };
+    require(Structure::LogRecord, has_valid_blocks, "an invalid block range")?;
+    let has_valid_slots =
+        operation.iter_data().all(|data| data.slot.file_number() < MAX_FILE_COUNT);
+    require(Structure::LogRecord, has_valid_slots, "an invalid slot")
+}
+
+pub fn check_descriptor(Descriptor { pages, .. }: Descriptor<'_>) -> Result<()> {
+    let is_valid_page = |page: &PageRef| {
+        page.first_block <= page.last_block
+            && page.last_block.get() < BLOCK_LIMIT
+            && page.entry_count.get() as usize <= MAX_PAGE_ENTRIES
+    };
+    let is_valid = pages.iter().all(is_valid_page)
+        && pages.is_sorted_by(|page, next| page.last_block <= next.first_block);
+    require(Structure::RunDescriptor, is_valid, "an invalid page reference")
+}
+
+/// `entries` are those that consecutive pages of one run returned for `range`.
+pub fn check_entries<'a>(
+    mut entries: impl DoubleEndedIterator<Item = &'a Entry> + Clone,
+    range: &Range<Block>,
+) -> Result<()> {
+    let is_sorted = entries.clone().is_sorted_by(|entry, next| entry.get_key() < next.get_key());
+    let ends = [entries.next(), entries.next_back()];
+    let is_in_range = ends.into_iter().flatten().all(|entry| range.contains(&entry.block));
+    require(Structure::EntryPage, is_sorted && is_in_range, "unsorted entries")
+}
+
+pub fn check_bitmap(bitmap: &Bitmap, usage: &SegmentUsage) -> Result<()> {
+    let matches = (bitmap.count_members(), bitmap.get_end()) == (usage.used_count, usage.used_end);
+    require(Structure::SlotBitmap, matches, "other slots than the manifest counts")
+}
