@@ -3,6 +3,8 @@
 mod block;
 mod catalog;
 mod codec;
+#[cfg(test)]
+mod fuzz;
 mod ids;
 mod label;
 mod message;

@@ -111,3 +111,33 @@ fn read_message<M: FromBytes + IntoBytes>(stream: &mut impl Read) -> std::io::Re
     stream.read_exact(message.as_mut_bytes())?;
     Ok(message)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Shutdown;
+
+    use pipevol_frontend::nbd::{self, Handshake};
+
+    use super::*;
+
+    #[test]
+    fn fuzzed_server_replies_end_the_negotiation() {
+        let export = nbd::Export { name: "db".into(), size_bytes: 1 << 30, is_read_only: false };
+        let mut valid_replies = Vec::new();
+        let mut handshake = Handshake::new(export, &mut valid_replies);
+        let option = [OptionHeader::new(wire::OPT_GO, 6).as_bytes(), &[0; 6]].concat();
+        for message in [&wire::FLAG_C_FIXED_NEWSTYLE.to_be_bytes()[..], &option] {
+            handshake.handle_message(message, &mut valid_replies).unwrap();
+        }
+        pipevol_fuzz::run_cases(3000, "ExportInfo Protocol Refused Io", |case| {
+            let mut replies = valid_replies.clone();
+            case.mutate_bytes(&mut replies);
+            let (mut client, mut server) = UnixStream::pair().unwrap();
+            server.write_all(&replies).and_then(|()| server.shutdown(Shutdown::Write)).unwrap();
+            match negotiate_export(&mut client, "") {
+                Ok(info) => case.record_outcome(info),
+                Err(error) => case.record_outcome(error),
+            }
+        });
+    }
+}

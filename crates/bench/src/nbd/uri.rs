@@ -19,7 +19,8 @@ pub(super) enum Endpoint {
 pub(super) fn parse_uri(text: &str) -> Option<(Endpoint, String)> {
     let uri = Url::parse(text).ok()?;
     let endpoint = match uri.scheme() {
-        "nbd" => {
+        // `nbd:///db?socket=PATH` lacks `+unix`, and must not select a server on the default port.
+        "nbd" if uri.query().is_none() => {
             let host = uri.host_str().unwrap_or("localhost");
             Endpoint::Tcp(format!("{host}:{}", uri.port().unwrap_or(DEFAULT_PORT)))
         }
@@ -32,7 +33,8 @@ pub(super) fn parse_uri(text: &str) -> Option<(Endpoint, String)> {
     };
     let name = percent_decode_str(uri.path().strip_prefix('/').unwrap_or_default());
     let name = name.decode_utf8().ok()?.into_owned();
-    (uri.has_authority() && name.len() <= MAX_STRING_BYTES).then_some((endpoint, name))
+    let is_valid_name = name.len() <= MAX_STRING_BYTES && !name.contains('\0');
+    (uri.has_authority() && is_valid_name).then_some((endpoint, name))
 }
 
 #[cfg(test)]
@@ -48,8 +50,24 @@ mod tests {
         ] {
             assert_eq!(parse_uri(text), Some((endpoint, name.into())));
         }
-        for text in ["", "db", "nbd:db", "http://localhost/db", "nbd+unix:///db"] {
+        for text in
+            ["", "db", "nbd:db", "http://localhost/db", "nbd+unix:///db", "nbd:///db?socket=/a"]
+        {
             assert_eq!(parse_uri(text), None, "{text}");
         }
+    }
+
+    #[test]
+    fn fuzzed_uri_is_refused_or_has_a_valid_export_name() {
+        pipevol_fuzz::run_cases(3000, "Tcp Unix", |case| {
+            for text in ["nbd://[::1]:99/a%20b", "nbd+unix:///db?socket=/a%26c"] {
+                let mut bytes = text.into();
+                case.mutate_bytes(&mut bytes);
+                if let Some((endpoint, name)) = parse_uri(&String::from_utf8_lossy(&bytes)) {
+                    assert!(!name.contains('\0'), "{name:?} is not a valid NBD string");
+                    case.record_outcome(endpoint);
+                }
+            }
+        });
     }
 }

@@ -10,6 +10,10 @@ use super::wire::*;
 use super::{ProtocolError, compute_message_length};
 
 pub(super) const ALLOCATION_CONTEXT_ID: u32 = 1;
+/// A block status request for one extent examines this multiple of the previous extent's length,
+/// and at least `MIN_EXTENT_SEARCH_BYTES`.
+const EXTENT_SEARCH_FACTOR: u64 = 64;
+const MIN_EXTENT_SEARCH_BYTES: u64 = 1 << 20;
 
 /// The send queue of a connection.
 pub trait ReplyWriter {
@@ -38,6 +42,8 @@ pub struct ReplyContext(RequestHeader);
 pub struct Transmission {
     pub(super) has_structured_replies: bool,
     pub(super) has_allocation_context: bool,
+    /// The length of the first extent in the latest block status reply.
+    previous_extent_bytes: u64,
 }
 
 impl Transmission {
@@ -81,10 +87,20 @@ impl Transmission {
             CMD_WRITE => Operation::Write { offset, data: message, is_durable },
             // NO_HOLE has no effect: every write takes a new slot, so stored zeros reserve nothing.
             CMD_TRIM | CMD_WRITE_ZEROES => Operation::Zero { offset, length, is_durable },
+            CMD_BLOCK_STATUS if request.flags.get() & CMD_FLAG_REQ_ONE != 0 => {
+                Operation::BlockStatus { offset, length: length.min(self.get_search_bytes()) }
+            }
             CMD_BLOCK_STATUS => Operation::BlockStatus { offset, length },
             command => unreachable!("validate_request accepted unknown command {command}"),
         };
         ClientMessage::Request(ReplyContext(request), operation)
+    }
+
+    /// QEMU maps a volume one extent at a time, and each request covers 2 GiB. The replicas would
+    /// list thousands of extents for each, of which the reply can hold only the first.
+    fn get_search_bytes(self) -> u64 {
+        MIN_EXTENT_SEARCH_BYTES
+            .max(self.previous_extent_bytes.next_power_of_two() * EXTENT_SEARCH_FACTOR)
     }
 
     /// On failure, returns the NBD error value and its message.
@@ -117,7 +133,7 @@ impl Transmission {
     }
 
     pub fn encode_reply(
-        self,
+        &mut self,
         ReplyContext(request): &ReplyContext,
         result: OperationResult,
         output: &mut impl ReplyWriter,
@@ -128,7 +144,10 @@ impl Transmission {
                 self.encode_read_header(request, output);
                 buffers.into_iter().for_each(|buffer| output.append_buffer(buffer));
             }
-            Ok(Output::Extents(extents)) => encode_extents(request, &extents, output),
+            Ok(Output::Extents(extents)) => {
+                self.previous_extent_bytes = extents[0].length;
+                encode_extents(request, &extents, output);
+            }
             Err(error) => {
                 self.encode_error(request, map_error(request, error), &error.to_string(), output);
             }

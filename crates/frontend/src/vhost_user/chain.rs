@@ -3,7 +3,7 @@
 use virtio_queue::desc::split::Descriptor;
 
 use super::QueueError;
-use super::memory::{GuestMemory, ScatterList, Segment};
+use super::memory::{GuestMemory, GuestRange, ScatterList};
 
 /// The limit of QEMU's own devices.
 const MAX_DESCRIPTOR_COUNT: usize = 1024;
@@ -39,7 +39,7 @@ impl Chain {
         memory: &GuestMemory,
         mut table: DescriptorTable,
         head: u16,
-    ) -> Result<(Self, Segment), QueueError> {
+    ) -> Result<(Self, GuestRange), QueueError> {
         let (mut chain, mut index, mut is_indirect) = (Self::default(), head, false);
         // The descriptor of an indirect table does not count.
         for _ in 0..=MAX_DESCRIPTOR_COUNT {
@@ -73,12 +73,12 @@ impl Chain {
         let list = if is_writable { &mut self.writable } else { &mut self.readable };
         let mut added_bytes = 0;
         while added_bytes < length
-            && list.segments.len() < MAX_DESCRIPTOR_COUNT
+            && list.ranges.len() < MAX_DESCRIPTOR_COUNT
             && let Some(address) = address.checked_add(added_bytes.into())
-            && let Some(segment) = memory.find_segment(address, length - added_bytes)
+            && let Some(range) = memory.find_range(address, length - added_bytes)
         {
-            list.segments.push(segment);
-            added_bytes += segment.length;
+            list.ranges.push(range);
+            added_bytes += range.length;
         }
         list.length_bytes += u64::from(added_bytes);
         self.is_malformed |= added_bytes < length;
@@ -86,7 +86,7 @@ impl Chain {
 }
 
 #[inline]
-fn find_status(memory: &GuestMemory, last: &Descriptor) -> Option<Segment> {
+fn find_status(memory: &GuestMemory, last: &Descriptor) -> Option<GuestRange> {
     let offset = last.len().checked_sub(1).filter(|_| last.is_write_only())?;
-    memory.find_segment(last.addr().0.checked_add(offset.into())?, 1)
+    memory.find_range(last.addr().0.checked_add(offset.into())?, 1)
 }

@@ -23,8 +23,9 @@ use super::{Export, Message, ProtocolError, check_value};
 
 pub const MAX_QUEUE_COUNT: usize = 64;
 const MAX_QUEUE_SIZE: u32 = 1024;
-/// In a message that passes an eventfd, the next bit says that the eventfd is absent.
+/// The payload of a message that passes an eventfd.
 const QUEUE_INDEX_MASK: u64 = 0xff;
+const NO_EVENTFD_FLAG: u64 = 0x100;
 const HAS_PROTOCOL_FEATURES: u64 = VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits();
 const PROTOCOL_FEATURES: VhostUserProtocolFeatures = VhostUserProtocolFeatures::MQ
     .union(VhostUserProtocolFeatures::REPLY_ACK)
@@ -40,7 +41,7 @@ pub struct StartedQueue {
 }
 
 #[derive(Default)]
-struct QueueSlot {
+struct QueueState {
     size: Option<u16>,
     addresses: Option<VhostUserVringAddr>,
     next_available: u16,
@@ -49,7 +50,7 @@ struct QueueSlot {
     running: Option<QueueHandle>,
 }
 
-impl QueueSlot {
+impl QueueState {
     async fn stop_queue(&mut self) -> io::Result<&mut Self> {
         if let Some(handle) = &self.running {
             let next_available = handle.drain_queue().await;
@@ -82,7 +83,7 @@ pub struct Device {
     export: Export,
     features: u64,
     acknowledges_requests: bool,
-    queues: Vec<QueueSlot>,
+    queues: Vec<QueueState>,
     memory: GuestMemory,
     inflight: Option<InflightRegion>,
     /// Carries requests to the client.
@@ -98,7 +99,7 @@ impl Device {
             export,
             features: 0,
             acknowledges_requests: false,
-            queues: (0..MAX_QUEUE_COUNT).map(|_| QueueSlot::default()).collect(),
+            queues: (0..MAX_QUEUE_COUNT).map(|_| QueueState::default()).collect(),
             memory: GuestMemory::default(),
             inflight: None,
             request_socket: None,
@@ -115,6 +116,9 @@ impl Device {
     ) -> Result<Option<Message>, ProtocolError> {
         let request = FrontendReq::try_from(message.request)
             .map_err(|()| ProtocolError::UnsupportedRequest(message.request))?;
+        if request != FrontendReq::ADD_MEM_REG {
+            self.set_memory_changing(request == FrontendReq::REM_MEM_REG);
+        }
         let encode_value = |value: u64| value.to_ne_bytes().to_vec();
         let mut files = Vec::new();
         let payload = match request {
@@ -127,9 +131,9 @@ impl Device {
             FrontendReq::GET_CONFIG => self.read_config(&mut message)?,
             FrontendReq::GET_VRING_BASE => {
                 let VhostUserVringState { index, .. } = message.take_field()?;
-                let slot = self.get_slot(index)?.stop_queue().await?;
-                slot.kick_eventfd = None;
-                VhostUserVringState::new(index, slot.next_available.into()).as_slice().to_vec()
+                let queue = self.get_queue(index)?.stop_queue().await?;
+                queue.kick_eventfd = None;
+                VhostUserVringState::new(index, queue.next_available.into()).as_slice().to_vec()
             }
             FrontendReq::GET_INFLIGHT_FD => {
                 // The struct has padding, so the reply starts as a copy of the request's bytes.
@@ -146,7 +150,7 @@ impl Device {
                 if !(needs_reply && self.acknowledges_requests) {
                     return Ok(None);
                 }
-                encode_value(0)
+                encode_value((request == FrontendReq::SET_CONFIG).into())
             }
         };
         let flags = VhostUserHeaderFlag::REPLY.bits();
@@ -172,11 +176,14 @@ impl Device {
     ) -> Result<(), ProtocolError> {
         match request {
             FrontendReq::SET_OWNER | FrontendReq::RESET_OWNER => {}
+            // No field is writable, so the acknowledgement reports a failure. QEMU forwards a guest's
+            // write to `writeback` whatever the features are, so it must not end the connection.
+            FrontendReq::SET_CONFIG => {}
             FrontendReq::SET_FEATURES => {
                 self.features = message.take_field()?;
                 if self.features & HAS_PROTOCOL_FEATURES == 0 {
-                    for slot in &mut self.queues {
-                        slot.update_settings(|settings| settings.is_enabled = true);
+                    for queue in &mut self.queues {
+                        queue.update_settings(|settings| settings.is_enabled = true);
                     }
                 }
             }
@@ -223,17 +230,21 @@ impl Device {
         request: FrontendReq,
         message: &mut Message,
     ) -> Result<(), ProtocolError> {
-        let slot = self.get_slot((message.take_field::<u64>()? & QUEUE_INDEX_MASK) as u32)?;
-        let eventfd = message.take_file();
+        let payload: u64 = message.take_field()?;
+        let queue = self.get_queue((payload & QUEUE_INDEX_MASK) as u32)?;
+        // The kernel drops a passed descriptor if this process has too many. The guest would then
+        // wait for interrupts forever, so only the flag can say that there is no eventfd.
+        let eventfd = (payload & NO_EVENTFD_FLAG == 0).then(|| message.take_file()).transpose()?;
         match request {
             // Without a kick eventfd, an idle queue would have to be polled.
-            FrontendReq::SET_VRING_KICK => slot.stop_queue().await?.kick_eventfd = Some(eventfd?),
+            FrontendReq::SET_VRING_KICK => {
+                let eventfd = eventfd.ok_or(ProtocolError::MissingFile)?;
+                queue.stop_queue().await?.kick_eventfd = Some(eventfd);
+            }
             FrontendReq::SET_VRING_CALL => {
-                slot.update_settings(|settings| settings.call_eventfd = eventfd.ok().map(Arc::new));
+                queue.update_settings(|settings| settings.call_eventfd = eventfd.map(Arc::new));
             }
-            _ => {
-                slot.update_settings(|settings| settings.error_eventfd = eventfd.ok().map(Arc::new))
-            }
+            _ => queue.update_settings(|settings| settings.error_eventfd = eventfd.map(Arc::new)),
         }
         Ok(())
     }
@@ -247,11 +258,11 @@ impl Device {
             FrontendReq::SET_VRING_NUM => {
                 let VhostUserVringState { index, num: size } = message.take_field()?;
                 check_value("queue size", size, size.is_power_of_two() && size <= MAX_QUEUE_SIZE)?;
-                self.get_slot(index)?.stop_queue().await?.size = Some(size as u16);
+                self.get_queue(index)?.stop_queue().await?.size = Some(size as u16);
             }
             FrontendReq::SET_VRING_BASE => {
                 let VhostUserVringState { index, num: base } = message.take_field()?;
-                self.get_slot(index)?.stop_queue().await?.next_available = base as u16;
+                self.get_queue(index)?.stop_queue().await?.next_available = base as u16;
             }
             FrontendReq::SET_VRING_ADDR => {
                 let addresses: VhostUserVringAddr = message.take_field()?;
@@ -259,69 +270,90 @@ impl Device {
                     let is_mapped = self.memory.translate_client_address(address).is_some();
                     check_value("ring address, outside the shared memory", address, is_mapped)?;
                 }
-                self.get_slot(addresses.index)?.stop_queue().await?.addresses = Some(addresses);
+                self.get_queue(addresses.index)?.stop_queue().await?.addresses = Some(addresses);
             }
             FrontendReq::SET_VRING_ENABLE => {
                 let VhostUserVringState { index, num: state } = message.take_field()?;
-                self.get_slot(index)?.update_settings(|settings| settings.is_enabled = state != 0);
+                self.get_queue(index)?.update_settings(|settings| settings.is_enabled = state != 0);
             }
             _ => return Err(ProtocolError::UnsupportedRequest(message.request)),
         }
         Ok(())
     }
 
-    fn get_slot(&mut self, index: u32) -> Result<&mut QueueSlot, ProtocolError> {
+    fn get_queue(&mut self, index: u32) -> Result<&mut QueueState, ProtocolError> {
         let error = ProtocolError::InvalidValue { name: "queue index", value: index.into() };
         self.queues.get_mut(index as usize).ok_or(error)
     }
 
     async fn stop_queues(&mut self) -> io::Result<()> {
         // The queues drain concurrently, so that all of them take at most one I/O timeout.
-        for slot in &self.queues {
-            let settings = QueueSettings { is_enabled: false, ..slot.settings.clone() };
-            slot.running.iter().for_each(|handle| handle.apply_settings(&settings));
+        for queue in &self.queues {
+            let settings = QueueSettings { is_enabled: false, ..queue.settings.clone() };
+            queue.running.iter().for_each(|handle| handle.apply_settings(&settings));
         }
-        for slot in &mut self.queues {
-            slot.stop_queue().await?;
+        for queue in &mut self.queues {
+            queue.stop_queue().await?;
         }
         Ok(())
     }
 
     /// Abandons the outstanding requests, and waits until every worker has been dropped.
     pub async fn abort_queues(&self) {
-        let handles: Vec<_> = self.queues.iter().filter_map(|slot| slot.running.as_ref()).collect();
-        handles.iter().for_each(|handle| handle.abort_queue());
-        for handle in handles {
-            handle.drain_queue().await;
+        self.queues.iter().flat_map(|queue| &queue.running).for_each(QueueHandle::abort_queue);
+        self.drain_queues().await;
+    }
+
+    /// Lets the outstanding requests complete, and waits until every worker has been dropped.
+    pub async fn drain_queues(&self) {
+        for queue in &self.queues {
+            if let Some(handle) = &queue.running {
+                handle.drain_queue().await;
+            }
         }
     }
 
     /// Starts each queue that is enabled, completely configured, and not running.
     pub fn start_queues(&mut self) -> Result<Vec<StartedQueue>, ProtocolError> {
         let mut started = Vec::new();
-        for (index, slot) in self.queues.iter_mut().enumerate() {
+        for (index, queue) in self.queues.iter_mut().enumerate() {
             let (None, true, Some(kick_eventfd)) =
-                (&slot.running, slot.settings.is_enabled, &slot.kick_eventfd)
+                (&queue.running, queue.settings.is_enabled, &queue.kick_eventfd)
             else {
                 continue;
             };
-            let Some(layout) = slot.locate_rings(&self.memory) else { continue };
+            let Some(layout) = queue.locate_rings(&self.memory) else { continue };
             let inflight = self.inflight.as_ref().map(|region| region.open_log(index, layout.size));
             let (handle, worker) = share_queue(Queue::new(QueueConfig {
                 memory: self.memory.clone(),
                 layout,
-                next_available: slot.next_available,
+                next_available: queue.next_available,
                 inflight: inflight.transpose()?,
                 features: self.features,
                 serial: self.export.build_serial(),
-                settings: slot.settings.clone(),
+                settings: queue.settings.clone(),
             })?);
             started.push(StartedQueue { worker, kick_eventfd: kick_eventfd.try_clone()? });
-            slot.running = Some(handle);
+            queue.running = Some(handle);
             // QEMU ignores an announcement that arrives while the device is stopped.
             self.is_size_announced = false;
         }
         Ok(started)
+    }
+
+    /// QEMU changes a region by removing it and adding its replacement, while the guest runs. From a
+    /// removal until a message of another kind, a request outside the memory therefore waits.
+    pub fn is_memory_changing(&self) -> bool {
+        self.queues[0].settings.is_memory_changing
+    }
+
+    /// The protocol does not mark the end of a change, so the caller ends it after a timeout.
+    pub fn set_memory_changing(&mut self, is_changing: bool) {
+        if self.is_memory_changing() != is_changing {
+            for queue in &mut self.queues {
+                queue.update_settings(|settings| settings.is_memory_changing = is_changing);
+            }
+        }
     }
 
     pub fn set_size(&mut self, size_bytes: u64) {
@@ -334,7 +366,7 @@ impl Device {
         !self.is_size_announced
             && self.known_size_bytes != Some(self.export.size_bytes)
             && self.request_socket.is_some()
-            && self.queues.iter().any(|slot| slot.running.is_some())
+            && self.queues.iter().any(|queue| queue.running.is_some())
     }
 
     /// Asks the client to read the configuration space again.

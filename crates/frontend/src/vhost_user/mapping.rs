@@ -11,7 +11,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 
 use bytes::BytesMut;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
@@ -19,7 +19,7 @@ use vm_memory::{
     AtomicAccess, ByteValued, Bytes, FileOffset, MmapRegion, VolatileMemory, VolatileSlice,
 };
 
-use super::{ProtocolError, QueueError, check_value, lock_mutex};
+use super::{ProtocolError, QueueError, check_value};
 
 /// A quarter of a 47-bit address space, so that clients cannot make an allocation fail.
 const MAX_PROCESS_MAPPED_BYTES: u64 = 32 << 40;
@@ -27,6 +27,10 @@ const MAX_PROCESS_MAPPED_BYTES: u64 = 32 << 40;
 /// The length and the flag of each mapping, by address. No thread accesses a mapping while it holds
 /// this lock, so the handler of a fault can take it.
 static MAPPINGS: Mutex<BTreeMap<usize, (usize, FaultFlag)>> = Mutex::new(BTreeMap::new());
+
+fn lock_mappings() -> MutexGuard<'static, BTreeMap<usize, (usize, FaultFlag)>> {
+    MAPPINGS.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 #[derive(Clone, Default)]
 pub(super) struct FaultFlag(Arc<AtomicBool>);
@@ -44,7 +48,7 @@ struct Mapping(MmapRegion);
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        lock_mutex(&MAPPINGS).remove(&self.0.as_ptr().addr());
+        lock_mappings().remove(&self.0.as_ptr().addr());
     }
 }
 
@@ -75,7 +79,7 @@ impl SharedMemory {
         let mapped_bytes = (start + length).next_multiple_of(metadata.blksize());
 
         install_fault_handler();
-        let mut mappings = lock_mutex(&MAPPINGS);
+        let mut mappings = lock_mappings();
         let total_bytes = mappings.values().fold(mapped_bytes, |sum, entry| sum + entry.0 as u64);
         let is_within_limit = total_bytes <= MAX_PROCESS_MAPPED_BYTES;
         check_value("total bytes of all clients' memory", total_bytes, is_within_limit)?;
@@ -179,7 +183,7 @@ extern "C" fn handle_fault(signal: libc::c_int, info: &libc::siginfo_t, _: *mut 
 
 /// Returns whether `address` is now accessible.
 fn replace_mapping(address: *mut libc::c_void) -> bool {
-    let mappings = lock_mutex(&MAPPINGS);
+    let mappings = lock_mappings();
     let entry = mappings.range(..=address.addr()).next_back();
     let Some((&start, (length, fault))) =
         entry.filter(|(start, (length, _))| address.addr() - **start < *length)

@@ -30,7 +30,7 @@ pub(super) struct GuestMemory {
 
 /// A range within one region of a [`GuestMemory`].
 #[derive(Clone, Copy)]
-pub(super) struct Segment {
+pub(super) struct GuestRange {
     region_index: u32,
     pub length: u32,
     offset: usize,
@@ -38,7 +38,7 @@ pub(super) struct Segment {
 
 #[derive(Default)]
 pub(super) struct ScatterList {
-    pub segments: SmallVec<[Segment; 2]>,
+    pub ranges: SmallVec<[GuestRange; 2]>,
     pub length_bytes: u64,
 }
 
@@ -84,17 +84,17 @@ impl GuestMemory {
 
     /// Returns the longest prefix of the range that lies in one region.
     #[inline]
-    pub fn find_segment(&self, address: u64, length: u32) -> Option<Segment> {
+    pub fn find_range(&self, address: u64, length: u32) -> Option<GuestRange> {
         let end_index = self.regions.partition_point(|region| region.guest_address <= address);
         let region = self.regions[..end_index].last()?;
         let offset = (address - region.guest_address) as usize;
         let length = region.memory.get_length().checked_sub(offset)?.min(length as usize) as u32;
-        (length > 0).then_some(Segment { region_index: end_index as u32 - 1, length, offset })
+        (length > 0).then_some(GuestRange { region_index: end_index as u32 - 1, length, offset })
     }
 
     #[inline]
-    fn get_region(&self, segment: &Segment) -> &SharedMemory {
-        &self.regions[segment.region_index as usize].memory
+    fn get_region(&self, range: &GuestRange) -> &SharedMemory {
+        &self.regions[range.region_index as usize].memory
     }
 
     pub fn slice_range(
@@ -103,22 +103,22 @@ impl GuestMemory {
         length: usize,
         alignment: usize,
     ) -> Option<SharedMemory> {
-        let segment = self.find_segment(address, 1)?;
-        self.get_region(&segment).slice_range(segment.offset, length, alignment)
+        let range = self.find_range(address, 1)?;
+        self.get_region(&range).slice_range(range.offset, length, alignment)
     }
 
     #[inline]
     pub fn read_object<T: ByteValued>(&self, address: u64) -> Option<T> {
         let length = size_of::<T>() as u32;
-        let segment = self.find_segment(address, length)?;
-        (segment.length == length).then(|| self.get_region(&segment).read_object(segment.offset))
+        let range = self.find_range(address, length)?;
+        (range.length == length).then(|| self.get_region(&range).read_object(range.offset))
     }
 
     /// Returns the `N` bytes at `offset` in `list`.
     #[inline]
     pub fn read_array<const N: usize>(&self, list: &ScatterList, offset: usize) -> Option<[u8; N]> {
         let (mut array, mut filled_bytes) = ([0; N], 0);
-        for (region, offset, length) in self.iter_ranges(&list.segments, offset) {
+        for (region, offset, length) in self.iter_ranges(&list.ranges, offset) {
             let end = N.min(filled_bytes + length);
             region.read_bytes(offset, &mut array[filled_bytes..end]);
             if end == N {
@@ -132,17 +132,17 @@ impl GuestMemory {
     /// Appends everything from `offset` in `list` to the spare capacity of `output`.
     #[inline]
     pub fn append_bytes(&self, list: &ScatterList, offset: usize, output: &mut BytesMut) {
-        for (region, offset, length) in self.iter_ranges(&list.segments, offset) {
+        for (region, offset, length) in self.iter_ranges(&list.ranges, offset) {
             region.append_bytes(offset, length, output);
         }
     }
 
     /// Writes as much of the concatenated `buffers` as fits, and returns that length.
     #[inline]
-    pub fn write_buffers(&self, segments: &[Segment], buffers: &[impl AsRef<[u8]>]) -> usize {
+    pub fn write_buffers(&self, ranges: &[GuestRange], buffers: &[impl AsRef<[u8]>]) -> usize {
         let mut buffers = buffers.iter();
         let (mut buffer, mut written_bytes) = (&[][..], 0);
-        for (region, mut offset, length) in self.iter_ranges(segments, 0) {
+        for (region, mut offset, length) in self.iter_ranges(ranges, 0) {
             let end = offset + length;
             while offset < end {
                 if buffer.is_empty() {
@@ -163,14 +163,14 @@ impl GuestMemory {
     #[inline]
     fn iter_ranges(
         &self,
-        segments: &[Segment],
+        ranges: &[GuestRange],
         mut skipped_bytes: usize,
     ) -> impl Iterator<Item = (&SharedMemory, usize, usize)> {
-        segments.iter().filter_map(move |segment| {
-            let start = skipped_bytes.min(segment.length as usize);
+        ranges.iter().filter_map(move |range| {
+            let start = skipped_bytes.min(range.length as usize);
             skipped_bytes -= start;
-            let length = segment.length as usize - start;
-            (length > 0).then(|| (self.get_region(segment), segment.offset + start, length))
+            let length = range.length as usize - start;
+            (length > 0).then(|| (self.get_region(range), range.offset + start, length))
         })
     }
 }

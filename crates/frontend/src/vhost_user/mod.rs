@@ -66,8 +66,3 @@ fn check_value(
 ) -> Result<(), ProtocolError> {
     if is_valid { Ok(()) } else { Err(ProtocolError::InvalidValue { name, value: value.into() }) }
 }
-
-/// The data of `mutex` must be valid even if another thread panicked while holding it.
-fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}

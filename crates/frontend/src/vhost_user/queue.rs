@@ -10,7 +10,7 @@ use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use super::block::{BlockRequest, PayloadAllocator, Serial, Status, decode_request};
 use super::chain::{Chain, DescriptorTable};
 use super::inflight::InflightLog;
-use super::memory::{GuestMemory, ScatterList, Segment};
+use super::memory::{GuestMemory, GuestRange, ScatterList};
 use super::notifier::signal_eventfd;
 use super::ring::{RingLayout, Rings};
 use super::{ProtocolError, QueueError};
@@ -26,13 +26,15 @@ pub enum GuestRequest {
 pub struct ReplyContext {
     head: u16,
     output: ScatterList,
-    status: Segment,
+    status: GuestRange,
 }
 
 /// What the client can change without stopping the queue.
 #[derive(Clone, Default)]
 pub(super) struct QueueSettings {
     pub is_enabled: bool,
+    /// See [`super::Device::is_memory_changing`].
+    pub is_memory_changing: bool,
     pub call_eventfd: Option<Arc<File>>,
     pub error_eventfd: Option<Arc<File>>,
 }
@@ -118,11 +120,24 @@ impl Queue {
         if recovered_head.is_some() || !self.settings.is_enabled {
             return Ok(recovered_head);
         }
-        let head = self.rings.pop_available()?;
-        if let Some((head, log)) = head.zip(self.inflight.as_mut()) {
+        let available_index = self.rings.get_next_available();
+        let Some(head) = self.rings.pop_available()? else { return Ok(None) };
+        if self.settings.is_memory_changing && !self.is_chain_mapped(head) {
+            // The request stays in the ring until the settings or the memory change again.
+            self.rings.set_next_available(available_index);
+            self.refuse_requests();
+            return Ok(None);
+        }
+        if let Some(log) = &mut self.inflight {
             log.record_request(head);
         }
-        Ok(head)
+        Ok(Some(head))
+    }
+
+    #[cold]
+    fn is_chain_mapped(&self, head: u16) -> bool {
+        Chain::read_descriptors(&self.memory, self.descriptors, head)
+            .is_ok_and(|(chain, _)| !chain.is_malformed)
     }
 
     /// The guest sees the result after the next `publish_completions`.
@@ -137,7 +152,7 @@ impl Queue {
 
     #[inline]
     fn push_output(&mut self, context: &ReplyContext, buffers: &[impl AsRef<[u8]>]) {
-        let output_bytes = self.memory.write_buffers(&context.output.segments, buffers);
+        let output_bytes = self.memory.write_buffers(&context.output.ranges, buffers);
         self.push_status(context, Status::Ok, output_bytes as u32);
     }
 

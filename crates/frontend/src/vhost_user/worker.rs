@@ -4,11 +4,13 @@
 //! device has removed the queue, guest memory is therefore never accessed again.
 
 use std::future::poll_fn;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
+use parking_lot::FairMutex;
+
+use super::QueueError;
 use super::queue::{Queue, QueueSettings};
-use super::{QueueError, lock_mutex};
 
 struct SharedQueue {
     queue: Option<Queue>,
@@ -28,32 +30,21 @@ impl SharedQueue {
 
 /// A busy worker would reacquire a plain mutex before the device's thread wakes up, so a guest could
 /// block that thread, which serves other volumes too.
-struct FairLock {
-    next_owner: Mutex<()>,
-    state: Mutex<SharedQueue>,
-}
-
-impl FairLock {
-    fn lock(&self) -> MutexGuard<'_, SharedQueue> {
-        let _next_owner = lock_mutex(&self.next_owner);
-        lock_mutex(&self.state)
-    }
-}
+type QueueLock = Arc<FairMutex<SharedQueue>>;
 
 /// The device's end. Dropping it stops the queue at once and abandons its outstanding requests.
-pub(super) struct QueueHandle(Arc<FairLock>);
+pub(super) struct QueueHandle(QueueLock);
 
 /// The end that executes requests.
-pub struct QueueWorker(Arc<FairLock>);
+pub struct QueueWorker(QueueLock);
 
 pub(super) fn share_queue(queue: Queue) -> (QueueHandle, QueueWorker) {
-    let state = Mutex::new(SharedQueue {
+    let shared = Arc::new(FairMutex::new(SharedQueue {
         queue: Some(queue),
         next_available: None,
         worker_waker: Some(Waker::noop().clone()),
         device_waker: None,
-    });
-    let shared = Arc::new(FairLock { next_owner: Mutex::new(()), state });
+    }));
     (QueueHandle(shared.clone()), QueueWorker(shared))
 }
 

@@ -19,7 +19,7 @@ fn execute_request(
     message: Bytes,
     result: OperationResult,
 ) -> (Operation, ReplyBuffer) {
-    let (transmission, mut output) =
+    let (mut transmission, mut output) =
         (negotiate_transmission(is_structured), ReplyBuffer::default());
     assert_eq!(Transmission::parse_message_length(&message), Ok(message.len()));
     let ClientMessage::Request(context, operation) =
@@ -87,6 +87,28 @@ fn block_status_reply_honors_req_one() {
         let message = encode_request(CMD_BLOCK_STATUS, flags, 4091, 11);
         let (_, reply) = execute_request(true, message, Ok(Output::Extents(extents.clone())));
         assert_eq!(&reply.0[6..], expected);
+    }
+}
+
+#[test]
+fn search_for_one_extent_follows_the_length_of_the_previous_extent() {
+    let (mut transmission, mut output) = (negotiate_transmission(true), ReplyBuffer::default());
+    for (flags, expected_length, extent_length) in [
+        (CMD_FLAG_REQ_ONE, 1 << 20, 1 << 20),
+        (CMD_FLAG_REQ_ONE, 64 << 20, 64 << 20),
+        (CMD_FLAG_REQ_ONE, 2 << 30, 4096),
+        (CMD_FLAG_REQ_ONE, 1 << 20, 4096),
+        (0, 2 << 30, 4096),
+    ] {
+        let message = encode_request(CMD_BLOCK_STATUS, flags, 0, 2 << 30);
+        let ClientMessage::Request(context, operation) =
+            transmission.decode_message(message, &mut output)
+        else {
+            panic!("the request was not decoded into an operation");
+        };
+        assert_eq!(operation, Operation::BlockStatus { offset: 0, length: expected_length });
+        let extents = vec![Extent { length: extent_length, is_allocated: false }];
+        transmission.encode_reply(&context, Ok(Output::Extents(extents)), &mut output);
     }
 }
 

@@ -33,12 +33,13 @@ fn reader_waits_for_a_whole_message_and_keeps_its_files_with_it() {
 #[test]
 fn invalid_message_is_refused_with_its_cause() {
     let guest = Guest::new(0);
-    let cases: [(_, &[u64], &[&File], _); 9] = [
+    let cases: [(_, &[u64], &[&File], _); 10] = [
         (SET_LOG_BASE, &[0, 0], &[], "unsupported request 6"),
         (SET_FEATURES, &[], &[], "payload length"),
         (SET_VRING_NUM, &[3 << 32], &[], "queue size: 3"),
         (SET_VRING_BASE, &[64], &[], "queue index: 64"),
         (SET_VRING_KICK, &[0x100], &[], "no file descriptor"),
+        (SET_VRING_CALL, &[0], &[], "no file descriptor"),
         (SET_VRING_ADDR, &[0; 5], &[], "ring address"),
         (ADD_MEM_REG, &describe_region(2 * REGION_BYTES), &[&guest.memory], "end offset"),
         (ADD_MEM_REG, &describe_region(0), &[&guest.call_eventfd], "memfd"),
@@ -84,16 +85,59 @@ fn stop_waits_for_outstanding_requests_and_a_reset_queue_starts_again() {
     assert_eq!(guest.take_used(), [(7, 1)]);
 }
 
-#[test]
-fn queue_continues_without_a_removed_region() {
-    let mut guest = Guest::new(0);
+/// Removes the second region, and then submits request 2, a read into that region.
+fn submit_to_removed_region(guest: &mut Guest) -> (Device, Worker) {
     let removal = build_message(REM_MEM_REG, &describe_region(REGION_BYTES), &[]);
-    let (mut device, _) = assert_drains_queue(&mut guest, removal);
+    let (mut device, _) = assert_drains_queue(guest, removal);
     let worker = Worker(device.start_queues().unwrap().remove(0).worker);
     let status = (locate_status(2), 1, WRITABLE);
     guest.submit_chain(2, &[(0x3000, 16, 0), (REGION_BYTES, 512, WRITABLE), status]);
     worker.complete_requests([worker.take_only_request().0], Ok(Output::Done));
-    assert_eq!([1, 2].map(|head| guest.get_status(head)), [STATUS_OK, STATUS_IO_ERROR]);
+    assert_eq!(guest.take_used(), [(1, 1)]);
+    assert!(worker.request_kick(), "the waiting request must not keep the worker busy");
+    (device, worker)
+}
+
+#[test]
+fn request_waits_for_the_replacement_of_a_removed_region() {
+    let mut guest = Guest::new(0);
+    let (mut device, worker) = submit_to_removed_region(&mut guest);
+    let addition = build_message(ADD_MEM_REG, &describe_region(REGION_BYTES), &[&guest.memory]);
+    {
+        let mut reply = pin!(device.handle_message(addition));
+        assert!(poll_once(reply.as_mut()).is_none());
+        assert!(!worker.complete_requests([], Ok(Output::Done)));
+        drop(worker);
+        poll_once(reply).unwrap().unwrap();
+    }
+    let worker = Worker(device.start_queues().unwrap().remove(0).worker);
+    let data = Output::Data([vec![1; 512].into()].into());
+    worker.complete_requests([worker.take_only_request().0], Ok(data));
+    assert_eq!((guest.take_used(), guest.get_status(2)), (vec![(2, 513)], STATUS_OK));
+}
+
+#[test]
+fn request_fails_if_a_removed_region_is_not_replaced() {
+    let mut guest = Guest::new(0);
+    let (mut device, worker) = submit_to_removed_region(&mut guest);
+    device.set_memory_changing(false);
+    assert!(worker.take_requests().unwrap().is_empty());
+    assert_eq!((guest.take_used(), guest.get_status(2)), (vec![(2, 1)], STATUS_IO_ERROR));
+}
+
+#[test]
+fn configuration_write_is_refused_and_the_connection_continues() {
+    let mut device = Device::new(Guest::new(0).export);
+    send_message(&mut device, SET_PROTOCOL_FEATURES, &[1 << 3], &[]).unwrap();
+    let writeback = [[32_u32, 1, 0].as_bytes(), &[1]].concat();
+    let no_eventfd = 0x100_u64.as_bytes().to_vec();
+    for (request, payload, expected) in
+        [(SET_CONFIG, writeback, 1), (SET_VRING_CALL, no_eventfd, 0)]
+    {
+        let message = Message { flags: 1 << 3, payload, ..build_message(request, &[], &[]) };
+        let reply = deliver_message(&mut device, message).unwrap().unwrap();
+        assert_eq!(decode_payload(&reply), [expected]);
+    }
 }
 
 #[test]

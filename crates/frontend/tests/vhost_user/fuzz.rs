@@ -1,13 +1,18 @@
 //! Seeded random input. The device must not panic, hang, or exceed the allocator's limit.
 
-use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::pin::pin;
 
-use pipevol_frontend::vhost_user::{Device, QueueError};
+use pipevol_frontend::vhost_user::{Device, Message, MessageReader, ProtocolError, QueueError};
+use pipevol_fuzz::{Case, run_cases};
 use pipevol_protocol::{Operation, Output};
+use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use zerocopy::IntoBytes;
 
 use crate::guest::*;
 
@@ -37,7 +42,7 @@ fn corrupt_request(guest: &Guest, head: u16, random: &mut SmallRng) {
     }
 }
 
-fn execute_requests(worker: &Worker, outcomes: &mut BTreeSet<String>) -> Result<(), QueueError> {
+fn execute_requests(worker: &Worker, case: &mut Case) -> Result<(), QueueError> {
     for (context, operation) in worker.take_requests()? {
         let (name, output) = match operation {
             Operation::Read { length, .. } => {
@@ -47,52 +52,116 @@ fn execute_requests(worker: &Worker, outcomes: &mut BTreeSet<String>) -> Result<
             Operation::Write { .. } => ("Write", Output::Done),
             _ => ("Other", Output::Done),
         };
-        outcomes.insert(name.into());
+        case.record_outcome(name);
         worker.complete_requests([context], Ok(output));
     }
     Ok(())
 }
 
-#[test]
-fn corrupted_rings_descriptors_and_inflight_logs_are_contained() {
-    let mut outcomes = BTreeSet::new();
-    for seed in 0..2000 {
-        let mut random = SmallRng::seed_from_u64(seed);
-        let mut guest = Guest::new(random.random());
-        for heads in [0..3, 3..6] {
-            let (_device, worker) = guest.connect();
-            for head in heads {
-                let shapes = [(READ, 0, 512), (WRITE, 512, 0), (DISCARD, 16, 0), (GET_ID, 0, 20)];
-                let &(kind, input_bytes, output_bytes) = shapes.choose(&mut random).unwrap();
-                guest.submit_request(head, kind, 0, &vec![0; input_bytes], output_bytes);
-                corrupt_request(&guest, head, &mut random);
-                if let Err(error) = execute_requests(&worker, &mut outcomes) {
-                    outcomes.insert(format!("{error:?}").split('(').next().unwrap().into());
-                }
-            }
-        }
-    }
-    let expected = "AvailableCount ChainLength DescriptorIndex MissingStatus NestedIndirectTable \
-                    Other Read Write";
-    assert_eq!(Vec::from_iter(outcomes).join(" "), expected, "the seeds reach every outcome");
+fn submit_request(guest: &Guest, head: u16, random: &mut SmallRng) {
+    let shapes = [(READ, 0, 512), (WRITE, 512, 0), (DISCARD, 16, 0), (GET_ID, 0, 20)];
+    let &(kind, input_bytes, output_bytes) = shapes.choose(random).unwrap();
+    guest.submit_request(head, kind, 0, &vec![0; input_bytes], output_bytes);
+}
+
+fn run_worker(worker: &Worker, case: &mut Case) {
+    execute_requests(worker, case).unwrap_or_else(|error| case.record_outcome(error));
 }
 
 #[test]
-fn random_messages_are_accepted_or_refused() {
-    let mut accepted_count = 0;
-    for seed in 0..300 {
-        let mut random = SmallRng::seed_from_u64(seed);
-        let guest = Guest::new(0);
-        let mut device = Device::new(guest.export.clone());
-        for _ in 0..100 {
-            let length = random.random_range(0..7);
-            let payload: Vec<_> = (0..length).map(|_| generate_number(&mut random)).collect();
-            let files = &[&guest.memory, &guest.call_eventfd][random.random_range(0..=2)..];
-            let mut message = build_message(SET_OWNER, &payload, files);
-            (message.request, message.flags) = (random.random_range(0..46), random.random());
-            accepted_count += u32::from(deliver_message(&mut device, message).is_ok());
-            drop(device.start_queues());
+fn corrupted_rings_descriptors_and_inflight_logs_are_contained() {
+    let expected_outcomes = "AvailableCount ChainLength DescriptorIndex MissingStatus \
+                             NestedIndirectTable Other Read Write";
+    run_cases(2000, expected_outcomes, |case| {
+        let mut guest = Guest::new(case.random.random());
+        for heads in [0..3, 3..6] {
+            let (_device, worker) = guest.connect();
+            for head in heads {
+                submit_request(&guest, head, &mut case.random);
+                corrupt_request(&guest, head, &mut case.random);
+                run_worker(&worker, case);
+            }
+        }
+    });
+}
+
+/// A message that is valid for a running device, but for its mutations.
+fn generate_message(guest: &Guest, case: &mut Case) -> Message {
+    let (region, inflight) = (describe_region(REGION_BYTES), guest.inflight.as_ref().unwrap());
+    let templates: [(_, &[u64], &File); 12] = [
+        (GET_CONFIG, &[4 << 32, 0], &guest.memory),
+        (GET_INFLIGHT_FD, &decode_payload(inflight), &guest.memory),
+        (SET_INFLIGHT_FD, &decode_payload(inflight), &inflight.files[0]),
+        (SET_MEM_TABLE, &[&[1], &describe_region(0)[1..]].concat(), &guest.memory),
+        (ADD_MEM_REG, &describe_region(0), &guest.memory),
+        (ADD_MEM_REG, &region, &guest.memory),
+        (REM_MEM_REG, &region, &guest.memory),
+        (SET_VRING_NUM, &[u64::from(QUEUE_SIZE) << 32], &guest.memory),
+        (SET_VRING_BASE, &[0], &guest.memory),
+        (SET_VRING_ADDR, &describe_rings(), &guest.memory),
+        (SET_VRING_KICK, &[0], &guest.call_eventfd),
+        (SET_VRING_CALL, &[0], &guest.call_eventfd),
+    ];
+    let &(request, payload, file) = templates.choose(&mut case.random).unwrap();
+    let mut message = build_message(request, payload, &[file]);
+    case.mutate_bytes(&mut message.payload);
+    if case.random.random_ratio(1, 5) {
+        (message.request, message.flags) = (case.random.random_range(0..46), case.random.random());
+        message.files.truncate(case.random.random_range(0..2));
+    }
+    message
+}
+
+/// Runs `workers` while the message waits for them, and adds those that it starts.
+fn apply_message(
+    device: &mut Device,
+    message: Message,
+    workers: &mut Vec<Worker>,
+    case: &mut Case,
+) -> Result<(), ProtocolError> {
+    {
+        let mut reply = pin!(device.handle_message(message));
+        while poll_once(reply.as_mut()).transpose()?.is_none() {
+            workers.iter().for_each(|worker| run_worker(worker, case));
+            workers.retain(|worker| worker.complete_requests([], Ok(Output::Done)));
         }
     }
-    assert!((3000..27_000).contains(&accepted_count), "{accepted_count} messages were accepted");
+    workers.extend(device.start_queues()?.into_iter().map(|queue| Worker(queue.worker)));
+    Ok(())
+}
+
+#[test]
+fn running_device_accepts_or_refuses_mutated_messages() {
+    run_cases(2000, "Read Write InvalidValue MissingFile UnsupportedRequest", |case| {
+        let mut guest = Guest::new(case.random.random());
+        let (mut device, worker) = guest.connect();
+        let mut workers = vec![worker];
+        for head in 0..8 {
+            let message = generate_message(&guest, case);
+            if let Err(error) = apply_message(&mut device, message, &mut workers, case) {
+                return case.record_outcome(error);
+            }
+            submit_request(&guest, head, &mut case.random);
+            workers.iter().for_each(|worker| run_worker(worker, case));
+        }
+    });
+}
+
+#[test]
+fn mutated_stream_is_split_into_its_payloads_or_refused() {
+    run_cases(3000, "Message UnexpectedEof Other", |case| {
+        let mut stream = [2_u32, 9, 8, 7, 7, 1, 1, 0].as_bytes().to_vec();
+        case.mutate_bytes(&mut stream);
+        let (mut client, server) = UnixStream::pair().unwrap();
+        client.write_all(&stream).unwrap();
+        drop(client);
+        let (mut reader, mut remainder) = (MessageReader::default(), &stream[..]);
+        loop {
+            match reader.receive_message(&server) {
+                Ok(message) => remainder = remainder[12..].strip_prefix(&*message.payload).unwrap(),
+                Err(error) => return case.record_outcome(error.kind()),
+            }
+            case.record_outcome("Message");
+        }
+    });
 }

@@ -79,13 +79,11 @@ impl Guest {
     }
 
     pub fn start_queue(&mut self, device: &mut Device) -> Worker {
-        let [table, used, available] =
-            [0, USED_RING, AVAILABLE_RING].map(|address| CLIENT_BASE_ADDRESS + address);
         let messages: [(_, &[u64], &[&File]); 7] = [
             (SET_VRING_ENABLE, &[1 << 32], &[]),
             (SET_VRING_NUM, &[u64::from(QUEUE_SIZE) << 32], &[]),
             (SET_VRING_BASE, &[u64::from(self.read_index(USED_RING + 2)) << 32], &[]),
-            (SET_VRING_ADDR, &[0, table, used, available, 0], &[]),
+            (SET_VRING_ADDR, &describe_rings(), &[]),
             (SET_VRING_KICK, &[0], &[&create_eventfd()]),
             (SET_VRING_CALL, &[0], &[&self.call_eventfd]),
             (SET_VRING_ERR, &[0], &[&self.error_eventfd]),
@@ -192,6 +190,13 @@ pub fn locate_output(head: u16) -> u64 {
 /// The payload of `ADD_MEM_REG` and `REM_MEM_REG`.
 pub fn describe_region(address: u64) -> [u64; 5] {
     [0, address, REGION_BYTES, CLIENT_BASE_ADDRESS + address, address]
+}
+
+/// The payload of `SET_VRING_ADDR`.
+pub fn describe_rings() -> [u64; 5] {
+    let [table, used, available] =
+        [0, USED_RING, AVAILABLE_RING].map(|address| CLIENT_BASE_ADDRESS + address);
+    [0, table, used, available, 0]
 }
 
 /// A request header, a discard range and a descriptor each are two little-endian words.

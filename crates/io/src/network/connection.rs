@@ -52,6 +52,12 @@ impl Connection {
         Ok(())
     }
 
+    /// Ends the stream to the peer, with a TLS `close_notify` if the socket has space for it.
+    /// `output` must be empty.
+    pub fn shut_down_output(&mut self) -> io::Result<()> {
+        self.stream.source.shut_down_output()
+    }
+
     /// Makes at most one bounded write, and returns whether another could follow at once.
     pub fn send_batch(&mut self) -> io::Result<bool> {
         if self.output.queued_bytes() > 0

@@ -74,6 +74,11 @@ impl Stream {
             Some(tls) => tls.send(self.socket.as_fd(), slices),
         }
     }
+
+    pub(super) fn shut_down_output(&mut self) -> io::Result<()> {
+        self.tls.iter_mut().try_for_each(|tls| tls.send_close_notify(self.socket.as_fd()))?;
+        Ok(rustix::net::shutdown(&self.socket, rustix::net::Shutdown::Write)?)
+    }
 }
 
 pub(super) fn receive_bytes(

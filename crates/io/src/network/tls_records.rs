@@ -28,6 +28,7 @@ const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
+const WARNING_LEVEL: u8 = 1;
 const CLOSE_NOTIFY: u8 = 0;
 const KEY_UPDATE: u8 = 24;
 
@@ -107,6 +108,14 @@ impl RecordLayer {
         }
         SEND_BUFFER.set(batch.records);
         Ok(Transfer { byte_count: batch.plaintext_bytes, is_exhausted: false })
+    }
+
+    /// No batch may be partly sent.
+    pub fn send_close_notify(&mut self, socket: BorrowedFd<'_>) -> io::Result<()> {
+        let mut record = Vec::new();
+        let append_alert = |output: &mut Vec<u8>| output.extend([WARNING_LEVEL, CLOSE_NOTIFY]);
+        self.send_key.seal_record(&mut record, ALERT, append_alert);
+        send_slices(socket, &[IoSlice::new(&record)]).map(drop)
     }
 
     fn seal_batch(&mut self, slices: &[IoSlice<'_>]) -> io::Result<SealedBatch> {

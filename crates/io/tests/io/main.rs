@@ -4,6 +4,7 @@ mod disk;
 mod disk_driver;
 mod disk_faults;
 mod event_loop;
+mod fuzz;
 mod network;
 mod tls;
 

@@ -49,6 +49,7 @@ fn spawn_server(
             connection.flush().unwrap();
             match error {
                 Some(ErrorKind::UnexpectedEof) if connection.output.queued_bytes() == 0 => {
+                    connection.shut_down_output().unwrap();
                     Turn::Exit
                 }
                 None if connection.is_readable() => Turn::Yield,
@@ -76,8 +77,7 @@ async fn check_echo(stream: Stream, mut client: impl AsyncRead + AsyncWrite + Un
     client.shutdown().await.unwrap();
     let mut received = Vec::with_capacity(sent.len());
     // rustls reports a close without `close_notify` as an error.
-    let result = client.read_to_end(&mut received).await.map_err(|error| error.kind());
-    assert!(matches!(result, Ok(_) | Err(ErrorKind::UnexpectedEof)), "{result:?}");
+    client.read_to_end(&mut received).await.unwrap();
     assert!(received == sent);
 }
 

@@ -96,7 +96,10 @@ impl Listener {
 /// Clients verify that the server's certificate has the address of the URI.
 fn find_certified_address(listen: SocketAddr, tls_names: &[String]) -> io::Result<SocketAddr> {
     let mut certified = tls_names.iter().filter_map(|name| name.parse::<IpAddr>().ok());
-    let ip = certified.find(|ip| *ip == listen.ip() || listen.ip().is_unspecified());
+    // `::` also accepts IPv4, but `0.0.0.0` does not accept IPv6.
+    let is_covered =
+        |ip: &IpAddr| listen.ip().is_unspecified() && (listen.is_ipv6() || ip.is_ipv4());
+    let ip = certified.find(|ip| *ip == listen.ip() || is_covered(ip));
     ip.map(|ip| SocketAddr::new(ip, listen.port())).ok_or_else(|| {
         io::Error::other(format!("the node's certificate is only for {}", tls_names.join(", ")))
     })
@@ -117,10 +120,11 @@ mod tests {
 
     #[test]
     fn tls_export_advertises_an_address_of_its_certificate() {
-        let names = ["host-1", "192.0.2.1", "192.0.2.2"].map(String::from);
+        let names = ["host-1", "2001:db8::1", "192.0.2.1", "192.0.2.2"].map(String::from);
         let find_address =
             |listen: &str| find_certified_address(listen.parse().unwrap(), &names).ok();
         assert_eq!(find_address("0.0.0.0:9"), "192.0.2.1:9".parse().ok());
+        assert_eq!(find_address("[::]:9"), "[2001:db8::1]:9".parse().ok());
         assert_eq!(find_address("192.0.2.2:9"), "192.0.2.2:9".parse().ok());
         assert_eq!(find_address("192.0.2.3:9"), None);
     }

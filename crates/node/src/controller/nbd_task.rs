@@ -1,5 +1,6 @@
 //! Runs the transmission phase of one NBD connection on an event loop.
 
+use std::io;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -32,6 +33,7 @@ impl NbdTask {
             pipeline,
             span,
             is_receiving,
+            is_lingering: false,
         }))
     }
 }
@@ -58,6 +60,8 @@ struct NbdConnection {
     /// Cleared by a disconnect or an error. The connection still outlives its requests, so a client
     /// cannot exceed its memory limit by reconnecting.
     is_receiving: bool,
+    /// All replies are in the socket, and input is discarded until the client closes.
+    is_lingering: bool,
 }
 
 impl NbdConnection {
@@ -76,13 +80,33 @@ impl NbdConnection {
         let close_deadline = self.pipeline.get_close_deadline();
         let is_closing = !self.is_receiving || close_deadline.is_some();
         let is_drained = self.pipeline.is_empty() && self.socket.output.queued_bytes() == 0;
-        if is_closing && is_drained || close_deadline.is_some_and(|deadline| deadline <= now) {
+        if close_deadline.is_some_and(|deadline| deadline <= now) {
             Turn::Exit
+        } else if is_closing && is_drained {
+            self.close_connection(close_deadline).unwrap_or(Turn::Exit)
         } else if self.can_admit_request() && (self.socket.is_readable() || !self.needs_input()) {
             Turn::Yield
         } else {
             Turn::Wait(self.pipeline.poll_timeout())
         }
+    }
+
+    /// Closing a TCP socket that has unread input resets it and discards the unsent replies. A client
+    /// with unanswered requests therefore has until `deadline` to close first. Those requests do not
+    /// get `NBD_ESHUTDOWN`, which QEMU would pass to its guest instead of retrying them.
+    fn close_connection(&mut self, deadline: Option<Instant>) -> io::Result<Turn> {
+        if !self.is_lingering {
+            self.socket.shut_down_output()?;
+        }
+        self.socket.receive()?;
+        let unread_bytes = self.socket.input.peek_bytes().len();
+        self.socket.input.skip_bytes(unread_bytes);
+        self.is_lingering |= unread_bytes > 0 && deadline.is_some();
+        Ok(match (self.is_lingering, self.socket.is_readable()) {
+            (false, _) => Turn::Exit,
+            (true, true) => Turn::Yield,
+            (true, false) => Turn::Wait(deadline),
+        })
     }
 
     fn advance_pipeline(&mut self, now: Instant) {

@@ -13,7 +13,6 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::Interest;
 use tokio::net::UnixStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
@@ -22,17 +21,18 @@ use super::export::{ClientTransport, NegotiatedClient};
 /// QEMU 7.2.0 handles an announcement even while it waits for a reply, and then confuses the
 /// two replies. An announcement therefore waits until the connection has been idle for this long.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(500);
+/// How long a removed memory region may take to be replaced, before requests that use it fail.
+const MEMORY_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a new queue waits for a stopped one to release its permit.
 const QUEUE_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const PREDECESSOR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-/// Dropping it closes every connection.
+/// Dropping it closes each connection once the data path has drained its queues.
 pub struct VhostServer {
     export: ExportHandle,
     volume_size_bytes: watch::Sender<u64>,
     /// Bounded by the queue permits.
     started_queues: mpsc::UnboundedReceiver<NegotiatedClient>,
-    connections: JoinSet<()>,
     sockets: Vec<Weak<UnixStream>>,
 }
 
@@ -55,8 +55,7 @@ impl VhostServer {
             queue_permits: Arc::new(Semaphore::new(MAX_QUEUE_COUNT)),
             started_queues: queue_sender,
         };
-        let (connections, sockets) = Default::default();
-        Self { export, volume_size_bytes, started_queues, connections, sockets }
+        Self { export, volume_size_bytes, started_queues, sockets: Vec::new() }
     }
 
     pub fn set_volume_size(&self, size_bytes: u64) {
@@ -65,7 +64,6 @@ impl VhostServer {
     }
 
     pub fn poll_started_queue(&mut self, context: &mut Context<'_>) -> Poll<NegotiatedClient> {
-        while let Poll::Ready(Some(_)) = self.connections.poll_join_next(context) {}
         self.started_queues.poll_recv(context).map(|queue| queue.expect("the server has a sender"))
     }
 
@@ -82,7 +80,7 @@ impl VhostServer {
             is_read_only: export.spec.view != View::Head,
         });
         let connection = Connection { device, socket, export, _permit: permit };
-        self.connections.spawn(connection.run(predecessors).in_current_span());
+        tokio::spawn(connection.run(predecessors).in_current_span());
     }
 }
 
@@ -120,12 +118,19 @@ impl Connection {
         loop {
             let message = tokio::select! {
                 message = read_socket(&self.socket, || reader.receive_message(&self.socket)) => message?,
-                Ok(()) = self.export.volume_size_bytes.changed() => {
+                result = self.export.volume_size_bytes.changed() => {
+                    if result.is_err() {
+                        return Ok(self.drain_queues().await?);
+                    }
                     self.device.set_size(self.export.get_size());
                     continue;
                 }
                 () = sleep(ANNOUNCEMENT_DELAY), if self.device.needs_size_announcement() => {
                     self.device.announce_size()?;
+                    continue;
+                }
+                () = sleep(MEMORY_CHANGE_TIMEOUT), if self.device.is_memory_changing() => {
+                    self.device.set_memory_changing(false);
                     continue;
                 }
             };
@@ -140,6 +145,14 @@ impl Connection {
         }
     }
 
+    /// The export has been removed.
+    async fn drain_queues(&self) -> io::Result<()> {
+        tokio::select! {
+            () = self.device.drain_queues() => Ok(()),
+            result = wait_for_close(&self.socket) => result,
+        }
+    }
+
     async fn start_queues(&mut self) -> Result<(), ProtocolError> {
         for queue in self.device.start_queues()? {
             let permit = self.export.queue_permits.clone().acquire_owned();
@@ -149,7 +162,7 @@ impl Connection {
             };
             let (export, transport) =
                 (self.export.spec.clone(), ClientTransport::VhostQueue(queue));
-            // Without a receiver, this task is about to be aborted.
+            // Without a receiver, this connection is about to close.
             let _ = self.export.started_queues.send(NegotiatedClient { export, transport, permit });
         }
         Ok(())

@@ -197,4 +197,24 @@ mod tests {
         fs::remove_dir(path.join("volumes/1")).unwrap();
         assert_ne!(load_or_create_identity(path, CLUSTER).unwrap(), id);
     }
+
+    #[test]
+    fn fuzzed_identity_with_a_valid_checksum_is_refused_or_round_trips() {
+        pipevol_fuzz::run_cases(5000, "Decoded Damaged UnknownFormat", |case| {
+            let mut body = encode_identity(IDENTITY_VERSION, (CLUSTER, DiskId(9)));
+            let body_bytes = body.len() - size_of::<Checksum>();
+            body.truncate(body_bytes);
+            case.mutate_bytes(&mut body);
+            match decode_identity(&[&body[..], &Checksum::compute(&body).0.to_le_bytes()].concat())
+            {
+                Ok(Some(identity)) => {
+                    let encoded = encode_identity(IDENTITY_VERSION, identity);
+                    assert!(body.starts_with(&encoded[..body_bytes]));
+                    case.record_outcome("Decoded");
+                }
+                Ok(None) => case.record_outcome("Damaged"),
+                Err(error) => case.record_outcome(error),
+            }
+        });
+    }
 }

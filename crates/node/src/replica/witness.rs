@@ -14,16 +14,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use pipevol_files::create_private_directory;
 use pipevol_io::{ignore_not_found, is_memory_file_system};
-use pipevol_protocol::{DiskId, Epoch, Position, Sequence, ShardKey, VolumeId};
+use pipevol_protocol::{Checksum, DiskId, Epoch, Position, Sequence, ShardKey, VolumeId};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::geteuid;
 
 /// The symbolic link from a disk's witness directory to its data directory.
 const DATA_DIRECTORY_LINK_NAME: &str = "data-directory";
-/// The values of `Record::selector` for each slot: magic, format version and slot index.
-const SLOT_SELECTORS: [u64; 2] =
-    [u64::from_le_bytes(*b"PVWIT1_0"), u64::from_le_bytes(*b"PVWIT1_1")];
+const MAGIC_AND_VERSION: [u8; 8] = *b"PVWIT002";
 
 /// Shared by the replica processes of one user.
 pub(super) struct WitnessRoot {
@@ -99,10 +97,17 @@ impl WitnessDirectory {
 /// A position goes to the unused slot before the selector changes, so that SIGKILL cannot tear it.
 #[repr(C)]
 struct Record {
-    /// Any value but those in `SLOT_SELECTORS` means no position.
+    /// Any value but that of `compute_selector` means no position.
     selector: AtomicU64,
     /// Epoch and sequence.
     slots: [[AtomicU64; 2]; 2],
+}
+
+/// The lowest bit is `slot_index`, and the others are a checksum. A position that damage has lowered
+/// would otherwise prove the continuity of a store that has lost writes.
+fn compute_selector(slot_index: usize, Position { epoch, sequence }: Position) -> u64 {
+    let fields = [MAGIC_AND_VERSION, epoch.0.to_le_bytes(), sequence.0.to_le_bytes()];
+    Checksum::compute(fields.as_flattened()).0 << 1 | slot_index as u64
 }
 
 pub(super) struct Witness(*mut Record);
@@ -132,18 +137,19 @@ impl Witness {
     pub fn load_position(&self) -> Option<Position> {
         let Record { selector, slots } = self.get_record();
         let selector = selector.load(Ordering::Acquire);
-        let slot = &slots[SLOT_SELECTORS.iter().position(|value| *value == selector)?];
-        let [epoch, sequence] = slot.each_ref().map(|word| word.load(Ordering::Acquire));
-        Some(Position { epoch: Epoch(epoch), sequence: Sequence(sequence) })
+        let index = (selector & 1) as usize;
+        let [epoch, sequence] = slots[index].each_ref().map(|word| word.load(Ordering::Acquire));
+        let position = Position { epoch: Epoch(epoch), sequence: Sequence(sequence) };
+        (selector == compute_selector(index, position)).then_some(position)
     }
 
     pub fn store_position(&mut self, position: Option<Position>) {
         let Record { selector, slots } = self.get_record();
         let Some(position) = position else { return selector.store(0, Ordering::Release) };
-        let index = usize::from(selector.load(Ordering::Acquire) == SLOT_SELECTORS[0]);
+        let index = (!selector.load(Ordering::Acquire) & 1) as usize;
         slots[index][0].store(position.epoch.0, Ordering::Release);
         slots[index][1].store(position.sequence.0, Ordering::Release);
-        selector.store(SLOT_SELECTORS[index], Ordering::Release);
+        selector.store(compute_selector(index, position), Ordering::Release);
     }
 }
 
@@ -203,5 +209,23 @@ mod tests {
         assert!(get_error(shared.path()).contains("0700"));
         let on_disk = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap());
         assert!(get_error(&on_disk.unwrap().path().join("root")).contains("tmpfs"));
+    }
+
+    #[test]
+    fn fuzzed_witness_file_opens_and_takes_a_new_position() {
+        let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+        Witness::open(file.path()).unwrap().store_position(Some(POSITION));
+        let valid_bytes = fs::read(&file).unwrap();
+        pipevol_fuzz::run_cases(2000, "Some None", |case| {
+            let mut bytes = valid_bytes.clone();
+            case.mutate_bytes(&mut bytes);
+            fs::write(&file, &bytes).unwrap();
+            let mut witness = Witness::open(file.path()).unwrap();
+            let position = witness.load_position();
+            assert!(position.is_none_or(|position| position == POSITION), "{position:?}");
+            case.record_outcome(position);
+            witness.store_position(Some(Position::default()));
+            assert_eq!(witness.load_position(), Some(Position::default()));
+        });
     }
 }

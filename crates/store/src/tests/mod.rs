@@ -5,6 +5,7 @@ mod crashes;
 mod damage;
 mod driver;
 mod format;
+mod fuzz;
 mod model;
 mod requests;
 mod workload;
