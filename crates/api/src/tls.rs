@@ -12,20 +12,24 @@ use rustls::crypto::ring::cipher_suite;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use rustls::version::{TLS12, TLS13};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
-    ServerConfig, SignatureScheme,
+    ServerConfig, SignatureScheme, SupportedProtocolVersion,
 };
 use webpki::{EndEntityCert, KeyUsage};
 
 use crate::credentials::encode_hex;
 use crate::{ApiError, Claims, ErrorCode, EtcdConfig, Grant, NodeRole, Subject};
 
-/// The data path's record layer implements only this cipher suite, which TLS 1.3 makes mandatory.
+/// The data path's record layer implements only AES-128-GCM.
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
+    let cipher_suites = vec![
+        cipher_suite::TLS13_AES_128_GCM_SHA256,
+        cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+    ];
     Arc::new(CryptoProvider { cipher_suites, ..build_ring_provider() })
 });
 
@@ -101,13 +105,21 @@ impl TlsCredential {
 
     /// Requires a client certificate.
     pub fn build_server_config(&self, is_allowed: impl SubjectFilter) -> Arc<ServerConfig> {
-        self.build_verifying_server_config(self.build_verifier(is_allowed))
+        self.build_verifying_server_config(self.build_verifier(is_allowed), &[&TLS13])
+    }
+
+    /// Also allows TLS 1.2, which the NBD specification requires and `nbd-client` uses.
+    pub fn build_nbd_server_config(&self, is_allowed: impl SubjectFilter) -> Arc<ServerConfig> {
+        self.build_verifying_server_config(self.build_verifier(is_allowed), &[&TLS13, &TLS12])
     }
 
     /// Also accepts a client without a certificate, since a joining node has none yet.
     pub fn build_api_server_config(&self) -> Arc<ServerConfig> {
         let verifier = self.build_verifier(|_: &Subject| true);
-        self.build_verifying_server_config(PeerVerifier { is_mandatory: false, ..verifier })
+        self.build_verifying_server_config(
+            PeerVerifier { is_mandatory: false, ..verifier },
+            &[&TLS13],
+        )
     }
 
     pub(crate) fn verify_certificate(&self) -> Result<(), ApiError> {
@@ -116,14 +128,20 @@ impl TlsCredential {
             .map_err(create_credential_error)
     }
 
-    fn build_verifying_server_config(&self, verifier: PeerVerifier) -> Arc<ServerConfig> {
+    fn build_verifying_server_config(
+        &self,
+        verifier: PeerVerifier,
+        versions: &[&'static SupportedProtocolVersion],
+    ) -> Arc<ServerConfig> {
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("the provider supports TLS 1.3")
+            .with_protocol_versions(versions)
+            .expect("the provider supports both TLS versions")
             .with_client_cert_verifier(Arc::new(verifier))
             .with_cert_resolver(Arc::new(self.clone()));
         // A resumed session would skip the checks of expiry and revocation.
         config.send_tls13_tickets = 0;
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.require_ems = true;
         config.enable_secret_extraction = true;
         Arc::new(config)
     }
@@ -174,7 +192,7 @@ pub(crate) fn build_joining_config(ca_fingerprint: &str) -> ClientConfig {
 
 fn build_anonymous_config(verifier: PeerVerifier) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
-        .with_protocol_versions(&[&rustls::version::TLS13])
+        .with_protocol_versions(&[&TLS13])
         .expect("the provider supports TLS 1.3")
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier))
@@ -275,11 +293,12 @@ macro_rules! define_signature_methods {
     () => {
         fn verify_tls12_signature(
             &self,
-            _: &[u8],
-            _: &CertificateDer<'_>,
-            _: &DigitallySignedStruct,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+            let algorithms = &PROVIDER.signature_verification_algorithms;
+            rustls::crypto::verify_tls12_signature(message, certificate, signature, algorithms)
         }
 
         fn verify_tls13_signature(

@@ -7,6 +7,7 @@ mod listener;
 mod receive_buffer;
 mod send_queue;
 mod stream;
+mod tls_record_key;
 mod tls_records;
 mod tls_socket;
 

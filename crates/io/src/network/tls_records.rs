@@ -1,4 +1,4 @@
-//! The TLS 1.3 record layer (RFC 8446, section 5) with AES-128-GCM.
+//! The TLS record layer.
 //!
 //! rustls runs the handshake and the key schedule, and hands over the traffic keys as it does for
 //! kernel TLS. Its own record layer would allocate for each record and copy each byte twice in each
@@ -10,14 +10,13 @@ use std::io::{self, IoSlice};
 use std::os::fd::BorrowedFd;
 
 use bytes::{Buf, BytesMut};
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::kernel::KernelConnection;
-use rustls::{AlertDescription, ConnectionTrafficSecrets, ExtractedSecrets};
+use rustls::{AlertDescription, ExtractedSecrets, ProtocolVersion};
 
 use super::stream::{Transfer, create_closed_error, receive_bytes, send_slices};
+use super::tls_record_key::{RecordFormat, RecordKey, TrafficSecrets};
 
 pub(super) const HEADER_BYTES: usize = 5;
-const TAG_BYTES: usize = 16;
 const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
 pub(super) const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_PLAINTEXT_BYTES + 256;
 /// The plaintext of one system call. Its ciphertext stays in the CPU cache until it is sent.
@@ -27,7 +26,7 @@ const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
 
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
-const APPLICATION_DATA: u8 = 23;
+pub(super) const APPLICATION_DATA: u8 = 23;
 const WARNING_LEVEL: u8 = 1;
 const CLOSE_NOTIFY: u8 = 0;
 const KEY_UPDATE: u8 = 24;
@@ -36,8 +35,6 @@ thread_local! {
     /// A connection keeps this buffer only while its socket is full.
     static SEND_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
-
-type TrafficSecrets = (u64, ConnectionTrafficSecrets);
 
 /// Erases the side of a [`KernelConnection`].
 trait KeySchedule: Send + Sync {
@@ -84,10 +81,14 @@ impl RecordLayer {
     pub fn new<Side: Send + Sync + 'static>(
         (secrets, key_schedule): (ExtractedSecrets, KernelConnection<Side>),
     ) -> io::Result<Box<Self>> {
+        let format = match key_schedule.protocol_version() {
+            ProtocolVersion::TLSv1_2 => RecordFormat::Tls12,
+            _ => RecordFormat::Tls13,
+        };
         Ok(Box::new(Self {
             key_schedule: Box::new(key_schedule),
-            send_key: RecordKey::new(secrets.tx)?,
-            receive_key: RecordKey::new(secrets.rx)?,
+            send_key: RecordKey::new(format, secrets.tx)?,
+            receive_key: RecordKey::new(format, secrets.rx)?,
             is_key_update_requested: false,
             unsent_batch: None,
             partial_record: Vec::new(),
@@ -121,11 +122,15 @@ impl RecordLayer {
     fn seal_batch(&mut self, slices: &[IoSlice<'_>]) -> io::Result<SealedBatch> {
         let mut records = SEND_BUFFER.take();
         records.clear();
-        if self.is_key_update_requested || self.send_key.sequence >= MAX_RECORDS_PER_KEY {
+        // TLS 1.2 has no key update.
+        let is_key_exhausted = self.send_key.format == RecordFormat::Tls13
+            && self.send_key.sequence >= MAX_RECORDS_PER_KEY;
+        if self.is_key_update_requested || is_key_exhausted {
             let append_message = |output: &mut Vec<u8>| output.extend([KEY_UPDATE, 0, 0, 1, 0]);
             self.send_key.seal_record(&mut records, HANDSHAKE, append_message);
             let secrets = self.key_schedule.update_send_secret().map_err(io::Error::other)?;
-            (self.send_key, self.is_key_update_requested) = (RecordKey::new(secrets)?, false);
+            (self.send_key, self.is_key_update_requested) =
+                (RecordKey::new(RecordFormat::Tls13, secrets)?, false);
         }
         let plaintext_bytes = MAX_BATCH_BYTES.min(slices.iter().map(|slice| slice.len()).sum());
         let (mut slices, mut remainder) = (slices.iter(), &[][..]);
@@ -218,7 +223,8 @@ impl RecordLayer {
         match (content_type, content) {
             (HANDSHAKE, &[KEY_UPDATE, 0, 0, 1, is_requested @ (0 | 1)]) => {
                 let secrets = self.key_schedule.update_receive_secret();
-                self.receive_key = RecordKey::new(secrets.map_err(io::Error::other)?)?;
+                self.receive_key =
+                    RecordKey::new(RecordFormat::Tls13, secrets.map_err(io::Error::other)?)?;
                 self.is_key_update_requested |= is_requested == 1;
             }
             (ALERT, &[_, CLOSE_NOTIFY]) => self.is_receive_closed = true,
@@ -229,65 +235,6 @@ impl RecordLayer {
             _ => return Err(create_tls_error("unexpected TLS message after the handshake")),
         }
         Ok(())
-    }
-}
-
-struct RecordKey {
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
-    sequence: u64,
-}
-
-impl RecordKey {
-    fn new((sequence, secrets): TrafficSecrets) -> io::Result<Self> {
-        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
-            return Err(create_tls_error("the TLS cipher suite is not AES-128-GCM"));
-        };
-        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("the key has 128 bits");
-        let iv = iv.as_ref().try_into().expect("the IV has the length of a nonce");
-        Ok(Self { key: LessSafeKey::new(key), iv, sequence })
-    }
-
-    fn take_nonce(&mut self) -> Nonce {
-        let mut nonce = self.iv;
-        let sequence = self.sequence.to_be_bytes();
-        let suffix = &mut nonce[NONCE_LEN - sequence.len()..];
-        suffix.iter_mut().zip(sequence).for_each(|(byte, mask)| *byte ^= mask);
-        self.sequence += 1;
-        Nonce::assume_unique_for_key(nonce)
-    }
-
-    fn seal_record(
-        &mut self,
-        output: &mut Vec<u8>,
-        content_type: u8,
-        append_content: impl FnOnce(&mut Vec<u8>),
-    ) {
-        let start = output.len();
-        output.extend_from_slice(&[0; HEADER_BYTES]);
-        append_content(output);
-        output.push(content_type);
-        let (header, payload) = output[start..].split_at_mut(HEADER_BYTES);
-        let [high, low] = ((payload.len() + TAG_BYTES) as u16).to_be_bytes();
-        header.copy_from_slice(&[APPLICATION_DATA, 3, 3, high, low]);
-        let nonce = self.take_nonce();
-        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), payload);
-        output.extend_from_slice(tag.expect("a record is within AES-GCM's limit").as_ref());
-    }
-
-    /// Returns the content type, and the content, which starts `window`.
-    fn open_record<'a>(
-        &mut self,
-        header: [u8; HEADER_BYTES],
-        window: &'a mut [u8],
-        ciphertext_start: usize,
-    ) -> io::Result<(u8, &'a [u8])> {
-        let create_error = || create_tls_error(rustls::Error::DecryptError);
-        let nonce = self.take_nonce();
-        let padded = self.key.open_within(nonce, Aad::from(header), window, ciphertext_start..);
-        let padded = padded.map_err(|_| create_error())?;
-        let type_index = padded.iter().rposition(|byte| *byte != 0).ok_or_else(create_error)?;
-        Ok((padded[type_index], &padded[..type_index]))
     }
 }
 

@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::build_pattern;
-use crate::tls::{CONFIGS, connect_rustls_client};
+use crate::tls::{self, CONFIGS, TLS12_CONFIGS, connect_rustls_client};
 
 const APPLICATION_DATA: u8 = 23;
 /// A key update, `close_notify`, a fatal alert and a record without a content type.
@@ -56,25 +56,15 @@ fn generate_inner_plaintext(case: &mut Case) -> Vec<u8> {
     inner
 }
 
-/// Returns a stream, and the data that precedes its first damaged or control record. The sender never
-/// changes its key, so even a valid key update ends the data.
-fn generate_stream(case: &mut Case, secrets: &ConnectionTrafficSecrets) -> (Vec<u8>, Vec<u8>) {
-    let inners: Vec<_> = (0..8).map(|_| generate_inner_plaintext(case)).collect();
-    let seal_inner = |(sequence, inner)| seal_record(secrets, sequence, inner);
-    let records: Vec<_> = (0..).zip(inners.clone()).map(seal_inner).collect();
-    let mut sent_records = records.clone();
-    if let Some(record) = sent_records.get_mut(case.random.random_range(0..16)) {
-        case.mutate_bytes(record);
-    }
-    let stream = sent_records.concat();
-    let mut remainder = &stream[..];
-    let contents = records.iter().zip(&inners).map_while(|(record, inner)| {
-        remainder = remainder.strip_prefix(&record[..])?;
-        let type_index = inner.iter().rposition(|byte| *byte != 0)?;
-        (inner[type_index] == APPLICATION_DATA).then_some(&inner[..type_index])
-    });
-    let expected = contents.collect::<Vec<_>>().concat();
-    (stream, expected)
+/// A sealed record, and its content if that is application data.
+type Record = (Vec<u8>, Option<Vec<u8>>);
+
+fn generate_record(case: &mut Case, secrets: &ConnectionTrafficSecrets, sequence: u64) -> Record {
+    let inner = generate_inner_plaintext(case);
+    let type_index = inner.iter().rposition(|byte| *byte != 0);
+    let type_index = type_index.filter(|index| inner[*index] == APPLICATION_DATA);
+    let data = type_index.map(|index| inner[..index].to_vec());
+    (seal_record(secrets, sequence, inner), data)
 }
 
 /// Sends `bytes`, and waits until the peer closes the connection, which it may do at any point.
@@ -99,20 +89,51 @@ async fn receive_all(case: &mut Case, mut socket: TlsSocket) -> Vec<u8> {
     }
 }
 
+/// Only the data before the first damaged or control record may arrive. The client never changes its
+/// key, so even a valid key update ends the data.
+async fn check_records(
+    case: &mut Case,
+    server: TlsSocket,
+    client: TcpStream,
+    records: Vec<Record>,
+) {
+    let mut sent_records: Vec<_> = records.iter().map(|record| record.0.clone()).collect();
+    if let Some(record) = sent_records.get_mut(case.random.random_range(0..2 * records.len())) {
+        case.mutate_bytes(record);
+    }
+    let stream = sent_records.concat();
+    let mut remainder = &stream[..];
+    let contents = records.into_iter().map_while(|(record, data)| {
+        remainder = remainder.strip_prefix(&record[..])?;
+        data
+    });
+    let expected = contents.collect::<Vec<_>>().concat();
+    let (received, ()) = tokio::join!(receive_all(case, server), send_and_close(client, &stream));
+    // An error discards the data that arrived in the same read.
+    assert!(expected.starts_with(&received));
+    case.record_outcome(if received == expected { "Complete" } else { "Prefix" });
+}
+
 #[test]
-fn record_layer_delivers_only_intact_application_data() {
+fn tls13_delivers_only_intact_application_data() {
     let runtime = build_runtime();
-    run_cases(80, "Complete InvalidData UnexpectedEof", |case| {
-        let (server, client) = runtime.block_on(connect_rustls_client());
-        let (socket, connection) = client.into_inner();
+    run_cases(50, "Complete InvalidData UnexpectedEof", |case| {
+        let (server, client) = runtime.block_on(connect_rustls_client(&CONFIGS));
+        let (client, connection) = client.into_inner();
         let (_, secrets) = connection.dangerous_extract_secrets().unwrap().tx;
-        let (stream, expected) = generate_stream(case, &secrets);
-        let exchange =
-            async { tokio::join!(receive_all(case, server), send_and_close(socket, &stream)).0 };
-        let received = runtime.block_on(exchange);
-        // An error discards the data that arrived in the same read.
-        assert!(expected.starts_with(&received));
-        case.record_outcome(if received == expected { "Complete" } else { "Prefix" });
+        let records = (0..8).map(|sequence| generate_record(case, &secrets, sequence)).collect();
+        runtime.block_on(check_records(case, server, client, records));
+    });
+}
+
+#[test]
+fn tls12_delivers_only_intact_application_data() {
+    let runtime = build_runtime();
+    run_cases(50, "Complete InvalidData UnexpectedEof", |case| {
+        let (server, mut client) = runtime.block_on(connect_rustls_client(&TLS12_CONFIGS));
+        let contents = [1, 1 << 14, 2, 40].map(|length| build_pattern(length, length));
+        let records = contents.map(|data| (tls::seal_record(&mut client, &data), Some(data)));
+        runtime.block_on(check_records(case, server, client.into_inner().0, records.into()));
     });
 }
 

@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
-use crate::tls::{CONFIGS, connect_rustls_client};
+use crate::tls::{CONFIGS, TLS12_CONFIGS, connect_rustls_client};
 use crate::{build_pattern, spawn_task};
 
 fn encode_message(seed: usize, length: usize) -> Vec<u8> {
@@ -96,8 +96,10 @@ async fn tcp_connection_echoes_messages_of_every_size() {
 
 #[tokio::test]
 async fn tls_connection_echoes_messages_of_every_size() {
-    let (server, client) = connect_rustls_client().await;
-    check_echo(server.into_stream().unwrap(), client).await;
+    for configs in [&CONFIGS, &TLS12_CONFIGS] {
+        let (server, client) = connect_rustls_client(configs).await;
+        check_echo(server.into_stream().unwrap(), client).await;
+    }
 }
 
 #[tokio::test]

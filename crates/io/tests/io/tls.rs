@@ -16,9 +16,16 @@ use tokio_rustls::client::TlsStream;
 
 use crate::build_pattern;
 
+pub type Configs = (Arc<ClientConfig>, Arc<ServerConfig>);
+
+pub static CONFIGS: LazyLock<Configs> =
+    LazyLock::new(|| build_configs(cipher_suite::TLS13_AES_128_GCM_SHA256));
+pub static TLS12_CONFIGS: LazyLock<Configs> =
+    LazyLock::new(|| build_configs(cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256));
+
 /// Both sides have the same self-signed certificate.
-pub static CONFIGS: LazyLock<(Arc<ClientConfig>, Arc<ServerConfig>)> = LazyLock::new(|| {
-    let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
+fn build_configs(cipher_suite: rustls::SupportedCipherSuite) -> Configs {
+    let cipher_suites = vec![cipher_suite];
     #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
     let provider = rustls::crypto::ring::default_provider();
     let provider = Arc::new(CryptoProvider { cipher_suites, ..provider });
@@ -44,22 +51,22 @@ pub static CONFIGS: LazyLock<(Arc<ClientConfig>, Arc<ServerConfig>)> = LazyLock:
     (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
     server.send_tls13_tickets = 0;
     (client.into(), server.into())
-});
+}
 
-pub async fn connect_rustls_client() -> (TlsSocket, TlsStream<TcpStream>) {
+pub async fn connect_rustls_client(configs: &Configs) -> (TlsSocket, TlsStream<TcpStream>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let client = TcpStream::connect(address).await.unwrap();
     client.set_nodelay(true).unwrap();
     let (server, _) = listener.accept().await.unwrap();
     let (server, client) = tokio::join!(
-        TlsSocket::accept(server, CONFIGS.1.clone()),
-        TlsConnector::from(CONFIGS.0.clone()).connect(address.ip().into(), client),
+        TlsSocket::accept(server, configs.1.clone()),
+        TlsConnector::from(configs.0.clone()).connect(address.ip().into(), client),
     );
     (server.unwrap().0, client.unwrap())
 }
 
-fn seal_record(client: &mut TlsStream<TcpStream>, plaintext: &[u8]) -> Vec<u8> {
+pub fn seal_record(client: &mut TlsStream<TcpStream>, plaintext: &[u8]) -> Vec<u8> {
     let (connection, mut record) = (client.get_mut().1, Vec::new());
     connection.writer().write_all(plaintext).unwrap();
     connection.write_tls(&mut record).unwrap();
@@ -68,7 +75,7 @@ fn seal_record(client: &mut TlsStream<TcpStream>, plaintext: &[u8]) -> Vec<u8> {
 
 #[tokio::test]
 async fn both_directions_continue_after_each_key_update() {
-    let (mut server, mut client) = connect_rustls_client().await;
+    let (mut server, mut client) = connect_rustls_client(&CONFIGS).await;
     for value in 0..5 {
         client.get_mut().1.refresh_traffic_keys().unwrap();
         client.write_u64(value).await.unwrap();
@@ -83,7 +90,7 @@ async fn both_directions_continue_after_each_key_update() {
 
 #[tokio::test]
 async fn records_may_arrive_one_byte_at_a_time() {
-    let (mut server, mut client) = connect_rustls_client().await;
+    let (mut server, mut client) = connect_rustls_client(&CONFIGS).await;
     let (sent, mut received) = (build_pattern(0, 60), [0; 60]);
     let bytes: Vec<u8> = sent.chunks(20).flat_map(|part| seal_record(&mut client, part)).collect();
     let send_bytes = async {
@@ -98,8 +105,11 @@ async fn records_may_arrive_one_byte_at_a_time() {
 
 #[tokio::test]
 async fn modified_replayed_and_oversized_records_end_the_stream() {
-    for damaged_index in [None, Some(0), Some(3), Some(5), Some(22)] {
-        let (mut server, mut client) = connect_rustls_client().await;
+    let damaged_indexes = [None, Some(0), Some(2), Some(3), Some(5), Some(22)];
+    let cases =
+        [&*CONFIGS, &TLS12_CONFIGS].map(|configs| damaged_indexes.map(|index| (configs, index)));
+    for (configs, damaged_index) in cases.concat() {
+        let (mut server, mut client) = connect_rustls_client(configs).await;
         let mut records = [1, 2, 3].map(|byte| seal_record(&mut client, &[byte]));
         match damaged_index {
             Some(index) => records[1][index] ^= 0x80,

@@ -1,4 +1,4 @@
-//! The exports of one volume: accepts their connections and runs the handshakes.
+//! The exports of one volume: listens on their sockets and accepts their connections.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,24 +8,21 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use pipevol_api::{
-    ExportReport, ExportSpec, ExportState, Frontend, Subject, TlsCredential, VolumeAssignment,
+    ExportReport, ExportSpec, ExportState, Frontend, TlsCredential, VolumeAssignment,
 };
-use pipevol_frontend::nbd::{self, Transmission};
+use pipevol_frontend::nbd::Transmission;
 use pipevol_frontend::vhost_user::StartedQueue;
-use pipevol_io::{HandshakeSet, Stream};
+use pipevol_io::Stream;
 use pipevol_protocol::{View, VolumeId};
-use rustls::ServerConfig;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::{Sleep, sleep};
 
 use super::listener::{ClientSocket, Listener, SocketDirectory};
-use super::nbd_negotiation::negotiate_stream;
+use super::nbd_negotiation::NbdServer;
 use super::vhost_server::VhostServer;
 
 /// For each export. A connection counts until its last request has completed.
-const MAX_CONNECTION_COUNT: usize = 64;
-const MAX_PENDING_HANDSHAKES: usize = 2 * MAX_CONNECTION_COUNT;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const MAX_CONNECTION_COUNT: usize = 64;
 const BIND_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub struct NegotiatedClient {
@@ -64,8 +61,10 @@ impl ExportSet {
                 self.exports.push(Export::open(spec.clone(), self));
             }
         }
-        for server in self.exports.iter().filter_map(|export| export.vhost_server.as_ref()) {
-            server.set_volume_size(self.volume_size_bytes);
+        for export in &self.exports {
+            if let Server::Vhost(server) = &export.server {
+                server.set_volume_size(self.volume_size_bytes);
+            }
         }
     }
 
@@ -98,13 +97,14 @@ struct Export {
     socket_path: PathBuf,
     socket_mode: u32,
     listener: Result<Listener, ListenerFailure>,
-    permits: Arc<Semaphore>,
     credential: TlsCredential,
-    /// Accepts only the client certificates of this export.
-    tls: Option<Arc<ServerConfig>>,
-    handshakes: HandshakeSet<NegotiatedClient>,
-    /// Takes the connections of a vhost-user-blk export, instead of `handshakes`.
-    vhost_server: Option<VhostServer>,
+    server: Server,
+}
+
+/// Turns accepted connections into clients of the data path.
+enum Server {
+    Nbd(NbdServer),
+    Vhost(VhostServer),
 }
 
 struct ListenerFailure {
@@ -123,31 +123,21 @@ impl Export {
         let (socket_path, credential) = (set.build_socket_path(&spec), set.credential.clone());
         let socket_mode = set.socket_dir.socket_mode;
         let listener = bind_listener(&spec, &socket_path, socket_mode, &credential);
-        let client = Subject::ExportClient { volume: set.volume, export_id: spec.id };
-        let is_client = move |subject: &Subject| *subject == client;
-        let tls = spec.requires_tls.then(|| credential.build_server_config(is_client));
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-        let vhost_server =
-            (spec.frontend == Frontend::VhostUserBlk).then(|| VhostServer::new(spec.clone()));
-        let handshakes = HandshakeSet::new(MAX_PENDING_HANDSHAKES);
-        let export = Self {
-            spec,
-            socket_path,
-            socket_mode,
-            listener,
-            permits,
-            credential,
-            tls,
-            handshakes,
-            vhost_server,
+        let server = match spec.frontend {
+            Frontend::Nbd => {
+                Server::Nbd(NbdServer::new(spec.clone(), set.volume, &credential, permits))
+            }
+            Frontend::VhostUserBlk => Server::Vhost(VhostServer::new(spec.clone(), permits)),
         };
+        let export = Self { spec, socket_path, socket_mode, listener, credential, server };
         tracing::info!(state = ?export.build_report().state, "export added");
         export
     }
 
     fn build_report(&self) -> ExportReport {
         let state = match &self.listener {
-            Ok(_) if self.vhost_server.is_some() => {
+            Ok(_) if self.spec.frontend == Frontend::VhostUserBlk => {
                 ExportState::Listening { uri: self.socket_path.display().to_string() }
             }
             Ok(listener) => {
@@ -163,19 +153,18 @@ impl Export {
         context: &mut Context<'_>,
         volume_size_bytes: u64,
     ) -> Poll<Option<NegotiatedClient>> {
-        if let Some(server) = &mut self.vhost_server
-            && let Poll::Ready(client) = server.poll_started_queue(context)
-        {
-            return Poll::Ready(Some(client));
-        }
         loop {
-            if let Poll::Ready(client) = self.handshakes.poll_completed(context) {
-                return Poll::Ready(Some(client));
+            let client = match &mut self.server {
+                Server::Nbd(server) => server.poll_negotiated_client(context),
+                Server::Vhost(server) => server.poll_started_queue(context),
+            };
+            if client.is_ready() {
+                return client.map(Some);
             }
             self.listener = match &mut self.listener {
                 Ok(listener) => match std::task::ready!(listener.poll_accept(context)) {
                     Ok(socket) => {
-                        self.start_handshake(socket, volume_size_bytes);
+                        self.server.add_connection(socket, volume_size_bytes);
                         continue;
                     }
                     Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
@@ -189,41 +178,21 @@ impl Export {
             return Poll::Ready(None);
         }
     }
+}
 
-    fn start_handshake(&mut self, socket: ClientSocket, volume_size_bytes: u64) {
-        let permit = match self.tls {
-            // A peer that has not authenticated must not use up the connections of the export.
-            Some(_) => None,
-            None => match acquire_permit(self.permits.clone()) {
-                None => return,
-                permit => permit,
-            },
-        };
-        let (socket, permit) = match (&mut self.vhost_server, socket, permit) {
-            (Some(server), ClientSocket::Unix(socket), Some(permit)) => {
-                return server.add_connection(socket, permit);
+impl Server {
+    fn add_connection(&mut self, socket: ClientSocket, volume_size_bytes: u64) {
+        match (self, socket) {
+            (Self::Nbd(server), socket) => server.start_handshake(socket, volume_size_bytes),
+            (Self::Vhost(server), ClientSocket::Unix(socket)) => server.add_connection(socket),
+            (Self::Vhost(_), ClientSocket::Tcp(_)) => {
+                unreachable!("vhost-user has no TCP listener")
             }
-            (_, socket, permit) => (socket, permit),
-        };
-        let (export, permits) = (self.spec.clone(), self.permits.clone());
-        let description = nbd::Export {
-            name: export.name.clone(),
-            size_bytes: export.snapshot_size_bytes.unwrap_or(volume_size_bytes),
-            is_read_only: export.view != View::Head,
-        };
-        let negotiation = negotiate_stream(socket, description, self.tls.clone());
-        self.handshakes.start_handshake(async move {
-            let result = timeout(HANDSHAKE_TIMEOUT, negotiation).await.map_err(io::Error::from);
-            let log_error = |error: &io::Error| tracing::debug!(%error, "NBD handshake failed");
-            let (transmission, stream) = result.flatten().inspect_err(log_error).ok()?;
-            let permit = permit.or_else(|| acquire_permit(permits))?;
-            let transport = ClientTransport::Nbd(stream, transmission);
-            Some(NegotiatedClient { export, transport, permit })
-        });
+        }
     }
 }
 
-fn acquire_permit(permits: Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
+pub fn acquire_permit(permits: Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
     let permit = permits.try_acquire_owned().ok();
     if permit.is_none() {
         tracing::debug!("refused a client: the export has {MAX_CONNECTION_COUNT} connections");

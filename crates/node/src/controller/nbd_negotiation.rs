@@ -1,19 +1,104 @@
-//! Runs the handshake of one NBD connection on Tokio.
+//! Runs the handshakes of one NBD export on Tokio.
 
 use std::io;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
+use pipevol_api::{ExportSpec, Subject, TlsCredential};
 use pipevol_frontend::nbd::{self, Handshake, HandshakeStep, Transmission};
-use pipevol_io::{Stream, TlsSocket};
+use pipevol_io::{HandshakeSet, Stream, TlsSocket};
+use pipevol_protocol::{View, VolumeId};
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
+use super::export::{ClientTransport, MAX_CONNECTION_COUNT, NegotiatedClient, acquire_permit};
 use super::listener::ClientSocket;
 
+const MAX_PENDING_HANDSHAKES: usize = 2 * MAX_CONNECTION_COUNT;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Any peer can fail a handshake, and must not be able to fill the log.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// A Unix socket does not grow its buffer, and the default holds only about 50 read replies.
 const UNIX_SEND_BUFFER_BYTES: usize = 2 << 20;
 
-pub async fn negotiate_stream(
+/// Dropping it abandons the handshakes.
+pub struct NbdServer {
+    spec: ExportSpec,
+    /// Accepts only the client certificates of this export.
+    tls: Option<Arc<ServerConfig>>,
+    permits: Arc<Semaphore>,
+    handshakes: HandshakeSet<io::Result<NegotiatedClient>>,
+    warned_at: Option<Instant>,
+}
+
+impl NbdServer {
+    pub fn new(
+        spec: ExportSpec,
+        volume: VolumeId,
+        credential: &TlsCredential,
+        permits: Arc<Semaphore>,
+    ) -> Self {
+        let client = Subject::ExportClient { volume, export_id: spec.id };
+        let is_client = move |subject: &Subject| *subject == client;
+        let tls = spec.requires_tls.then(|| credential.build_nbd_server_config(is_client));
+        let handshakes = HandshakeSet::new(MAX_PENDING_HANDSHAKES);
+        Self { spec, tls, permits, handshakes, warned_at: None }
+    }
+
+    pub fn start_handshake(&mut self, socket: ClientSocket, volume_size_bytes: u64) {
+        // A peer that has not authenticated must not use up the connections of the export.
+        let permit = self.tls.is_none().then(|| acquire_permit(self.permits.clone()));
+        if matches!(permit, Some(None)) {
+            return;
+        }
+        let (export, permits) = (self.spec.clone(), self.permits.clone());
+        let description = nbd::Export {
+            name: export.name.clone(),
+            size_bytes: export.snapshot_size_bytes.unwrap_or(volume_size_bytes),
+            is_read_only: export.view != View::Head,
+        };
+        let negotiation = negotiate_stream(socket, description, self.tls.clone());
+        self.handshakes.start_handshake(async move {
+            let result = timeout(HANDSHAKE_TIMEOUT, negotiation).await.map_err(io::Error::from);
+            let transport = match result.flatten() {
+                Ok((transmission, stream)) => ClientTransport::Nbd(stream, transmission),
+                Err(error) => return Some(Err(error)),
+            };
+            let permit = permit.unwrap_or_else(|| acquire_permit(permits))?;
+            Some(Ok(NegotiatedClient { export, transport, permit }))
+        });
+    }
+
+    pub fn poll_negotiated_client(&mut self, context: &mut Context<'_>) -> Poll<NegotiatedClient> {
+        loop {
+            match ready!(self.handshakes.poll_completed(context)) {
+                Ok(client) => return Poll::Ready(client),
+                Err(error) => self.log_failure(&error),
+            }
+        }
+    }
+
+    fn log_failure(&mut self, error: &io::Error) {
+        // Health checks and listings connect and close, which gives errors of other kinds.
+        if error.kind() == io::ErrorKind::InvalidData
+            && self.warned_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL)
+        {
+            self.warned_at = Some(Instant::now());
+            tracing::warn!(export = self.spec.name, %error, "refused an NBD client");
+        } else {
+            tracing::debug!(%error, "NBD handshake failed");
+        }
+    }
+}
+
+fn create_protocol_error(cause: nbd::ProtocolError) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause)
+}
+
+async fn negotiate_stream(
     socket: ClientSocket,
     export: nbd::Export,
     tls: Option<Arc<ServerConfig>>,
@@ -58,7 +143,7 @@ async fn exchange_options(
             return Ok(step);
         }
         let message = read_message(socket, handshake).await?;
-        step = handshake.handle_message(&message, &mut output).map_err(io::Error::other)?;
+        step = handshake.handle_message(&message, &mut output).map_err(create_protocol_error)?;
     }
 }
 
@@ -69,7 +154,7 @@ async fn read_message(
     let mut message = Vec::new();
     loop {
         let received_bytes = message.len();
-        message.resize(handshake.parse_message_length(&message).map_err(io::Error::other)?, 0);
+        message.resize(handshake.parse_message_length(&message).map_err(create_protocol_error)?, 0);
         if message.len() == received_bytes {
             return Ok(message);
         }

@@ -16,7 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
-use super::export::{ClientTransport, NegotiatedClient};
+use super::export::{ClientTransport, NegotiatedClient, acquire_permit};
 
 /// QEMU 7.2.0 handles an announcement even while it waits for a reply, and then confuses the
 /// two replies. An announcement therefore waits until the connection has been idle for this long.
@@ -33,6 +33,7 @@ pub struct VhostServer {
     volume_size_bytes: watch::Sender<u64>,
     /// Bounded by the queue permits.
     started_queues: mpsc::UnboundedReceiver<NegotiatedClient>,
+    connection_permits: Arc<Semaphore>,
     sockets: Vec<Weak<UnixStream>>,
 }
 
@@ -46,7 +47,7 @@ struct ExportHandle {
 }
 
 impl VhostServer {
-    pub fn new(spec: ExportSpec) -> Self {
+    pub fn new(spec: ExportSpec, connection_permits: Arc<Semaphore>) -> Self {
         let (volume_size_bytes, size_receiver) = watch::channel(0);
         let (queue_sender, started_queues) = mpsc::unbounded_channel();
         let export = ExportHandle {
@@ -55,7 +56,7 @@ impl VhostServer {
             queue_permits: Arc::new(Semaphore::new(MAX_QUEUE_COUNT)),
             started_queues: queue_sender,
         };
-        Self { export, volume_size_bytes, started_queues, sockets: Vec::new() }
+        Self { export, volume_size_bytes, started_queues, connection_permits, sockets: Vec::new() }
     }
 
     pub fn set_volume_size(&self, size_bytes: u64) {
@@ -67,7 +68,8 @@ impl VhostServer {
         self.started_queues.poll_recv(context).map(|queue| queue.expect("the server has a sender"))
     }
 
-    pub fn add_connection(&mut self, socket: UnixStream, permit: OwnedSemaphorePermit) {
+    pub fn add_connection(&mut self, socket: UnixStream) {
+        let Some(permit) = acquire_permit(self.connection_permits.clone()) else { return };
         self.sockets.retain(|socket| socket.strong_count() > 0);
         let mut predecessors = self.sockets.clone();
         predecessors.retain(|socket| socket.upgrade().is_some_and(|socket| is_closed(&socket)));

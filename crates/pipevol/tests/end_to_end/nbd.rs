@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
-use std::net::{Shutdown, TcpListener};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
 use pipevol::block_on;
@@ -22,7 +23,13 @@ struct RawClient(UnixStream);
 
 impl RawClient {
     fn open_socket(uri: &str) -> Self {
-        let socket = UnixStream::connect(uri.split_once("socket=").unwrap().1).unwrap();
+        let socket = match uri.split_once("socket=") {
+            Some((_, path)) => UnixStream::connect(path).unwrap(),
+            // The client makes only calls that all stream sockets support.
+            None => {
+                OwnedFd::from(TcpStream::connect(uri.split('/').nth(2).unwrap()).unwrap()).into()
+            }
+        };
         socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
         socket.set_write_timeout(Some(WAIT_TIMEOUT)).unwrap();
         Self(socket)
@@ -254,6 +261,26 @@ fn detach_completes_the_admitted_requests() {
     cluster.run_command("volume detach db");
     assert_eq!(client.receive_reply(), (7, 0));
     assert!(client.read_until_closed().is_empty());
+}
+
+#[test]
+fn detach_delivers_the_replies_to_a_tcp_client_that_keeps_sending() {
+    let cluster = TestCluster::start();
+    let address = TcpListener::bind("127.0.0.3:0").unwrap().local_addr().unwrap();
+    cluster.run_command("volume create db --size 1M");
+    let uri = cluster.run_command(&format!("volume attach db --listen {address}"));
+    // The reply exceeds the client's receive buffer, so its end waits in the server's socket.
+    let (mut client, length) = (RawClient::connect(&uri), 512 << 10);
+    client.send_bytes(&[encode_request(CMD_READ, 7, 0, length), vec![0]].concat());
+    assert_eq!(client.receive_reply(), (7, 0));
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            wait_until(|| TcpStream::connect(address), Result::is_err).unwrap_err();
+            client.send_bytes(&[0]);
+            assert_eq!(client.read_until_closed().len(), length as usize);
+        });
+        cluster.run_command("volume detach db");
+    });
 }
 
 #[test]

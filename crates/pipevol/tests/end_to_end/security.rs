@@ -116,3 +116,31 @@ fn idle_and_malformed_connections_lock_no_client_out_of_an_export() {
         .flat_map(|entry| entry.path().read_link());
     assert!(targets.filter(|target| target.to_string_lossy().starts_with("socket:")).count() < 200);
 }
+
+#[test]
+fn tls12_client_needs_the_certificate_of_its_export() {
+    let cluster = TestCluster::start_with_options("replica_count = 1");
+    let ports = reserve_ports(2).unwrap();
+    for (name, port) in ["db", "other"].iter().zip(&ports) {
+        let address = port.address;
+        cluster.run_command(&format!("volume create {name} --size 1M --replicas 1"));
+        cluster.run_command(&format!("volume attach {name} --listen {address} --tls-dir {name}"));
+    }
+    let (host, port) = (ports[0].address.ip(), ports[0].address.port());
+    let build_client = |directory: &str| {
+        // The priority string is that of `nbd-client`.
+        let arguments = format!(
+            "--object tls-creds-x509,id=tls,endpoint=client,dir={directory},\
+             priority=NORMAL:-VERS-TLS-ALL:+VERS-TLS1.2 \
+             --image-opts driver=nbd,host={host},port={port},tls-creds=tls"
+        );
+        let mut command = build_command("qemu-io", &arguments);
+        command.args(["-c", "write -P 7 0 1M", "-c", "read -P 7 0 1M"]);
+        command.current_dir(cluster.get_directory());
+        command
+    };
+    build_client("db").expect_success();
+    build_client("other").expect_failure("TLS");
+    let read_log = || cluster.read_log_tail("controller-1", 20).unwrap();
+    wait_until(read_log, |log| log.contains("refused an NBD client"));
+}

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 
-use pipevol_bench::{BlockClient, ClientError};
+use pipevol_bench::{BlockClient, ClientError, Command, CommandKind};
 use rustix::io::Errno;
 
 use crate::harness::*;
@@ -46,6 +46,26 @@ fn export_serves_a_volume_its_snapshot_and_its_growth_until_detached() {
     cluster.run_command("volume detach db");
     assert!(matches!(client.write_at(0, &[1; 512]), Err(ClientError::Closed)));
     assert_pattern(&cluster.run_command("volume attach db --frontend nbd"), 0..MIB, Pattern(2));
+}
+
+#[test]
+fn detach_completes_the_admitted_requests() {
+    let cluster = TestCluster::start();
+    let mut client = pipevol_bench::connect(&create_vhost_volume(&cluster).uri).unwrap();
+    cluster.run_command("fault set replica-1 --latency 200ms");
+    client.submit_command(Command::new(CommandKind::Write, 0, 4096), "write").fill(1);
+    // This error needs no disk, and proves that the write was admitted.
+    client.submit_command(Command::new(CommandKind::Read, 64 * MIB, 4096), "read");
+    let mut wait_for_completion = || loop {
+        let transfer = client.transfer_data(WAIT_TIMEOUT);
+        if let Some(completion) = client.poll_completion().unwrap() {
+            return (completion.context, completion.result.is_ok());
+        }
+        transfer.unwrap();
+    };
+    assert_eq!(wait_for_completion(), ("read", false));
+    cluster.run_command("volume detach db");
+    assert_eq!(wait_for_completion(), ("write", true));
 }
 
 #[test]
