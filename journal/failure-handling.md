@@ -47,3 +47,4 @@ before the others, its replica was evicted, and it then missed the trim that wou
 rebuild that applies only removals cannot run under live writes, which also reach the target. The
 controller now empties such a replica if two members are a tenth smaller, and rebuilds it in full.
 The first version gave that trim a sequence that a live write also had, which the simulator reported.
+It has since been [replaced](recovery-limits.md#emptying-a-stale-replica).

@@ -166,6 +166,12 @@ violations, so further runs will probably find more. The rarest paths:
 | 178 | Every member lost a FUA write before its sync |
 | 340 | A replica failed between its promotion and its join |
 
-A second reader left two points open. The allowance for unreadable blocks covers a volume and never
-ends, where the guarantee covers one block. And a takeover still trusts two clone stores whose states are
-equal in epoch 0; comparing them would make every clone wait for a scan of its index.
+A second reader left two points open: [equal clone states](recovery-limits.md#equal-clone-states), and the
+following.
+
+## Unreadable blocks, one at a time
+
+The allowance for unreadable blocks covered a volume and never ended, where the guarantee covers one
+block. Computing the destroyed blocks from the disks at each fault would miss later writes to a deleted
+file. The checker now takes the evidence from the frames: every member must have failed to return that
+block. The final comparison also includes damaged disks, which it had skipped.

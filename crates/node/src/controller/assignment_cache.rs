@@ -56,7 +56,7 @@ impl AssignmentCache {
 
     pub async fn store_volumes(&mut self, volumes: &[VolumeAssignment]) {
         let attached = volumes.iter().filter(|volume| !volume.exports.is_empty());
-        let contents = CacheContents {
+        let mut contents = CacheContents {
             cluster_id: self.contents.cluster_id,
             volumes: attached.map(strip_replication_state).collect(),
             healthy_sets: volumes
@@ -64,6 +64,10 @@ impl AssignmentCache {
                 .map(|volume| (volume.spec.id, self.select_newer_set(volume)))
                 .collect(),
         };
+        // Empty metadata assigns nothing, and an old copy may replace it next.
+        if volumes.is_empty() {
+            contents.healthy_sets.clone_from(&self.contents.healthy_sets);
+        }
         if contents == self.contents {
             return;
         }
