@@ -33,13 +33,12 @@ pub struct RouterConfig {
 }
 
 #[derive(Debug)]
-pub enum RouterAction {
+pub enum RouterAction<C> {
     Submit { shard: ShardIndex, request: ShardRequest },
-    Complete { handle: u64, result: OperationResult },
+    Complete { context: C, result: OperationResult },
 }
 
 struct PendingRequest {
-    handle: u64,
     deadline: Instant,
     range: Range<u64>,
     read_kind: Option<ReadKind>,
@@ -48,16 +47,17 @@ struct PendingRequest {
     error: Option<OperationError>,
 }
 
-pub struct RequestRouter {
+/// `C` is what the caller needs to reply to a request.
+pub struct RequestRouter<C> {
     config: RouterConfig,
     striping: Striping,
-    requests: SlotMap<RequestKey, PendingRequest>,
+    requests: SlotMap<RequestKey, (C, PendingRequest)>,
     /// No deadline is earlier.
     next_expiry: Option<Instant>,
-    actions: VecDeque<RouterAction>,
+    actions: VecDeque<RouterAction<C>>,
 }
 
-impl RequestRouter {
+impl<C> RequestRouter<C> {
     pub fn new(config: RouterConfig) -> Self {
         Self {
             config,
@@ -77,20 +77,20 @@ impl RequestRouter {
         self.config.io_timeout = io_timeout;
     }
 
-    /// Exactly one `Complete` with `handle` follows, within the I/O timeout.
-    pub fn submit(&mut self, now: Instant, handle: u64, operation: Operation) {
-        let request = match self.build_pending_request(now, handle, &operation) {
+    /// Exactly one `Complete` with `context` follows, within the I/O timeout.
+    pub fn submit(&mut self, now: Instant, context: C, operation: Operation) {
+        let request = match self.build_pending_request(now, &operation) {
             Ok(request) => request,
             Err(error) => {
                 return self
                     .actions
-                    .push_back(RouterAction::Complete { handle, result: Err(error) });
+                    .push_back(RouterAction::Complete { context, result: Err(error) });
             }
         };
         let range = request.range.clone();
         let next_expiry = self.next_expiry.get_or_insert(request.deadline);
         *next_expiry = request.deadline.min(*next_expiry);
-        let key = self.requests.insert(request);
+        let key = self.requests.insert((context, request));
         match operation {
             // A snapshot has nothing to flush, and must not consume the report of a lost write.
             Operation::Flush if self.config.view != View::Head => self.complete_request(key),
@@ -115,7 +115,7 @@ impl RequestRouter {
     }
 
     pub fn handle_reply(&mut self, reply: ShardReply) {
-        let Some(request) = self.requests.get_mut(reply.request) else { return };
+        let Some((_, request)) = self.requests.get_mut(reply.request) else { return };
         match reply.result {
             Ok(ShardOutput::Done) => {}
             Ok(output) => request.outputs.push((reply.part_index, output)),
@@ -131,27 +131,27 @@ impl RequestRouter {
         if self.next_expiry.is_none_or(|expiry| now < expiry) {
             return;
         }
-        let is_expired =
-            |(key, request): (_, &PendingRequest)| (request.deadline <= now).then_some(key);
+        let is_expired = |(key, (_, request)): (_, &(C, PendingRequest))| {
+            (request.deadline <= now).then_some(key)
+        };
         for key in self.requests.iter().filter_map(is_expired).collect::<Vec<_>>() {
-            self.requests[key].error = Some(OperationError::TimedOut);
+            self.requests[key].1.error = Some(OperationError::TimedOut);
             self.complete_request(key);
         }
-        self.next_expiry = self.requests.values().map(|request| request.deadline).min();
+        self.next_expiry = self.requests.values().map(|(_, request)| request.deadline).min();
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.next_expiry
     }
 
-    pub fn poll_action(&mut self) -> Option<RouterAction> {
+    pub fn poll_action(&mut self) -> Option<RouterAction<C>> {
         self.actions.pop_front()
     }
 
     fn build_pending_request(
         &self,
         now: Instant,
-        handle: u64,
         operation: &Operation,
     ) -> Result<PendingRequest, OperationError> {
         let (offset, length, payload_bytes, read_kind) = match *operation {
@@ -176,7 +176,6 @@ impl RequestRouter {
             end = end.min(offset + MAX_BLOCK_STATUS_BYTES);
         }
         Ok(PendingRequest {
-            handle,
             deadline: now + self.config.io_timeout,
             range: offset..end,
             read_kind,
@@ -232,7 +231,7 @@ impl RequestRouter {
     }
 
     fn submit_part(&mut self, key: RequestKey, shard: ShardIndex, operation: ShardOperation) {
-        let request = &mut self.requests[key];
+        let (_, request) = &mut self.requests[key];
         let requester = Requester {
             client: self.config.client,
             request: key,
@@ -245,7 +244,7 @@ impl RequestRouter {
     }
 
     fn complete_request(&mut self, key: RequestKey) {
-        let Some(mut request) = self.requests.remove(key) else { return };
+        let Some((context, mut request)) = self.requests.remove(key) else { return };
         let result = match (request.error, request.read_kind) {
             (Some(error), _) => Err(error),
             (None, None) => Ok(Output::Done),
@@ -258,7 +257,7 @@ impl RequestRouter {
                 })
             }
         };
-        self.actions.push_back(RouterAction::Complete { handle: request.handle, result });
+        self.actions.push_back(RouterAction::Complete { context, result });
     }
 }
 

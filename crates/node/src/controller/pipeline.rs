@@ -9,7 +9,6 @@ use pipevol_api::IoCounters;
 use pipevol_io::{Context, Mailbox, lock_mutex};
 use pipevol_protocol::{Operation, OperationResult, View};
 use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig, ShardReply};
-use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 
 use super::limiter::{Admission, ClientLimiter, VolumeLimiter};
 use super::shard_task::ShardInput;
@@ -65,19 +64,20 @@ pub struct PipelineConfig {
 pub struct Pipeline<C> {
     config: PipelineConfig,
     waker: Waker,
-    router: RequestRouter,
-    requests: SlotMap<DefaultKey, (C, RequestSummary)>,
+    router: RequestRouter<(C, RequestSummary)>,
+    /// Includes the deferred request.
+    request_count: usize,
     reserved_bytes: u64,
     /// For each shard, the requests that the current `advance` sends.
     batches: Vec<Vec<ShardInput>>,
     limiter: Option<ClientLimiter>,
-    deferred: Option<DeferredRequest>,
+    deferred: Option<DeferredRequest<C>>,
     close_deadline: Option<Instant>,
 }
 
 /// A request that the limiter has not admitted yet.
-struct DeferredRequest {
-    handle: u64,
+struct DeferredRequest<C> {
+    context: (C, RequestSummary),
     operation: Operation,
     retry_at: Option<Instant>,
 }
@@ -97,7 +97,7 @@ impl<C> Pipeline<C> {
         let mut pipeline = Self {
             waker: context.get_waker().clone(),
             router,
-            requests: SlotMap::new(),
+            request_count: 0,
             reserved_bytes: 0,
             batches: config.shards.iter().map(|_| Vec::new()).collect(),
             limiter: None,
@@ -131,19 +131,19 @@ impl<C> Pipeline<C> {
     }
 
     fn count_inflight_requests(&self) -> usize {
-        self.requests.len() - usize::from(self.deferred.is_some())
+        self.request_count - usize::from(self.deferred.is_some())
     }
 
     /// `unsent_bytes` is the length of the replies that the client has not accepted yet.
     pub fn has_capacity(&self, unsent_bytes: usize) -> bool {
-        self.requests.len() < MAX_REQUEST_COUNT
+        self.request_count < MAX_REQUEST_COUNT
             && self.reserved_bytes + (unsent_bytes as u64) < MAX_BUFFERED_BYTES
             && self.deferred.is_none()
             && self.close_deadline.is_none()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+        self.request_count == 0
     }
 
     /// Tells the shards that the client may receive no further reply.
@@ -166,18 +166,18 @@ impl<C> Pipeline<C> {
     pub fn submit_request(&mut self, now: Instant, reply_context: C, operation: Operation) {
         let summary = RequestSummary::new(now, &operation);
         self.reserved_bytes += summary.get_reserved_bytes();
-        let handle = self.requests.insert((reply_context, summary)).data().as_ffi();
-        self.admit_request(now, handle, operation);
+        self.request_count += 1;
+        self.admit_request(now, (reply_context, summary), operation);
     }
 
-    fn admit_request(&mut self, now: Instant, handle: u64, operation: Operation) {
+    fn admit_request(&mut self, now: Instant, context: (C, RequestSummary), operation: Operation) {
         let admission = self.limiter.as_mut().map_or(Admission::Granted, |limiter| {
-            limiter.admit_request(now, RequestSummary::new(now, &operation).get_payload_bytes())
+            limiter.admit_request(now, context.1.get_payload_bytes())
         });
         match admission {
-            Admission::Granted => self.router.submit(now, handle, operation),
+            Admission::Granted => self.router.submit(now, context, operation),
             Admission::Deferred(retry_at) => {
-                self.deferred = Some(DeferredRequest { handle, operation, retry_at });
+                self.deferred = Some(DeferredRequest { context, operation, retry_at });
             }
         }
     }
@@ -185,15 +185,15 @@ impl<C> Pipeline<C> {
     /// Sends one batch of requests to each shard, and passes each result to `complete_request`.
     pub fn advance(&mut self, now: Instant, complete_request: impl FnMut(C, OperationResult)) {
         if let Some(request) = self.deferred.take() {
-            self.admit_request(now, request.handle, request.operation);
+            self.admit_request(now, request.context, request.operation);
         }
         self.router.handle_timeout(now);
-        let request_count = self.requests.len();
+        let request_count = self.request_count;
         self.execute_actions(now, complete_request);
         for (shard, batch) in self.config.shards.iter().zip(&mut self.batches) {
             shard.send_batch(batch);
         }
-        let completed_count = request_count - self.requests.len();
+        let completed_count = request_count - self.request_count;
         if let Some(limiter) = self.limiter.as_mut().filter(|_| completed_count > 0) {
             limiter.release_requests(completed_count);
         }
@@ -210,9 +210,8 @@ impl<C> Pipeline<C> {
                 RouterAction::Submit { shard, request } => {
                     self.batches[usize::from(shard.0)].push(ShardInput::Request(request));
                 }
-                RouterAction::Complete { handle, result } => {
-                    let request = self.requests.remove(KeyData::from_ffi(handle).into());
-                    let (reply_context, summary) = request.expect("a request completes once");
+                RouterAction::Complete { context: (reply_context, summary), result } => {
+                    self.request_count -= 1;
                     self.reserved_bytes -= summary.get_reserved_bytes();
                     summary.record_completion(now, result.is_err(), &mut counters);
                     complete_request(reply_context, result);

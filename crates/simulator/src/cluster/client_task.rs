@@ -43,7 +43,7 @@ pub(super) struct ClientTask {
     pub export_id: u64,
     info: ClientInfo,
     io_timeout: Duration,
-    router: RequestRouter,
+    router: RequestRouter<OperationId>,
     operations: BTreeMap<OperationId, PendingOperation>,
 }
 
@@ -117,7 +117,7 @@ impl ClientTask {
                 Message::Submit(id, operation) => {
                     let deadline = Some(now + self.io_timeout);
                     self.operations.entry(id).and_modify(|pending| pending.deadline = deadline);
-                    self.router.submit(now, id.0, operation);
+                    self.router.submit(now, id, operation);
                 }
                 Message::ShardReply(reply) => self.router.handle_reply(reply),
                 message => unreachable!("a router received {message:?}"),
@@ -131,8 +131,8 @@ impl ClientTask {
                         Route::for_machines(node, machine, Machine::Shard(self.info.owner, shard));
                     context.environment.send_message(route, Message::ShardRequest(request));
                 }
-                RouterAction::Complete { handle, result } => {
-                    self.complete_operation(context, now, OperationId(handle), result)?;
+                RouterAction::Complete { context: id, result } => {
+                    self.complete_operation(context, now, id, result)?;
                 }
             }
         }
