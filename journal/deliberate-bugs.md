@@ -45,4 +45,9 @@ controller, and half of the forced takeovers keep their fault for 3 s more.
 After further changes, random seeds caught seven bugs, at seeds 0 to 375. They no longer caught trusting a
 restarted replica, even in 6,764 seeds. Two scripted scenarios do: the replica that kept only a later
 write, and the old image that starts first. The script now runs the scenarios when 500 seeds find nothing.
-The random workload remains weak on that bug.
+
+That bug needs three faults at once: a replica loses power, the controller dies, and the other members
+stay away for over 2 s. One fault kind now does all three, and 10 of the first 500 seeds catch the bug.
+
+Marking intact blocks as lost in a rebuild's last round was tried as a ninth bug. It has no effect,
+because earlier rounds have already copied them.

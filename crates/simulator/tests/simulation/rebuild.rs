@@ -4,7 +4,8 @@ use bytes::Bytes;
 use pipevol_api::{ErrorCode, ManagerPolicy, UpdateVolumeRequest};
 use pipevol_checker::Request;
 use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
-use pipevol_protocol::{Operation, ReplicaState, VolumeEventKind, VolumeId};
+use pipevol_protocol::{Operation, ReplicaState, View, VolumeEventKind, VolumeId};
+use pipevol_store::disk::{FileId, FileKind};
 
 use crate::support::*;
 
@@ -225,6 +226,25 @@ fn replaced_replica_is_deleted_only_once_the_volume_is_healthy_elsewhere() -> Ch
     simulation.wait_until(5 * SECOND, "the deletion", |simulation| {
         simulation.cluster.get_disk(replaced_node).files.get_used_bytes() == 0
     })
+}
+
+#[test]
+fn rebuild_from_a_damaged_source_loses_only_the_damaged_block() -> CheckResult {
+    let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+    simulation.reduce_members(&REPLICAS[2..])?;
+    simulation.write_stripes(1)?;
+    let segment = FileId { kind: FileKind::Segment, number: 0 };
+    let damage = Damage::FlipBit { bit_offset: 0 };
+    simulation.cluster.damage_file(REPLICAS[2], FIRST_SHARD, segment, damage);
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.start_nodes(&REPLICAS);
+    simulation.run_for(60 * SECOND)?;
+    simulation.cluster.kill_node(REPLICAS[2])?;
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    let reads = Vec::from_iter((0..256).map(build_read));
+    let results = simulation.execute_requests(VOLUME, View::Head, &reads)?;
+    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 1);
+    simulation.check_recovery()
 }
 
 /// [`TARGET`] is down, and its disk is full of data that the volume has trimmed since.
