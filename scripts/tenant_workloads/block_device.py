@@ -6,6 +6,7 @@ reconnect, so qemu-nbd does that and resends the outstanding requests.
 
 import contextlib
 import os
+import signal
 import tempfile
 from pathlib import Path
 
@@ -26,6 +27,7 @@ class BlockDevice:
     def __init__(self, cluster, volume):
         self._cluster = cluster
         self._volume = volume
+        self._is_disconnected = False
 
     def __enter__(self):
         uri = self._cluster.run_command("volume", "attach", self._volume)
@@ -38,6 +40,7 @@ class BlockDevice:
             # In its own session, Ctrl-C does not stop it before the file system is unmounted.
             self._nbdfuse = BackgroundCommand(arguments, start_new_session=True)
             cleanup.enter_context(self._nbdfuse)
+            cleanup.callback(self.disconnect)
 
             def is_mounted():
                 self._nbdfuse.check_running()
@@ -57,7 +60,12 @@ class BlockDevice:
 
     def disconnect(self):
         """Fails all further I/O, so that the page cache is lost as in a crash of the tenant."""
-        self._nbdfuse.process.kill()
+        if self._is_disconnected:
+            return
+        self._is_disconnected = True
+        # The group includes qemu-nbd, which would otherwise resend writes after the crash.
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._nbdfuse.process.pid, signal.SIGKILL)
         self._nbdfuse.process.wait(30)
 
     @contextlib.contextmanager
