@@ -1,4 +1,4 @@
-"""Runs tenants' software on temporary local clusters, through node failures, and checks its data."""
+"""Runs tenants' software on temporary clusters, through node failures, and checks its data."""
 
 import argparse
 import os

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from functools import partial
 
 from harness import report_progress, wait_until
 
@@ -42,7 +43,7 @@ def inject_faults(cluster, volume, load, round_count):
             (restart_nodes, cluster.list_node_names()),
         ):
             report_progress(f"round {round_index + 1}: {inject_fault.__name__} {' '.join(nodes)}")
-            inject_fault(cluster, nodes, lambda: wait_for_eviction(cluster, volume, nodes, load))
+            inject_fault(cluster, nodes, partial(wait_for_eviction, cluster, volume, nodes, load))
             wait_for_progress(load)
             cluster.wait_until_healthy(volume, timeout_s=300)
 

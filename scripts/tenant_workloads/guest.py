@@ -1,7 +1,7 @@
 """A guest's checked I/O through controller restarts.
 
-Volume `vhost` uses vhost-user-blk, `nbd` uses QEMU's NBD client, and `kernel` uses the NBD driver
-of the guest's kernel over TCP.
+Volume `vhost` uses vhost-user-blk, `nbd` uses QEMU's NBD client, and `kernel` and `kernel-tls`
+use the NBD driver of the guest's kernel over TCP.
 """
 
 import concurrent.futures
@@ -9,17 +9,19 @@ import contextlib
 import hashlib
 import threading
 import time
+from urllib.parse import urlsplit
 
 from harness import report_progress, select_free_ports
 from harness.nbd import NbdClient
 
 from .block_device import format_qemu_nbd_options
 from .checks import check_flush_count, expect_failure, require_condition, verify_replicas
-from .guest_machine import QEMU, boot_guest, format_vhost_arguments
+from .guest_machine import QEMU, boot_guest, format_vhost_arguments, get_initramfs_root
 
 # The kernel's NBD driver does not reconnect by itself.
 RECONNECTING_VOLUMES = ("vhost", "nbd")
-VOLUMES = (*RECONNECTING_VOLUMES, "kernel")
+CONNECT_STEPS = {"kernel": "connect_kernel_client", "kernel-tls": "connect_kernel_client_with_tls"}
+VOLUMES = (*RECONNECTING_VOLUMES, *CONNECT_STEPS)
 HASHED_BYTES = 8 << 20
 # Writer N of guest-init uses the start of MiB N.
 WRITERS_PER_DISK = 4
@@ -33,7 +35,7 @@ def run_workload(cluster, options):
     with boot_guest(cluster.directory, options.kernel, create_volumes(cluster)) as guest:
         guest.run_step("check_vhost_properties")
         guest.run_step("check_snapshot")
-        hashes = {"kernel": check_kernel_client(cluster, guest)}
+        hashes = {volume: check_kernel_client(cluster, guest, volume) for volume in CONNECT_STEPS}
         for volume in RECONNECTING_VOLUMES:
             check_disk(cluster, guest, volume)
         guest.run_step(f"start_load {' '.join(RECONNECTING_VOLUMES)}")
@@ -99,8 +101,16 @@ def create_volumes(cluster):
     for kind, name in (("volume", "vhost"), ("snapshot", "nbd@old")):
         socket_path = cluster.run_command(kind, "attach", name, "--frontend", "vhost-user-blk")
         arguments += format_vhost_arguments(kind, socket_path)
+    attach_kernel_volumes(cluster)
     arguments += ["-netdev", "user,id=network,ipv6=off"]
     return arguments + ["-device", "virtio-net-pci,netdev=network,romfile="]
+
+
+def attach_kernel_volumes(cluster):
+    tls_arguments = ["--tls-dir", get_initramfs_root(cluster.directory) / "tls"]
+    for volume, arguments in (("kernel", []), ("kernel-tls", tls_arguments)):
+        [port] = select_free_ports(1)
+        cluster.run_command("volume", "attach", volume, "--listen", f"127.0.0.1:{port}", *arguments)
 
 
 def check_disk(cluster, guest, volume):
@@ -109,17 +119,16 @@ def check_disk(cluster, guest, volume):
     check_flush_count(cluster, volume, 1)
 
 
-def check_kernel_client(cluster, guest):
+def check_kernel_client(cluster, guest, volume):
     """Returns the guest's hash of the volume."""
-    [port] = select_free_ports(1)
-    cluster.run_command("volume", "attach", "kernel", "--listen", f"127.0.0.1:{port}")
-    guest.run_step(f"connect_kernel_client {port}")
-    check_disk(cluster, guest, "kernel")
-    for call in ("start_load kernel", "wait_for_progress", "stop_load"):
+    port = urlsplit(cluster.get_volume(volume)["uri"]).port
+    guest.run_step(f"{CONNECT_STEPS[volume]} {volume} {port}")
+    check_disk(cluster, guest, volume)
+    for call in (f"start_load {volume}", "wait_for_progress", "stop_load"):
         guest.run_step(call)
-    guest_hash = guest.run_step("hash_disk kernel")
+    guest_hash = guest.run_step(f"hash_disk {volume}")
     guest.run_step("disconnect_kernel_client")
-    cluster.run_command("volume", "detach", "kernel")
+    cluster.run_command("volume", "detach", volume)
     return guest_hash
 
 

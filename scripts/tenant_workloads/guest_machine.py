@@ -69,8 +69,12 @@ def boot_guest(directory, kernel_path, device_arguments):
             yield Guest(qemu, console_input, directory / "console.out")
 
 
+def get_initramfs_root(directory):
+    return directory / "initramfs-root"
+
+
 def build_initramfs(directory, kernel_path):
-    root = directory / "initramfs-root"
+    root = get_initramfs_root(directory)
     for name in ("bin", "dev", "modules", "mnt", "proc", "sys", "tmp", "usr/sbin"):
         (root / name).mkdir(parents=True)
     shutil.copy(Path(__file__).with_name("guest-init"), root / "init")
