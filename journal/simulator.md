@@ -175,3 +175,9 @@ The allowance for unreadable blocks covered a volume and never ended, where the 
 block. Computing the destroyed blocks from the disks at each fault would miss later writes to a deleted
 file. The checker now takes the evidence from the frames: every member must have failed to return that
 block. The final comparison also includes damaged disks, which it had skipped.
+
+The first 100,000 seeds with that checker reported three blocks that were intact on one member and marked
+as lost on another (963612537859, 963612576428, 963612593266). In each, a truncation or deletion had
+removed only zeros from the block. The simulator's last write, after its last verification, extended the
+file and so made the block intact again. Nothing read it afterwards, so no repair was due. The
+verification now runs again after that write, and the comparison is unchanged.

@@ -193,6 +193,10 @@ impl Simulation {
             }
             self.verify_until_repaired(volume)?;
             progress::check_serves_requests(self, volume)?;
+            if self.cluster.get_checkers().losses.get_allowances(volume).unreadable_blocks {
+                // Those writes can extend a truncated segment, which restores a block of zeros.
+                self.verify_until_repaired(volume)?;
+            }
             progress::wait_until_healthy(self)?;
             self.cluster.check_identical_replicas(volume)?;
         }
