@@ -27,8 +27,6 @@ use crate::validation::clamp_range;
 /// This many consecutive short ranges of a scan are read concurrently.
 const CONCURRENT_RANGES: usize = 32;
 const SHORT_RANGE_BLOCKS: usize = 256;
-/// `ListAllocated` answers after this many entries, so that a dense volume does not time it out.
-const MAX_LISTED_ENTRIES: usize = 1 << 20;
 
 /// While a cut exists, no slot or index page that it refers to is reused.
 pub struct Cut {
@@ -81,7 +79,7 @@ impl Cut {
         blocks.sort_unstable();
         let mut ranges = RangeList::default();
         blocks.into_iter().for_each(|block| ranges.add_range(clamp_range(&(block..block + 1))));
-        let (entries, _) = self.list_versions(ranges.0, usize::MAX, CachePolicy::Use).await?;
+        let (entries, _) = self.list_versions(ranges.0, None, CachePolicy::Use).await?;
         let locate = |key| match entries.binary_search_by_key(key, Entry::get_key) {
             Ok(index) => entries[index].location,
             Err(_) => Location::without_data(Slot::ABSENT),
@@ -98,7 +96,7 @@ impl Cut {
     ) -> Result<StoreReply> {
         let policy = if verifies_data { CachePolicy::Bypass } else { CachePolicy::Use };
         let clamped = ranges.iter().map(clamp_range).filter(|range| !range.is_empty()).collect();
-        let (entries, end) = self.list_versions(clamped, limit as usize, policy).await?;
+        let (entries, end) = self.list_versions(clamped, Some(limit as usize), policy).await?;
         let is_verified = |entry: &Entry| verifies_data && entry.location.slot.has_data();
         let verified = entries.iter().filter(|entry| is_verified(entry));
         let locations: Vec<_> = verified.map(|entry| entry.location).collect();
@@ -113,28 +111,29 @@ impl Cut {
     }
 
     pub async fn list_allocated(&self, view: View, requested: BlockRange) -> Result<StoreReply> {
-        let (mut range, mut ranges, mut entry_count) =
-            (clamp_range(&requested), RangeList::default(), 0);
+        let (mut range, mut ranges) = (clamp_range(&requested), RangeList::default());
         self.wait_until_held().await;
         let Some(generation) = self.visibility.catalog.get_generation(view) else {
             // A reader must not take an absent snapshot for zeros.
             ranges.add_range(range.clone());
             return Ok(ranges.into_reply(range.end..range.end, &requested));
         };
-        while !range.is_empty() && !ranges.is_full() && entry_count < MAX_LISTED_ENTRIES {
+        let mut steps = 0..self.context.tuning.listing_steps;
+        while !range.is_empty() && !ranges.is_full() && steps.next().is_some() {
             let window = self.read_canonical_window(range.clone(), CachePolicy::Use).await?;
             group_versions(&window.entries)
                 .filter_map(|versions| self.visibility.find_visible(versions, generation))
                 .filter(|entry| !entry.is_zero())
                 .for_each(|entry| ranges.add_range(entry.block..entry.block + 1));
-            (range.start, entry_count) = (window.end, entry_count + window.entries.len());
+            range.start = window.end;
         }
         Ok(ranges.into_reply(range, &requested))
     }
 
     pub async fn list_changed(&self, since: Sequence, requested: BlockRange) -> Result<StoreReply> {
         let (mut range, mut ranges) = (clamp_range(&requested), RangeList::default());
-        while !range.is_empty() && !ranges.is_full() {
+        let mut steps = 0..self.context.tuning.listing_steps;
+        while !range.is_empty() && !ranges.is_full() && steps.next().is_some() {
             let partition = self.index.find_partition(range.start);
             let blocks = intersect_ranges(&range, &partition.range);
             let mut stamps = Vec::new();
@@ -175,17 +174,21 @@ impl Cut {
         Ok(StoreReply::Usage(snapshots.into_iter().map(get_usage).collect()))
     }
 
-    /// Returns the canonical versions in `ranges`, once they are held, and the end of their last
-    /// block if `limit` stopped the listing.
+    /// Returns the canonical versions in `ranges`, once they are held, and the end of the listing if it
+    /// is incomplete. Without a `limit` on the entries, it is always complete.
     async fn list_versions(
         &self,
         mut ranges: Vec<Range<Block>>,
-        limit: usize,
+        limit: Option<usize>,
         policy: CachePolicy,
     ) -> Result<(Vec<Entry>, Option<Block>)> {
         self.wait_until_held().await;
-        let (mut entries, mut index) = (Vec::new(), 0);
+        let (mut entries, mut index) = (Vec::<Entry>::new(), 0);
+        let mut steps = 0..self.context.tuning.listing_steps;
         while index < ranges.len() {
+            if limit.is_some() && steps.next().is_none() {
+                return Ok((entries, Some(ranges[index].start)));
+            }
             let group = ranges[index..].iter().take(CONCURRENT_RANGES);
             let count = group.clone().take_while(|range| range.len() <= SHORT_RANGE_BLOCKS).count();
             let reads = group
@@ -193,7 +196,9 @@ impl Cut {
                 .map(|range| self.read_canonical_window(range.clone(), policy));
             for window in join_all(reads).await? {
                 entries.extend(window.entries);
-                if let Some(last_block) = entries.get(limit - 1).map(|entry| entry.block) {
+                if let Some(last_block) =
+                    limit.and_then(|limit| Some(entries.get(limit - 1)?.block))
+                {
                     entries.truncate(entries.partition_point(|entry| entry.block <= last_block));
                     return Ok((entries, Some(last_block + 1)));
                 }

@@ -39,6 +39,8 @@ pub struct StoreTuning {
     pub(crate) delta_divisor: u64,
     /// The most pages of one run that a merge or a listing processes in one step.
     pub(crate) window_pages: usize,
+    /// A listing answers after this many steps, which bounds its time even over obsolete entries.
+    pub(crate) listing_steps: usize,
     /// The most partitions that one checkpoint merges for a sweep.
     pub(crate) sweep_partitions: usize,
     /// The estimated background work between two calls of `handle_timeout`.
@@ -67,6 +69,7 @@ impl Default for StoreTuning {
             partition_pages: 252,
             delta_divisor: 9,
             window_pages: 12,
+            listing_steps: 256,
             sweep_partitions: 64,
             slice_ns: 80_000,
             sync_blocks: 8192,
@@ -94,6 +97,7 @@ impl StoreTuning {
             partition_pages: 8,
             delta_divisor: 1,
             window_pages: 2,
+            listing_steps: 12,
             sweep_partitions: 2,
             slice_ns: 20_000,
             sync_blocks: 48,

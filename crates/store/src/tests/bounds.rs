@@ -302,3 +302,23 @@ fn a_full_store_finishes_its_writes_and_recovers_by_itself() {
     driver.wait_until_idle();
     assert!(!report_space(&mut driver));
 }
+
+#[test]
+fn listing_answers_after_bounded_work_even_if_it_finds_nothing() {
+    let tuning = StoreTuning { listing_steps: 2, ..StoreTuning::default() };
+    let mut driver = open_filled(128 * MIB, build_options(tuning, 256 * MIB));
+    let (tag, range) = (Tag(0), 0..128 * MIB / BLOCK_BYTES);
+    driver.apply_mutations([Mutation::Trim(range.clone())]);
+    for request in [
+        StoreRequest::Scan { tag, ranges: vec![range.clone()], limit: 256, verifies_data: true },
+        StoreRequest::ListAllocated { tag, view: View::Head, range: range.clone() },
+    ] {
+        match driver.send_request(request).unwrap() {
+            Some(StoreReply::Entries { end, .. } | StoreReply::Ranges { end, .. }) => {
+                assert!((1..range.end / 2).contains(&end), "the listing ended at {end}");
+            }
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    }
+    assert_eq!(driver.scan_all(), Ok(Vec::new()));
+}
