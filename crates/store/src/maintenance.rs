@@ -28,6 +28,15 @@ pub struct Backlog {
     release_slot_count: u64,
 }
 
+impl Backlog {
+    /// Cancels the release of spare slots, which the new writes would allocate again.
+    pub fn end_idle_period(&mut self) {
+        if std::mem::take(&mut self.is_idle) {
+            (self.may_compact, self.release_slot_count) = (false, 0);
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MemtableLevel {
     Normal,

@@ -18,8 +18,7 @@ impl Timers {
         self.review_deadline.get_or_insert_with(|| now + tuning.review_interval);
         // The next review sets the deadline, which keeps clock arithmetic out of each write.
         self.idle_deadline = None;
-        let backlog = &mut *context.backlog.borrow_mut();
-        (backlog.is_idle, backlog.may_compact) = (false, false);
+        context.backlog.borrow_mut().end_idle_period();
 
         // This bounds the data that recovery verifies.
         let log = &mut *context.log.borrow_mut();
