@@ -76,6 +76,12 @@ impl Verifier {
         }
     }
 
+    /// Overlaps the cache misses that locking the units at `offsets` would take one after another.
+    pub fn prefetch_units(&self, offsets: impl Iterator<Item = u64>) {
+        let units = offsets.filter_map(|offset| self.find_unit(offset));
+        std::hint::black_box(units.filter(|unit| unit.is_poisoned()).count());
+    }
+
     /// Returns the version to write, or `None` if the unit is not tracked.
     pub fn begin_write(&self, offset: u64) -> Option<u32> {
         let mut unit = self.lock_unit(offset)?;
@@ -152,11 +158,13 @@ impl Verifier {
         &self.pool[window * WINDOW_STEP_BYTES..][..BODY_BYTES]
     }
 
+    fn find_unit(&self, offset: u64) -> Option<&Mutex<Unit>> {
+        let is_tracked = offset.is_multiple_of(self.stride_bytes);
+        is_tracked.then(|| &self.units[(offset / self.stride_bytes) as usize])
+    }
+
     fn lock_unit(&self, offset: u64) -> Option<MutexGuard<'_, Unit>> {
-        offset.is_multiple_of(self.stride_bytes).then(|| {
-            let unit = &self.units[(offset / self.stride_bytes) as usize];
-            unit.lock().expect("a load thread panicked")
-        })
+        self.find_unit(offset).map(|unit| unit.lock().expect("a load thread panicked"))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Drives one connection.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use crate::transport::{POLL_INTERVAL, REPLY_TIMEOUT};
 use crate::{ClientError, Command, CommandKind, Completion, Transport};
 
 const FLUSH_QUEUE_DEPTH: usize = 256;
+const PREFETCHED_OFFSET_COUNT: usize = 16;
 
 /// What the workers of one run share.
 pub(super) struct Run<'a> {
@@ -60,6 +62,7 @@ pub(super) struct Worker<'a> {
     schedule: Option<Schedule>,
     /// `None` on the flush connection.
     addresses: Option<AddressGenerator>,
+    next_offsets: VecDeque<u64>,
     random: SmallRng,
     measurements: Measurements,
 }
@@ -88,6 +91,7 @@ impl<'a> Worker<'a> {
                 index_step: index_step as u64,
             }),
             addresses: is_data.then(|| AddressGenerator::new(&run.options, index)),
+            next_offsets: VecDeque::new(),
             random: SmallRng::from_rng(&mut rand::rng()),
             measurements: Measurements::default(),
         }
@@ -142,7 +146,12 @@ impl<'a> Worker<'a> {
             self.transport.submit_command(Command::FLUSH, context);
             return;
         };
-        let offset = addresses.generate_offset(&mut self.random);
+        if self.next_offsets.is_empty() {
+            let offsets = std::iter::repeat_with(|| addresses.generate_offset(&mut self.random));
+            self.next_offsets.extend(offsets.take(PREFETCHED_OFFSET_COUNT));
+            verifier.prefetch_units(self.next_offsets.iter().copied());
+        }
+        let offset = self.next_offsets.pop_front().expect("the queue was just filled");
         let length = options.request_bytes as u32;
         if self.random.random_range(0..100) < options.read_percent {
             let context = RequestContext { min_version: verifier.begin_read(offset), ..context };
