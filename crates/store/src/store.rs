@@ -73,6 +73,11 @@ pub struct Store {
     last_input_at: Instant,
 }
 
+// SAFETY: every `Rc` and every future of a store is reachable only through the store itself. No
+// method returns one, and the crate has no thread-local state, so they all move together.
+#[allow(unsafe_code)]
+unsafe impl Send for Store {}
+
 impl Store {
     /// Starts recovery, which creates the store if it is absent.
     pub fn open(options: StoreOptions, now: Instant) -> Self {

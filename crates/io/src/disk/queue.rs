@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::task::Waker;
 use std::time::Instant;
@@ -21,11 +20,16 @@ use super::{Disk, DiskEngine};
 use crate::{Context, lock_mutex};
 
 /// In each turn, the owning task calls `handle_timeout`, submits requests and drains completions.
-/// It yields while `has_completions`, and otherwise waits no longer than `poll_timeout`. The store
-/// bounds the number of requests.
+/// It then calls `finish_turn`. It yields while `has_completions`, and otherwise waits no longer
+/// than `poll_timeout`. The store bounds the number of requests.
 pub struct DiskQueue {
     shared: Arc<Shared>,
-    ring: Option<Rc<Ring>>,
+    context: Context,
+    /// That of the disk, or `Threads` once a ring could not be created.
+    engine: DiskEngine,
+    ring: Option<Arc<Ring>>,
+    /// The syncs of this turn, on a file system in memory. They need only one thread's wake-up.
+    sync_batch: Vec<(PendingRequest, DiskOperation)>,
     /// Requests that an injected fault holds, with their submission times.
     held: VecDeque<(Instant, DiskRequest)>,
     drained: Vec<(DiskRequestId, DiskResult)>,
@@ -53,19 +57,22 @@ impl DiskQueue {
         key: ShardKey,
         guard: impl Send + Sync + 'static,
     ) -> Self {
-        let ring =
-            (disk.engine == DiskEngine::IoUring).then(|| Ring::find_or_start(context, &disk));
-        let ring = ring.transpose().unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot create an io_uring, so this store uses worker threads");
-            None
-        });
+        let engine = disk.engine;
         let shared = Shared {
             files: StoreFiles::new(disk, key),
             completions: Mutex::default(),
             waker: context.get_waker().clone(),
             _guard: Box::new(guard),
         };
-        Self { shared: Arc::new(shared), ring, held: VecDeque::new(), drained: Vec::new() }
+        Self {
+            shared: Arc::new(shared),
+            context: context.clone(),
+            engine,
+            ring: None,
+            sync_batch: Vec::new(),
+            held: VecDeque::new(),
+            drained: Vec::new(),
+        }
     }
 
     pub fn submit_request(&mut self, now: Instant, request: DiskRequest) {
@@ -74,6 +81,19 @@ impl DiskQueue {
         }
         self.held.push_back((now, request));
         self.handle_timeout(now);
+    }
+
+    pub fn finish_turn(&mut self) {
+        if !self.sync_batch.is_empty() {
+            let batch = std::mem::take(&mut self.sync_batch);
+            self.shared.files.disk.workers.syncs.spawn_job(move || {
+                let waker = batch[0].0.shared.waker.clone();
+                batch
+                    .into_iter()
+                    .for_each(|(request, operation)| request.execute_operation(operation));
+                waker.wake();
+            });
+        }
     }
 
     pub fn has_completions(&self) -> bool {
@@ -112,11 +132,13 @@ impl DiskQueue {
     /// without a thread. The other engines block where they make the system call.
     fn get_release_time(&self, now: Instant, active: &ActiveFaults) -> Option<Instant> {
         let release_time = self.held.front()?.0 + active.faults.latency;
-        let stall = self.ring.as_ref().and_then(|_| active.get_remaining_stall(now, false));
+        let stall =
+            active.get_remaining_stall(now, false).filter(|_| self.engine == DiskEngine::IoUring);
         Some(stall.map_or(release_time, |remaining| release_time.max(now + remaining)))
     }
 
-    fn start_request(&self, DiskRequest { id, volume, operation }: DiskRequest) {
+    fn start_request(&mut self, DiskRequest { id, volume, operation }: DiskRequest) {
+        let request = |queue: &Self| PendingRequest { shared: queue.shared.clone(), id, volume };
         let workers = &self.shared.files.disk.workers;
         let pool = match operation {
             DiskOperation::Read { file, offset, length } => {
@@ -125,26 +147,27 @@ impl DiskQueue {
             DiskOperation::Write { file, offset, buffers } => {
                 return self.start_transfer(id, volume, Transfer::for_write(file, offset, buffers));
             }
+            DiskOperation::Sync { .. } if self.engine == DiskEngine::Inline => {
+                return self.sync_batch.push((request(self), operation));
+            }
             DiskOperation::PunchHole { .. } | DiskOperation::Remove { .. } => &workers.reclamation,
             _ => &workers.syncs,
         };
-        let request = PendingRequest { shared: self.shared.clone(), id, volume };
+        let request = request(self);
         pool.spawn_job(move || {
-            let is_sync = matches!(operation, DiskOperation::Sync { .. });
-            match request.shared.files.execute_operation(volume, operation) {
-                Err(error) if is_sync => request.fail_sync(&error),
-                result => request.complete_with(result),
-            }
+            request.execute_operation(operation);
+            request.shared.waker.wake_by_ref();
         });
     }
 
-    fn start_transfer(&self, id: DiskRequestId, volume: VolumeId, mut transfer: Transfer) {
+    fn start_transfer(&mut self, id: DiskRequestId, volume: VolumeId, mut transfer: Transfer) {
+        self.update_ring();
         let files = &self.shared.files;
         let is_direct = files.is_direct(transfer.file);
         if is_direct || self.ring.is_some() {
             transfer.make_contiguous(is_direct);
         }
-        if files.disk.engine == DiskEngine::Inline {
+        if self.engine == DiskEngine::Inline {
             return self.shared.push_completion(id, files.execute_transfer(volume, transfer));
         }
         let request = PendingRequest { shared: self.shared.clone(), id, volume };
@@ -157,6 +180,19 @@ impl DiskQueue {
             return ring.queue_transfer(request, file, transfer);
         }
         request.transfer_on_worker(transfer);
+    }
+
+    /// Selects the ring of the task's current event loop.
+    fn update_ring(&mut self) {
+        let is_local = |ring: &Arc<Ring>| ring.loop_index == self.context.get_loop_index();
+        if self.engine == DiskEngine::IoUring && !self.ring.as_ref().is_some_and(is_local) {
+            let ring = Ring::find_or_start(&self.context, &self.shared.files.disk);
+            if let Err(error) = &ring {
+                tracing::warn!(%error, "cannot create an io_uring, so this store uses worker threads");
+                self.engine = DiskEngine::Threads;
+            }
+            self.ring = ring.ok();
+        }
     }
 }
 
@@ -181,13 +217,17 @@ impl PendingRequest {
         self.shared.waker.wake_by_ref();
     }
 
-    /// The store's recovery needs new descriptors. A sync on one of them could succeed, so the
-    /// files are closed under the lock, which keeps that success behind this failure.
-    fn fail_sync(self, error: &io::Error) {
+    /// Blocks, and does not wake the task.
+    fn execute_operation(&self, operation: DiskOperation) {
+        let is_sync = matches!(operation, DiskOperation::Sync { .. });
+        let result = self.shared.files.execute_operation(self.volume, operation);
         let mut completions = lock_mutex(&self.shared.completions);
-        completions.push((self.id, Err(convert_error(error))));
-        self.shared.files.close_files();
-        self.shared.waker.wake_by_ref();
+        // The store's recovery needs new descriptors. A sync on one of them could succeed, so the
+        // files are closed under the lock, which keeps that success behind this failure.
+        if is_sync && result.is_err() {
+            self.shared.files.close_files();
+        }
+        completions.push((self.id, result.map_err(|error| convert_error(&error))));
     }
 
     pub fn transfer_on_worker(self, transfer: Transfer) {

@@ -9,8 +9,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::rc::{Rc, Weak};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use io_uring::{IoUring, opcode, squeue, types};
@@ -23,7 +22,7 @@ use super::Disk;
 use super::file::OpenFile;
 use super::queue::PendingRequest;
 use super::transfer::{Memory, Transfer};
-use crate::{Context, Mailbox, Registration, Task, Turn};
+use crate::{Context, LoopIndex, Mailbox, Registration, Task, Turn};
 
 /// The completion queue is twice this size, so it cannot overflow.
 const MAX_IN_FLIGHT: usize = 512;
@@ -47,6 +46,7 @@ pub(super) fn create_io_uring() -> io::Result<IoUring> {
 
 /// The stores' handle to the ring's task, which exits once the handle has been dropped.
 pub(super) struct Ring {
+    pub loop_index: LoopIndex,
     disk: Arc<Disk>,
     mailbox: Mailbox<RingMessage>,
 }
@@ -63,7 +63,7 @@ struct RingTransfer {
 }
 
 impl Ring {
-    pub fn find_or_start(context: &Context, disk: &Arc<Disk>) -> io::Result<Rc<Self>> {
+    pub fn find_or_start(context: &Context, disk: &Arc<Disk>) -> io::Result<Arc<Self>> {
         RINGS.with_borrow_mut(|rings| {
             rings.retain(|ring| ring.upgrade().is_some_and(|ring| !ring.mailbox.is_closed()));
             let mut running = rings.iter().filter_map(Weak::upgrade);
@@ -72,7 +72,7 @@ impl Ring {
             }
             let uring = create_io_uring()?;
             uring.submitter().register_files(&[disk.locked_directory.as_raw_fd()])?;
-            let mailbox = context.spawn_local(|context| {
+            let mailbox = context.spawn_pinned(|context, _| {
                 Ok(RingTask {
                     uring: context.register_source(Uring(uring), Interest::READABLE)?,
                     waiting: VecDeque::new(),
@@ -80,8 +80,12 @@ impl Ring {
                     is_stopping: false,
                 })
             })?;
-            let ring = Rc::new(Self { disk: disk.clone(), mailbox });
-            rings.push(Rc::downgrade(&ring));
+            let ring = Arc::new(Self {
+                loop_index: context.get_loop_index(),
+                disk: disk.clone(),
+                mailbox,
+            });
+            rings.push(Arc::downgrade(&ring));
             Ok(ring)
         })
     }

@@ -86,7 +86,7 @@ impl<M> Drop for Receiver<M> {
 }
 
 /// A task with its message type erased.
-pub(super) trait Runnable {
+pub(super) trait Runnable: Send {
     fn run_turn(&mut self) -> Turn;
 }
 

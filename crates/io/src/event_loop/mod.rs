@@ -1,23 +1,30 @@
 //! The threads of the data path. Each runs many [`Task`]s, and is their single owner.
 
+mod balancer;
 mod context;
+mod load_meter;
 mod mailbox;
+mod poller;
 mod pool;
 mod scheduler;
+mod sources;
 mod timers;
 
 use std::time::Instant;
 
-pub use context::{Context, Registration};
+pub use context::Context;
 pub use mailbox::Mailbox;
-pub use pool::{EventLoop, EventLoopPool};
+pub use pool::EventLoopPool;
+pub(crate) use pool::LoopIndex;
+pub use sources::Registration;
 
 /// A state machine and its sockets.
 ///
 /// A task gets a turn after it is spawned, when a message arrives, when one of its sockets becomes
 /// ready, and at its deadline. It may also get spurious turns. A turn handles every queued message
 /// and then calls `run_turn`. A panic drops the task and closes its mailbox; other tasks continue.
-pub trait Task: 'static {
+/// Between two turns, a task can move to another thread.
+pub trait Task: Send + 'static {
     type Message: Send + 'static;
 
     /// `now` was read after `message` was sent.

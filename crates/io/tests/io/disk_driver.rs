@@ -83,6 +83,7 @@ impl DiskDriver {
                     queue.submit_request(now, request);
                 }
                 queue.drain_completions().for_each(|completion| sender.send(completion).unwrap());
+                queue.finish_turn();
                 Turn::Wait(queue.poll_timeout(now))
             }
         });

@@ -1,9 +1,11 @@
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
 use std::sync::mpsc::{TryRecvError, channel};
 use std::time::{Duration, Instant};
 
 use pipevol_io::{EventLoopPool, Turn};
 
-use crate::{probe_loop, receive_value, spawn_task};
+use crate::{TEST_TIMEOUT, probe_loop, receive_value, spawn_task};
 
 #[test]
 fn messages_arrive_in_order_and_no_wake_up_is_lost() {
@@ -101,4 +103,47 @@ fn dropping_the_pool_drops_its_tasks() {
     drop(pool);
     assert!(mailbox.is_closed());
     assert_eq!(receiver.try_recv(), Err(TryRecvError::Disconnected));
+}
+
+#[test]
+fn task_leaves_a_busy_loop_and_returns_with_its_socket() {
+    let pool = EventLoopPool::new(Some(2));
+    let (mut client, server) = UnixStream::pair().unwrap();
+    server.set_nonblocking(true).unwrap();
+    let (sender, receiver) = channel();
+    spawn_task(&pool, |context| {
+        let mut socket = context.register_source(server, mio::Interest::READABLE).unwrap();
+        move |_: Vec<()>| {
+            while socket.is_readable() && socket.source.read(&mut [0]).is_ok_and(|count| count > 0)
+            {
+                sender.send(std::thread::current().name().unwrap().to_owned()).unwrap();
+            }
+            socket.clear_readable();
+            Turn::Wait(None)
+        }
+    });
+    let mut wait_for_thread = |expected_name: &str| {
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        client.write_all(&[0]).unwrap();
+        while receive_value(&receiver) != expected_name {
+            assert!(Instant::now() < deadline, "the task did not move to {expected_name}");
+            std::thread::sleep(Duration::from_millis(2));
+            client.write_all(&[0]).unwrap();
+        }
+    };
+    wait_for_thread("event-loop-0");
+    // It is busy only on the first loop, so the other task is the one that has to stay away.
+    let busy_task = spawn_task(&pool, |_| {
+        |stop_messages: Vec<()>| match std::thread::current().name() {
+            _ if !stop_messages.is_empty() => Turn::Exit,
+            Some("event-loop-0") => {
+                std::thread::sleep(Duration::from_millis(1));
+                Turn::Yield
+            }
+            _ => Turn::Wait(Some(Instant::now() + Duration::from_millis(5))),
+        }
+    });
+    wait_for_thread("event-loop-1");
+    busy_task.send(());
+    wait_for_thread("event-loop-0");
 }

@@ -22,7 +22,7 @@ struct ClosureTask<M, F> {
     run_turn: F,
 }
 
-impl<M: Send + 'static, F: FnMut(Vec<M>) -> Turn + 'static> Task for ClosureTask<M, F> {
+impl<M: Send + 'static, F: FnMut(Vec<M>) -> Turn + Send + 'static> Task for ClosureTask<M, F> {
     type Message = M;
 
     fn handle_message(&mut self, _now: Instant, message: M) {
@@ -34,15 +34,14 @@ impl<M: Send + 'static, F: FnMut(Vec<M>) -> Turn + 'static> Task for ClosureTask
     }
 }
 
-fn spawn_task<M: Send + 'static, F: FnMut(Vec<M>) -> Turn + 'static>(
+fn spawn_task<M: Send + 'static, F: FnMut(Vec<M>) -> Turn + Send + 'static>(
     pool: &EventLoopPool,
-    create_closure: impl FnOnce(&Context) -> F + Send + 'static,
+    create_closure: impl FnOnce(&Context) -> F,
 ) -> Mailbox<M> {
-    let create_task = |context: &Context, _: &Mailbox<M>| ClosureTask {
-        messages: Vec::new(),
-        run_turn: create_closure(context),
-    };
-    pool.select_loop().spawn(create_task).unwrap()
+    pool.spawn_task(|context, _| {
+        Ok(ClosureTask { messages: Vec::new(), run_turn: create_closure(context) })
+    })
+    .unwrap()
 }
 
 /// Returns a channel that receives a value once a new task has had a turn.

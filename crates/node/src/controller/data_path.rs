@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{ExportSpec, IoCounters, VolumeAssignment};
-use pipevol_io::{EventLoop, Mailbox};
+use pipevol_io::{EventLoopPool, Mailbox};
 use pipevol_protocol::{ShardIndex, ShardKey};
 use pipevol_replication::{ClientId, ShardCommand, ShardReport};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -32,7 +33,6 @@ pub enum DataPathEvent {
 struct ClientHandle {
     mailbox: Mailbox<ClientInput>,
     export_id: u64,
-    loop_index: usize,
     counters: SharedCounters,
     is_draining: bool,
     _permit: OwnedSemaphorePermit,
@@ -42,8 +42,7 @@ struct ClientHandle {
 pub struct DataPath {
     pub authorization: LinkAuthorization,
     shards: Vec<Mailbox<ShardInput>>,
-    /// The event loop of each shard.
-    event_loops: Vec<EventLoop>,
+    event_loops: Arc<EventLoopPool>,
     shard_exits: JoinSet<()>,
     /// A shard sends a bounded number of reports for each command and each timer interval.
     reports: mpsc::UnboundedReceiver<(ShardIndex, ShardReport)>,
@@ -60,10 +59,7 @@ impl DataPath {
         let mut data_path = Self {
             authorization: LinkAuthorization::new(context, assignment.spec.id),
             shards: Vec::new(),
-            // One loop for each shard, then as many for the clients.
-            event_loops: context
-                .event_loops
-                .select_loops(2 * usize::from(assignment.spec.shard_count)),
+            event_loops: context.event_loops.clone(),
             shard_exits: JoinSet::new(),
             reports,
             clients: BTreeMap::new(),
@@ -72,7 +68,7 @@ impl DataPath {
             settings: build_settings(assignment, None),
             closed_client_counters: IoCounters::default(),
         };
-        for (index, event_loop) in (0..assignment.spec.shard_count).zip(&data_path.event_loops) {
+        for index in 0..assignment.spec.shard_count {
             let config = ShardConfig {
                 key: ShardKey { volume: assignment.spec.id, shard: ShardIndex(index) },
                 limits: context.shard_limits,
@@ -80,7 +76,8 @@ impl DataPath {
                 authorization: data_path.authorization.clone(),
                 reports: report_sender.clone(),
             };
-            let mailbox = event_loop.spawn(|context, _| ShardTask::new(context, config))?;
+            let mailbox =
+                context.event_loops.spawn_task(|context, _| Ok(ShardTask::new(context, config)))?;
             data_path.shards.push(mailbox.clone());
             data_path.shard_exits.spawn(async move { mailbox.wait_closed().await });
         }
@@ -117,19 +114,24 @@ impl DataPath {
             shards: self.shards.clone(),
             counters: counters.clone(),
         };
-        let loop_index = self.select_client_loop();
         let span = tracing::Span::current();
-        let event_loop = &self.event_loops[loop_index];
         let spawned = match transport {
             ClientTransport::Nbd(stream, transmission) => {
-                event_loop.spawn(move |context, mailbox| {
+                self.event_loops.spawn_task(|context, mailbox| {
                     let pipeline = Pipeline::new(context, mailbox, config);
-                    NbdTask::new(context, stream, transmission, pipeline, span)
+                    Ok(NbdTask::new(context, stream, transmission, pipeline, span))
                 })
             }
-            ClientTransport::VhostQueue(queue) => event_loop.spawn(move |context, mailbox| {
-                VhostQueueTask::new(context, queue, Pipeline::new(context, mailbox, config), span)
-            }),
+            ClientTransport::VhostQueue(queue) => {
+                self.event_loops.spawn_task(|context, mailbox| {
+                    Ok(VhostQueueTask::new(
+                        context,
+                        queue,
+                        Pipeline::new(context, mailbox, config),
+                        span,
+                    ))
+                })
+            }
         };
         let mailbox = match spawned {
             Ok(mailbox) => mailbox,
@@ -138,7 +140,6 @@ impl DataPath {
         let handle = ClientHandle {
             mailbox: mailbox.clone(),
             export_id: export.id,
-            loop_index,
             counters,
             is_draining: false,
             _permit: permit,
@@ -148,15 +149,6 @@ impl DataPath {
             mailbox.wait_closed().await;
             client
         });
-    }
-
-    fn select_client_loop(&self) -> usize {
-        let count_clients = |index: &usize| {
-            self.clients.values().filter(|client| client.loop_index == *index).count()
-        };
-        (self.shards.len()..self.event_loops.len())
-            .min_by_key(count_clients)
-            .expect("a volume has a shard")
     }
 
     pub fn configure_clients(&mut self, assignment: &VolumeAssignment) {

@@ -23,6 +23,7 @@ mod volume_task;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport, TlsCredential};
@@ -53,7 +54,7 @@ pub enum ControllerError {
 /// What the volumes of one process share.
 struct NodeContext {
     agent: NodeAgent,
-    event_loops: EventLoopPool,
+    event_loops: Arc<EventLoopPool>,
     credential: TlsCredential,
     connector: LinkConnector,
     shard_limits: ShardLimits,
@@ -80,7 +81,7 @@ pub async fn run_controller(
     let credential = TlsCredential::load(&cluster.credential_file)?;
     let context = NodeContext {
         agent: NodeAgent::start(node, cluster, &credential, data_dir, NodeReport::default())?,
-        event_loops: EventLoopPool::new(config.event_loop_count),
+        event_loops: EventLoopPool::new(config.event_loop_count).into(),
         connector: LinkConnector::new(cluster.encrypt_loopback),
         credential,
         shard_limits,

@@ -40,7 +40,6 @@ pub(super) struct ReplicaHost {
 
 struct ShardHandle {
     mailbox: Mailbox<ShardMessage>,
-    loop_index: usize,
     /// Closes once the task has ended and none of its disk requests is running.
     activity: oneshot::Sender<()>,
 }
@@ -137,22 +136,11 @@ impl ReplicaHost {
             process_started_at: started_at,
         };
         let (activity, guard) = oneshot::channel();
-        let loop_index = self.select_loop_index(key.volume);
-        let mailbox = self.event_loops.list_loops()[loop_index]
-            .spawn(move |context, _| ShardTask::new(context, config, monitor, witness, guard))?;
-        self.shards.insert((disk, key), ShardHandle { mailbox, loop_index, activity });
+        let mailbox = self.event_loops.spawn_task(|context, _| {
+            Ok(ShardTask::new(context, config, monitor, witness, guard))
+        })?;
+        self.shards.insert((disk, key), ShardHandle { mailbox, activity });
         Ok(&self.shards[&(disk, key)])
-    }
-
-    /// Spreads the shards of `volume` first, since they are busy at the same time.
-    fn select_loop_index(&self, volume: VolumeId) -> usize {
-        let mut shard_counts = vec![(0, 0); self.event_loops.list_loops().len()];
-        for ((_, key), handle) in &self.shards {
-            let (volume_shard_count, total_shard_count) = &mut shard_counts[handle.loop_index];
-            *volume_shard_count += usize::from(key.volume == volume);
-            *total_shard_count += 1;
-        }
-        (0..shard_counts.len()).min_by_key(|index| shard_counts[*index]).unwrap_or_default()
     }
 
     pub fn refresh_shards(&self) {

@@ -216,6 +216,7 @@ impl Task for ShardTask {
             self.execute_actions(now);
         }
         self.send_responses(now);
+        self.disk_queue.finish_turn();
         self.schedule_next_turn(now)
     }
 }

@@ -111,9 +111,9 @@ impl Fixture {
         let tls = config.into();
         let connector = LinkConnector::new(false);
         let (address, (sender, responses)) = (self.config.node.listen, mpsc::unbounded_channel());
-        let requests = self.controller_loops.select_loop().spawn(move |context, _| LinkTask {
-            link: connector.connect(context, LinkTarget { address, tls, grant }),
-            responses: sender,
+        let requests = self.controller_loops.spawn_task(|context, _| {
+            let link = connector.connect(context, LinkTarget { address, tls, grant });
+            Ok(LinkTask { link, responses: sender })
         });
         TestLink { requests: requests.unwrap(), responses }
     }

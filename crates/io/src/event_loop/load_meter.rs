@@ -1,0 +1,101 @@
+//! Measures the load of one event loop and of its tasks.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+
+use super::balancer::Load;
+use super::pool::TaskId;
+use crate::lock_mutex;
+
+/// A burst on an idle volume has one core for this long.
+const WINDOW_DURATION: Duration = Duration::from_millis(8);
+/// Tasks are packed by their load over a longer window, so that a short pause does not move them.
+const PACKING_WINDOW_DURATION: Duration = Duration::from_millis(100);
+
+fn compute_load(busy: Duration, elapsed: Duration) -> Load {
+    (1000.0 * busy.div_duration_f32(elapsed)) as Load
+}
+
+struct Window {
+    started_at: Instant,
+    /// Includes the pinned tasks, which `task_durations` omits.
+    total_duration: Duration,
+    task_durations: HashMap<TaskId, Duration>,
+}
+
+impl Window {
+    fn new(started_at: Instant) -> Self {
+        Self { started_at, total_duration: Duration::ZERO, task_durations: HashMap::default() }
+    }
+}
+
+pub(super) struct LoadSample {
+    pub loop_load: Load,
+    /// The tasks that had a turn and can move.
+    pub task_loads: Vec<(TaskId, Load)>,
+    pub allows_packing: bool,
+}
+
+pub(super) struct LoadMeter {
+    window: Window,
+    packing_window: Window,
+}
+
+impl LoadMeter {
+    pub fn new(now: Instant) -> Self {
+        Self { window: Window::new(now), packing_window: Window::new(now) }
+    }
+
+    /// `id` is `None` for a pinned task.
+    pub fn record_turn(&mut self, id: Option<TaskId>, duration: Duration) {
+        self.window.total_duration += duration;
+        if let Some(id) = id {
+            *self.window.task_durations.entry(id).or_default() += duration;
+        }
+    }
+
+    pub fn remove_task(&mut self, id: TaskId) {
+        for window in [&mut self.window, &mut self.packing_window] {
+            window.total_duration -= window.task_durations.remove(&id).unwrap_or_default();
+        }
+    }
+
+    /// Returns a sample if a window has ended.
+    pub fn poll_sample(&mut self, now: Instant) -> Option<LoadSample> {
+        if now < self.window.started_at + WINDOW_DURATION {
+            return None;
+        }
+        let mut window = std::mem::replace(&mut self.window, Window::new(now));
+        self.packing_window.total_duration += window.total_duration;
+        for (id, duration) in &window.task_durations {
+            *self.packing_window.task_durations.entry(*id).or_default() += *duration;
+        }
+        let allows_packing = now >= self.packing_window.started_at + PACKING_WINDOW_DURATION;
+        if allows_packing {
+            window = std::mem::replace(&mut self.packing_window, Window::new(now));
+        }
+        let to_load = |duration| compute_load(duration, now - window.started_at);
+        let task_loads =
+            window.task_durations.iter().map(|(id, duration)| (*id, to_load(*duration)));
+        let loop_load = to_load(window.total_duration);
+        Some(LoadSample { loop_load, task_loads: task_loads.collect(), allows_packing })
+    }
+}
+
+/// A loop's latest load and its time, for the other loops.
+#[derive(Default)]
+pub(super) struct PublishedLoad(Mutex<Option<(Instant, Load)>>);
+
+impl PublishedLoad {
+    /// A sleeping loop publishes nothing, so an old value means no load.
+    pub fn get_load(&self, now: Instant) -> Load {
+        let is_recent = |(time, _): &(Instant, Load)| now < *time + 3 * WINDOW_DURATION;
+        lock_mutex(&self.0).filter(is_recent).map_or(0, |(_, load)| load)
+    }
+
+    pub fn set_load(&self, now: Instant, load: Load) {
+        *lock_mutex(&self.0) = Some((now, load));
+    }
+}
