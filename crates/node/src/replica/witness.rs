@@ -19,6 +19,8 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::geteuid;
 
+use crate::directory::try_lock_file;
+
 /// The symbolic link from a disk's witness directory to its data directory.
 const DATA_DIRECTORY_LINK_NAME: &str = "data-directory";
 const MAGIC_AND_VERSION: [u8; 8] = *b"PVWIT002";
@@ -56,11 +58,13 @@ impl WitnessRoot {
     }
 }
 
-/// Removes the witnesses of a disk whose data directory has been deleted.
+/// Removes the witnesses of a disk whose data directory has been deleted. A running process
+/// holds their lock, and its data directory may exist only in its own mount namespace.
 fn remove_if_orphaned(directory: &Path) {
     let link = directory.join(DATA_DIRECTORY_LINK_NAME);
-    if fs::read_link(link).is_ok_and(|target| matches!(target.try_exists(), Ok(false))) {
-        // Another process that is starting may be removing it too.
+    if fs::read_link(link).is_ok_and(|target| matches!(target.try_exists(), Ok(false)))
+        && let Ok(Some(_lock)) = File::open(directory).and_then(try_lock_file)
+    {
         let _ = fs::remove_dir_all(directory);
     }
 }
@@ -197,7 +201,10 @@ mod tests {
         open_directory(parent.path()).link_data_directory(data_directory.path()).unwrap();
         open_witness(parent.path()).store_position(Some(POSITION));
         assert_eq!(open_witness(parent.path()).load_position(), Some(POSITION));
+        let lock = try_lock_file(File::open(open_directory(parent.path()).path).unwrap()).unwrap();
         drop(data_directory);
+        assert_eq!(open_witness(parent.path()).load_position(), Some(POSITION));
+        drop(lock);
         assert_eq!(open_witness(parent.path()).load_position(), None);
     }
 
