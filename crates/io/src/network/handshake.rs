@@ -24,6 +24,7 @@ use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use super::stream::create_link_socket;
 use super::{Stream, TlsSocket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -106,7 +107,8 @@ pub(super) async fn connect_stream(
     encrypts_loopback: bool,
 ) -> Result<Stream, HandshakeError> {
     run_with_timeout(async {
-        let mut socket = TlsSocket::connect(TcpStream::connect(address).await?, tls).await?;
+        let socket = create_link_socket(address)?.connect(address).await?;
+        let mut socket = TlsSocket::connect(socket, tls).await?;
         let hello = Hello::new(address, encrypts_loopback, grant);
         hello.write_to(&mut socket).await?;
         Ok(match hello.negotiate_with(&Hello::read_from(&mut socket).await?)? {

@@ -8,10 +8,11 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use rustls::ServerConfig;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::handshake::{AcceptedLink, HandshakeError, accept_stream};
+use super::stream::create_link_socket;
 
 const MAX_PENDING_HANDSHAKES: usize = 512;
 /// After a restart, every shard of every volume on the node connects at once.
@@ -67,7 +68,7 @@ impl LinkListener {
         tls: Arc<ServerConfig>,
         encrypts_loopback: bool,
     ) -> io::Result<Self> {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = create_link_socket(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let listener = socket.listen(LISTEN_BACKLOG)?;

@@ -3,11 +3,13 @@
 #![allow(unsafe_code)]
 
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use bytes::BytesMut;
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags};
+use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, sockopt};
+use tokio::net::TcpSocket;
 
 use super::tls_records::RecordLayer;
 
@@ -41,8 +43,8 @@ impl Stream {
     pub fn from_tcp(socket: tokio::net::TcpStream) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         // Detects a peer that disappeared while the connection was idle.
-        rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
-        rustix::net::sockopt::set_tcp_keepidle(&socket, std::time::Duration::from_secs(60))?;
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, std::time::Duration::from_secs(60))?;
         Ok(Self { socket: socket.into_std()?.into(), tls: None })
     }
 
@@ -79,6 +81,17 @@ impl Stream {
         self.tls.iter_mut().try_for_each(|tls| tls.send_close_notify(self.socket.as_fd()))?;
         Ok(rustix::net::shutdown(&self.socket, rustix::net::Shutdown::Write)?)
     }
+}
+
+/// A socket for links, with the host's congestion control unless that is BBR. BBR paces packets with
+/// a timer, which costs a sixth of the peak write rate. Reno is built into every kernel.
+pub(super) fn create_link_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if sockopt::tcp_congestion(&socket)?.starts_with("bbr") {
+        // A host that does not allow Reno keeps BBR.
+        let _ = sockopt::set_tcp_congestion(&socket, "reno");
+    }
+    Ok(socket)
 }
 
 pub(super) fn receive_bytes(
