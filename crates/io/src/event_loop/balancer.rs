@@ -1,57 +1,120 @@
 //! Decides which event loop runs each task.
 //!
-//! Light tasks share the first loop that has capacity, so a request seldom has to wake a thread. A
-//! busy loop keeps its heaviest task and sheds the others, so a busy volume gets several cores and
-//! no light volume waits behind it. See `journal/task-migration.md`.
+//! Tasks share the first loop that has capacity, so a request seldom has to wake a thread. A busy
+//! loop keeps its heaviest task and sheds the others, so a busy volume gets several cores. Volumes
+//! share a loop only at a low load, where none waits for another. See `journal/task-migration.md`.
 
 use std::cmp::Reverse;
+
+use foldhash::HashMap;
+use pipevol_protocol::VolumeId;
 
 use super::pool::{LoopIndex, TaskId};
 
 /// The share of time that is spent in turns, in thousandths.
 pub(super) type Load = u32;
 
-/// A loop sheds tasks above this load.
-const SHEDDING_LOAD: Load = 850;
-/// A loop attracts tasks up to this load. The gap to `SHEDDING_LOAD` prevents oscillation.
-const PACKING_LOAD: Load = 700;
-/// A task moves between two busy loops only if the load beside it falls by this much.
-const MIN_LOAD_REDUCTION: Load = 150;
+/// The gap between the two loads prevents oscillation.
+struct Limits {
+    /// A loop attracts tasks up to this load.
+    packing_load: Load,
+    /// A loop sheds tasks above this load.
+    shedding_load: Load,
+}
 
-/// The loop for a task with `task_load`: the first one with capacity, or else the least loaded.
-pub(super) fn select_loop(loop_loads: &[Load], task_load: Load) -> LoopIndex {
-    let least_loaded = || (0..loop_loads.len()).min_by_key(|index| loop_loads[*index]);
-    let index = find_capacity(loop_loads, task_load).or_else(least_loaded);
+const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 700, shedding_load: 850 };
+const SHARED_LIMITS: Limits = Limits { packing_load: 250, shedding_load: 400 };
+/// Up to this load, such as that of their pings, other volumes do not make a loop shared.
+const NEGLIGIBLE_LOAD: Load = 40;
+/// A task moves between two busy loops only if the load beside it falls by this much.
+const MIN_LOAD_REDUCTION: Load = 200;
+
+#[derive(Clone, Copy)]
+pub(super) struct TaskLoad {
+    pub id: TaskId,
+    pub volume: VolumeId,
+    pub load: Load,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct LoopLoad {
+    pub total_load: Load,
+    /// The volume with the highest load.
+    main_volume: Option<VolumeId>,
+    /// The load of all volumes but `main_volume`.
+    other_load: Load,
+}
+
+impl LoopLoad {
+    /// `total_load` includes the pinned tasks, which `tasks` omits.
+    pub fn new(total_load: Load, tasks: &[TaskLoad]) -> Self {
+        let mut volume_loads = HashMap::<_, Load>::default();
+        tasks.iter().for_each(|task| *volume_loads.entry(task.volume).or_default() += task.load);
+        let main_volume = volume_loads.keys().copied().max_by_key(|volume| volume_loads[volume]);
+        let other_tasks = tasks.iter().filter(|task| Some(task.volume) != main_volume);
+        Self { total_load, main_volume, other_load: other_tasks.map(|task| task.load).sum() }
+    }
+
+    fn get_limits(&self, volume: VolumeId) -> Limits {
+        let is_main = self.main_volume == Some(volume);
+        let foreign_load = if is_main { self.other_load } else { self.total_load };
+        if foreign_load <= NEGLIGIBLE_LOAD { ONE_VOLUME_LIMITS } else { SHARED_LIMITS }
+    }
+
+    fn has_capacity(&self, task: TaskLoad) -> bool {
+        self.total_load + task.load <= self.get_limits(task.volume).packing_load
+    }
+
+    fn add_task(&mut self, task: TaskLoad) {
+        if self.main_volume != Some(task.volume) {
+            if task.load > self.total_load {
+                (self.main_volume, self.other_load) = (Some(task.volume), self.total_load);
+            } else {
+                self.other_load += task.load;
+            }
+        }
+        self.total_load += task.load;
+    }
+
+    fn remove_task(&mut self, task: TaskLoad) {
+        self.total_load = self.total_load.saturating_sub(task.load);
+        if self.main_volume != Some(task.volume) {
+            self.other_load = self.other_load.saturating_sub(task.load);
+        }
+    }
+}
+
+/// The first loop with capacity for `task`, or else the least loaded one.
+pub(super) fn select_loop(loops: &[LoopLoad], task: TaskLoad) -> LoopIndex {
+    let least_loaded = || (0..loops.len()).min_by_key(|index| loops[*index].total_load);
+    let index = loops.iter().position(|load| load.has_capacity(task)).or_else(least_loaded);
     LoopIndex(index.expect("a pool has at least one loop"))
 }
 
-fn find_capacity(loop_loads: &[Load], task_load: Load) -> Option<usize> {
-    loop_loads.iter().position(|load| load + task_load <= PACKING_LOAD)
-}
-
-/// Returns the tasks that leave loop `source`, and applies their moves to `loop_loads`.
+/// Returns those `tasks` of loop `source` that leave it, and applies their moves to `loops`.
 /// `allows_packing` also moves tasks from a loop that is not busy.
 pub(super) fn plan_moves(
     LoopIndex(source): LoopIndex,
-    mut task_loads: Vec<(TaskId, Load)>,
-    loop_loads: &mut [Load],
+    mut tasks: Vec<TaskLoad>,
+    loops: &mut [LoopLoad],
     allows_packing: bool,
 ) -> Vec<(TaskId, LoopIndex)> {
-    task_loads.sort_unstable_by_key(|(id, load)| (Reverse(*load), *id));
+    tasks.sort_unstable_by_key(|task| (Reverse(task.load), task.id));
     let mut moves = Vec::new();
-    for (rank, (id, task_load)) in task_loads.into_iter().enumerate() {
-        let remaining_load = loop_loads[source].saturating_sub(task_load);
-        let destination = if loop_loads[source] > SHEDDING_LOAD {
-            let LoopIndex(index) = select_loop(loop_loads, task_load);
-            let min_load = loop_loads[index] + MIN_LOAD_REDUCTION.min(remaining_load / 2);
+    for (rank, task) in tasks.into_iter().enumerate() {
+        let source_load = loops[source].total_load;
+        let destination = if source_load > loops[source].get_limits(task.volume).shedding_load {
+            let LoopIndex(index) = select_loop(loops, task);
+            let remaining_load = source_load.saturating_sub(task.load);
+            let min_load = loops[index].total_load + MIN_LOAD_REDUCTION.min(remaining_load / 2);
             (rank > 0 && remaining_load > min_load).then_some(index)
         } else {
-            find_capacity(&loop_loads[..source], task_load).filter(|_| allows_packing)
+            loops[..source].iter().position(|load| allows_packing && load.has_capacity(task))
         };
         if let Some(index) = destination {
-            (loop_loads[source], loop_loads[index]) =
-                (remaining_load, loop_loads[index] + task_load);
-            moves.push((id, LoopIndex(index)));
+            loops[source].remove_task(task);
+            loops[index].add_task(task);
+            moves.push((task.id, LoopIndex(index)));
         }
     }
     moves
@@ -61,33 +124,46 @@ pub(super) fn plan_moves(
 mod tests {
     use super::*;
 
-    /// Returns the index in `task_loads` and the destination of each task that moves.
-    fn list_moves(source: usize, task_loads: &[Load], loop_loads: &[Load]) -> Vec<(usize, usize)> {
-        let task_loads = (0..).map(TaskId).zip(task_loads.iter().copied()).collect();
-        let moves = plan_moves(LoopIndex(source), task_loads, &mut loop_loads.to_vec(), true);
+    /// `loops` lists the volume and load of each task. Returns the index within loop `source`, and
+    /// the destination, of each task that moves.
+    fn list_moves(source: usize, loops: &[&[(u8, Load)]]) -> Vec<(usize, usize)> {
+        let list_tasks = |index: usize| -> Vec<_> {
+            let build_task = |(id, &(volume, load)): (_, &(u8, _))| TaskLoad {
+                id: TaskId(id),
+                volume: VolumeId(volume.into()),
+                load,
+            };
+            loops[index].iter().enumerate().map(build_task).collect()
+        };
+        let sum_tasks =
+            |tasks: Vec<TaskLoad>| LoopLoad::new(tasks.iter().map(|task| task.load).sum(), &tasks);
+        let mut loads: Vec<_> = (0..loops.len()).map(list_tasks).map(sum_tasks).collect();
+        let moves = plan_moves(LoopIndex(source), list_tasks(source), &mut loads, true);
         moves.into_iter().map(|(id, destination)| (id.0, destination.0)).collect()
     }
 
     #[test]
     fn saturated_loop_keeps_its_heaviest_task() {
-        assert_eq!(list_moves(0, &[300, 400, 300], &[1000, 0, 0]), [(0, 1)]);
-        assert_eq!(list_moves(0, &[1000], &[1000, 0]), []);
+        assert_eq!(list_moves(0, &[&[(1, 300), (1, 400), (1, 300)], &[]]), [(0, 1)]);
+        assert_eq!(list_moves(0, &[&[(1, 1000)], &[]]), []);
     }
 
     #[test]
-    fn light_tasks_leave_a_heavy_task_and_share_one_loop() {
-        assert_eq!(list_moves(0, &[900, 10, 10], &[920, 950, 100, 0]), [(1, 2), (2, 2)]);
+    fn light_volumes_leave_a_busy_one_and_share_a_loop() {
+        let mixed = [(1, 300), (1, 300), (2, 10), (3, 10)];
+        assert_eq!(list_moves(0, &[&mixed, &[(1, 400)], &[(4, 100)], &[]]), [(2, 2), (3, 2)]);
     }
 
     #[test]
-    fn light_tasks_return_to_the_first_loop_with_capacity() {
-        assert_eq!(list_moves(2, &[200, 100], &[550, 0, 300]), [(0, 1), (1, 0)]);
-        assert_eq!(list_moves(0, &[200, 100], &[300, 0, 0]), []);
+    fn task_returns_to_the_first_loop_with_capacity_for_its_volume() {
+        assert_eq!(list_moves(2, &[&[(2, 200)], &[(1, 400)], &[(1, 200), (1, 150)]]), [(0, 1)]);
+        assert_eq!(list_moves(0, &[&[(1, 200), (1, 100)], &[]]), []);
     }
 
     #[test]
     fn busy_loops_exchange_a_task_only_to_reduce_their_difference() {
-        assert_eq!(list_moves(0, &[400, 300, 200], &[900, 800]), []);
-        assert_eq!(list_moves(0, &[500, 300, 200], &[1000, 600]), [(2, 1)]);
+        let busy = [(1, 500), (2, 300), (3, 200)];
+        assert_eq!(list_moves(0, &[&busy, &[(4, 800)]]), []);
+        assert_eq!(list_moves(0, &[&busy, &[(4, 550)]]), [(2, 1)]);
     }
 }

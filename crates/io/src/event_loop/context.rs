@@ -61,7 +61,7 @@ impl Context {
         &self,
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        self.handle.loops.spawn_task(Some(self.get_loop_index()), create_task)
+        self.handle.loops.spawn_task(self.get_loop_index(), None, create_task)
     }
 }
 

@@ -4,8 +4,9 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use pipevol_protocol::VolumeId;
 
-use super::balancer::Load;
+use super::balancer::{Load, LoopLoad, TaskLoad};
 use super::pool::TaskId;
 use crate::lock_mutex;
 
@@ -13,6 +14,8 @@ use crate::lock_mutex;
 const WINDOW_DURATION: Duration = Duration::from_millis(8);
 /// Tasks are packed by their load over a longer window, so that a short pause does not move them.
 const PACKING_WINDOW_DURATION: Duration = Duration::from_millis(100);
+/// A longer turn was probably preempted.
+const MAX_COUNTED_TURN: Duration = Duration::from_millis(2);
 
 fn compute_load(busy: Duration, elapsed: Duration) -> Load {
     (1000.0 * busy.div_duration_f32(elapsed)) as Load
@@ -22,7 +25,7 @@ struct Window {
     started_at: Instant,
     /// Includes the pinned tasks, which `task_durations` omits.
     total_duration: Duration,
-    task_durations: HashMap<TaskId, Duration>,
+    task_durations: HashMap<(TaskId, VolumeId), Duration>,
 }
 
 impl Window {
@@ -32,9 +35,9 @@ impl Window {
 }
 
 pub(super) struct LoadSample {
-    pub loop_load: Load,
+    pub loop_load: LoopLoad,
     /// The tasks that had a turn and can move.
-    pub task_loads: Vec<(TaskId, Load)>,
+    pub task_loads: Vec<TaskLoad>,
     pub allows_packing: bool,
 }
 
@@ -48,17 +51,19 @@ impl LoadMeter {
         Self { window: Window::new(now), packing_window: Window::new(now) }
     }
 
-    /// `id` is `None` for a pinned task.
-    pub fn record_turn(&mut self, id: Option<TaskId>, duration: Duration) {
+    /// `volume` is `None` for a pinned task.
+    pub fn record_turn(&mut self, id: TaskId, volume: Option<VolumeId>, duration: Duration) {
+        let duration = duration.min(MAX_COUNTED_TURN);
         self.window.total_duration += duration;
-        if let Some(id) = id {
-            *self.window.task_durations.entry(id).or_default() += duration;
+        if let Some(volume) = volume {
+            *self.window.task_durations.entry((id, volume)).or_default() += duration;
         }
     }
 
-    pub fn remove_task(&mut self, id: TaskId) {
+    pub fn remove_task(&mut self, id: TaskId, volume: Option<VolumeId>) {
         for window in [&mut self.window, &mut self.packing_window] {
-            window.total_duration -= window.task_durations.remove(&id).unwrap_or_default();
+            let duration = volume.and_then(|volume| window.task_durations.remove(&(id, volume)));
+            window.total_duration -= duration.unwrap_or_default();
         }
     }
 
@@ -77,25 +82,26 @@ impl LoadMeter {
             window = std::mem::replace(&mut self.packing_window, Window::new(now));
         }
         let to_load = |duration| compute_load(duration, now - window.started_at);
-        let task_loads =
-            window.task_durations.iter().map(|(id, duration)| (*id, to_load(*duration)));
-        let loop_load = to_load(window.total_duration);
-        Some(LoadSample { loop_load, task_loads: task_loads.collect(), allows_packing })
+        let task_loads: Vec<_> = (window.task_durations.iter())
+            .map(|(&(id, volume), duration)| TaskLoad { id, volume, load: to_load(*duration) })
+            .collect();
+        let loop_load = LoopLoad::new(to_load(window.total_duration), &task_loads);
+        Some(LoadSample { loop_load, task_loads, allows_packing })
     }
 }
 
 /// A loop's latest load and its time, for the other loops.
 #[derive(Default)]
-pub(super) struct PublishedLoad(Mutex<Option<(Instant, Load)>>);
+pub(super) struct PublishedLoad(Mutex<Option<(Instant, LoopLoad)>>);
 
 impl PublishedLoad {
     /// A sleeping loop publishes nothing, so an old value means no load.
-    pub fn get_load(&self, now: Instant) -> Load {
-        let is_recent = |(time, _): &(Instant, Load)| now < *time + 3 * WINDOW_DURATION;
-        lock_mutex(&self.0).filter(is_recent).map_or(0, |(_, load)| load)
+    pub fn get_load(&self, now: Instant) -> LoopLoad {
+        let is_recent = |(time, _): &(Instant, LoopLoad)| now < *time + 3 * WINDOW_DURATION;
+        lock_mutex(&self.0).filter(is_recent).map(|(_, load)| load).unwrap_or_default()
     }
 
-    pub fn set_load(&self, now: Instant, load: Load) {
+    pub fn set_load(&self, now: Instant, load: LoopLoad) {
         *lock_mutex(&self.0) = Some((now, load));
     }
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 
+use super::balancer::Load;
 use super::pool::Inbox;
 use super::timers::Timers;
 use crate::lock_mutex;
@@ -15,16 +16,21 @@ use crate::lock_mutex;
 const WAKER_TOKEN: Token = Token(0);
 const TIMER_TOKEN: Token = Token(1);
 const MAX_EVENTS_PER_POLL: usize = 256;
-/// Waking an idle core takes longer than a batch does, so a loop whose last wait was shorter than
-/// `MAX_POLLED_WAIT` polls for `POLL_DURATION` before it sleeps. See `journal/speed.md`.
-const MAX_POLLED_WAIT: Duration = Duration::from_micros(300);
+/// Waking an idle core takes longer than a batch does, so a loop polls before it sleeps, unless its
+/// last wait was over `MAX_WAIT_FACTOR` times as long as that. See `journal/speed.md`.
 const POLL_DURATION: Duration = Duration::from_micros(100);
+const MAX_WAIT_FACTOR: u32 = 3;
+/// For a loop with this load in a pool of this size. On fewer cores it delays other threads.
+const LONG_POLL_DURATION: Duration = Duration::from_micros(300);
+const MIN_LONG_POLL_LOAD: Load = 100;
+const MIN_LONG_POLL_LOOP_COUNT: usize = 4;
 
 pub(super) struct Poller {
     poll: Poll,
     pub registry: Arc<Registry>,
     pub events: Events,
     pub timers: Timers,
+    poll_duration: Duration,
     last_wait: Duration,
 }
 
@@ -36,14 +42,29 @@ impl Poller {
         let timer_descriptor = timers.as_fd().as_raw_fd();
         registry.register(&mut SourceFd(&timer_descriptor), TIMER_TOKEN, Interest::READABLE)?;
         let events = Events::with_capacity(MAX_EVENTS_PER_POLL);
-        Ok((Self { poll, registry, events, timers, last_wait: Duration::MAX }, waker))
+        Ok((
+            Self {
+                poll,
+                registry,
+                events,
+                timers,
+                poll_duration: POLL_DURATION,
+                last_wait: Duration::MAX,
+            },
+            waker,
+        ))
+    }
+
+    pub fn update_duration(&mut self, load: Load, loop_count: usize) {
+        let is_long = load >= MIN_LONG_POLL_LOAD && loop_count >= MIN_LONG_POLL_LOOP_COUNT;
+        self.poll_duration = if is_long { LONG_POLL_DURATION } else { POLL_DURATION };
     }
 
     /// Returns at an event, at work in `inbox`, at a timer's deadline or at `extra_deadline`.
     pub fn wait_for_work(&mut self, inbox: &Mutex<Inbox>, extra_deadline: Option<Instant>) {
         let started_at = Instant::now();
-        if !(self.last_wait < MAX_POLLED_WAIT && self.poll_until(inbox, started_at + POLL_DURATION))
-        {
+        let polls = self.last_wait < MAX_WAIT_FACTOR * self.poll_duration;
+        if !(polls && self.poll_until(inbox, started_at + self.poll_duration)) {
             self.sleep_until_event(inbox, extra_deadline);
         }
         self.last_wait = started_at.elapsed();

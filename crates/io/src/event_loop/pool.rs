@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
-use pipevol_protocol::define_counter;
+use pipevol_protocol::{VolumeId, define_counter};
 
-use super::balancer::{self, Load};
+use super::balancer::{self, LoopLoad, TaskLoad};
 use super::load_meter::PublishedLoad;
 use super::mailbox::{Receiver, TaskWithReceiver};
 use super::scheduler::{self, TaskEntry};
@@ -44,9 +44,12 @@ impl EventLoopPool {
     /// Calls `create_task` with the task's own context and mailbox, and then runs the task.
     pub fn spawn_task<T: Task>(
         &self,
+        volume: VolumeId,
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        self.0.spawn_task(None, create_task)
+        let new_task = TaskLoad { id: TaskId::default(), volume, load: 0 };
+        let index = balancer::select_loop(&self.0.list_loads(Instant::now()), new_task);
+        self.0.spawn_task(index, Some(volume), create_task)
     }
 }
 
@@ -99,27 +102,23 @@ impl Loops {
         &self.loops[index.0]
     }
 
-    pub fn list_loads(&self, now: Instant) -> Vec<Load> {
+    pub fn list_loads(&self, now: Instant) -> Vec<LoopLoad> {
         self.loops.iter().map(|event_loop| event_loop.load.get_load(now)).collect()
     }
 
     pub fn spawn_task<T: Task>(
         self: &Arc<Self>,
-        pinned_index: Option<LoopIndex>,
+        index: LoopIndex,
+        volume: Option<VolumeId>,
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        let select_loop = || balancer::select_loop(&self.list_loads(Instant::now()), 0);
-        let index = pinned_index.unwrap_or_else(select_loop);
         self.start_thread(index)?;
         let id = TaskId(self.next_task_id.fetch_add(1, Ordering::Relaxed));
         let context = Context::new(self.clone(), id, index);
         let receiver = Receiver::new(context.get_waker().clone());
         let mailbox = receiver.mailbox.clone();
         let task = Box::new(TaskWithReceiver { task: create_task(&context, &mailbox)?, receiver });
-        self.deliver_task(
-            index,
-            TaskEntry { task, context, is_pinned: pinned_index.is_some(), deadline: None },
-        );
+        self.deliver_task(index, TaskEntry { task, context, volume, deadline: None });
         Ok(mailbox)
     }
 

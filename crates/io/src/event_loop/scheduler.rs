@@ -8,6 +8,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use pipevol_protocol::VolumeId;
 
 use super::balancer::plan_moves;
 use super::load_meter::LoadMeter;
@@ -52,7 +53,8 @@ pub(super) fn start_thread(
 pub(super) struct TaskEntry {
     pub task: Box<dyn Runnable>,
     pub context: Context,
-    pub is_pinned: bool,
+    /// `None` for a task that serves its loop, and so is pinned to it.
+    pub volume: Option<VolumeId>,
     /// The task's entry in `timers`. It may be earlier than the task last asked for.
     pub deadline: Option<Instant>,
 }
@@ -108,7 +110,7 @@ impl Scheduler {
         entry.context.handle.is_scheduled.swap(false, Ordering::AcqRel);
         let turn = contain_panic(|| entry.task.run_turn()).unwrap_or(Turn::Exit);
         let ended_at = Instant::now();
-        self.load_meter.record_turn((!entry.is_pinned).then_some(id), ended_at - started_at);
+        self.load_meter.record_turn(id, entry.volume, ended_at - started_at);
         match turn {
             // A busy task postpones its deadline in every turn. Keeping the earlier one costs a
             // spurious turn, and saves all of those updates.
@@ -129,7 +131,7 @@ impl Scheduler {
     fn remove_task(&mut self, id: TaskId) -> TaskEntry {
         let mut entry = self.tasks.remove(&id).expect("the task is on this loop");
         self.poller.timers.replace_deadline(id, entry.deadline.take(), None);
-        self.load_meter.remove_task(id);
+        self.load_meter.remove_task(id, entry.volume);
         entry.context.sources.set_registry(None).expect("only a registration can fail");
         entry
     }
@@ -174,6 +176,7 @@ impl Scheduler {
         let Some(sample) = self.load_meter.poll_sample(now) else { return };
         let mut loads = self.loops.list_loads(now);
         loads[self.index.0] = sample.loop_load;
+        self.poller.update_duration(sample.loop_load.total_load, loads.len());
         for (id, index) in
             plan_moves(self.index, sample.task_loads, &mut loads, sample.allows_packing)
         {

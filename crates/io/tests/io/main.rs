@@ -38,7 +38,7 @@ fn spawn_task<M: Send + 'static, F: FnMut(Vec<M>) -> Turn + Send + 'static>(
     pool: &EventLoopPool,
     create_closure: impl FnOnce(&Context) -> F,
 ) -> Mailbox<M> {
-    pool.spawn_task(|context, _| {
+    pool.spawn_task(pipevol_protocol::VolumeId(0), |context, _| {
         Ok(ClosureTask { messages: Vec::new(), run_turn: create_closure(context) })
     })
     .unwrap()

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{ExportSpec, IoCounters, VolumeAssignment};
 use pipevol_io::{EventLoopPool, Mailbox};
-use pipevol_protocol::{ShardIndex, ShardKey};
+use pipevol_protocol::{ShardIndex, ShardKey, VolumeId};
 use pipevol_replication::{ClientId, ShardCommand, ShardReport};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
@@ -41,6 +41,7 @@ struct ClientHandle {
 /// Dropping it ends every task, after the messages that were already sent.
 pub struct DataPath {
     pub authorization: LinkAuthorization,
+    volume: VolumeId,
     shards: Vec<Mailbox<ShardInput>>,
     event_loops: Arc<EventLoopPool>,
     shard_exits: JoinSet<()>,
@@ -58,6 +59,7 @@ impl DataPath {
         let (report_sender, reports) = mpsc::unbounded_channel();
         let mut data_path = Self {
             authorization: LinkAuthorization::new(context, assignment.spec.id),
+            volume: assignment.spec.id,
             shards: Vec::new(),
             event_loops: context.event_loops.clone(),
             shard_exits: JoinSet::new(),
@@ -76,8 +78,9 @@ impl DataPath {
                 authorization: data_path.authorization.clone(),
                 reports: report_sender.clone(),
             };
-            let mailbox =
-                context.event_loops.spawn_task(|context, _| Ok(ShardTask::new(context, config)))?;
+            let mailbox = context
+                .event_loops
+                .spawn_task(data_path.volume, |context, _| Ok(ShardTask::new(context, config)))?;
             data_path.shards.push(mailbox.clone());
             data_path.shard_exits.spawn(async move { mailbox.wait_closed().await });
         }
@@ -117,13 +120,13 @@ impl DataPath {
         let span = tracing::Span::current();
         let spawned = match transport {
             ClientTransport::Nbd(stream, transmission) => {
-                self.event_loops.spawn_task(|context, mailbox| {
+                self.event_loops.spawn_task(self.volume, |context, mailbox| {
                     let pipeline = Pipeline::new(context, mailbox, config);
                     Ok(NbdTask::new(context, stream, transmission, pipeline, span))
                 })
             }
             ClientTransport::VhostQueue(queue) => {
-                self.event_loops.spawn_task(|context, mailbox| {
+                self.event_loops.spawn_task(self.volume, |context, mailbox| {
                     Ok(VhostQueueTask::new(
                         context,
                         queue,

@@ -136,7 +136,7 @@ impl ReplicaHost {
             process_started_at: started_at,
         };
         let (activity, guard) = oneshot::channel();
-        let mailbox = self.event_loops.spawn_task(|context, _| {
+        let mailbox = self.event_loops.spawn_task(key.volume, |context, _| {
             Ok(ShardTask::new(context, config, monitor, witness, guard))
         })?;
         self.shards.insert((disk, key), ShardHandle { mailbox, activity });

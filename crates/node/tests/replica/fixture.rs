@@ -111,10 +111,11 @@ impl Fixture {
         let tls = config.into();
         let connector = LinkConnector::new(false);
         let (address, (sender, responses)) = (self.config.node.listen, mpsc::unbounded_channel());
-        let requests = self.controller_loops.spawn_task(|context, _| {
-            let link = connector.connect(context, LinkTarget { address, tls, grant });
-            Ok(LinkTask { link, responses: sender })
-        });
+        let requests =
+            self.controller_loops.spawn_task(pipevol_protocol::VolumeId(0), |context, _| {
+                let link = connector.connect(context, LinkTarget { address, tls, grant });
+                Ok(LinkTask { link, responses: sender })
+            });
         TestLink { requests: requests.unwrap(), responses }
     }
 }
