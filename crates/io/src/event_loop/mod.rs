@@ -5,6 +5,7 @@ mod context;
 mod load_meter;
 mod mailbox;
 mod poller;
+mod polling_policy;
 mod pool;
 mod scheduler;
 mod sources;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 
-use super::balancer::Load;
+use super::polling_policy::PollingPolicy;
 use super::pool::Inbox;
 use super::timers::Timers;
 use crate::lock_mutex;
@@ -16,22 +16,13 @@ use crate::lock_mutex;
 const WAKER_TOKEN: Token = Token(0);
 const TIMER_TOKEN: Token = Token(1);
 const MAX_EVENTS_PER_POLL: usize = 256;
-/// Waking an idle core takes longer than a batch does, so a loop polls before it sleeps, unless its
-/// last wait was over `MAX_WAIT_FACTOR` times as long as that. See `journal/speed.md`.
-const POLL_DURATION: Duration = Duration::from_micros(100);
-const MAX_WAIT_FACTOR: u32 = 3;
-/// For a loop with this load in a pool of this size. On fewer cores it delays other threads.
-const LONG_POLL_DURATION: Duration = Duration::from_micros(300);
-const MIN_LONG_POLL_LOAD: Load = 100;
-const MIN_LONG_POLL_LOOP_COUNT: usize = 4;
 
 pub(super) struct Poller {
     poll: Poll,
     pub registry: Arc<Registry>,
     pub events: Events,
     pub timers: Timers,
-    poll_duration: Duration,
-    last_wait: Duration,
+    pub policy: PollingPolicy,
 }
 
 impl Poller {
@@ -42,35 +33,21 @@ impl Poller {
         let timer_descriptor = timers.as_fd().as_raw_fd();
         registry.register(&mut SourceFd(&timer_descriptor), TIMER_TOKEN, Interest::READABLE)?;
         let events = Events::with_capacity(MAX_EVENTS_PER_POLL);
-        Ok((
-            Self {
-                poll,
-                registry,
-                events,
-                timers,
-                poll_duration: POLL_DURATION,
-                last_wait: Duration::MAX,
-            },
-            waker,
-        ))
-    }
-
-    pub fn update_duration(&mut self, load: Load, loop_count: usize) {
-        let is_long = load >= MIN_LONG_POLL_LOAD && loop_count >= MIN_LONG_POLL_LOOP_COUNT;
-        self.poll_duration = if is_long { LONG_POLL_DURATION } else { POLL_DURATION };
+        let policy = PollingPolicy::new(Instant::now());
+        Ok((Self { poll, registry, events, timers, policy }, waker))
     }
 
     /// Returns at an event, at work in `inbox`, at a timer's deadline or at `extra_deadline`.
     pub fn wait_for_work(&mut self, inbox: &Mutex<Inbox>, extra_deadline: Option<Instant>) {
         let started_at = Instant::now();
-        let polls = self.last_wait < MAX_WAIT_FACTOR * self.poll_duration;
-        if !(polls && self.poll_until(inbox, started_at + self.poll_duration)) {
+        let poll_deadline = self.policy.get_poll_deadline(started_at);
+        if !poll_deadline.is_some_and(|deadline| self.poll_until(inbox, deadline)) {
             self.sleep_until_event(inbox, extra_deadline);
         }
-        self.last_wait = started_at.elapsed();
+        self.policy.record_wait(started_at.elapsed());
     }
 
-    /// Returns whether there is work before `deadline`. Any runnable thread gets the core meanwhile.
+    /// Returns whether there is work before `deadline`.
     fn poll_until(&mut self, inbox: &Mutex<Inbox>, deadline: Instant) -> bool {
         loop {
             self.poll_sources(Some(Duration::ZERO));
@@ -85,6 +62,7 @@ impl Poller {
                 return false;
             }
             std::thread::yield_now();
+            self.policy.record_yield(now, now.elapsed());
         }
     }
 

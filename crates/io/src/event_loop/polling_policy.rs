@@ -1,0 +1,79 @@
+//! Decides how long an event loop polls before it sleeps. See `journal/speed.md`.
+//!
+//! Waking an idle core takes longer than a batch does, so a loop with frequent events polls, and
+//! yields to any runnable thread meanwhile. A thread that computes, such as a guest's, then keeps
+//! the core for a whole time slice, whereas a sleeping loop would have preempted it.
+
+use std::time::{Duration, Instant};
+
+use super::balancer::Load;
+
+const POLL_DURATION: Duration = Duration::from_micros(100);
+/// For a loop with this load in a pool of this size. On fewer cores it delays other threads.
+const LONG_POLL_DURATION: Duration = Duration::from_micros(300);
+const MIN_LONG_POLL_LOAD: Load = 100;
+const MIN_LONG_POLL_LOOP_COUNT: usize = 4;
+/// A loop does not poll after a wait of this many poll durations.
+const MAX_WAIT_FACTOR: u32 = 3;
+
+/// A longer yield gave away a time slice.
+const MAX_YIELD_DURATION: Duration = Duration::from_micros(1500);
+/// Such yields may take one part in this many of the time, after an initial allowance.
+const YIELD_BUDGET_DIVISOR: u32 = 250;
+const YIELD_ALLOWANCE: Duration = Duration::from_millis(10);
+/// Bounds the charge for one yield, during which the whole process may have been stopped.
+const MAX_CHARGED_YIELD: Duration = Duration::from_millis(5);
+
+pub(super) struct PollingPolicy {
+    poll_duration: Duration,
+    last_wait: Duration,
+    /// When the budget for long yields is full again.
+    budget_refilled_at: Instant,
+}
+
+impl PollingPolicy {
+    pub fn new(now: Instant) -> Self {
+        Self { poll_duration: POLL_DURATION, last_wait: Duration::MAX, budget_refilled_at: now }
+    }
+
+    pub fn record_load(&mut self, load: Load, loop_count: usize) {
+        let is_long = load >= MIN_LONG_POLL_LOAD && loop_count >= MIN_LONG_POLL_LOOP_COUNT;
+        self.poll_duration = if is_long { LONG_POLL_DURATION } else { POLL_DURATION };
+    }
+
+    pub fn record_wait(&mut self, duration: Duration) {
+        self.last_wait = duration;
+    }
+
+    pub fn record_yield(&mut self, now: Instant, duration: Duration) {
+        if duration > MAX_YIELD_DURATION {
+            let refill_duration = YIELD_BUDGET_DIVISOR * duration.min(MAX_CHARGED_YIELD);
+            self.budget_refilled_at = self.budget_refilled_at.max(now) + refill_duration;
+        }
+    }
+
+    /// Returns `None` if the loop should sleep at once.
+    pub fn get_poll_deadline(&self, now: Instant) -> Option<Instant> {
+        let has_budget = self.budget_refilled_at < now + YIELD_BUDGET_DIVISOR * YIELD_ALLOWANCE;
+        let is_frequent = self.last_wait < MAX_WAIT_FACTOR * self.poll_duration;
+        (has_budget && is_frequent).then(|| now + self.poll_duration)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loop_polls_only_after_a_short_wait_and_while_few_yields_are_long() {
+        let now = Instant::now();
+        let mut policy = PollingPolicy::new(now);
+        assert_eq!(policy.get_poll_deadline(now), None);
+        policy.record_wait(POLL_DURATION);
+        policy.record_yield(now, Duration::from_hours(1));
+        assert_eq!(policy.get_poll_deadline(now), Some(now + POLL_DURATION));
+        policy.record_yield(now, MAX_CHARGED_YIELD);
+        assert_eq!(policy.get_poll_deadline(now), None);
+        assert!(policy.get_poll_deadline(now + Duration::from_secs(1)).is_some());
+    }
+}
