@@ -1,9 +1,9 @@
 //! Protects one TLS record with AES-128-GCM, in the format of TLS 1.3 (RFC 8446, section 5) or of
-//! TLS 1.2 (RFC 5288).
+//! TLS 1.2 (RFC 5288). AWS-LC's cipher uses AVX-512, and then takes half the time of ring's.
 
 use std::io;
 
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::ConnectionTrafficSecrets;
 
 use super::tls_records::{APPLICATION_DATA, HEADER_BYTES, create_tls_error};

@@ -3,13 +3,12 @@
 //! rustls runs the handshake and the key schedule, and hands over the traffic keys as it does for
 //! kernel TLS. Its own record layer would allocate for each record and copy each byte twice in each
 //! direction. Here a sent byte is copied once, and a received one is decrypted within the buffer
-//! that the socket filled. AWS-LC's cipher uses AVX-512, and takes half the time of ring's.
+//! that the socket filled.
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::os::fd::BorrowedFd;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BytesMut};
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ExtractedSecrets, ProtocolVersion};

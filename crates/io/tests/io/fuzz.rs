@@ -1,11 +1,11 @@
 //! Mutated TLS records and link handshakes, over loopback connections.
 
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use pipevol_fuzz::{Case, run_cases};
 use pipevol_io::{LinkListener, TlsSocket};
 use pipevol_protocol::{Epoch, Frame, Request};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::{ClientConnection, ConnectionTrafficSecrets};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
