@@ -142,7 +142,8 @@ pub enum StoreRequest {
     /// blocks that are now empty. A mutation is stamped with its sequence.
     ListChanged { tag: Tag, since: Sequence, range: BlockRange },
     /// Answered by `Entries`: the canonical versions in `ranges` (ascending and disjoint), exactly
-    /// as of this request. The answer stops at the first block boundary after `limit` entries.
+    /// as of this request. The answer stops at the first block boundary after `limit` entries, or
+    /// earlier, after a bounded amount of work.
     ///
     /// A version is canonical if a view sees it, except that a `Zero` version is canonical only
     /// if it also has a canonical ancestor that is not `Zero`. Stores with the same mutations list

@@ -322,3 +322,40 @@ fn listing_answers_after_bounded_work_even_if_it_finds_nothing() {
     }
     assert_eq!(driver.scan_all(), Ok(Vec::new()));
 }
+
+#[test]
+fn short_listings_together_cover_every_block() {
+    let tuning = StoreTuning { listing_steps: 1, ..StoreTuning::tiny() };
+    let mut driver = Driver::open(MemoryDisk::default(), build_options(tuning, MIB)).unwrap();
+    let expected_blocks: Vec<_> = (0..600).step_by(3).collect();
+    driver.apply_mutations(expected_blocks.iter().map(|block| build_write(*block, 1)));
+    let builders: [fn(Tag, BlockRange) -> StoreRequest; 3] = [
+        |tag, range| StoreRequest::ListAllocated { tag, view: View::Head, range },
+        |tag, range| StoreRequest::ListChanged { tag, since: Sequence(0), range },
+        |tag, range| StoreRequest::Scan {
+            tag,
+            ranges: vec![range],
+            limit: 999,
+            verifies_data: false,
+        },
+    ];
+    for build_request in builders {
+        let (mut blocks, mut start, mut reply_count) = (Vec::new(), 0, 0);
+        while start < 600 {
+            let end = match driver.send_request(build_request(Tag(0), start..600)).unwrap() {
+                Some(StoreReply::Ranges { ranges, end }) => {
+                    blocks.extend(ranges.into_iter().flatten());
+                    end
+                }
+                Some(StoreReply::Entries { entries, end }) => {
+                    blocks.extend(entries.iter().map(|entry| entry.key.block));
+                    end
+                }
+                reply => panic!("unexpected reply {reply:?}"),
+            };
+            assert!(end > start);
+            (start, reply_count) = (end, reply_count + 1);
+        }
+        assert!(reply_count > 1 && expected_blocks.iter().all(|block| blocks.contains(block)));
+    }
+}

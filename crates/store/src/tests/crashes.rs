@@ -54,7 +54,7 @@ struct Scenario {
 fn choose_options(random: &mut SmallRng) -> StoreOptions {
     use FreeSpaceStrategy::*;
     let mut tuning =
-        StoreTuning::tiny().with_strategy(*[FillHoles, Compact, Adaptive].choose(random).unwrap());
+        build_tuning().with_strategy(*[FillHoles, Compact, Adaptive].choose(random).unwrap());
     tuning.memtable_entries = *[(2, 3), (6, 6), (16, 256)].choose(random).unwrap();
     (tuning.page_entries, tuning.partition_pages) =
         *[(2, 6), (3, 40), (8, 8)].choose(random).unwrap();
@@ -393,4 +393,9 @@ fn one_block_reads_match_the_model() {
             None
         });
     }
+}
+
+/// The model predicts each listing exactly, so none may end for lack of steps.
+fn build_tuning() -> StoreTuning {
+    StoreTuning { listing_steps: usize::MAX, ..StoreTuning::tiny() }
 }
