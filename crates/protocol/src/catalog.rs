@@ -109,7 +109,7 @@ impl Catalog {
         Some(catalog)
     }
 
-    fn find_branch(&self, generation: Generation) -> Option<usize> {
+    pub fn find_branch(&self, generation: Generation) -> Option<usize> {
         self.branches.partition_point(|branch| branch.first <= generation).checked_sub(1)
     }
 

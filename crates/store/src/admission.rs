@@ -22,7 +22,7 @@ use crate::log::sync::{wait_until_durable, wait_until_held};
 use crate::maintenance::{MemtableLevel, get_memtable_level};
 use crate::query::Cut;
 use crate::slot::Slot;
-use crate::space::slots::Owner;
+use crate::space::slots::MemtableKind;
 use crate::tasks::{Outcome, Tasks};
 use crate::validation::clamp_range;
 
@@ -227,7 +227,7 @@ fn write_data(context: &Context, data: BlockData) -> Locations {
     while locations.len() < checksums.len() {
         let remaining = &checksums[locations.len()..];
         let (first, count) =
-            slots.allocate_slots(remaining.len() as u32, Owner::Active, &context.tuning);
+            slots.allocate_slots(remaining.len() as u32, MemtableKind::Active, &context.tuning);
         for (slot, &checksum) in (first.0..first.0 + count).zip(remaining) {
             locations.push(Location { slot: Slot(slot), checksum });
         }

@@ -146,7 +146,7 @@ impl Context {
         self.space.borrow().pressure
     }
 
-    pub fn consult_policy<T>(&self, decide: impl FnOnce(&SpacePolicy) -> T) -> T {
+    pub fn evaluate_space_policy<T>(&self, decide: impl FnOnce(&SpacePolicy) -> T) -> T {
         let is_space_low = self.get_pressure() >= Pressure::Low;
         decide(&SpacePolicy::new(&self.slots.borrow(), &self.tuning, is_space_low))
     }

@@ -23,7 +23,7 @@ pub struct Backlog {
     /// This idle period has had no compaction yet.
     pub may_compact: bool,
     pub needs_sweep: bool,
-    /// The unfinished clones. Each takes the place of a round.
+    /// The unfinished clones. No round starts meanwhile.
     pub clone_count: usize,
     release_slot_count: u64,
 }
@@ -61,7 +61,7 @@ pub fn get_memtable_level(context: &Context) -> MemtableLevel {
     };
     if !exceeds(get_entry_limit(context), limit_bytes / 4 * 3, 1) {
         MemtableLevel::Normal
-    } else if exceeds(tuning.memtable_entries.1, limit_bytes, STALL_FACTOR) {
+    } else if exceeds(tuning.max_memtable_entries, limit_bytes, STALL_FACTOR) {
         MemtableLevel::Full
     } else {
         MemtableLevel::NeedsCheckpoint
@@ -71,8 +71,9 @@ pub fn get_memtable_level(context: &Context) -> MemtableLevel {
 /// Each entry holds a replaced slot back until the checkpoint, so the limit follows the data.
 fn get_entry_limit(context: &Context) -> u64 {
     let divisor = if context.get_pressure() == Pressure::Normal { 8 } else { 64 };
-    let (min_entries, max_entries) = context.tuning.memtable_entries;
-    (context.tables.borrow().indexed_blocks / divisor).clamp(min_entries, max_entries)
+    let tuning = &context.tuning;
+    (context.tables.borrow().indexed_blocks / divisor)
+        .clamp(tuning.min_memtable_entries, tuning.max_memtable_entries)
 }
 
 pub fn needs_round(context: &Context) -> bool {
@@ -94,7 +95,8 @@ pub async fn run_round(context: &Context) -> Result<()> {
     if needs_review && is_idle {
         remove_inactive_files(context).await?;
     }
-    if needs_checkpoint(context) || (needs_review && is_checkpoint_worthwhile(context, is_idle)) {
+    if needs_checkpoint(context) || (needs_review && exceeds_checkpoint_threshold(context, is_idle))
+    {
         run_checkpoint_with_sweep(context).await?;
     }
     if needs_review {
@@ -104,7 +106,7 @@ pub async fn run_round(context: &Context) -> Result<()> {
 }
 
 /// A checkpoint costs a few pages for each partition that it touches, however few the entries.
-fn is_checkpoint_worthwhile(context: &Context, is_idle: bool) -> bool {
+fn exceeds_checkpoint_threshold(context: &Context, is_idle: bool) -> bool {
     let (tables, tuning) = (context.tables.borrow(), &context.tuning);
     let active = tables.active.borrow();
     let log_file = get_log_file(context.log.borrow().appended.log.number);
@@ -126,7 +128,8 @@ async fn run_checkpoint_with_sweep(context: &Context) -> Result<()> {
     let needed_count = 2 * get_entry_limit(context);
     // An idle store needs no room, and each evacuation could cause the next idle checkpoint.
     if !context.backlog.borrow().is_idle {
-        let victims = context.consult_policy(|policy| policy.list_compaction_victims(needed_count));
+        let victims =
+            context.evaluate_space_policy(|policy| policy.list_compaction_victims(needed_count));
         start_evacuation(context, &victims);
     }
     let was_sweeping = context.backlog.borrow().needs_sweep;
@@ -166,7 +169,7 @@ fn start_evacuation(context: &Context, victims: &[usize]) {
 
 async fn review_space(context: &Context, is_idle: bool) -> Result<()> {
     // Sizes are estimates and other links may be gone, so ask the host before acting on them.
-    let has_work = context.consult_policy(|policy| {
+    let has_work = context.evaluate_space_policy(|policy| {
         policy.count_excess_slots(is_idle) > 0 || !policy.list_shared_victims().is_empty()
     });
     if is_idle || has_work {
@@ -181,15 +184,15 @@ async fn review_space(context: &Context, is_idle: bool) -> Result<()> {
     let has_excess_pages = context.pages.borrow().count_spare_pages(false) > spare_page_limit;
     release_index_pages(context, is_idle || has_excess_pages).await?;
 
-    let mut victims = context.consult_policy(|policy| policy.list_shared_victims());
+    let mut victims = context.evaluate_space_policy(|policy| policy.list_shared_victims());
     if std::mem::take(&mut context.backlog.borrow_mut().may_compact) {
-        victims.extend(context.consult_policy(|policy| policy.list_idle_victims()));
+        victims.extend(context.evaluate_space_policy(|policy| policy.list_idle_victims()));
     }
     start_evacuation(context, &victims);
     if context.pages.borrow().count_spare_pages(true) > spare_page_limit {
         start_sweep(context);
     }
-    let excess_count = context.consult_policy(|policy| policy.count_excess_slots(is_idle));
+    let excess_count = context.evaluate_space_policy(|policy| policy.count_excess_slots(is_idle));
     context.backlog.borrow_mut().release_slot_count = excess_count;
     Ok(())
 }
@@ -200,7 +203,7 @@ async fn release_next_segment(context: &Context) -> Result<()> {
     if slot_count == 0 {
         return Ok(());
     }
-    match context.consult_policy(|policy| policy.select_release()) {
+    match context.evaluate_space_policy(|policy| policy.select_release()) {
         Some(number) => {
             let released_count = release_segment(context, number).await?.into();
             context.backlog.borrow_mut().release_slot_count =

@@ -1,4 +1,4 @@
-//! The manifest: the state of a store at a checkpoint. Two files take turns to hold it.
+//! The manifest: the state of a store at a checkpoint. Two files alternate to hold it.
 
 use pipevol_protocol::{Checksum, Fence, ShardState};
 use serde::de::DeserializeOwned;

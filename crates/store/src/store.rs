@@ -276,8 +276,8 @@ impl Store {
             context.backlog.borrow_mut().needs_review = true;
         }
         if !context.is_running(Job::Prefetch)
-            && context.slots.borrow_mut().take_selection_turn(&context.tuning)
-            && let Some(number) = context.consult_policy(|policy| policy.select_segment())
+            && context.slots.borrow_mut().poll_selection_due(&context.tuning)
+            && let Some(number) = context.evaluate_space_policy(|policy| policy.select_segment())
         {
             self.spawn_job(Job::Prefetch, async move |context| {
                 prefetch_segment(context, number).await

@@ -4,6 +4,7 @@ use std::pin::Pin;
 use std::task::{self, Poll, Waker};
 
 use pipevol_protocol::{StoreError, StoreReply, Tag};
+use slab::Slab;
 
 use crate::Result;
 use crate::context::{Context, Job};
@@ -20,13 +21,12 @@ type Task = Pin<Box<dyn Future<Output = Result<Outcome>>>>;
 
 #[derive(Default)]
 pub struct Tasks {
-    tasks: Vec<Option<Task>>,
-    free_ids: Vec<TaskId>,
+    tasks: Slab<Task>,
 }
 
 impl Tasks {
     pub fn len(&self) -> usize {
-        self.tasks.len() - self.free_ids.len()
+        self.tasks.len()
     }
 
     pub fn spawn_task(
@@ -34,11 +34,7 @@ impl Tasks {
         context: &Context,
         task: impl Future<Output = Result<Outcome>> + 'static,
     ) {
-        let id = self.free_ids.pop().unwrap_or_else(|| {
-            self.tasks.push(None);
-            TaskId(self.tasks.len() - 1)
-        });
-        self.tasks[id.0] = Some(Box::pin(task));
+        let id = TaskId(self.tasks.insert(Box::pin(task)));
         context.scheduler.wake_task(id);
     }
 
@@ -46,12 +42,11 @@ impl Tasks {
     pub fn poll_outcome(&mut self, context: &Context) -> Option<Result<Outcome>> {
         loop {
             let id = context.scheduler.select_task()?;
-            let Some(task) = &mut self.tasks[id.0] else { continue };
+            let Some(task) = self.tasks.get_mut(id.0) else { continue };
             if let Poll::Ready(result) =
                 task.as_mut().poll(&mut task::Context::from_waker(Waker::noop()))
             {
-                self.tasks[id.0] = None;
-                self.free_ids.push(id);
+                drop(self.tasks.remove(id.0));
                 context.scheduler.notify_change();
                 return Some(result);
             }

@@ -10,7 +10,7 @@ pub enum FreeSpaceStrategy {
     #[default]
     FillHoles,
     /// Empties segments under load, which lengthens the runs. Off by default, because it copies
-    /// several blocks for each one written. Use it where small writes are far dearer than reads.
+    /// several blocks for each one written. Use it where small writes cost far more than reads.
     Compact,
     /// Fills holes under load and empties sparse segments when idle, so that it punches fewer
     /// holes. Off by default, because it gains nothing under load. Use it where holes are costly.
@@ -28,7 +28,8 @@ pub struct StoreTuning {
     pub(crate) min_segment_slots: u32,
     pub(crate) index_file_pages: u32,
     /// A checkpoint starts at an eighth of the store's block count, within these bounds.
-    pub(crate) memtable_entries: (u64, u64),
+    pub(crate) min_memtable_entries: u64,
+    pub(crate) max_memtable_entries: u64,
     pub(crate) memtable_range_count: usize,
     pub(crate) log_bytes: u64,
     /// A trim up to this length becomes one entry per block, and forces no merge.
@@ -61,7 +62,8 @@ impl Default for StoreTuning {
             full_reserve_bytes: 96 << 20,
             min_segment_slots: 8192,
             index_file_pages: 16_384,
-            memtable_entries: (4096, 262_144),
+            min_memtable_entries: 4096,
+            max_memtable_entries: 262_144,
             memtable_range_count: 1024,
             log_bytes: 16 << 20,
             short_trim_blocks: 255,
@@ -89,7 +91,8 @@ impl StoreTuning {
             full_reserve_bytes: 2 << 20,
             min_segment_slots: 16,
             index_file_pages: 32,
-            memtable_entries: (16, 256),
+            min_memtable_entries: 16,
+            max_memtable_entries: 256,
             memtable_range_count: 8,
             log_bytes: 16 << 10,
             short_trim_blocks: 3,

@@ -2,6 +2,7 @@
 
 mod connection;
 mod handshake;
+mod handshake_set;
 mod link;
 mod listener;
 mod receive_buffer;
@@ -13,8 +14,9 @@ mod tls_socket;
 
 pub use connection::Connection;
 pub use handshake::{AcceptedLink, HandshakeError, LinkTarget};
+pub use handshake_set::HandshakeSet;
 pub use link::{Link, LinkConnector, LinkError};
-pub use listener::{HandshakeSet, LinkListener};
+pub use listener::LinkListener;
 pub use receive_buffer::ReceiveBuffer;
 pub use send_queue::SendQueue;
 pub use stream::Stream;

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::{Buf, Bytes};
 
-use super::stream::{Stream, Transfer};
+use super::stream::{SocketProgress, Stream};
 use crate::buffer_pool::{self, LARGE_SLICE_BYTES, PooledBuffer};
 
 /// The size of one read, and so of one connection's turn, unless a single message is longer.
@@ -55,7 +55,7 @@ impl ReceiveBuffer {
         }
     }
 
-    pub(super) fn receive_from(&mut self, stream: &mut Stream) -> io::Result<Transfer> {
+    pub(super) fn receive_from(&mut self, stream: &mut Stream) -> io::Result<SocketProgress> {
         let buffered_bytes = self.buffer.bytes.len();
         let missing_bytes = self.message_bytes.saturating_sub(buffered_bytes);
         if missing_bytes > 0 && buffered_bytes > CHEAP_COPY_BYTES {

@@ -6,7 +6,7 @@ use std::io::{self, IoSlice};
 use bytes::{Buf, Bytes};
 use smallvec::SmallVec;
 
-use super::stream::{Stream, Transfer};
+use super::stream::{SocketProgress, Stream};
 use crate::MAX_IO_SLICES;
 
 /// A shorter buffer costs less to copy than to send as a slice of its own.
@@ -66,7 +66,7 @@ impl SendQueue {
         }
     }
 
-    pub(super) fn send_to(&mut self, stream: &mut Stream) -> io::Result<Transfer> {
+    pub(super) fn send_to(&mut self, stream: &mut Stream) -> io::Result<SocketProgress> {
         let mut inline = &self.inline[self.inline_offset..];
         let mut slices = SmallVec::<[IoSlice<'_>; MAX_IO_SLICES]>::new();
         let mut batch_bytes = 0;

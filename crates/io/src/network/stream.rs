@@ -24,13 +24,13 @@ pub struct Stream {
     tls: Option<Box<RecordLayer>>,
 }
 
-pub(super) struct Transfer {
+pub(super) struct SocketProgress {
     pub byte_count: usize,
     /// Another call would transfer nothing until the next readiness event.
     pub is_exhausted: bool,
 }
 
-impl Transfer {
+impl SocketProgress {
     /// A short transfer on a stream socket proves exhaustion (see epoll(7)), which saves the call
     /// that would return `EAGAIN`.
     fn new(result: Result<usize, Errno>, requested_bytes: usize) -> io::Result<Self> {
@@ -62,7 +62,7 @@ impl Stream {
         &mut self,
         buffer: &mut BytesMut,
         limit_bytes: usize,
-    ) -> io::Result<Transfer> {
+    ) -> io::Result<SocketProgress> {
         match &mut self.tls {
             None => receive_bytes(self.socket.as_fd(), buffer, limit_bytes),
             Some(tls) => tls.receive(self.socket.as_fd(), buffer, limit_bytes),
@@ -70,7 +70,7 @@ impl Stream {
     }
 
     /// The next call must start with the bytes that this one does not count as sent.
-    pub(super) fn send(&mut self, slices: &[IoSlice<'_>]) -> io::Result<Transfer> {
+    pub(super) fn send(&mut self, slices: &[IoSlice<'_>]) -> io::Result<SocketProgress> {
         match &mut self.tls {
             None => send_slices(self.socket.as_fd(), slices),
             Some(tls) => tls.send(self.socket.as_fd(), slices),
@@ -98,26 +98,29 @@ pub(super) fn receive_bytes(
     socket: BorrowedFd<'_>,
     buffer: &mut BytesMut,
     limit_bytes: usize,
-) -> io::Result<Transfer> {
+) -> io::Result<SocketProgress> {
     let spare = &mut buffer.spare_capacity_mut()[..limit_bytes];
     let result = rustix::net::recv(socket, spare, RecvFlags::DONTWAIT)
         .map(|((initialized, _), _)| initialized.len());
     if result == Ok(0) {
         return Err(create_closed_error());
     }
-    let transfer = Transfer::new(result, limit_bytes)?;
+    let transfer = SocketProgress::new(result, limit_bytes)?;
     // SAFETY: `recv` initialized the first `byte_count` bytes of the spare capacity.
     unsafe { buffer.set_len(buffer.len() + transfer.byte_count) };
     Ok(transfer)
 }
 
-pub(super) fn send_slices(socket: BorrowedFd<'_>, slices: &[IoSlice<'_>]) -> io::Result<Transfer> {
+pub(super) fn send_slices(
+    socket: BorrowedFd<'_>,
+    slices: &[IoSlice<'_>],
+) -> io::Result<SocketProgress> {
     let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
     let result = match slices {
         [slice] => rustix::net::send(socket, slice, flags),
         _ => rustix::net::sendmsg(socket, slices, &mut SendAncillaryBuffer::default(), flags),
     };
-    Transfer::new(result, slices.iter().map(|slice| slice.len()).sum())
+    SocketProgress::new(result, slices.iter().map(|slice| slice.len()).sum())
 }
 
 pub(super) fn create_closed_error() -> io::Error {

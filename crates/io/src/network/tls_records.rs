@@ -13,7 +13,7 @@ use bytes::{Buf, BytesMut};
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ExtractedSecrets, ProtocolVersion};
 
-use super::stream::{Transfer, create_closed_error, receive_bytes, send_slices};
+use super::stream::{SocketProgress, create_closed_error, receive_bytes, send_slices};
 use super::tls_record_key::{RecordFormat, RecordKey, TrafficSecrets};
 
 pub(super) const HEADER_BYTES: usize = 5;
@@ -99,16 +99,20 @@ impl RecordLayer {
 
     /// Counts plaintext as sent only once its whole batch is in the socket. Until then, each call
     /// must start with the same bytes.
-    pub fn send(&mut self, socket: BorrowedFd<'_>, slices: &[IoSlice<'_>]) -> io::Result<Transfer> {
+    pub fn send(
+        &mut self,
+        socket: BorrowedFd<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> io::Result<SocketProgress> {
         let mut batch = self.unsent_batch.take().map_or_else(|| self.seal_batch(slices), Ok)?;
         let unsent = IoSlice::new(&batch.records[batch.sent_bytes..]);
         batch.sent_bytes += send_slices(socket, &[unsent])?.byte_count;
         if batch.sent_bytes < batch.records.len() {
             self.unsent_batch = Some(batch);
-            return Ok(Transfer { byte_count: 0, is_exhausted: true });
+            return Ok(SocketProgress { byte_count: 0, is_exhausted: true });
         }
         SEND_BUFFER.set(batch.records);
-        Ok(Transfer { byte_count: batch.plaintext_bytes, is_exhausted: false })
+        Ok(SocketProgress { byte_count: batch.plaintext_bytes, is_exhausted: false })
     }
 
     /// No batch may be partly sent.
@@ -155,7 +159,7 @@ impl RecordLayer {
         socket: BorrowedFd<'_>,
         buffer: &mut BytesMut,
         limit_bytes: usize,
-    ) -> io::Result<Transfer> {
+    ) -> io::Result<SocketProgress> {
         let mut is_exhausted = false;
         if self.surplus.is_empty() {
             let required_bytes = self.partial_record.len() + MAX_RECORD_BYTES;
@@ -172,7 +176,7 @@ impl RecordLayer {
         if self.surplus.is_empty() {
             self.surplus = BytesMut::new();
         }
-        Ok(Transfer { byte_count, is_exhausted: is_exhausted && self.surplus.is_empty() })
+        Ok(SocketProgress { byte_count, is_exhausted: is_exhausted && self.surplus.is_empty() })
     }
 
     /// After an error, `buffer` has its earlier contents and nothing more can be received.
@@ -181,7 +185,7 @@ impl RecordLayer {
         socket: BorrowedFd<'_>,
         buffer: &mut BytesMut,
         limit_bytes: usize,
-    ) -> io::Result<Transfer> {
+    ) -> io::Result<SocketProgress> {
         if self.is_receive_closed {
             return Err(create_closed_error());
         }
@@ -191,7 +195,7 @@ impl RecordLayer {
         let result = receive_bytes(socket, buffer, limit_bytes).and_then(|received| {
             let byte_count = self.open_records(&mut buffer[start..])?;
             let is_exhausted = received.is_exhausted && !self.is_receive_closed;
-            Ok(Transfer { byte_count, is_exhausted })
+            Ok(SocketProgress { byte_count, is_exhausted })
         });
         buffer.truncate(start + result.as_ref().map_or(0, |transfer| transfer.byte_count));
         self.is_receive_closed |= result.is_err();

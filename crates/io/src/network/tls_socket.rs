@@ -16,7 +16,7 @@ use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::stream::{Stream, Transfer};
+use super::stream::{SocketProgress, Stream};
 use super::tls_records::{
     HEADER_BYTES, MAX_RECORD_BYTES, RecordLayer, create_tls_error, parse_record_length,
 };
@@ -149,7 +149,7 @@ fn poll_transfer(
     socket: &TcpStream,
     context: &mut Context<'_>,
     interest: Interest,
-    mut transfer: impl FnMut() -> io::Result<Transfer>,
+    mut transfer: impl FnMut() -> io::Result<SocketProgress>,
 ) -> Poll<io::Result<usize>> {
     loop {
         match interest.is_readable() {
@@ -157,8 +157,10 @@ fn poll_transfer(
             false => ready!(socket.poll_write_ready(context))?,
         }
         let result = socket.try_io(interest, || match transfer()? {
-            Transfer { byte_count: 0, is_exhausted: true } => Err(io::ErrorKind::WouldBlock.into()),
-            Transfer { byte_count, .. } => Ok(byte_count),
+            SocketProgress { byte_count: 0, is_exhausted: true } => {
+                Err(io::ErrorKind::WouldBlock.into())
+            }
+            SocketProgress { byte_count, .. } => Ok(byte_count),
         });
         match result {
             Ok(0) => {}

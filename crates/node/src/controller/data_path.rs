@@ -122,17 +122,17 @@ impl DataPath {
             ClientTransport::Nbd(stream, transmission) => {
                 self.event_loops.spawn_task(self.volume, |context, mailbox| {
                     let pipeline = Pipeline::new(context, mailbox, config);
-                    Ok(NbdTask::new(context, stream, transmission, pipeline, span))
+                    NbdTask::new(context, stream, transmission, pipeline, span)
                 })
             }
             ClientTransport::VhostQueue(queue) => {
                 self.event_loops.spawn_task(self.volume, |context, mailbox| {
-                    Ok(VhostQueueTask::new(
+                    VhostQueueTask::new(
                         context,
                         queue,
                         Pipeline::new(context, mailbox, config),
                         span,
-                    ))
+                    )
                 })
             }
         };

@@ -12,47 +12,7 @@ use super::pipeline::{ClientInput, Pipeline};
 /// One read from the socket can hold thousands of requests that have no payload.
 const MAX_REQUESTS_PER_TURN: usize = 128;
 
-/// Empty if the socket could not be registered with the event loop.
-pub struct NbdTask(Option<NbdConnection>);
-
-impl NbdTask {
-    pub fn new(
-        context: &Context,
-        stream: Stream,
-        transmission: Transmission,
-        pipeline: Pipeline<ReplyContext>,
-        span: tracing::Span,
-    ) -> Self {
-        let socket = Connection::new(context, stream).inspect_err(
-            |error| tracing::warn!(parent: &span, %error, "cannot serve an NBD client"),
-        );
-        let is_receiving = true;
-        Self(socket.ok().map(|socket| NbdConnection {
-            socket,
-            transmission,
-            pipeline,
-            span,
-            is_receiving,
-            is_lingering: false,
-        }))
-    }
-}
-
-impl Task for NbdTask {
-    type Message = ClientInput;
-
-    fn handle_message(&mut self, _now: Instant, message: ClientInput) {
-        if let Some(connection) = &mut self.0 {
-            connection.pipeline.handle_input(message);
-        }
-    }
-
-    fn run_turn(&mut self) -> Turn {
-        self.0.as_mut().map_or(Turn::Exit, NbdConnection::run_turn)
-    }
-}
-
-struct NbdConnection {
+pub struct NbdTask {
     socket: Connection,
     transmission: Transmission,
     pipeline: Pipeline<ReplyContext>,
@@ -64,7 +24,13 @@ struct NbdConnection {
     is_lingering: bool,
 }
 
-impl NbdConnection {
+impl Task for NbdTask {
+    type Message = ClientInput;
+
+    fn handle_message(&mut self, _now: Instant, message: ClientInput) {
+        self.pipeline.handle_input(message);
+    }
+
     fn run_turn(&mut self) -> Turn {
         let now = Instant::now();
         let was_receiving = self.is_receiving;
@@ -89,6 +55,19 @@ impl NbdConnection {
         } else {
             Turn::Wait(self.pipeline.poll_timeout())
         }
+    }
+}
+
+impl NbdTask {
+    pub fn new(
+        context: &Context,
+        stream: Stream,
+        transmission: Transmission,
+        pipeline: Pipeline<ReplyContext>,
+        span: tracing::Span,
+    ) -> io::Result<Self> {
+        let socket = Connection::new(context, stream)?;
+        Ok(Self { socket, transmission, pipeline, span, is_receiving: true, is_lingering: false })
     }
 
     /// Closing a TCP socket that has unread input resets it and discards the unsent replies. A client

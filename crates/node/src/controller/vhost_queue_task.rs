@@ -1,6 +1,7 @@
 //! Runs one request queue of a vhost-user-blk client on an event loop.
 
 use std::fs::File;
+use std::io;
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
@@ -20,8 +21,8 @@ pub struct VhostQueueTask {
     /// Dropped before `worker`, whose drop lets the client start the queue again.
     pipeline: Pipeline<ReplyContext>,
     worker: QueueWorker,
-    /// Never read: each write to an eventfd is a new edge. `None` if it could not be registered.
-    kick: Option<Registration<File>>,
+    /// Never read: each write to an eventfd is a new edge.
+    _kick: Registration<File>,
     span: tracing::Span,
 }
 
@@ -31,12 +32,10 @@ impl VhostQueueTask {
         StartedQueue { worker, kick_eventfd }: StartedQueue,
         pipeline: Pipeline<ReplyContext>,
         span: tracing::Span,
-    ) -> Self {
+    ) -> io::Result<Self> {
         worker.set_waker(context.get_waker().clone());
-        let kick = context.register_source(kick_eventfd, Interest::READABLE).inspect_err(
-            |error| tracing::warn!(parent: &span, %error, "cannot poll a vhost-user kick eventfd"),
-        );
-        Self { pipeline, worker, kick: kick.ok(), span }
+        let kick = context.register_source(kick_eventfd, Interest::READABLE)?;
+        Ok(Self { pipeline, worker, _kick: kick, span })
     }
 }
 
@@ -48,9 +47,6 @@ impl Task for VhostQueueTask {
     }
 
     fn run_turn(&mut self) -> Turn {
-        if self.kick.is_none() {
-            return Turn::Exit;
-        }
         match self.worker.run_turn(|queue| process_queue(queue, &mut self.pipeline)) {
             Ok(turn) => turn.unwrap_or(Turn::Exit),
             Err(error) => {

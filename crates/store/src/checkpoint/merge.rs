@@ -32,7 +32,7 @@ impl Checkpoint<'_> {
         let incoming = self.summarize_incoming(partition).await;
         let needs_sweep = self.needs_sweep(partition, &incoming);
         let partition = Partition { needs_sweep, ..partition.clone() };
-        let is_swept = needs_sweep && self.take_sweep_turn();
+        let is_swept = needs_sweep && self.consume_sweep_budget();
         if incoming.stamps.is_empty() && !incoming.has_range_change && !is_swept {
             return Ok(vec![partition]);
         }
@@ -87,11 +87,11 @@ impl Checkpoint<'_> {
     }
 
     /// A sweep spans many checkpoints, so that none of them holds back the next memtable.
-    fn take_sweep_turn(&self) -> bool {
+    fn consume_sweep_budget(&self) -> bool {
         let tuning = &self.context.tuning;
         self.swept_partition_count.update(|count| count + 1);
         self.swept_partition_count.get() <= tuning.sweep_partitions
-            && self.relocated_block_count.get() < tuning.memtable_entries.1
+            && self.relocated_block_count.get() < tuning.max_memtable_entries
     }
 
     /// How many of the partition's oldest runs stay as they are.

@@ -9,7 +9,7 @@ use crate::disk::FileKind;
 use crate::index::entry::Entry;
 use crate::slot::{Slot, WriteBatch, read_slots};
 use crate::space::monitor::Pressure;
-use crate::space::slots::Owner;
+use crate::space::slots::MemtableKind;
 
 impl Checkpoint<'_> {
     pub(super) async fn relocate_blocks(&self, entries: &mut [Entry]) -> Result<()> {
@@ -43,7 +43,8 @@ impl Checkpoint<'_> {
                 allocator.segments[slot.file_number()].has_failed_evacuation = true;
                 continue;
             };
-            let (destination, _) = allocator.allocate_slots(1, Owner::Frozen, &context.tuning);
+            let (destination, _) =
+                allocator.allocate_slots(1, MemtableKind::Frozen, &context.tuning);
             batch.add_write(destination, bytes);
             usage.add_slot(destination);
             usage.free_slots(&[std::mem::replace(*slot, destination)]);

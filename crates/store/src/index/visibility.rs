@@ -49,9 +49,7 @@ impl Visibility {
                 descendants.count += 1;
                 descendants.index_sum += view_index as u32;
             }
-            let branches = &catalog.branches;
-            let branch =
-                branches[..branches.partition_point(|next| next.first <= generation)].last();
+            let branch = catalog.find_branch(generation).map(|index| &catalog.branches[index]);
             let branch_start = branch.map_or(Generation(0), |branch| branch.first);
             let parent = (index.checked_sub(1).filter(|lower| generations[*lower] >= branch_start))
                 .or_else(|| generations.binary_search(&branch?.parent).ok());

@@ -26,7 +26,7 @@ impl LogPosition {
     }
 }
 
-/// Two files take turns, because rewriting a file is much cheaper than extending one.
+/// Two files alternate, because rewriting a file is much cheaper than extending one.
 pub fn get_log_file(log_number: u64) -> FileId {
     FileId { kind: FileKind::Log, number: log_number % 2 }
 }

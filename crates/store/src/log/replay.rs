@@ -17,7 +17,7 @@ use crate::directory::AbsentFile;
 use crate::disk::{DiskOperation, FileId, FileKind};
 use crate::envelope::{HEADER_BYTES, Structure};
 use crate::slot::build_file_id;
-use crate::space::slots::Owner;
+use crate::space::slots::MemtableKind;
 use crate::superblock::Superblock;
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -154,7 +154,11 @@ async fn apply_record(context: &Context, record: &Record) -> Result<()> {
         check_operation(operation)?;
         for data in operation.iter_data() {
             let (number, offset) = (data.slot.file_number(), data.slot.offset());
-            context.slots.borrow_mut().mark_allocated(number, offset..offset + 1, Owner::Active);
+            context.slots.borrow_mut().mark_allocated(
+                number,
+                offset..offset + 1,
+                MemtableKind::Active,
+            );
         }
         let cost_ns = context.tables.borrow_mut().apply_operation(operation, &context.tuning);
         if matches!(operation, LogOperation::ChangeCatalog(_)) {

@@ -25,7 +25,7 @@ define_counter! {
 
 /// The state of the store at the end of a batch.
 #[derive(Clone, Copy, Default)]
-pub struct Watermark {
+pub struct BatchEnd {
     pub batch: BatchNumber,
     pub position: Position,
     pub log: LogPosition,
@@ -34,7 +34,7 @@ pub struct Watermark {
 }
 
 struct Batch {
-    end: Watermark,
+    end: BatchEnd,
     /// The batch's requests have consecutive ids up to this one.
     last_request: DiskRequestId,
     request_count: u64,
@@ -50,11 +50,11 @@ pub struct LogWriter {
     /// The checksum of the last sealed record.
     pub checksum: Checksum,
     /// Includes the open batch, except in its log position.
-    pub appended: Watermark,
+    pub appended: BatchEnd,
     pub operation_count: u64,
     in_flight: VecDeque<Batch>,
-    pub held: Watermark,
-    pub durable: Watermark,
+    pub held: BatchEnd,
+    pub durable: BatchEnd,
     /// The last batch that changed the catalog or replaced the position.
     barrier: BatchNumber,
     /// The batches that a sync must cover. A later target must not delay an earlier one.
@@ -66,7 +66,7 @@ pub struct LogWriter {
 impl LogWriter {
     /// Continues a recovered log.
     pub fn resume_at(&mut self, position: Position, log: LogPosition, checksum: Checksum) {
-        let end = Watermark { position, log, ..Watermark::default() };
+        let end = BatchEnd { position, log, ..BatchEnd::default() };
         (self.appended, self.held, self.durable, self.checksum) = (end, end, end, checksum);
     }
 
@@ -174,7 +174,7 @@ impl LogWriter {
         self.sync_targets.first().is_some_and(|target| *target <= self.held.batch)
     }
 
-    pub fn finish_sync(&mut self, covered: Watermark) {
+    pub fn finish_sync(&mut self, covered: BatchEnd) {
         self.durable = covered;
         self.sync_targets.retain(|target| *target > covered.batch);
     }

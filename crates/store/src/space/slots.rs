@@ -30,7 +30,7 @@ pub struct Allocations {
 
 /// The memtable whose checkpoint records an allocation.
 #[derive(Clone, Copy)]
-pub enum Owner {
+pub enum MemtableKind {
     Active,
     Frozen,
 }
@@ -106,13 +106,13 @@ impl SlotAllocator {
     pub fn allocate_slots(
         &mut self,
         max_count: u32,
-        owner: Owner,
+        memtable: MemtableKind,
         tuning: &StoreTuning,
     ) -> (Slot, u32) {
         let (number, offsets) =
             self.take_gap(max_count).unwrap_or_else(|| self.find_tail(max_count, tuning));
         let count = offsets.len() as u32;
-        self.mark_allocated(number, offsets.clone(), owner);
+        self.mark_allocated(number, offsets.clone(), memtable);
         self.selection_countdown = self.selection_countdown.saturating_sub(count);
         let segment = &mut self.segments[number];
         let growth = count.min(segment.length - segment.resident_count);
@@ -122,11 +122,11 @@ impl SlotAllocator {
         (Slot::new(number, offsets.start), count)
     }
 
-    pub fn mark_allocated(&mut self, number: usize, offsets: Range<u32>, owner: Owner) {
+    pub fn mark_allocated(&mut self, number: usize, offsets: Range<u32>, memtable: MemtableKind) {
         let segment = self.extend_segment(number, offsets.end);
-        let allocations = match owner {
-            Owner::Active => &mut segment.active,
-            Owner::Frozen => &mut segment.frozen,
+        let allocations = match memtable {
+            MemtableKind::Active => &mut segment.active,
+            MemtableKind::Frozen => &mut segment.frozen,
         };
         allocations.count += offsets.len() as u32;
         offsets.for_each(|offset| allocations.slots.insert(offset));
@@ -180,8 +180,8 @@ impl SlotAllocator {
         self.file_count + RESERVED_SEGMENT_COUNT / 2 >= MAX_FILE_COUNT
     }
 
-    /// Whether to look for another segment to open. The search is linear, so it is rationed.
-    pub fn take_selection_turn(&mut self, tuning: &StoreTuning) -> bool {
+    /// Whether to look for another segment to open. The search is linear, so it is rate-limited.
+    pub fn poll_selection_due(&mut self, tuning: &StoreTuning) -> bool {
         if self.selection_countdown > 0 {
             return false;
         }

@@ -55,7 +55,8 @@ fn choose_options(random: &mut SmallRng) -> StoreOptions {
     use FreeSpaceStrategy::*;
     let mut tuning =
         build_tuning().with_strategy(*[FillHoles, Compact, Adaptive].choose(random).unwrap());
-    tuning.memtable_entries = *[(2, 3), (6, 6), (16, 256)].choose(random).unwrap();
+    (tuning.min_memtable_entries, tuning.max_memtable_entries) =
+        *[(2, 3), (6, 6), (16, 256)].choose(random).unwrap();
     (tuning.page_entries, tuning.partition_pages) =
         *[(2, 6), (3, 40), (8, 8)].choose(random).unwrap();
     build_options(tuning, *[0, 40_000, 1 << 22].choose(random).unwrap())
