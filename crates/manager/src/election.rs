@@ -128,7 +128,10 @@ impl Candidate {
         // Decoding precedes the claim, so that it does not use up the first lease.
         let rules = Manager::new(options, &records, Instant::now())?;
         drop(records);
-        let Some(claimed_at) = writer.commit_writes(Writes::new()).await? else { return Ok(()) };
+        let Some(claimed_at) = writer.commit_writes(Writes::new()).await? else {
+            tracing::info!("another manager claimed the leadership first");
+            return Ok(());
+        };
         let term = Arc::new(Term::new(rules, self.store.is_shared().then_some(claimed_at)));
         self.current_term.send_replace(Some(term.clone()));
         let node = &self.config.node;

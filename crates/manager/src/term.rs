@@ -104,7 +104,7 @@ impl Term {
         }
     }
 
-    /// Calls the rules without waiting for the store, so the result must not leave the process.
+    /// Calls the rules without waiting for the store, so the result must promise no durability.
     pub fn update_rules<T>(
         &self,
         update: impl FnOnce(&mut Manager, Instant) -> T,

@@ -68,7 +68,7 @@ pub struct ManagerOptions {
 /// - store each [`Self::poll_write_batch`] atomically and in order, and discard the `Manager` if
 ///   another one has written to the store;
 /// - hold each result, those of reads included, until the stored batches reach the
-///   [`Self::get_write_count`] that followed the call;
+///   [`Self::get_write_count`] that followed the call, except that of a heartbeat without events;
 /// - call [`Self::handle_timeout`] at [`Self::poll_timeout`];
 /// - send [`Self::get_assignments`] to each node that [`Self::poll_changed_node`] names.
 pub struct Manager {

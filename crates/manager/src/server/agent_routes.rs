@@ -13,7 +13,7 @@ use pipevol_protocol::{CommitOutcome, CommitRequest};
 use super::Server;
 use super::credential_routes::{join_node, renew_certificate};
 use super::request::{Input, NodeCall, Reply};
-use crate::rules::SessionId;
+use crate::rules::{Manager, SessionId};
 
 pub fn build_router() -> Router<Arc<Server>> {
     Router::new()
@@ -36,7 +36,11 @@ async fn receive_heartbeat(
     NodeCall { term, identity, .. }: NodeCall,
     Input(body): Input<Heartbeat>,
 ) -> Reply<()> {
-    Ok(Json(term.call_rules(|rules, now| rules.handle_heartbeat(now, &identity, body)).await?))
+    let has_events = !body.events.is_empty();
+    let handle = |rules: &mut Manager, now| rules.handle_heartbeat(now, &identity, body);
+    // A node repeats its report to the next leader, so only events must wait for the store. If
+    // every heartbeat waited, a backlog of commits would make running nodes time out.
+    Ok(Json(if has_events { term.call_rules(handle).await } else { term.update_rules(handle)? }?))
 }
 
 async fn commit_membership(
