@@ -222,6 +222,15 @@ impl Shared {
                 && !has_failed
             {
                 tracing::warn!(%error, "cannot renew the certificate; retrying");
+                if credential
+                    .get_expiry_time_ms()
+                    .is_some_and(|time_ms| time_ms < get_unix_time_ms())
+                {
+                    tracing::error!(
+                        "the certificate has expired; check the clock, or repeat `pipevol node \
+                         join` with a token from `pipevol cluster token --node NAME`"
+                    );
+                }
             }
             has_failed = result.is_err();
             sleep(result.unwrap_or(RENEWAL_RETRY_DELAY)).await;

@@ -104,6 +104,9 @@ pub(super) struct VolumeRecord {
     pub exports: Vec<ExportRecord>,
     /// Oldest first, including those that an intent is creating or deleting.
     pub snapshots: Vec<SnapshotRecord>,
+    /// The snapshots whose latest revert or clone failed because the replicas lack them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_snapshot_names: BTreeSet<String>,
     pub intents: VecDeque<Intent>,
     /// Intents, snapshots and exports share one sequence of ids.
     pub last_id: u64,

@@ -294,6 +294,7 @@ impl Manager {
             self.record_export_states(id);
             self.cancel_unused_salvage(id);
             self.adopt_reported_size(now, id);
+            self.adopt_reported_snapshots(now, id);
         }
     }
 

@@ -44,6 +44,25 @@ impl VolumeRecord {
         })
     }
 
+    fn require_not_lost(&self, name: &str) -> Result<(), ApiError> {
+        if !self.lost_snapshot_names.contains(name) {
+            return Ok(());
+        }
+        Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "the replicas do not hold snapshot {0}@{name}, so nothing was changed; it was lost in \
+             a salvage or deleted after a metadata backup, so run `pipevol snapshot delete {0}@{name}`",
+            self.name
+        )))
+    }
+
+    fn set_snapshot_lost(&mut self, id: SnapshotId, is_lost: bool) {
+        let Some(snapshot) = self.snapshots.iter().find(|snapshot| snapshot.id == id) else {
+            return;
+        };
+        self.lost_snapshot_names.remove(&snapshot.name);
+        self.lost_snapshot_names.extend(is_lost.then(|| snapshot.name.clone()));
+    }
+
     /// Gives [`ErrorCode::Pending`] while `change` is queued for the snapshot called `name`.
     fn require_complete(
         &self,
@@ -130,9 +149,16 @@ impl Manager {
                 self.get_volume_outcome(now, volume_name, &VolumeAction::Detach)
             }
             SnapshotAction::Revert => {
-                volume?.record.require_complete(name, Revert).map(|()| Outcome::Done)
+                let record = &volume?.record;
+                record.require_complete(name, Revert)?;
+                record.require_not_lost(name).map(|()| Outcome::Done)
             }
-            SnapshotAction::Clone { name, .. } => self.get_creation_outcome(now, name),
+            SnapshotAction::Clone { name: clone_name, .. } => {
+                if !self.volume_ids.contains_key(clone_name) {
+                    volume?.record.require_not_lost(name)?;
+                }
+                self.get_creation_outcome(now, clone_name)
+            }
             SnapshotAction::Delete => {
                 volume?.record.require_complete(name, DeleteSnapshot).map(|()| Outcome::Done)
             }
@@ -151,7 +177,11 @@ impl Manager {
 
     fn apply_intent(&mut self, now: Instant, id: VolumeId, intent: Intent) {
         let time_ms = self.get_unix_time_ms(now);
+        let has_failed = self.volumes[&id].record.membership.failed_intent == intent.id;
         self.update_volume(id, |record| match intent.action {
+            IntentAction::ChangeCatalog(CreateSnapshot(refused)) if has_failed => {
+                record.snapshots.retain(|snapshot| snapshot.id != refused);
+            }
             IntentAction::ChangeCatalog(CreateSnapshot(created)) => {
                 for snapshot in
                     record.snapshots.iter_mut().filter(|snapshot| snapshot.id == created)
@@ -162,11 +192,48 @@ impl Manager {
             IntentAction::ChangeCatalog(DeleteSnapshot(deleted)) => {
                 record.snapshots.retain(|snapshot| snapshot.id != deleted);
             }
-            IntentAction::ChangeCatalog(_) | IntentAction::Clone { .. } => {}
+            IntentAction::ChangeCatalog(Revert(snapshot))
+            | IntentAction::Clone { snapshot, .. } => {
+                record.set_snapshot_lost(snapshot, has_failed);
+            }
+            IntentAction::ChangeCatalog(_) => {}
         });
         self.notify_controller(id);
         if let IntentAction::Clone { volume: clone, .. } = intent.action {
+            if has_failed && self.volumes.contains_key(&clone) {
+                self.remove_volume(clone);
+            }
             self.complete_clone(now, id, clone);
+        }
+    }
+
+    /// Names the snapshots that only the replicas know after a restore or a salvage, so that an
+    /// operator can use or delete them.
+    pub(super) fn adopt_reported_snapshots(&mut self, now: Instant, id: VolumeId) {
+        let volume = &self.volumes[&id];
+        let record = &volume.record;
+        let status =
+            volume.get_status().filter(|status| status.revision >= record.membership.revision);
+        let is_unknown = |id: &&SnapshotId| {
+            record.snapshots.binary_search_by_key(*id, |snapshot| snapshot.id).is_err()
+        };
+        let unknown = status.into_iter().flat_map(|status| &status.snapshots).filter(is_unknown);
+        let adopted: Vec<_> = unknown
+            .map(|&id| SnapshotRecord {
+                id,
+                name: format!("recovered-{id}"),
+                created_at_ms: self.get_unix_time_ms(now),
+                size_bytes: record.size_bytes,
+            })
+            .filter(|new| record.snapshots.iter().all(|snapshot| snapshot.name != new.name))
+            .take(MAX_SNAPSHOT_COUNT.saturating_sub(record.snapshots.len()))
+            .collect();
+        if let Some(last_id) = adopted.iter().map(|snapshot| snapshot.id.0).max() {
+            self.update_volume(id, |record| {
+                record.last_id = record.last_id.max(last_id);
+                record.snapshots.extend(adopted);
+                record.snapshots.sort_by_key(|snapshot| snapshot.id);
+            });
         }
     }
 

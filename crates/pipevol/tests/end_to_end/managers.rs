@@ -76,6 +76,7 @@ fn no_write_is_acknowledged_until_an_eviction_is_known_to_be_committed() {
 fn empty_metadata_deletes_nothing_and_a_backup_restores_the_volumes() {
     let cluster = TestCluster::start();
     let volume = cluster.create_volume();
+    cluster.run_command("snapshot create db@old");
     cluster.run_command("metadata backup backup.json");
     cluster.build_command("metadata backup backup.json").expect_failure("exists");
     volume.start_load().stop_without_errors();
@@ -102,12 +103,24 @@ fn empty_metadata_deletes_nothing_and_a_backup_restores_the_volumes() {
     assert!(orphan.get_replica_directory("replica-2").exists());
     volume.assert_converged();
 
-    // This time the controller keeps running, and knows of the growth after the backup.
+    // This time the controller keeps running, and knows of the changes after the backup.
     cluster.run_command("volume resize db --size 2G");
+    cluster.run_command("snapshot delete db@old --yes");
+    cluster.run_command("snapshot create db@new");
     cluster.wipe_node("manager-1");
     restore_backup();
     wait_until(|| volume.get_info().size_bytes, |size_bytes| *size_bytes == 2 << 30);
     write_pattern(&volume.uri, 2047 * MIB..2048 * MIB, Pattern(1));
+    wait_until(|| cluster.run_command("snapshot list db"), |table| table.contains("recovered-"));
+    cluster.run_command("volume detach db");
+    for arguments in ["snapshot revert db@old --yes", "volume clone db@old copy"] {
+        cluster.build_command(arguments).expect_failure("do not hold snapshot db@old");
+    }
+    cluster.build_command("volume show copy").expect_failure("does not exist");
+    for snapshot in block_on(cluster.client.list_snapshots("db")).unwrap() {
+        cluster.run_command(&format!("snapshot delete db@{} --yes", snapshot.name));
+    }
+    assert_eq!(cluster.build_command("snapshot list db").expect_json(), json!([]));
 }
 
 #[test]

@@ -144,13 +144,12 @@ fn requests_fail_at_the_io_timeout_until_a_salvage() -> CheckResult {
     assert_eq!(simulation.read_block(0)?, old_data);
     simulation.check_recovery()?;
 
-    // A clone of the snapshot that the salvage lost is unavailable, and its source is not.
-    let clone = VolumeId(2);
-    simulation.execute_command(AdminRequest::for_clone(VOLUME, "lost", clone))?;
-    assert_eq!(
-        simulation.cluster.get_volume_status(clone).unwrap().state,
-        VolumeState::Unavailable
-    );
+    let revert = AdminRequest::Snapshot(VOLUME, "lost".into(), SnapshotAction::Revert);
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Detach))?;
+    for request in [revert, AdminRequest::for_clone(VOLUME, "lost", VolumeId(2))] {
+        let error = simulation.execute_admin_request(request)?.unwrap_err();
+        assert!(error.message.contains("do not hold snapshot"), "{error}");
+    }
     assert_eq!(simulation.get_state(), Some(VolumeState::Healthy));
     Ok(())
 }
