@@ -44,8 +44,11 @@ pub use self::write_queue::{MAX_BATCH_BYTES, MAX_BATCH_WRITES, WriteBatch, Write
 
 /// The period of the checks that depend only on time.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// Changes within this interval share one pass of repair and rebuild admission.
-const SCHEDULING_INTERVAL: Duration = Duration::from_millis(50);
+/// Changes within an interval share one pass of repair and rebuild admission. A pass visits every
+/// waiting rebuild, so the interval grows with their count.
+const MIN_SCHEDULING_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_SCHEDULING_INTERVAL: Duration = Duration::from_millis(50);
+const SCHEDULING_INTERVAL_PER_REBUILD: Duration = Duration::from_micros(10);
 /// Running nodes find a new leader within this time.
 const WARM_UP_DURATION: Duration = Duration::from_secs(2);
 
@@ -176,11 +179,15 @@ impl Manager {
 
     pub fn poll_timeout(&self) -> Instant {
         let sweep_at = self.swept_at + SWEEP_INTERVAL;
-        if self.needs_scheduling || !self.repair_queue.is_empty() {
-            sweep_at.min(self.scheduled_at + SCHEDULING_INTERVAL)
+        let interval = if !self.repair_queue.is_empty() {
+            MAX_SCHEDULING_INTERVAL
+        } else if self.needs_scheduling {
+            (SCHEDULING_INTERVAL_PER_REBUILD * self.rebuilds.len() as u32)
+                .clamp(MIN_SCHEDULING_INTERVAL, MAX_SCHEDULING_INTERVAL)
         } else {
-            sweep_at
-        }
+            return sweep_at;
+        };
+        sweep_at.min(self.scheduled_at + interval)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {

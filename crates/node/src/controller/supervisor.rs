@@ -1,11 +1,12 @@
 //! Keeps one task running for each assigned volume.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use pipevol_api::{Assignments, AssignmentsVersion, NodeAgent, VolumeAssignment};
+use pipevol_io::lock_mutex;
 use pipevol_protocol::VolumeId;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -18,16 +19,27 @@ use super::volume_task::{StopCause, VolumeTask, VolumeUpdate};
 /// Limits the rate of takeover attempts when a volume stops while it is still assigned.
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 
-/// Reports `version` as applied when it is dropped. Each volume holds a reference until it has
-/// applied that version, so a volume that is draining does not delay the updates of the others.
+/// The unreported versions in the order of their arrival, each with whether it is applied.
+type PendingVersions = Arc<Mutex<VecDeque<(AssignmentsVersion, bool)>>>;
+
+/// Each volume that `version` changes holds a reference until it has applied it, so a volume that
+/// is draining does not delay the updates of the others. A version is reported as applied once its
+/// guard and all earlier ones are dropped.
 pub struct VersionGuard {
     agent: NodeAgent,
     version: AssignmentsVersion,
+    pending_versions: PendingVersions,
 }
 
 impl Drop for VersionGuard {
     fn drop(&mut self) {
-        self.agent.update_report(|report| report.applied_version = self.version);
+        let mut pending = lock_mutex(&self.pending_versions);
+        if let Some(entry) = pending.iter_mut().find(|entry| **entry == (self.version, false)) {
+            entry.1 = true;
+        }
+        while let Some((version, _)) = pending.pop_front_if(|(_, is_applied)| *is_applied) {
+            self.agent.update_report(|report| report.applied_version = version);
+        }
     }
 }
 
@@ -36,6 +48,7 @@ pub struct Supervisor {
     cache: AssignmentCache,
     /// Empty until a manager has answered.
     assignments: Arc<Assignments>,
+    pending_versions: PendingVersions,
     /// One entry for each element of `tasks`.
     volumes: BTreeMap<VolumeId, mpsc::UnboundedSender<VolumeUpdate>>,
     tasks: JoinSet<VolumeId>,
@@ -49,6 +62,7 @@ impl Supervisor {
             context: Arc::new(context),
             cache,
             assignments: Arc::default(),
+            pending_versions: Arc::default(),
             volumes: BTreeMap::new(),
             tasks: JoinSet::new(),
         };
@@ -84,28 +98,39 @@ impl Supervisor {
                 self.start_volume(assignment);
             }
         }
+        let (version, pending_versions) = (assignments.version, self.pending_versions.clone());
+        lock_mutex(&pending_versions).push_back((version, false));
         let agent = self.context.agent.clone();
-        let guard = Arc::new(VersionGuard { agent, version: assignments.version });
+        let guard = Arc::new(VersionGuard { agent, version, pending_versions });
+        let [previous, current] = [&self.assignments, &assignments].map(|assignments| {
+            BTreeMap::from_iter(assignments.volumes.iter().map(|volume| (volume.spec.id, volume)))
+        });
+        // A new leader may have older metadata, which even an unchanged volume must see.
+        let is_new_term = version.term != self.assignments.version.term;
+        for (volume, sender) in &self.volumes {
+            let assignment = current.get(volume).copied();
+            if is_new_term || assignment != previous.get(volume).copied() {
+                // If the task has ended, `handle_task_exit` updates its successor.
+                let _ = sender.send(VolumeUpdate {
+                    assignment: assignment.cloned(),
+                    guard: Some(guard.clone()),
+                });
+            }
+        }
         self.assignments = assignments;
-        self.volumes.keys().for_each(|volume| self.send_update(*volume, Some(guard.clone())));
     }
 
     fn handle_task_exit(&mut self, volume: VolumeId) {
         self.volumes.remove(&volume);
         if let Some(assignment) = self.find_assignment(volume) {
             self.start_volume(&assignment);
-            self.send_update(volume, None);
+            let _ = self.volumes[&volume]
+                .send(VolumeUpdate { assignment: Some(assignment), guard: None });
         }
     }
 
     fn find_assignment(&self, volume: VolumeId) -> Option<VolumeAssignment> {
         self.assignments.volumes.iter().find(|assignment| assignment.spec.id == volume).cloned()
-    }
-
-    fn send_update(&self, volume: VolumeId, guard: Option<Arc<VersionGuard>>) {
-        let update = VolumeUpdate { assignment: self.find_assignment(volume), guard };
-        // If the task has ended, `handle_task_exit` gives its successor the latest assignment.
-        let _ = self.volumes[&volume].send(update);
     }
 
     fn start_volume(&mut self, assignment: &VolumeAssignment) {

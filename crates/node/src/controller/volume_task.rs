@@ -51,7 +51,6 @@ pub struct VolumeTask {
     next_report_at: Option<Instant>,
     has_pending_update: bool,
     is_stopping: bool,
-    /// In version order. Declared before `updates`, so that all guards are dropped in that order.
     guards: Vec<Arc<VersionGuard>>,
     updates: mpsc::UnboundedReceiver<VolumeUpdate>,
 }
