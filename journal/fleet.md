@@ -37,6 +37,60 @@ request took 69 ms. About 1.2 million requests had no error and no wrong read.
 
 All 20,000 volumes were attached and served without an error. Then the load average passed 1,000, the
 managers lost their leadership, listen queues overflowed 1.1 million times, and `volume list` failed. The
-400-server fleet already keeps 14 of the 32 cores busy, so 2,000 daemons with 60,000 links probably
-exceed the machine. The run cannot exclude a second cause: that nodes reconnect too eagerly after a change
-of leader. That needs a run with the managers on cores of their own.
+400-server fleet already keeps 14 of the 32 cores busy, so the first guess was that 2,000 daemons merely
+exceed the machine. That guess missed a real defect.
+
+To separate the two, the managers and etcd got 6 cores of their own, the load was cut to a tenth, and a
+new phase keeps etcd down for about 40 s. By then every written volume has a watermark to commit:
+
+```
+scripts/fleet-test --etcd --nodes 1000 --volumes 20000 --rate 2000 --volume-data 8K --control-cores 6
+```
+
+The old build was stable under that load, and **did not recover from the outage** in the 150 s until
+the run ended. Volumes kept serving, but the API timed out. The code had these feedback loops:
+
+| Cause | Change |
+|---|---|
+| Each volume retried its commit every 500 ms on a connection of its own, against each manager. A timeout closed the connection, so the retry opened another. | A node has one backoff with jitter, and at most 4 commits in flight. |
+| Each accepted connection scanned up to 4,096 unauthenticated ones. | A queue of the newest connections, with constant work. |
+| That accept loop shared a task with the renewal of the lease. | It has its own task. |
+| Each node's assignments took a pass over all nodes, for the revoked credentials. | The rules keep an index. |
+| A heartbeat waited for every queued commit. It timed out, the node was marked down, and its registration queued more writes. | Only a heartbeat with events waits. |
+
+One run of each build; the changes were not measured one by one.
+
+| 1,000 servers, etcd outage | Before | With the first four changes |
+|---|---|---|
+| Managers during the outage, share of one core | 468% | 235% |
+| Their resident memory | 1,515 MiB | 1,048 MiB |
+| Most descriptors of one manager | 15,083 | 4,928 |
+| Running nodes marked down | 7,646 times | never |
+| From etcd's restart until every volume is reported healthy | not within 150 s | 17.6 s |
+| I/O errors and wrong reads | 0 | 0 |
+
+Each node still asks every manager two to four times a second during an outage. A longer backoff would cut
+that cost, but it would also delay evictions after every election. HTTP/2 would need one connection for
+each node; it was not tried, because it does not reduce the number of retries.
+
+## Growth of the manager's cost
+
+The same command at each size, with the first four changes, one request for every ten volumes each second,
+and a 30 s interval, which covers one round of watermark commits. One run each.
+
+| Servers, volumes | 40, 600 | 400, 6,000 | 1,000, 20,000 |
+|---|---|---|---|
+| Three managers, share of one core | 6.3% | 45% | 106% |
+| Their resident memory; that of the largest | 83; 44 MiB | 255; 203 MiB | 566; 471 MiB |
+| Most descriptors of one manager | 259 | 2,272 | 8,050 |
+| etcd transactions each second | 14 | 119 | 124 |
+| etcd traffic, received and sent | 34 and 64 kB/s | 319 and 597 kB/s | 486 and 1,130 kB/s |
+| Create and attach all volumes | 1.5 s | 13.5 s | 57 s |
+| `volume list` | 0.02 s | 0.17 s | 0.47 s |
+| One scrape of `/metrics` | 0.03 s | 0.33 s | 2.0 s |
+| All daemons, busy cores | 0.8 | 6.8 | 17.7 |
+| Tenant p99, evictions | 1.5 ms, 0 | 1.5 ms, 0 | 228 ms, 105 |
+
+The managers' CPU and memory grow at most linearly with the servers. At 1,000 servers the data plane does
+exceed its 26 cores in bursts: 105 replicas were evicted as slow within 10 s (1 in the old build's run),
+so that column says nothing about latency on real servers.
