@@ -189,8 +189,8 @@ async fn review_space(context: &Context, is_idle: bool) -> Result<()> {
         victims.extend(context.evaluate_space_policy(|policy| policy.list_idle_victims()));
     }
     start_evacuation(context, &victims);
-    if context.pages.borrow().count_spare_pages(true) > spare_page_limit {
-        start_sweep(context);
+    if context.pages.borrow().count_spare_pages(true) > spare_page_limit && start_sweep(context) {
+        context.pages.borrow_mut().mark_shared_files_swept();
     }
     let excess_count = context.evaluate_space_policy(|policy| policy.count_excess_slots(is_idle));
     context.backlog.borrow_mut().release_slot_count = excess_count;

@@ -19,6 +19,8 @@ pub struct IndexFile {
     pub resident_count: u32,
     /// The file has other links, so it is read-only.
     pub is_shared: bool,
+    /// A sweep has been started to empty this shared file. A second one would move nothing.
+    is_swept: bool,
 }
 
 #[derive(Default)]
@@ -44,6 +46,7 @@ impl PageAllocator {
         let file = self.get_file(info.file.number as usize);
         file.length = info.size_bytes.div_ceil(SLOT_BYTES).min(MAX_FILE_SLOTS.into()) as u32;
         file.is_shared = info.link_count > 1;
+        file.is_swept &= file.is_shared;
         let resident_count = (info.allocated_bytes / SLOT_BYTES).min(file.length.into());
         self.set_resident_count(info.file.number as usize, resident_count as u32);
     }
@@ -96,9 +99,13 @@ impl PageAllocator {
         self.files.iter().map(|file| u64::from(file.used.count_members())).sum()
     }
 
-    /// The resident pages that are not used, in the shared files or in the others.
+    pub fn mark_shared_files_swept(&mut self) {
+        self.files.iter_mut().for_each(|file| file.is_swept = file.is_shared);
+    }
+
+    /// The resident pages that are not used, in the shared files that await a sweep or in the others.
     pub fn count_spare_pages(&self, is_shared: bool) -> u64 {
-        let files = self.files.iter().filter(|file| file.is_shared == is_shared);
+        let files = self.files.iter().filter(|file| file.is_shared == is_shared && !file.is_swept);
         files
             .map(|file| u64::from(file.resident_count.saturating_sub(file.used.count_members())))
             .sum()
