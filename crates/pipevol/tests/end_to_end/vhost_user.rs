@@ -52,7 +52,9 @@ fn export_serves_a_volume_its_snapshot_and_its_growth_until_detached() {
 fn detach_completes_the_admitted_requests() {
     let cluster = TestCluster::start();
     let mut client = pipevol_bench::connect(&create_vhost_volume(&cluster).uri).unwrap();
-    cluster.run_command("fault set replica-1 --latency 200ms");
+    for node in REPLICAS {
+        cluster.run_command(&format!("fault set {node} --latency 1s"));
+    }
     client.submit_command(Command::new(CommandKind::Write, 0, 4096), "write").fill(1);
     // This error needs no disk, and proves that the write was admitted.
     client.submit_command(Command::new(CommandKind::Read, 64 * MIB, 4096), "read");
