@@ -94,3 +94,9 @@ and a 30 s interval, which covers one round of watermark commits. One run each.
 The managers' CPU and memory grow at most linearly with the servers. At 1,000 servers the data plane does
 exceed its 26 cores in bursts: 105 replicas were evicted as slow within 10 s (1 in the old build's run),
 so that column says nothing about latency on real servers.
+
+With all five changes, the default run (400 servers, full load, `--duration 5s`) passed every phase with
+no I/O error or wrong read. It recovered from the etcd outage in 6.0 s. The longest write took 101 ms after
+a node was killed and 1.97 s after a rack, against 62 ms and 1.41 s in the first table. These are single
+runs of builds that also differ in the data path, so it is open whether the limit of 4 commits costs that
+time. The fifth change was not run at 1,000 servers.

@@ -67,14 +67,14 @@ fn print_volumes(volumes: &[VolumeStatistics]) {
             format_p99_latency(read),
             format_p99_latency(write),
             volume.counters.inflight_count.to_string(),
-            format_optional(describe_slowest_replica(volume)),
+            format_optional(describe_slowest_replica(&volume.replicas)),
         ]);
     }
     table.print();
 }
 
 /// A stall barely moves a mean, so the longest round trip decides first.
-fn describe_slowest_replica(volume: &VolumeStatistics) -> Option<String> {
+fn describe_slowest_replica(replicas: &[NodeReplicaStatistics]) -> Option<String> {
     let get_delays = |replica: &&NodeReplicaStatistics| {
         let ReplicaLatencies { write, sync } = replica.recent_latencies;
         let exceeded_bound_us = write.get_exceeded_bound_us().max(sync.get_exceeded_bound_us());
@@ -82,11 +82,46 @@ fn describe_slowest_replica(volume: &VolumeStatistics) -> Option<String> {
     };
     let is_measured =
         |replica: &&NodeReplicaStatistics| replica.recent_latencies != ReplicaLatencies::default();
-    let mut lagging = volume.replicas.iter().filter(|replica| replica.statistics.lag_count > 0);
+    let mut lagging = replicas.iter().filter(|replica| replica.statistics.lag_count > 0);
     if let Some(replica) = lagging.find(|replica| !is_measured(replica)) {
         return Some(format!("{}: no reply, lag {}", replica.node, replica.statistics.lag_count));
     }
-    let replica = volume.replicas.iter().filter(is_measured).max_by_key(get_delays)?;
+    let replica = replicas.iter().filter(is_measured).max_by_key(get_delays)?;
     let [write, sync] = format_round_trips(replica.recent_latencies);
     Some(format!("{}: write {write}, sync {sync}", replica.node))
+}
+
+#[cfg(test)]
+mod tests {
+    use pipevol_protocol::{DiskId, ReplicaState, ReplicaStatistics};
+
+    use super::*;
+
+    fn build_replica(node: &str, sync_latencies_ms: &[u64]) -> NodeReplicaStatistics {
+        let mut recent_latencies = ReplicaLatencies::default();
+        for latency_ms in sync_latencies_ms {
+            recent_latencies.sync.record_sample(Duration::from_millis(*latency_ms));
+        }
+        NodeReplicaStatistics {
+            node: node.into(),
+            disk: DiskId(0),
+            state: ReplicaState::Healthy,
+            statistics: ReplicaStatistics { lag_count: 7, ..Default::default() },
+            recent_latencies,
+        }
+    }
+
+    #[test]
+    fn slowest_replica_is_chosen_by_missing_replies_then_stalls_then_mean() {
+        let replicas = [
+            build_replica("slow", &[9]),
+            build_replica("fast", &[2]),
+            build_replica("stalling", &[1, 1, 1, 21]),
+            build_replica("hung", &[]),
+        ];
+        let describe = |count: usize| describe_slowest_replica(&replicas[..count]).unwrap();
+        assert_eq!(describe(2), "slow: write -, sync 9.00 ms");
+        assert_eq!(describe(3), "stalling: write -, sync 6.00 ms (max >10 ms)");
+        assert_eq!(describe(4), "hung: no reply, lag 7");
+    }
 }

@@ -367,6 +367,10 @@ async fn delete_volume(
     context: &Context,
 ) -> Result<()> {
     let volume = client.get_volume(name).await?;
+    ensure!(
+        volume.uri.is_none(),
+        "volume {name} is attached; run `pipevol volume detach {name}` first"
+    );
     confirmation.confirm(&format!(
         "Delete volume {name}? Its data ({} used) and its {} are lost.",
         format_size(volume.used_bytes),

@@ -40,17 +40,25 @@ fn replicas_work_on_tmpfs_and_where_io_uring_or_direct_io_fails() {
     for (directory, is_device) in [(env!("CARGO_TARGET_TMPDIR"), true), ("/dev/shm", false)] {
         let options = "overrides.replica-3 = { disk_engine = 'threads', direct_io = false }";
         let cluster = TestCluster::start_in_directory(Path::new(directory), options);
+        let restart_with_filters = || {
+            cluster.kill_all_nodes().unwrap();
+            let setup = (libc::SYS_io_uring_setup, Vec::new());
+            start_with_failing_call(&cluster, "replica-1", setup, libc::EPERM);
+            let flag = libc::O_DIRECT as u64;
+            let has_flag = SeccompCondition::new(
+                2,
+                SeccompCmpArgLen::Dword,
+                SeccompCmpOp::MaskedEq(flag),
+                flag,
+            );
+            let open = (libc::SYS_openat, vec![SeccompRule::new(vec![has_flag.unwrap()]).unwrap()]);
+            start_with_failing_call(&cluster, "replica-2", open, libc::EINVAL);
+            cluster.start_stopped_nodes();
+        };
+        restart_with_filters();
         let volume = cluster.create_volume();
         write_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
-        cluster.kill_all_nodes().unwrap();
-        let setup = (libc::SYS_io_uring_setup, Vec::new());
-        start_with_failing_call(&cluster, "replica-1", setup, libc::EPERM);
-        let flag = libc::O_DIRECT as u64;
-        let has_flag =
-            SeccompCondition::new(2, SeccompCmpArgLen::Dword, SeccompCmpOp::MaskedEq(flag), flag);
-        let open = (libc::SYS_openat, vec![SeccompRule::new(vec![has_flag.unwrap()]).unwrap()]);
-        start_with_failing_call(&cluster, "replica-2", open, libc::EINVAL);
-        cluster.start_stopped_nodes();
+        restart_with_filters();
         assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
         write_pattern(&volume.uri, LOAD_BYTES..5 * MIB, Pattern(2));
         volume.assert_converged();
