@@ -68,3 +68,10 @@ rejected, because a transient error on the last member would then destroy the vo
 
 The scenario with a lost member was the one that passed before its fix, probably because the trim freed
 too little to notice.
+
+## The error for lost writes
+
+A flush from a client that had disconnected could consume the error, and its repeated flush succeeded.
+Marking that client's waiting flushes in each shard was not enough: one shard can answer before the
+disconnect while another still syncs. The router now clears the error, when it completes a failed flush
+for a connected client.

@@ -181,3 +181,26 @@ as lost on another (963612537859, 963612576428, 963612593266). In each, a trunca
 removed only zeros from the block. The simulator's last write, after its last verification, extended the
 file and so made the block intact again. Nothing read it afterwards, so no repair was due. The
 verification now runs again after that write, and the comparison is unchanged.
+The undamaged members are also compared before it, so that it hides nothing there. That was one of three
+weakened checks that a second reader found. The others excused a difference between two members because
+a third had a lost mark, and a bad checksum on an undamaged disk.
+
+The next 100,000 found two bugs in the product.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 55138155232 | Bug 2 again. A member proved its continuity in the damaged shard but not in another, so the takeover marked its intact block as lost. | The source is excluded for that shard alone, and stays a member. |
+| 55138100559, 55138167666 | A rebuild marked a block as lost without asking a member that had joined milliseconds earlier. That member had no intact copy either. | Each current member must have failed. |
+
+## Seeds are not regression tests
+
+A new fault kind or a changed timer gives an old seed another run. These tests do not depend on a seed:
+
+| Seed | Test |
+|---|---|
+| 948602397807 | `snapshot_deletion_cancels_the_pending_copy_of_its_version` |
+| 948602370974 | `reconciliation_that_loses_a_member_does_not_finish` |
+| 948602457527 | `delayed_open_does_not_displace_a_newer_link` |
+| 557016907435 | `idle_volume_retries_a_rebuild_once_the_disk_has_space` |
+| 978455798091 | `clones_from_different_epochs_have_different_states` |
+| 55138155232 | `damaged_half_replicated_write_does_not_destroy_the_acknowledged_version` |

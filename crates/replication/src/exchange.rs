@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Continuity, DiskId, Epoch, Fence, IntentAction, Mutation,
+    BlockIndex, BlockRange, Continuity, DiskId, Epoch, Fence, IntentAction, IntentId, Mutation,
     OperationError, Position, Refusal, ReplicaStatistics, SnapshotId, View, define_counter,
 };
 use smallvec::SmallVec;
@@ -62,9 +62,18 @@ pub struct ShardRequest {
 
 #[derive(Debug)]
 pub(crate) enum ShardOperation {
-    Change { change: Change, is_durable: bool },
-    Read { kind: ReadKind, view: View, range: BlockRange },
+    Change {
+        change: Change,
+        is_durable: bool,
+    },
+    Read {
+        kind: ReadKind,
+        view: View,
+        range: BlockRange,
+    },
     Flush,
+    /// A connected client has been given the error for lost writes. Not answered.
+    ClearFlushError,
 }
 
 #[derive(Debug)]
@@ -122,11 +131,7 @@ pub(crate) enum Command {
     /// Only for a replica that is neither in the healthy set nor proposed for it.
     Close(DiskId),
     /// Make these opened replicas identical and durable. Answered by `Reconciled`.
-    Reconcile {
-        members: Vec<DiskId>,
-        /// Only a salvage starts below this position.
-        watermark: Position,
-    },
+    Reconcile(ReconcilePlan),
     Serve {
         scrub_start: BlockIndex,
         shard_count: u16,
@@ -148,6 +153,16 @@ pub(crate) enum Command {
     QueryUsage(u64),
     /// Sync, then suspend. Answered by `Stopped`.
     Stop,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ReconcilePlan {
+    pub members: Vec<DiskId>,
+    /// Members that cannot read one of their unacknowledged writes, which is therefore undone.
+    pub excluded_sources: Vec<DiskId>,
+    /// Only a salvage starts below this position.
+    pub watermark: Position,
+    pub completed_intent: IntentId,
 }
 
 /// From a shard to its [`crate::VolumeController`].

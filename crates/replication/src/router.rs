@@ -42,6 +42,7 @@ struct PendingRequest {
     deadline: Instant,
     range: Range<u64>,
     read_kind: Option<ReadKind>,
+    is_flush: bool,
     remaining_part_count: u32,
     outputs: SmallVec<[(u32, ShardOutput); 1]>,
     error: Option<OperationError>,
@@ -52,6 +53,7 @@ pub struct RequestRouter<C> {
     config: RouterConfig,
     striping: Striping,
     requests: SlotMap<RequestKey, (C, PendingRequest)>,
+    is_connected: bool,
     /// No deadline is earlier.
     next_expiry: Option<Instant>,
     actions: VecDeque<RouterAction<C>>,
@@ -63,6 +65,7 @@ impl<C> RequestRouter<C> {
             config,
             striping: Striping { shard_count: config.shard_count },
             requests: SlotMap::default(),
+            is_connected: true,
             next_expiry: None,
             actions: VecDeque::new(),
         }
@@ -75,6 +78,12 @@ impl<C> RequestRouter<C> {
     /// Applies to later requests.
     pub fn set_io_timeout(&mut self, io_timeout: Duration) {
         self.config.io_timeout = io_timeout;
+    }
+
+    /// The client may receive no further reply, so the error for lost writes stays set for the flush
+    /// that it repeats on a new connection.
+    pub fn handle_disconnect(&mut self) {
+        self.is_connected = false;
     }
 
     /// Exactly one `Complete` with `context` follows, within the I/O timeout.
@@ -179,6 +188,7 @@ impl<C> RequestRouter<C> {
             deadline: now + self.config.io_timeout,
             range: offset..end,
             read_kind,
+            is_flush: matches!(operation, Operation::Flush),
             remaining_part_count: 0,
             outputs: SmallVec::new(),
             error: None,
@@ -245,6 +255,15 @@ impl<C> RequestRouter<C> {
 
     fn complete_request(&mut self, key: RequestKey) {
         let Some((context, mut request)) = self.requests.remove(key) else { return };
+        if request.is_flush && request.error == Some(OperationError::DataLost) && self.is_connected
+        {
+            let (client, deadline) = (self.config.client, request.deadline);
+            let requester = Requester { client, request: key, part_index: 0, deadline };
+            self.actions.extend(self.striping.iter_shards().map(|shard| RouterAction::Submit {
+                shard,
+                request: ShardRequest { requester, operation: ShardOperation::ClearFlushError },
+            }));
+        }
         let result = match (request.error, request.read_kind) {
             (Some(error), _) => Err(error),
             (None, None) => Ok(Output::Done),

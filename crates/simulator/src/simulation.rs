@@ -10,6 +10,7 @@ use pipevol_replication::STRIPE_BYTES;
 use rand::SeedableRng;
 
 use crate::admin_client::{AdminClient, AdminRequest, AdminResult, Inventory};
+use crate::checkers::identity::Comparison;
 use crate::checkers::{CheckResult, completion, progress};
 use crate::cluster::{ClientInfo, Cluster, ClusterConfig};
 use crate::environment::Time;
@@ -194,6 +195,8 @@ impl Simulation {
             self.verify_until_repaired(volume)?;
             progress::check_serves_requests(self, volume)?;
             if self.cluster.get_checkers().losses.get_allowances(volume).unreadable_blocks {
+                progress::wait_until_healthy(self)?;
+                self.cluster.compare_members(volume, Comparison::UndamagedDisks)?;
                 // Those writes can extend a truncated segment, which restores a block of zeros.
                 self.verify_until_repaired(volume)?;
             }

@@ -146,11 +146,9 @@ impl<C> Pipeline<C> {
         self.request_count == 0
     }
 
-    /// Tells the shards that the client may receive no further reply.
-    pub fn report_disconnect(&self) {
-        for shard in &self.config.shards {
-            shard.send(ShardInput::ClientDisconnected(self.config.client));
-        }
+    /// See [`RequestRouter::handle_disconnect`].
+    pub fn report_disconnect(&mut self) {
+        self.router.handle_disconnect();
     }
 
     /// See [`ClientInput::Close`].

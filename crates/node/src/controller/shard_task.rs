@@ -17,7 +17,6 @@ pub enum ShardInput {
     Request(ShardRequest),
     Command(ShardCommand),
     AddClient(ClientId, Mailbox<ClientInput>),
-    ClientDisconnected(ClientId),
     RemoveClient(ClientId),
     Exit,
 }
@@ -57,7 +56,6 @@ impl Task for ShardTask {
                 let index = self.clients.partition_point(|client| client.id < id);
                 self.clients.insert(index, ClientRoute { id, mailbox, replies: Vec::new() });
             }
-            ShardInput::ClientDisconnected(id) => self.controller.handle_client_disconnected(id),
             ShardInput::RemoveClient(id) => {
                 self.clients.retain(|client| client.id != id);
                 self.controller.handle_client_closed(id);

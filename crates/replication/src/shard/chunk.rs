@@ -79,6 +79,8 @@ pub(super) struct Chunk {
     scan_count: usize,
     /// The rounds in which the source could not read some version.
     unreadable_round_count: usize,
+    /// The sources of those rounds.
+    failed_sources: BTreeSet<LinkId>,
     /// Versions that no member could read, and that the target now marks as lost.
     lost_versions: BTreeSet<VersionKey>,
     unrepaired_count: u64,
@@ -93,6 +95,7 @@ impl Chunk {
             state: State::Waiting { until: now },
             scan_count: 0,
             unreadable_round_count: 0,
+            failed_sources: BTreeSet::new(),
             lost_versions: BTreeSet::new(),
             unrepaired_count: 0,
         }
@@ -275,7 +278,15 @@ impl Chunk {
         let is_timed_out = findings
             .first_unreadable_at
             .is_some_and(|since| since + UNREADABLE_TIMEOUT <= context.now);
-        let marks_lost = is_timed_out && self.unreadable_round_count >= 3 * member_count;
+        // A member that has just joined or reconnected may have an intact copy.
+        let has_tried_all = context.replicas.iter_required().all(|peer| {
+            let link = peer.get_open_link();
+            link.is_some_and(|link| {
+                link.id == copying.source || self.failed_sources.contains(&link.id)
+            })
+        });
+        let is_exhausted = is_timed_out && has_tried_all;
+        let marks_lost = is_exhausted && self.unreadable_round_count >= 3 * member_count;
         copying.advance_transfers(context, marks_lost.then_some(&mut self.lost_versions));
         if !copying.is_finished() {
             return State::Copying(copying);
@@ -285,7 +296,9 @@ impl Chunk {
         if copying.has_unreadable && matches!(self.mode, Mode::Rebuild(_)) {
             tracing::debug!("rebuild source could not read a version");
             self.unreadable_round_count += 1;
-            if self.unreadable_round_count >= 3 * member_count && !is_timed_out {
+            self.failed_sources.retain(|link| context.replicas.find_by_link(*link).is_some());
+            self.failed_sources.insert(copying.source);
+            if self.unreadable_round_count >= 3 * member_count && !is_exhausted {
                 findings.first_unreadable_at.get_or_insert(context.now);
                 until += UNREADABLE_RETRY_INTERVAL;
             }
@@ -308,5 +321,23 @@ impl LiveMutation {
         if differences.extract_if(keys, is_excluded).count() > 0 {
             tracing::debug!("live mutation superseded a pending copy");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pipevol_protocol::{CatalogChange, Content, SnapshotId};
+
+    use super::*;
+
+    #[test]
+    fn snapshot_deletion_cancels_the_pending_copy_of_its_version() {
+        let key = VersionKey { block: 0, generation: Generation(0) };
+        let mut chunk = Chunk::new(Instant::now(), Mode::Repair, vec![0..1, 2..3]);
+        let differences = Differences::from([(key, Some(Content::Data(Default::default())))]);
+        chunk.state = State::Copying(Copying::new(LinkId(1), LinkId(2), differences));
+        let deletion = Mutation::ChangeCatalog(CatalogChange::DeleteSnapshot(SnapshotId(1)));
+        chunk.observe_mutation(&deletion, Generation(1));
+        assert!(matches!(chunk.state, State::Copying(copying) if copying.differences.is_empty()));
     }
 }

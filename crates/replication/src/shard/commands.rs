@@ -28,8 +28,8 @@ impl ShardController {
                 }
             }
             Command::Close(disk) => self.remove_peers(|peer| peer.disk == disk),
-            Command::Reconcile { members, watermark } => {
-                self.start_reconciliation(now, &members, watermark);
+            Command::Reconcile(plan) => {
+                self.start_reconciliation(now, &plan);
             }
             Command::Serve { scrub_start, shard_count } => {
                 self.start_serving(now, scrub_start, shard_count);

@@ -27,7 +27,7 @@ enum Transfer {
 }
 
 pub(super) struct Copying {
-    source: LinkId,
+    pub source: LinkId,
     target: LinkId,
     pub differences: Differences,
     /// The differences after this bound are in no transfer yet.

@@ -8,7 +8,7 @@ use pipevol_protocol::{BlockRange, Mutation, OperationError, Position, Sequence}
 use super::lease::Lease;
 use super::log::get_range;
 use super::outbox::Outbox;
-use crate::exchange::{ClientId, Requester, ShardOutput};
+use crate::exchange::{Requester, ShardOutput};
 
 /// Admission stops at this many unsynced mutations, and a sync is requested at a quarter of it.
 const MAX_UNSYNCED_COUNT: usize = 1 << 20;
@@ -23,8 +23,6 @@ struct Waiter {
     requester: Requester,
     /// Otherwise it is a FUA write, which covers only itself.
     is_flush: bool,
-    /// Its client may never receive the reply.
-    is_disconnected: bool,
     /// See [`Lease::permits_reply`].
     waiting_since: Option<Instant>,
 }
@@ -67,19 +65,11 @@ impl Durability {
 
     pub fn add_waiter(&mut self, through: Sequence, requester: Requester, is_flush: bool) {
         self.require_sync(through);
-        self.waiters.push_back(Waiter {
-            through,
-            requester,
-            is_flush,
-            is_disconnected: false,
-            waiting_since: None,
-        });
+        self.waiters.push_back(Waiter { through, requester, is_flush, waiting_since: None });
     }
 
-    pub fn mark_disconnected(&mut self, client: ClientId) {
-        for waiter in &mut self.waiters {
-            waiter.is_disconnected |= waiter.requester.client == client;
-        }
+    pub fn clear_flush_error(&mut self) {
+        self.fails_next_flush = false;
     }
 
     pub fn record_commit(&mut self, sequence: Sequence, mutation: &Mutation) {
@@ -97,7 +87,6 @@ impl Durability {
             self.unsynced.drain(..(durable.0 - self.durable.sequence.0) as usize);
             self.durable.sequence = durable;
         }
-        let fails_flush = self.fails_next_flush;
         let is_ready = |waiter: &mut Waiter| {
             waiter.through <= durable
                 && (!waiter.is_flush || lease.permits_reply(&mut waiter.waiting_since))
@@ -106,8 +95,7 @@ impl Durability {
         let synced = self.waiters.iter_mut().take_while(|waiter| waiter.through <= durable);
         synced.for_each(|waiter| _ = is_ready(waiter));
         while let Some(waiter) = self.waiters.pop_front_if(is_ready) {
-            self.fails_next_flush &= !waiter.is_flush || waiter.is_disconnected;
-            let is_failed = fails_flush && waiter.is_flush;
+            let is_failed = self.fails_next_flush && waiter.is_flush;
             let result =
                 if is_failed { Err(OperationError::DataLost) } else { Ok(ShardOutput::Done) };
             outbox.send_reply(waiter.requester, result);

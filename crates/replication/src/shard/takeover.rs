@@ -2,13 +2,13 @@
 
 use std::time::Instant;
 
-use pipevol_protocol::{BlockIndex, CatalogChange, DiskId, Mutation, Position, Request};
+use pipevol_protocol::{BlockIndex, CatalogChange, Mutation, Request};
 
 use super::jobs::{Broadcast, JobTable};
 use super::log::MutationLog;
 use super::peer::{Peer, Role};
 use super::{Phase, ShardController};
-use crate::exchange::Report;
+use crate::exchange::{ReconcilePlan, Report};
 use crate::lineage::{BLOCK_LIMIT, derive_lineage, get_rank, iter_incomplete_snapshots};
 
 impl ShardController {
@@ -29,17 +29,15 @@ impl ShardController {
             .extend(entries.filter(|entry| !matches!(entry.mutation, Mutation::ChangeCatalog(_))));
     }
 
-    pub(super) fn start_reconciliation(
-        &mut self,
-        now: Instant,
-        members: &[DiskId],
-        watermark: Position,
-    ) {
+    pub(super) fn start_reconciliation(&mut self, now: Instant, plan: &ReconcilePlan) {
+        let ReconcilePlan { members, excluded_sources, watermark, completed_intent } = plan;
         self.remove_peers(|peer| !members.contains(&peer.disk));
         let peers = self.replicas.peers.iter();
-        let states: Vec<_> = peers.filter_map(|peer| peer.opened_state.clone()).collect();
-        let source =
-            states.iter().max_by_key(|state| (get_rank(state), state.lineage.rebuild.is_none()));
+        let states: Vec<_> = peers.clone().filter_map(|peer| peer.opened_state.clone()).collect();
+        let sources = peers.zip(&states).filter(|(peer, _)| !excluded_sources.contains(&peer.disk));
+        let source = sources
+            .map(|(_, state)| state)
+            .max_by_key(|state| (get_rank(state), state.lineage.rebuild.is_none()));
         // A missing member has been reported, and the takeover starts again.
         let Some(source) = source.filter(|_| states.len() == members.len()) else { return };
 
@@ -51,9 +49,10 @@ impl ShardController {
         let start = highest_sequence.unwrap_or_default().successor();
         self.log = MutationLog::starting_after(start);
         (self.catalog, self.lineage) = (source.catalog.clone(), derive_lineage(source));
-        // A source at the watermark had every committed snapshot when it was last complete.
-        if get_rank(source) < watermark {
-            for snapshot in iter_incomplete_snapshots(source) {
+        // A source at the watermark had every snapshot up to `completed_intent` when it was last
+        // complete. Old metadata knows of no later one.
+        for snapshot in iter_incomplete_snapshots(source) {
+            if get_rank(source) < *watermark || snapshot.0 > completed_intent.0 {
                 tracing::debug!("salvage deletes a snapshot that its source has only in part");
                 self.catalog.apply_change(CatalogChange::DeleteSnapshot(snapshot), start);
             }
@@ -110,5 +109,50 @@ impl ShardController {
         }
         self.durability.defer_waiters(self.log.last_sequence());
         self.jobs.start_scrub(now, scrub_start, self.limits.scrub_interval * shard_count.into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pipevol_protocol::*;
+
+    use super::*;
+    use crate::ShardAction;
+    use crate::exchange::{Command, LinkId, ShardCommand};
+
+    /// Reconciles two empty members, answers every sync, and returns whether the shard finishes.
+    fn run_reconciliation(closed_link: Option<LinkId>) -> bool {
+        let (now, members) = (Instant::now(), vec![DiskId(1), DiskId(2)]);
+        let key = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
+        let mut shard = ShardController::new(key, Default::default());
+        let build_frame = |message| Frame { epoch: Epoch(0), message };
+        for &disk in &members {
+            let (attempt, discards_damaged, state, foreign_lease_ms, space) = Default::default();
+            let (address, continuity) = (([127, 0, 0, 1], 1).into(), Continuity::Unproven);
+            shard.handle_command(
+                now,
+                ShardCommand(Command::Open { disk, address, attempt, discards_damaged }),
+            );
+            let opened =
+                Response::Opened(OpenedShard { state, continuity, foreign_lease_ms, space }.into());
+            shard.handle_response(now, LinkId(disk.0 as u64), build_frame(opened));
+        }
+        shard.start_reconciliation(now, &ReconcilePlan { members, ..Default::default() });
+        closed_link.into_iter().for_each(|link| shard.handle_link_closed(now, link));
+        while let Some(action) = shard.poll_action(now) {
+            if let ShardAction::Send { link, frame } = action
+                && let Request::Store(StoreRequest::SyncAll { tag }) = frame.message
+            {
+                let reply = Response::Store(StoreResponse::Reply { tag, reply: StoreReply::Done });
+                shard.handle_response(now, link, build_frame(reply));
+            }
+        }
+        shard.phase == Phase::Reconciled
+    }
+
+    #[test]
+    fn reconciliation_that_loses_a_member_does_not_finish() {
+        assert!(run_reconciliation(None));
+        assert!(!run_reconciliation(Some(LinkId(2))));
     }
 }

@@ -33,16 +33,9 @@ impl PendingMerge {
 }
 
 impl ShardController {
-    /// The client's requests continue, but its flushes no longer consume the error for lost writes:
-    /// it will repeat them on a new connection.
-    pub fn handle_client_disconnected(&mut self, client: ClientId) {
-        self.durability.mark_disconnected(client);
-    }
-
     /// Drops the unsequenced changes of a closed connection, which could otherwise take effect
     /// after a later revert.
     pub fn handle_client_closed(&mut self, client: ClientId) {
-        self.handle_client_disconnected(client);
         let is_kept = |queued: &QueuedChange| queued.requester.client != client;
         self.queued_changes.retain(is_kept);
         self.merges.values_mut().for_each(|merge| merge.changes.retain(is_kept));

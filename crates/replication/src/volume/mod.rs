@@ -74,8 +74,8 @@ pub struct VolumeController {
     unexplained_fence: Option<Epoch>,
     /// A stored revision below this one shows that the metadata store was rolled back.
     known_revision: Revision,
-    /// Replicas that the current takeover treats as empty.
-    unreadable_sources: Vec<DiskId>,
+    /// For each shard, the members that the current takeover failed to copy from.
+    unreadable_sources: BTreeMap<ShardIndex, Vec<DiskId>>,
     /// Committed with the next epoch, so that a rollback stays detected if this process restarts.
     uncommitted_watermarks: Option<Vec<Position>>,
     trackers: BTreeMap<DiskId, ReplicaTracker>,
@@ -107,7 +107,7 @@ impl VolumeController {
             has_served: false,
             unexplained_fence: None,
             known_revision,
-            unreadable_sources: Vec::new(),
+            unreadable_sources: BTreeMap::new(),
             uncommitted_watermarks: None,
             trackers: BTreeMap::new(),
             last_attempt: AttemptId(0),
@@ -199,7 +199,7 @@ impl VolumeController {
                 reconciliation.lost_write_count += lost_write_count;
             }
             (Report::SourcesUnreadable(sources), Phase::Reconciling(_), _) => {
-                self.handle_unreadable_sources(now, sources);
+                self.handle_unreadable_sources(now, shard, sources);
             }
             (Report::CutSequenced, _, Some(intent)) => {
                 intent.sequenced_count += 1;

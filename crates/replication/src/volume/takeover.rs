@@ -5,8 +5,8 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Continuity, DiskId, Epoch, Fence, Membership, Refusal, ReplicaDirective, StoreError,
-    VolumeEventKind,
+    Continuity, DiskId, Epoch, Fence, Membership, Refusal, ReplicaDirective, ShardIndex,
+    StoreError, VolumeEventKind,
 };
 
 use super::attempt::Stage;
@@ -15,7 +15,7 @@ use super::selection::{
     suggests_old_membership,
 };
 use super::{Phase, VolumeController};
-use crate::exchange::{Command, Failure};
+use crate::exchange::{Command, Failure, ReconcilePlan};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
 
 #[derive(Default)]
@@ -48,18 +48,27 @@ impl VolumeController {
 
     /// If another member holds every acknowledged write, the unreadable version was never
     /// acknowledged. Marking it as lost would destroy that member's intact, older version.
-    pub(super) fn handle_unreadable_sources(&mut self, now: Instant, sources: Vec<DiskId>) {
-        let members = self.committer.membership.healthy_set.iter();
-        let mut others = members
-            .filter(|disk| !sources.contains(disk))
-            .filter_map(|disk| self.get_attempt(*disk));
-        if others.any(|attempt| {
-            attempt.summaries.iter().all(|(_, summary)| summary.continuity > Continuity::Unproven)
-        }) {
+    pub(super) fn handle_unreadable_sources(
+        &mut self,
+        now: Instant,
+        shard: ShardIndex,
+        mut sources: Vec<DiskId>,
+    ) {
+        sources.extend(self.unreadable_sources.get(&shard).into_iter().flatten());
+        if self.has_other_proven_member(shard, &sources) {
             tracing::debug!("takeover drops a source with an unreadable, unacknowledged write");
-            self.unreadable_sources.extend(sources);
+            self.unreadable_sources.insert(shard, sources);
             self.restart_takeover(now);
         }
+    }
+
+    fn has_other_proven_member(&self, shard: ShardIndex, excluded: &[DiskId]) -> bool {
+        let members = self.committer.membership.healthy_set.iter();
+        let others = members.filter(|disk| !excluded.contains(disk));
+        let attempts = others.filter_map(|disk| self.get_attempt(*disk));
+        attempts
+            .flat_map(|attempt| &attempt.summaries)
+            .any(|(index, summary)| *index == shard && summary.continuity > Continuity::Unproven)
     }
 
     pub(super) fn acquire_epoch(&mut self, now: Instant) {
@@ -120,11 +129,6 @@ impl VolumeController {
         } else {
             select_healthy_set(&replicas, &watermarks)
         };
-        let is_last_resort = selection == Err(SelectionError::NoCurrentMember)
-            || (selection.is_err() && may_salvage);
-        if is_last_resort && !std::mem::take(&mut self.unreadable_sources).is_empty() {
-            return self.advance_fencing(now, started_at);
-        }
         let is_incomplete =
             selection.is_err() || unreached.clone().any(|replica| replica.is_member);
         if is_incomplete && !self.check_deadline(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
@@ -154,7 +158,6 @@ impl VolumeController {
 
     fn observe_replicas(&self) -> Vec<ObservedReplica> {
         let observe = |disk, directive| match self.trackers.get(&disk) {
-            _ if self.unreadable_sources.contains(&disk) => Observation::Empty,
             Some(tracker)
                 if let Some(attempt) = &tracker.attempt
                     && attempt.stage == Stage::Opened =>
@@ -213,12 +216,16 @@ impl VolumeController {
             tracker.attempt = None;
         }
         for shard in self.get_striping().iter_shards() {
-            let watermarks = &self.committer.membership.watermarks;
-            let watermark = watermarks.get(usize::from(shard.0)).copied().unwrap_or_default();
-            self.send_command(
-                shard,
-                Command::Reconcile { members: healthy_set.clone(), watermark },
-            );
+            let Membership { watermarks, completed_intent, .. } = &self.committer.membership;
+            let unreadable = self.unreadable_sources.get(&shard);
+            let excluded = unreadable.filter(|disks| self.has_other_proven_member(shard, disks));
+            let plan = ReconcilePlan {
+                members: healthy_set.clone(),
+                excluded_sources: excluded.cloned().unwrap_or_default(),
+                watermark: watermarks.get(usize::from(shard.0)).copied().unwrap_or_default(),
+                completed_intent: *completed_intent,
+            };
+            self.send_command(shard, Command::Reconcile(plan));
         }
         self.phase = Phase::Reconciling(Reconciliation { is_salvage, ..Default::default() });
     }

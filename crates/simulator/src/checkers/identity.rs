@@ -20,18 +20,30 @@ struct StoreContents {
     views: Vec<(View, ViewContents)>,
 }
 
-pub(super) fn check_members(
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Comparison {
+    UnderLoad,
+    /// No mutation is in flight. Disks with damaged data are skipped, as they are under load.
+    UndamagedDisks,
+    /// No mutation or repair is in flight.
+    AllDisks,
+}
+
+pub(crate) fn check_members(
     checkers: &Checkers,
     inspector: &Inspector,
     volume: VolumeId,
-    is_quiet: bool,
+    comparison: Comparison,
 ) -> CheckResult {
+    let is_quiet = comparison != Comparison::UnderLoad;
     let Checkers { observations, losses, unreadable, .. } = checkers;
     for key in observations.iter_shards(volume) {
         let mut stores = Vec::new();
         for &disk in observations.list_members(volume) {
             let record = losses.get_disk(disk);
-            if !is_quiet && (record.has_damaged_data || losses.get_loss(disk, key) > Loss::None) {
+            if (record.has_damaged_data && comparison != Comparison::AllDisks)
+                || (losses.get_loss(disk, key) > Loss::None && !is_quiet)
+            {
                 continue;
             }
             match read_store(inspector, disk, key) {
@@ -40,20 +52,24 @@ pub(super) fn check_members(
                 Err(error) => return report_violation(format!("{key:?} on {disk:?}: {error}")),
             }
         }
-        let is_excused = |view_index: usize, block: &BlockIndex| {
-            let mut copies =
-                stores.iter().filter_map(|store| Some(store.views.get(view_index)?.1.get(block)));
-            let is_lost = |copy| {
-                copy == Some(&Some(Content::Lost)) && unreadable.find_mark(key, *block).is_some()
-            };
-            losses.get_allowances(volume).unreadable_blocks
-                && match is_quiet {
-                    true => copies.all(|copy| copy == Some(&None) || is_lost(copy)),
-                    // The repair from a copy that has become readable may be under way.
-                    false => copies.any(is_lost),
-                }
-        };
         for pair in stores.array_windows() {
+            let is_excused = |view_index: usize, block: &BlockIndex| {
+                let lacks_copy = |store: &StoreContents| match store
+                    .views
+                    .get(view_index)
+                    .and_then(|(_, blocks)| blocks.get(block))
+                {
+                    Some(None) => losses.get_disk(store.disk).has_damaged_data,
+                    Some(Some(Content::Lost)) => unreadable.find_mark(key, *block).is_some(),
+                    _ => false,
+                };
+                losses.get_allowances(volume).unreadable_blocks
+                    && match is_quiet {
+                        true => stores.iter().all(lacks_copy),
+                        // The repair from a copy that has become readable may be under way.
+                        false => pair.iter().any(lacks_copy),
+                    }
+            };
             if let Some(difference) = find_difference(checkers, key, pair, is_quiet, is_excused) {
                 let disks = [pair[0].disk, pair[1].disk];
                 return report_violation(format!("{key:?} differs on {disks:?}: {difference}"));

@@ -249,15 +249,14 @@ impl Checkers {
                 Inspection::StoredData(claim) => {
                     acknowledgement::check_stored_data(self, inspector, claim)
                 }
-                Inspection::IdenticalMembers(volume) => {
-                    identity::check_members(self, inspector, volume, false)
-                }
+                Inspection::IdenticalMembers(volume) => identity::check_members(
+                    self,
+                    inspector,
+                    volume,
+                    identity::Comparison::UnderLoad,
+                ),
             },
         )
-    }
-
-    pub fn check_identical_replicas(&self, inspector: &Inspector, volume: VolumeId) -> CheckResult {
-        identity::check_members(self, inspector, volume, true)
     }
 
     fn update_allowances(&mut self, volume: VolumeId, is_excused: bool) {

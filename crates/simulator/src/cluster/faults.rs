@@ -97,6 +97,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// Makes one store of a stopped process unproven.
+    pub fn delete_witness(&mut self, node: NodeId, key: ShardKey) {
+        self.get_replica(node).0.witnesses.retain(|(_, other), _| *other != key);
+    }
+
     pub fn cut_one_way(&mut self, from: NodeId, to: NodeId) {
         tracing::trace!("fault: cut from {from} to {to}");
         self.context.environment.cuts.insert((from, to));

@@ -30,6 +30,7 @@ pub use self::disk::{DiskFaults, DiskImage};
 pub use self::faults::{CommitFaults, Damage};
 use self::manager_node::ManagerNode;
 use self::replica_node::ReplicaNode;
+use crate::checkers::identity::{Comparison, check_members};
 use crate::checkers::{CheckResult, Checkers, Inspector, Invocation};
 use crate::environment::{Environment, HostState, Step, Time, Turn};
 use crate::message::{Endpoint, Message, NodeId};
@@ -234,8 +235,12 @@ impl Cluster {
 
     /// Compares the stored bytes of every view on all members. No mutation may be in flight.
     pub fn check_identical_replicas(&self, volume: VolumeId) -> CheckResult {
+        self.compare_members(volume, Comparison::AllDisks)
+    }
+
+    pub(crate) fn compare_members(&self, volume: VolumeId, comparison: Comparison) -> CheckResult {
         let inspector = build_inspector(&self.replicas, &self.context.config);
-        self.context.checkers.check_identical_replicas(&inspector, volume)
+        check_members(&self.context.checkers, &inspector, volume, comparison)
     }
 
     /// Whether the faults have left no data in some shard on any placed replica.

@@ -40,6 +40,13 @@ fn replace_disks(
     Ok(replaced)
 }
 
+/// Returns once replica 0 has the catalog and a few of the blocks.
+fn start_partial_rebuild(simulation: &mut Simulation) -> CheckResult {
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
+    simulation.run_for(3 * MILLISECOND)
+}
+
 fn copy_disks(simulation: &Simulation) -> [DiskImage; 3] {
     REPLICAS.map(|node| simulation.cluster.get_disk(node).clone())
 }
@@ -120,9 +127,7 @@ fn rebuilding_member_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
     let copy = simulation.cluster.get_metadata().clone();
     simulation.reduce_members(&REPLICAS[1..])?;
     simulation.write_stripes(2)?;
-    simulation.cluster.start_node(REPLICAS[0]);
-    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
-    simulation.run_for(3 * MILLISECOND)?;
+    start_partial_rebuild(&mut simulation)?;
     assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
 }
 
@@ -201,9 +206,7 @@ fn salvage_from_an_interrupted_rebuild_keeps_only_complete_snapshots() -> CheckR
     simulation.reduce_members(&REPLICAS[1..])?;
     simulation.write_stripes(2)?;
     let incomplete = create_attached_snapshot(&mut simulation, "incomplete")?;
-    simulation.cluster.start_node(REPLICAS[0]);
-    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
-    simulation.run_for(3 * MILLISECOND)?;
+    start_partial_rebuild(&mut simulation)?;
     REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
     simulation.run_for(5 * SECOND)?;
     simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
@@ -213,10 +216,28 @@ fn salvage_from_an_interrupted_rebuild_keeps_only_complete_snapshots() -> CheckR
     assert!(results == [Err(OperationError::DataLost)], "the incomplete snapshot is readable");
     simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Detach))?;
     let revert = AdminRequest::Snapshot(VOLUME, "incomplete".into(), SnapshotAction::Revert);
-    _ = simulation.execute_admin_request(revert)?;
+    let error = simulation.execute_admin_request(revert)?.unwrap_err();
+    assert!(error.message.contains("do not hold snapshot"), "{error}");
     let membership = simulation.cluster.get_membership(VOLUME);
     assert_eq!(membership.failed_intent, membership.completed_intent);
     simulation.check_recovery()
+}
+
+#[test]
+fn salvage_after_a_metadata_restore_keeps_no_incomplete_snapshot() -> CheckResult {
+    let mut simulation = start_used_volume(build_small_config(0))?;
+    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.write_stripes(2)?;
+    simulation.execute_snapshot_action("incomplete", SnapshotAction::Create)?;
+    start_partial_rebuild(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.start_nodes(&[REPLICAS[0], NodeId::Manager, CONTROLLER]);
+    simulation.run_for(5 * SECOND)?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    assert_eq!(simulation.cluster.get_volume_status(VOLUME).unwrap().snapshots, []);
+    Ok(())
 }
 
 #[test]

@@ -270,6 +270,21 @@ fn stale_replica_that_fills_its_disk_is_emptied_and_rebuilt() -> CheckResult {
 }
 
 #[test]
+fn idle_volume_retries_a_rebuild_once_the_disk_has_space() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.reduce_members(&REPLICAS[2..])?;
+    simulation.run_for(60 * SECOND)?;
+    simulation.cluster.limit_free_space(TARGET, Some(8 << 20));
+    simulation.cluster.start_node(TARGET);
+    simulation.run_for(2 * SECOND)?;
+    // Without new assignments, only a timer can start the retry.
+    simulation.cluster.pause_node(NodeId::Manager);
+    simulation.cluster.limit_free_space(TARGET, None);
+    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
+    simulation.check_recovery()
+}
+
+#[test]
 fn stale_replica_is_not_emptied_while_one_of_two_members_is_lost() -> CheckResult {
     let mut simulation = start_volume_with_obsolete_replica()?;
     simulation.cluster.set_commit_faults(CommitFaults {

@@ -2,7 +2,9 @@
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::{SnapshotAction, VolumeAction};
-use pipevol_protocol::{OperationError, VolumeEventKind, VolumeId, VolumeState};
+use pipevol_protocol::{
+    OperationError, ShardIndex, ShardKey, VolumeEventKind, VolumeId, VolumeState,
+};
 use pipevol_replication::ShardLimits;
 use pipevol_store::disk::{FileId, FileKind};
 
@@ -61,17 +63,29 @@ fn half_replicated_write_is_reconciled_before_the_first_read() -> CheckResult {
 
 #[test]
 fn damaged_half_replicated_write_does_not_destroy_the_acknowledged_version() -> CheckResult {
-    let mut simulation = start_used_volume(ClusterConfig::default())?;
-    let expected = simulation.read_block(0)?;
-    REPLICAS[1..].iter().for_each(|node| simulation.cluster.pause_node(*node));
-    simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
-    simulation.run_for(10 * MILLISECOND)?;
-    simulation.kill_all_nodes()?;
-    let segment = FileId { kind: FileKind::Segment, number: 0 };
-    simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, segment, Damage::Delete);
-    simulation.cluster.remove_all_faults();
-    assert_eq!(simulation.read_block(0)?, expected);
-    simulation.check_recovery()
+    for is_other_shard_unproven in [false, true] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let expected = simulation.read_block(0)?;
+        REPLICAS[1..].iter().for_each(|node| simulation.cluster.pause_node(*node));
+        simulation.submit_request(Request::Write {
+            offset: 0,
+            length: BLOCK_BYTES,
+            is_durable: true,
+        });
+        simulation.run_for(10 * MILLISECOND)?;
+        simulation.kill_all_nodes()?;
+        let segment = FileId { kind: FileKind::Segment, number: 0 };
+        simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, segment, Damage::Delete);
+        for node in REPLICAS.into_iter().filter(|_| is_other_shard_unproven) {
+            simulation
+                .cluster
+                .delete_witness(node, ShardKey { shard: ShardIndex(1), ..FIRST_SHARD });
+        }
+        simulation.cluster.remove_all_faults();
+        assert_eq!(simulation.read_block(0)?, expected);
+        simulation.check_recovery()?;
+    }
+    Ok(())
 }
 
 #[test]

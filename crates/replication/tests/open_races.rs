@@ -1,4 +1,4 @@
-//! A source's `Clone` and the clone's own store never write one directory at the same time.
+//! An `Open` that races a `Clone` into its directory, or a newer link.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -124,4 +124,18 @@ fn late_clone_does_not_write_to_a_store_that_is_opening() {
     assert!(source.disk_requests.is_empty());
     assert!(matches!(source.finish_request(&mut disk), Some(Response::Store(_))));
     assert!(matches!(clone.finish_request(&mut disk), Some(Response::Opened(_))));
+}
+
+#[test]
+fn delayed_open_does_not_displace_a_newer_link() {
+    let (mut replica, _, mut disk) = create_replicas();
+    let (key, owner) = (replica.key, OwnerId(1));
+    let request =
+        OpenRequest { disk: DiskId(1), key, owner, link_number: 0, discards_damaged: false };
+    let frame = Frame { epoch: Epoch(1), message: Request::Open(request) };
+    replica.shard.handle_request(replica.now, LinkId(2), frame);
+    replica.collect_actions();
+    assert!(matches!(replica.finish_request(&mut disk), Some(Response::Refused(_))));
+    replica.send_request(Request::Ping { requests_lease: false });
+    assert_eq!(replica.finish_request(&mut disk), Some(Response::Pong));
 }
