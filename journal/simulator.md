@@ -192,6 +192,8 @@ The next 100,000 found two bugs in the product.
 | 55138155232 | Bug 2 again. A member proved its continuity in the damaged shard but not in another, so the takeover marked its intact block as lost. | The source is excluded for that shard alone, and stays a member. |
 | 55138100559, 55138167666 | A rebuild marked a block as lost without asking a member that had joined milliseconds earlier. That member had no intact copy either. | Each current member must have failed. |
 
+With both fixes, 100,000 seeds from 477769966172 had no violation (128 s on a 32-core VM).
+
 ## Seeds are not regression tests
 
 A new fault kind or a changed timer gives an old seed another run. These tests do not depend on a seed:
