@@ -23,6 +23,8 @@ pub struct Backlog {
     /// This idle period has had no compaction yet.
     pub may_compact: bool,
     pub needs_sweep: bool,
+    /// The current sweep lacked the space to move a block.
+    pub has_skipped_relocation: bool,
     /// The unfinished clones. No round starts meanwhile.
     pub clone_count: usize,
     release_slot_count: u64,
@@ -88,10 +90,14 @@ fn needs_checkpoint(context: &Context) -> bool {
         || get_memtable_level(context) >= MemtableLevel::NeedsCheckpoint
 }
 
+/// A full store gets no writes, so it has no use for spare space either.
+fn is_store_idle(context: &Context) -> bool {
+    context.backlog.borrow().is_idle || context.get_pressure() == Pressure::Full
+}
+
 pub async fn run_round(context: &Context) -> Result<()> {
     let needs_review = std::mem::take(&mut context.backlog.borrow_mut().needs_review);
-    // A full store gets no writes, so it has no use for spare space either.
-    let is_idle = context.backlog.borrow().is_idle || context.get_pressure() == Pressure::Full;
+    let is_idle = is_store_idle(context);
     if needs_review && is_idle {
         remove_inactive_files(context).await?;
     }
@@ -136,7 +142,7 @@ async fn run_checkpoint_with_sweep(context: &Context) -> Result<()> {
     run_checkpoint(context).await?;
     let backlog = &mut *context.backlog.borrow_mut();
     if was_sweeping && !backlog.needs_sweep {
-        let could_copy = context.get_pressure() != Pressure::Full;
+        let could_copy = !std::mem::take(&mut backlog.has_skipped_relocation);
         for segment in &mut context.slots.borrow_mut().segments {
             // No sweep moves a used slot that no entry refers to.
             let was_evacuated = std::mem::take(&mut segment.is_evacuating) && could_copy;
@@ -192,6 +198,7 @@ async fn review_space(context: &Context, is_idle: bool) -> Result<()> {
     if context.pages.borrow().count_spare_pages(true) > spare_page_limit && start_sweep(context) {
         context.pages.borrow_mut().mark_shared_files_swept();
     }
+    let is_idle = is_idle && is_store_idle(context);
     let excess_count = context.evaluate_space_policy(|policy| policy.count_excess_slots(is_idle));
     context.backlog.borrow_mut().release_slot_count = excess_count;
     Ok(())
@@ -199,17 +206,19 @@ async fn review_space(context: &Context, is_idle: bool) -> Result<()> {
 
 /// Releases one segment in each round, so that a long release does not hold back checkpoints.
 async fn release_next_segment(context: &Context) -> Result<()> {
-    let slot_count = std::mem::take(&mut context.backlog.borrow_mut().release_slot_count);
-    if slot_count == 0 {
+    if context.backlog.borrow().release_slot_count == 0 {
         return Ok(());
     }
     match context.evaluate_space_policy(|policy| policy.select_release()) {
         Some(number) => {
             let released_count = release_segment(context, number).await?.into();
-            context.backlog.borrow_mut().release_slot_count =
-                slot_count.saturating_sub(released_count);
+            let slot_count = &mut context.backlog.borrow_mut().release_slot_count;
+            *slot_count = slot_count.saturating_sub(released_count);
         }
-        None => context.slots.borrow_mut().deleted_count = 0,
+        None => {
+            context.backlog.borrow_mut().release_slot_count = 0;
+            context.slots.borrow_mut().deleted_count = 0;
+        }
     }
     Ok(())
 }

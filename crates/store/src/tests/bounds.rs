@@ -359,3 +359,17 @@ fn short_listings_together_cover_every_block() {
         assert!(reply_count > 1 && expected_blocks.iter().all(|block| blocks.contains(block)));
     }
 }
+
+#[test]
+fn write_cancels_the_release_of_an_idle_store() {
+    let size_bytes = 128 * MIB;
+    let mut driver = open_filled(size_bytes, get_default_options());
+    write_randomly(&mut driver, size_bytes, size_bytes, |_| {});
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::PunchHole { file, .. } if file.kind == FileKind::Segment);
+    driver.wait_until_idle();
+    assert!(!driver.pending.is_empty(), "the release did not start");
+    driver.apply_mutations([build_write(0, 1)]);
+    driver.is_stalled = |_| false;
+    driver.complete_requests();
+    assert!(driver.store.get_progress().space.used_bytes > size_bytes * 3 / 2);
+}
