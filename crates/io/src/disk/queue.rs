@@ -42,11 +42,12 @@ struct Shared {
     _guard: Box<dyn Send + Sync>,
 }
 
-/// A request that has left the task. Completing it gives the task a turn.
+/// A request that has left the task. Completing it gives the task a turn. Dropping it fails it.
 pub(super) struct PendingRequest {
     shared: Arc<Shared>,
     id: DiskRequestId,
     volume: VolumeId,
+    is_completed: bool,
 }
 
 impl DiskQueue {
@@ -90,7 +91,7 @@ impl DiskQueue {
                 let waker = batch[0].0.shared.waker.clone();
                 batch
                     .into_iter()
-                    .for_each(|(request, operation)| request.execute_operation(operation));
+                    .for_each(|(mut request, operation)| request.execute_operation(operation));
                 waker.wake();
             });
         }
@@ -138,7 +139,6 @@ impl DiskQueue {
     }
 
     fn start_request(&mut self, DiskRequest { id, volume, operation }: DiskRequest) {
-        let request = |queue: &Self| PendingRequest { shared: queue.shared.clone(), id, volume };
         let workers = &self.shared.files.disk.workers;
         let pool = match operation {
             DiskOperation::Read { file, offset, length } => {
@@ -148,16 +148,20 @@ impl DiskQueue {
                 return self.start_transfer(id, volume, Transfer::for_write(file, offset, buffers));
             }
             DiskOperation::Sync { .. } if self.engine == DiskEngine::Inline => {
-                return self.sync_batch.push((request(self), operation));
+                return self.sync_batch.push((self.create_pending_request(id, volume), operation));
             }
             DiskOperation::PunchHole { .. } | DiskOperation::Remove { .. } => &workers.reclamation,
             _ => &workers.syncs,
         };
-        let request = request(self);
+        let mut request = self.create_pending_request(id, volume);
         pool.spawn_job(move || {
             request.execute_operation(operation);
             request.shared.waker.wake_by_ref();
         });
+    }
+
+    fn create_pending_request(&self, id: DiskRequestId, volume: VolumeId) -> PendingRequest {
+        PendingRequest { shared: self.shared.clone(), id, volume, is_completed: false }
     }
 
     fn start_transfer(&mut self, id: DiskRequestId, volume: VolumeId, mut transfer: Transfer) {
@@ -170,7 +174,7 @@ impl DiskQueue {
         if self.engine == DiskEngine::Inline {
             return self.shared.push_completion(id, files.execute_transfer(volume, transfer));
         }
-        let request = PendingRequest { shared: self.shared.clone(), id, volume };
+        let request = self.create_pending_request(id, volume);
         let end = transfer.offset + transfer.length as u64;
         // Opening and preallocating block, so a worker does them along with the transfer.
         if let Some(ring) = &self.ring
@@ -184,8 +188,8 @@ impl DiskQueue {
 
     /// Selects the ring of the task's current event loop.
     fn update_ring(&mut self) {
-        let is_local = |ring: &Arc<Ring>| ring.loop_index == self.context.get_loop_index();
-        if self.engine == DiskEngine::IoUring && !self.ring.as_ref().is_some_and(is_local) {
+        let is_usable = |ring: &Arc<Ring>| ring.is_usable(&self.context);
+        if self.engine == DiskEngine::IoUring && !self.ring.as_ref().is_some_and(is_usable) {
             let ring = Ring::find_or_start(&self.context, &self.shared.files.disk);
             if let Err(error) = &ring {
                 tracing::warn!(%error, "cannot create an io_uring, so this store uses worker threads");
@@ -212,13 +216,14 @@ impl Shared {
 }
 
 impl PendingRequest {
-    pub fn complete_with(self, result: io::Result<DiskOutput>) {
+    pub fn complete_with(&mut self, result: io::Result<DiskOutput>) {
+        self.is_completed = true;
         self.shared.push_completion(self.id, result);
         self.shared.waker.wake_by_ref();
     }
 
     /// Blocks, and does not wake the task.
-    fn execute_operation(&self, operation: DiskOperation) {
+    fn execute_operation(&mut self, operation: DiskOperation) {
         let is_sync = matches!(operation, DiskOperation::Sync { .. });
         let result = self.shared.files.execute_operation(self.volume, operation);
         let mut completions = lock_mutex(&self.shared.completions);
@@ -227,14 +232,23 @@ impl PendingRequest {
         if is_sync && result.is_err() {
             self.shared.files.close_files();
         }
+        self.is_completed = true;
         completions.push((self.id, result.map_err(|error| convert_error(&error))));
     }
 
-    pub fn transfer_on_worker(self, transfer: Transfer) {
+    pub fn transfer_on_worker(mut self, transfer: Transfer) {
         let disk = self.shared.files.disk.clone();
         disk.workers.transfers.spawn_job(move || {
             let result = self.shared.files.execute_transfer(self.volume, transfer);
             self.complete_with(result);
         });
+    }
+}
+
+impl Drop for PendingRequest {
+    fn drop(&mut self) {
+        if !self.is_completed {
+            self.complete_with(Err(io::Error::other("the disk engine dropped the request")));
+        }
     }
 }

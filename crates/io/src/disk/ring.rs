@@ -46,7 +46,7 @@ pub(super) fn create_io_uring() -> io::Result<IoUring> {
 
 /// The stores' handle to the ring's task, which exits once the handle has been dropped.
 pub(super) struct Ring {
-    pub loop_index: LoopIndex,
+    loop_index: LoopIndex,
     disk: Arc<Disk>,
     mailbox: Mailbox<RingMessage>,
 }
@@ -90,6 +90,10 @@ impl Ring {
         })
     }
 
+    pub fn is_usable(&self, context: &Context) -> bool {
+        self.loop_index == context.get_loop_index() && !self.mailbox.is_closed()
+    }
+
     /// The source of a write must be contiguous.
     pub fn queue_transfer(&self, request: PendingRequest, file: Arc<OpenFile>, transfer: Transfer) {
         self.mailbox.send(RingMessage::Transfer(RingTransfer { request, file, transfer }));
@@ -122,7 +126,7 @@ impl RingTransfer {
 
     /// `result` must be the kernel's result for this transfer's entry.
     fn handle_result(self, result: i32) {
-        let Self { request, file, transfer } = self;
+        let Self { mut request, file, transfer } = self;
         if usize::try_from(result) == Ok(transfer.length) {
             return request.complete_with(Ok(match transfer.memory {
                 Memory::Destination(mut buffer) => {

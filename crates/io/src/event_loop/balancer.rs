@@ -13,6 +13,7 @@ use super::pool::{LoopIndex, TaskId};
 
 /// The share of time that is spent in turns, in thousandths.
 pub(super) type Load = u32;
+pub(super) const FULL_LOAD: Load = 1000;
 
 /// The gap between the two loads prevents oscillation.
 struct Limits {

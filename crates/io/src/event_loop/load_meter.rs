@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use pipevol_protocol::VolumeId;
 
-use super::balancer::{Load, LoopLoad, TaskLoad};
+use super::balancer::{FULL_LOAD, Load, LoopLoad, TaskLoad};
 use super::pool::TaskId;
 use crate::lock_mutex;
 
@@ -18,7 +18,7 @@ const PACKING_WINDOW_DURATION: Duration = Duration::from_millis(100);
 const MAX_COUNTED_TURN: Duration = Duration::from_millis(2);
 
 fn compute_load(busy: Duration, elapsed: Duration) -> Load {
-    (1000.0 * busy.div_duration_f32(elapsed)) as Load
+    (FULL_LOAD as f32 * busy.div_duration_f32(elapsed)) as Load
 }
 
 struct Window {
@@ -95,10 +95,10 @@ impl LoadMeter {
 pub(super) struct PublishedLoad(Mutex<Option<(Instant, LoopLoad)>>);
 
 impl PublishedLoad {
-    /// A sleeping loop publishes nothing, so an old value means no load.
-    pub fn get_load(&self, now: Instant) -> LoopLoad {
+    /// Returns `None` if the loop has been asleep or blocked for several windows.
+    pub fn get_load(&self, now: Instant) -> Option<LoopLoad> {
         let is_recent = |(time, _): &(Instant, LoopLoad)| now < *time + 3 * WINDOW_DURATION;
-        lock_mutex(&self.0).filter(is_recent).map(|(_, load)| load).unwrap_or_default()
+        lock_mutex(&self.0).filter(is_recent).map(|(_, load)| load)
     }
 
     pub fn set_load(&self, now: Instant, load: LoopLoad) {

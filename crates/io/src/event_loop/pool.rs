@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use pipevol_protocol::{VolumeId, define_counter};
 
-use super::balancer::{self, LoopLoad, TaskLoad};
+use super::balancer::{self, FULL_LOAD, LoopLoad, TaskLoad};
 use super::load_meter::PublishedLoad;
 use super::mailbox::{Receiver, TaskWithReceiver};
 use super::scheduler::{self, TaskEntry};
@@ -103,7 +103,7 @@ impl Loops {
     }
 
     pub fn list_loads(&self, now: Instant) -> Vec<LoopLoad> {
-        self.loops.iter().map(|event_loop| event_loop.load.get_load(now)).collect()
+        self.loops.iter().map(|event_loop| event_loop.get_load(now)).collect()
     }
 
     pub fn spawn_task<T: Task>(
@@ -148,6 +148,14 @@ impl Loops {
 }
 
 impl EventLoop {
+    fn get_load(&self, now: Instant) -> LoopLoad {
+        self.load.get_load(now).unwrap_or_else(|| {
+            let is_blocked =
+                self.poll_waker.get().is_some() && !lock_mutex(&self.inbox).is_sleeping;
+            LoopLoad::new(if is_blocked { FULL_LOAD } else { 0 }, &[])
+        })
+    }
+
     /// Makes a system call only if the thread sleeps.
     pub fn update_inbox(&self, update: impl FnOnce(&mut Inbox)) {
         let mut inbox = lock_mutex(&self.inbox);

@@ -40,6 +40,11 @@ impl TestCluster {
         let witness_root = witness_directory.path().join("root").display().to_string();
         let replica_overrides = options.overrides.entry("replica".into()).or_default();
         replica_overrides.insert("witness_dir".into(), witness_root.into());
+        // Tasks then move between event loops on a machine of any size.
+        for role in ["controller", "replica"] {
+            let overrides = options.overrides.entry(role.into()).or_default();
+            overrides.entry("event_loop_count").or_insert(2.into());
+        }
         let cluster = TemporaryCluster::start(parent_directory, EXECUTABLE, options).unwrap();
         Self { client: cluster.create_client().unwrap(), cluster, witness_directory }
     }
