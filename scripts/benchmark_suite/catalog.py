@@ -21,6 +21,7 @@ def build_catalog(options):
     writes = Load(connections=options.connections, warmup=options.warmup, duration=options.duration)
     builders = {
         "table": iter_table_cases,
+        "curve": iter_curve_cases,
         "workloads": iter_workload_cases,
         "faults": iter_fault_cases,
         "store": iter_store_cases,
@@ -32,7 +33,7 @@ def build_catalog(options):
 
 def build_peak_load(writes, options):
     connection_count = options.peak_connections
-    return writes.replace_fields(connections=connection_count, queue_depth=128 * connection_count)
+    return writes.replace_fields(connections=connection_count, queue_depth=256 * connection_count)
 
 
 def build_main_case(name, description, writes, rate, measure, varied=ADDRESSES):
@@ -46,6 +47,13 @@ def iter_table_cases(writes, options):
     yield build_main_case("main", description, writes, options.rate, measure, HEADLINE)
     yield from iter_throughput_cases(writes, options)
     yield from iter_failure_cases(writes, options)
+
+
+def iter_curve_cases(writes, options):
+    for percent in (5, 20, 50, 75, 100, 125):
+        description, rate = f"The main job at {percent}% of its rate", options.rate * percent // 100
+        measure = load_cases.measure_main_job
+        yield build_main_case(f"load-{percent}", description, writes, rate, measure, varied=())
 
 
 def iter_throughput_cases(writes, options):

@@ -34,6 +34,10 @@ def main():
     if options.report:
         records = [record for path in options.report for record in harness.read_records(path)]
         print(format_report(records))
+        if options.plot:
+            from .plots import save_plots
+
+            save_plots(records, options.plot)
     elif options.list:
         print(format_selection(selection, options))
     else:
@@ -102,6 +106,7 @@ def build_parser():
     add_list("--skip", str, "CASE", "a case, group or glob to exclude")
     parser.add_argument("--list", action="store_true", help="list the selected cases and exit")
     parser.add_argument("--report", nargs="+", metavar="FILE", help="summarize earlier records")
+    parser.add_argument("--plot", type=Path, metavar="DIR", help="with --report: also save plots")
     harness.add_cluster_options(parser)
     parser.add_argument("--shards", type=parse_count, help="shards of each volume")
     output_path = time.strftime("target/benchmark/%Y%m%d-%H%M%S.jsonl")
@@ -113,8 +118,8 @@ def build_parser():
         ("--time-limit", harness.parse_duration, "600m", "start no trial after this time"),
         ("--size", harness.parse_size, "1G", "the size of the full volume"),
         ("--rate", parse_count, 400_000 if is_large else 80_000, "the main job's writes/s"),
-        ("--connections", parse_count, 8 if is_large else 2, "connections at depth 256"),
-        ("--peak-connections", parse_count, 16 if is_large else 4, "each has depth 128"),
+        ("--connections", parse_count, 4 if is_large else 2, "connections at depth 256"),
+        ("--peak-connections", parse_count, 4 if is_large else 2, "each has depth 256"),
         ("--tmpfs-dir", Path, "/dev/shm", "a directory on tmpfs"),
         ("--disk-dir", Path, "/var/tmp", "a directory on a real disk"),
     ):

@@ -22,11 +22,13 @@ def measure_failover(fixture, load, signal_number):
     with fixture.export.start_load(load) as run:
         time.sleep(load.warmup + load.duration / 3)
         fixture.cluster.signal_nodes(signal_number, FAILING_NODE)
-        metrics = extract_metrics(run.wait_for_report())
+        report = run.wait_for_report()
     fixture.cluster.signal_nodes(signal.SIGCONT, FAILING_NODE)
     fixture.cluster.start_nodes(FAILING_NODE)
     rebuild.wait_for_interval()
-    return {key: metrics[key] for key in ("max_ms", "p99_ms", "iops")}
+    metrics, rates = extract_metrics(report), report["iops_timeline"]
+    timeline = [(index * load.duration / len(rates), rate) for index, rate in enumerate(rates)]
+    return {key: metrics[key] for key in ("max_ms", "p99_ms", "iops")} | {"timeline": timeline}
 
 
 def measure_rebuild(fixture, _load):

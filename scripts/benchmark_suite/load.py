@@ -117,5 +117,6 @@ def extract_metrics(report):
     if report["flush"]:
         metrics |= {f"flush_{key}": report["flush"][key] for key in ("p50_ms", "p99_ms")}
     if report["options"]["rate"]:
+        metrics["offered_iops"] = report["options"]["rate"]
         metrics["unsent_count"] = report["unsent_count"]
     return metrics

@@ -34,6 +34,8 @@ def run_trial(case, variant, subject, pool, deadline):
         if started_at >= deadline:
             raise HarnessError("not run: --time-limit has passed")
         record["metrics"] = subject.run_trial(case, variant, load, pool)
+        if timeline := record["metrics"].pop("timeline", None):
+            record["timeline"] = timeline
         summary = format_metrics(record["metrics"])
     except UnsupportedVariant as error:
         summary = record["skipped"] = str(error)

@@ -8,6 +8,7 @@ use serde::Serialize;
 use super::LoadOptions;
 
 const MAX_LATENCY_NS: u64 = 3_600_000_000_000;
+const TIMELINE_INTERVAL_COUNT: usize = 100;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LoadReport {
@@ -15,6 +16,8 @@ pub struct LoadReport {
     pub options: LoadOptions,
     /// Reads and writes per second.
     pub iops: f64,
+    /// The same for each hundredth of the measured time.
+    pub iops_timeline: Vec<u64>,
     pub read: Option<RequestSummary>,
     pub write: Option<RequestSummary>,
     pub flush: Option<RequestSummary>,
@@ -82,11 +85,30 @@ impl Series {
     }
 }
 
+/// The completed reads and writes in each interval.
+pub(super) struct Timeline([u64; TIMELINE_INTERVAL_COUNT]);
+
+impl Default for Timeline {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
+
+impl Timeline {
+    /// `fraction` is the share of the measured time that has elapsed.
+    pub fn record_requests(&mut self, fraction: f64, request_count: u64) {
+        if let Some(count) = self.0.get_mut((fraction * TIMELINE_INTERVAL_COUNT as f64) as usize) {
+            *count += request_count;
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Measurements {
     pub read: Series,
     pub write: Series,
     pub flush: Series,
+    pub timeline: Timeline,
     pub unsent_count: u64,
     pub unchecked_read_count: u64,
     pub client_cpu_time: Duration,
@@ -98,6 +120,8 @@ impl Measurements {
         self.read.add_series(&other.read);
         self.write.add_series(&other.write);
         self.flush.add_series(&other.flush);
+        std::iter::zip(&mut self.timeline.0, other.timeline.0)
+            .for_each(|(sum, count)| *sum += count);
         self.unsent_count += other.unsent_count;
         self.unchecked_read_count += other.unchecked_read_count;
     }
@@ -107,9 +131,11 @@ impl Measurements {
         let divide_cpu_time = |time: Duration| {
             (request_count > 0).then(|| time.as_secs_f64() * 1e6 / request_count as f64)
         };
+        let interval_s = options.duration.as_secs_f64() / TIMELINE_INTERVAL_COUNT as f64;
         LoadReport {
             options,
             iops: request_count as f64 / options.duration.as_secs_f64(),
+            iops_timeline: self.timeline.0.map(|count| (count as f64 / interval_s) as u64).into(),
             read: self.read.summarize(options.duration, options.request_bytes),
             write: self.write.summarize(options.duration, options.request_bytes),
             flush: self.flush.summarize(options.duration, 0),

@@ -196,6 +196,10 @@ impl<'a> Worker<'a> {
                 series.record_request(now - context.scheduled_at, now < measured_interval.end);
             }
         }
+        if let Some(elapsed) = now.checked_duration_since(measured_interval.start) {
+            let fraction = elapsed.div_duration_f64(options.duration);
+            self.measurements.timeline.record_requests(fraction, request_count);
+        }
         self.run.request_count.fetch_add(request_count, Ordering::Relaxed);
         Ok(has_reply)
     }
