@@ -13,6 +13,7 @@ NBD_ONLY = {"frontend": "nbd"}
 UNIFORM_ONLY = {"distribution": "uniform"}
 EMPTY_THIN_VOLUME = {"is_thin": True, "dense_factor": 0}
 FIFTEEN_VOLUMES = {"volume_count": 15, "dense_factor": 1 / 8}
+TARGET_LATENCY_S = 0.002
 INDEX_ENTRY_BYTES = 16
 LARGE_VOLUME_FACTOR = 4
 
@@ -37,7 +38,9 @@ def build_peak_load(writes, options):
 
 
 def build_main_case(name, description, writes, rate, measure, varied=ADDRESSES):
-    load = writes.replace_fields(rate=rate, flush_rate=500)
+    # A smaller queue would close the loop before the latency reaches its target.
+    queue_depth = max(writes.queue_depth, round(rate * TARGET_LATENCY_S))
+    load = writes.replace_fields(rate=rate, flush_rate=500, queue_depth=queue_depth)
     return Case(name, description, load, varied, measure, defaults={"encryption": "tls"})
 
 
@@ -232,7 +235,8 @@ def iter_tenant_cases(writes, options):
     yield Case(
         "tenant-isolation",
         "14 tenants at 1,000 writes/s beside one at peak load",
-        build_peak_load(writes, options),
+        # The warm-up covers the start of all 15 clients.
+        build_peak_load(writes, options).replace_fields(warmup=1, duration=2 * writes.duration),
         measure=load_cases.measure_tenant_isolation,
         layout=FIFTEEN_VOLUMES,
     )
