@@ -56,6 +56,10 @@ impl LoopLoad {
         Self { total_load, main_volume, other_load: other_tasks.map(|task| task.load).sum() }
     }
 
+    pub fn is_shared(&self) -> bool {
+        self.other_load > NEGLIGIBLE_LOAD
+    }
+
     fn get_limits(&self, volume: VolumeId) -> Limits {
         let is_main = self.main_volume == Some(volume);
         let foreign_load = if is_main { self.other_load } else { self.total_load };

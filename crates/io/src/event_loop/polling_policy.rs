@@ -6,10 +6,10 @@
 
 use std::time::{Duration, Instant};
 
-use super::balancer::Load;
+use super::balancer::{Load, LoopLoad};
 
 const POLL_DURATION: Duration = Duration::from_micros(100);
-/// For a loop with this load in a pool of this size. On fewer cores it delays other threads.
+/// For a loop with this load from one volume, in a pool of this size. Otherwise it delays others.
 const LONG_POLL_DURATION: Duration = Duration::from_micros(300);
 const MIN_LONG_POLL_LOAD: Load = 100;
 const MIN_LONG_POLL_LOOP_COUNT: usize = 4;
@@ -36,8 +36,10 @@ impl PollingPolicy {
         Self { poll_duration: POLL_DURATION, last_wait: Duration::MAX, budget_refilled_at: now }
     }
 
-    pub fn record_load(&mut self, load: Load, loop_count: usize) {
-        let is_long = load >= MIN_LONG_POLL_LOAD && loop_count >= MIN_LONG_POLL_LOOP_COUNT;
+    pub fn record_load(&mut self, load: LoopLoad, loop_count: usize) {
+        let is_long = !load.is_shared()
+            && load.total_load >= MIN_LONG_POLL_LOAD
+            && loop_count >= MIN_LONG_POLL_LOOP_COUNT;
         self.poll_duration = if is_long { LONG_POLL_DURATION } else { POLL_DURATION };
     }
 

@@ -176,7 +176,7 @@ impl Scheduler {
         let Some(sample) = self.load_meter.poll_sample(now) else { return };
         let mut loads = self.loops.list_loads(now);
         loads[self.index.0] = sample.loop_load;
-        self.poller.policy.record_load(sample.loop_load.total_load, loads.len());
+        self.poller.policy.record_load(sample.loop_load, loads.len());
         for (id, index) in
             plan_moves(self.index, sample.task_loads, &mut loads, sample.allows_packing)
         {
