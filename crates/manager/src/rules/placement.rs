@@ -13,7 +13,8 @@ use super::state::Disk;
 const FULL_LOAD: u64 = 1 << 30;
 const FULL_REPLICA_COUNT: u64 = 64;
 const CORES_PER_SHARD: usize = 4;
-const MAX_DEFAULT_SHARD_COUNT: usize = 4;
+/// More shards gain little speed for their CPU time and space. See `journal/speed.md`.
+const MAX_DEFAULT_SHARD_COUNT: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct DiskRank {
