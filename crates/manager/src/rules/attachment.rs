@@ -179,7 +179,7 @@ fn build_export_spec(
         id: existing.map_or(0, |spec| spec.id),
         name: format!("{}{suffix}", record.name),
         view,
-        snapshot_size_bytes: snapshot.map(|snapshot| snapshot.size_bytes),
+        snapshot_size_bytes: snapshot.map(|snapshot| record.get_snapshot_size(snapshot)),
         frontend,
         listen,
         requires_tls,

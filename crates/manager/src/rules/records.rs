@@ -137,7 +137,8 @@ pub(super) struct SnapshotRecord {
     pub id: SnapshotId,
     pub name: String,
     pub created_at_ms: u64,
-    pub size_bytes: u64,
+    /// Unknown for a recovered snapshot, which then has the volume's current size.
+    pub size_bytes: Option<u64>,
 }
 
 impl VolumeRecord {

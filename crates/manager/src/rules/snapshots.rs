@@ -23,12 +23,16 @@ impl VolumeRecord {
         })
     }
 
+    pub fn get_snapshot_size(&self, snapshot: &SnapshotRecord) -> u64 {
+        snapshot.size_bytes.unwrap_or(self.size_bytes)
+    }
+
     pub fn describe_snapshot(&self, snapshot: &SnapshotRecord) -> SnapshotInfo {
         SnapshotInfo {
             name: snapshot.name.clone(),
             created_at_ms: snapshot.created_at_ms,
             used_bytes: None,
-            size_bytes: snapshot.size_bytes,
+            size_bytes: self.get_snapshot_size(snapshot),
             uri: self
                 .find_export(View::Snapshot(snapshot.id))
                 .and_then(|export| export.uri.clone()),
@@ -49,8 +53,9 @@ impl VolumeRecord {
             return Ok(());
         }
         Err(ErrorCode::FailedPrecondition.with_message(format!(
-            "the replicas do not hold snapshot {0}@{name}, so nothing was changed; it was lost in \
-             a salvage or deleted after a metadata backup, so run `pipevol snapshot delete {0}@{name}`",
+            "the replicas do not hold snapshot {0}@{name}, or the metadata was found to be old, so \
+             nothing was changed; if a repeat fails too, the snapshot was lost in a salvage or \
+             deleted after a metadata backup, so run `pipevol snapshot delete {0}@{name}`",
             self.name
         )))
     }
@@ -171,13 +176,25 @@ impl Manager {
         let completed_id = self.volumes[&id].record.membership.completed_intent;
         let is_complete = |intent: &mut Intent| intent.id <= completed_id;
         while let Some(intent) = self.get_volume_mut(id).record.intents.pop_front_if(is_complete) {
-            self.apply_intent(now, id, intent);
+            let has_failed = self.volumes[&id].record.membership.failed_intent == intent.id;
+            self.apply_intent(now, id, intent, has_failed);
         }
     }
 
-    fn apply_intent(&mut self, now: Instant, id: VolumeId, intent: Intent) {
+    /// For a record that was found to be old. Its reverts and snapshots may have completed since,
+    /// and repeating one would destroy newer data.
+    pub(super) fn fail_unrepeatable_intents(&mut self, now: Instant, id: VolumeId) {
+        let intents = &mut self.get_volume_mut(id).record.intents;
+        let failed_intents;
+        (*intents, failed_intents) =
+            intents.iter().copied().partition(|intent| intent.action.is_repeatable());
+        for intent in failed_intents {
+            self.apply_intent(now, id, intent, true);
+        }
+    }
+
+    fn apply_intent(&mut self, now: Instant, id: VolumeId, intent: Intent, has_failed: bool) {
         let time_ms = self.get_unix_time_ms(now);
-        let has_failed = self.volumes[&id].record.membership.failed_intent == intent.id;
         self.update_volume(id, |record| match intent.action {
             IntentAction::ChangeCatalog(CreateSnapshot(refused)) if has_failed => {
                 record.snapshots.retain(|snapshot| snapshot.id != refused);
@@ -186,10 +203,12 @@ impl Manager {
                 for snapshot in
                     record.snapshots.iter_mut().filter(|snapshot| snapshot.id == created)
                 {
-                    (snapshot.created_at_ms, snapshot.size_bytes) = (time_ms, record.size_bytes);
+                    (snapshot.created_at_ms, snapshot.size_bytes) =
+                        (time_ms, Some(record.size_bytes));
                 }
             }
             IntentAction::ChangeCatalog(DeleteSnapshot(deleted)) => {
+                record.set_snapshot_lost(deleted, false);
                 record.snapshots.retain(|snapshot| snapshot.id != deleted);
             }
             IntentAction::ChangeCatalog(Revert(snapshot))
@@ -201,9 +220,11 @@ impl Manager {
         self.notify_controller(id);
         if let IntentAction::Clone { volume: clone, .. } = intent.action {
             if has_failed && self.volumes.contains_key(&clone) {
+                // If this record is old, the clone exists and has data, so its stores stay.
                 self.remove_volume(clone);
+            } else {
+                self.complete_clone(now, id, clone);
             }
-            self.complete_clone(now, id, clone);
         }
     }
 
@@ -223,7 +244,7 @@ impl Manager {
                 id,
                 name: format!("recovered-{id}"),
                 created_at_ms: self.get_unix_time_ms(now),
-                size_bytes: record.size_bytes,
+                size_bytes: None,
             })
             .filter(|new| record.snapshots.iter().all(|snapshot| snapshot.name != new.name))
             .take(MAX_SNAPSHOT_COUNT.saturating_sub(record.snapshots.len()))
@@ -278,7 +299,7 @@ impl Manager {
         let snapshot = SnapshotId(record.get_next_id());
         self.queue_intent(now, id, IntentAction::ChangeCatalog(CreateSnapshot(snapshot)))?;
         let snapshot =
-            SnapshotRecord { id: snapshot, name: name.into(), created_at_ms: 0, size_bytes: 0 };
+            SnapshotRecord { id: snapshot, name: name.into(), created_at_ms: 0, size_bytes: None };
         self.update_volume(id, |record| record.snapshots.push(snapshot));
         Ok(())
     }
@@ -297,7 +318,7 @@ impl Manager {
         let record = VolumeRecord {
             id,
             name: name.into(),
-            size_bytes: snapshot.size_bytes,
+            size_bytes: source.get_snapshot_size(snapshot),
             shard_count: source.shard_count,
             replica_count: source.replica_count,
             io_timeout_ms: source.io_timeout_ms,
