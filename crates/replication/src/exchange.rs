@@ -13,6 +13,11 @@ use smallvec::SmallVec;
 use crate::striping::STRIPE_BYTES;
 
 define_counter! {
+    /// Counts the times that every member of a shard lost acknowledged writes.
+    LossId(u64);
+}
+
+define_counter! {
     /// Names one connection within one state machine, and is never reused there.
     LinkId(u64);
     /// Names a [`crate::RequestRouter`]. The driver chooses it, and never reuses it.
@@ -72,8 +77,8 @@ pub(crate) enum ShardOperation {
         range: BlockRange,
     },
     Flush,
-    /// A connected client has been given the error for lost writes. Not answered.
-    ClearFlushError,
+    /// A client has been given the error for this loss. Not answered.
+    ClearFlushError(LossId),
 }
 
 #[derive(Debug)]
@@ -104,8 +109,13 @@ pub struct ShardReply {
 #[derive(Debug)]
 pub(crate) enum ShardOutput {
     Done,
+    /// A flush covers writes that every member lost.
+    LostWrites(LossId),
     Data(SmallVec<[Bytes; 1]>),
-    Allocation { ranges: Vec<BlockRange>, end: BlockIndex },
+    Allocation {
+        ranges: Vec<BlockRange>,
+        end: BlockIndex,
+    },
 }
 
 /// From a [`crate::VolumeController`] to one of its shards.

@@ -42,7 +42,6 @@ struct PendingRequest {
     deadline: Instant,
     range: Range<u64>,
     read_kind: Option<ReadKind>,
-    is_flush: bool,
     remaining_part_count: u32,
     outputs: SmallVec<[(u32, ShardOutput); 1]>,
     error: Option<OperationError>,
@@ -53,7 +52,8 @@ pub struct RequestRouter<C> {
     config: RouterConfig,
     striping: Striping,
     requests: SlotMap<RequestKey, (C, PendingRequest)>,
-    is_connected: bool,
+    /// The lost writes that completed flushes have reported since `confirm_replies`.
+    reported_losses: Vec<(ShardIndex, ShardRequest)>,
     /// No deadline is earlier.
     next_expiry: Option<Instant>,
     actions: VecDeque<RouterAction<C>>,
@@ -65,7 +65,7 @@ impl<C> RequestRouter<C> {
             config,
             striping: Striping { shard_count: config.shard_count },
             requests: SlotMap::default(),
-            is_connected: true,
+            reported_losses: Vec::new(),
             next_expiry: None,
             actions: VecDeque::new(),
         }
@@ -80,10 +80,10 @@ impl<C> RequestRouter<C> {
         self.config.io_timeout = io_timeout;
     }
 
-    /// The client may receive no further reply, so the error for lost writes stays set for the flush
-    /// that it repeats on a new connection.
-    pub fn handle_disconnect(&mut self) {
-        self.is_connected = false;
+    /// Call it once every result so far has been sent to the client, and submit what it returns.
+    /// Until then, a flush that the client repeats on a new connection fails too.
+    pub fn confirm_replies(&mut self) -> impl Iterator<Item = (ShardIndex, ShardRequest)> {
+        self.reported_losses.drain(..)
     }
 
     /// Exactly one `Complete` with `context` follows, within the I/O timeout.
@@ -188,7 +188,6 @@ impl<C> RequestRouter<C> {
             deadline: now + self.config.io_timeout,
             range: offset..end,
             read_kind,
-            is_flush: matches!(operation, Operation::Flush),
             remaining_part_count: 0,
             outputs: SmallVec::new(),
             error: None,
@@ -253,20 +252,28 @@ impl<C> RequestRouter<C> {
         self.actions.push_back(RouterAction::Submit { shard, request });
     }
 
+    fn record_reported_losses(&mut self, key: RequestKey, flush: PendingRequest) {
+        let (client, deadline) = (self.config.client, flush.deadline);
+        self.reported_losses.clear();
+        for (part_index, output) in flush.outputs {
+            let ShardOutput::LostWrites(loss) = output else { continue };
+            let requester = Requester { client, request: key, part_index, deadline };
+            let request =
+                ShardRequest { requester, operation: ShardOperation::ClearFlushError(loss) };
+            // A flush has one part for each shard, in order.
+            self.reported_losses.push((ShardIndex(part_index as u16), request));
+        }
+    }
+
     fn complete_request(&mut self, key: RequestKey) {
         let Some((context, mut request)) = self.requests.remove(key) else { return };
-        if request.is_flush && request.error == Some(OperationError::DataLost) && self.is_connected
-        {
-            let (client, deadline) = (self.config.client, request.deadline);
-            let requester = Requester { client, request: key, part_index: 0, deadline };
-            self.actions.extend(self.striping.iter_shards().map(|shard| RouterAction::Submit {
-                shard,
-                request: ShardRequest { requester, operation: ShardOperation::ClearFlushError },
-            }));
-        }
         let result = match (request.error, request.read_kind) {
             (Some(error), _) => Err(error),
-            (None, None) => Ok(Output::Done),
+            (None, None) if request.outputs.is_empty() => Ok(Output::Done),
+            (None, None) => {
+                self.record_reported_losses(key, request);
+                Err(OperationError::DataLost)
+            }
             (None, Some(kind)) => {
                 request.outputs.sort_unstable_by_key(|(part_index, _)| *part_index);
                 let outputs = request.outputs.into_iter().map(|(_, output)| output);

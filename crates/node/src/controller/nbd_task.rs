@@ -33,14 +33,10 @@ impl Task for NbdTask {
 
     fn run_turn(&mut self) -> Turn {
         let now = Instant::now();
-        let was_receiving = self.is_receiving;
         // Replies leave first, so that the client works while its next requests are hashed.
         self.advance_pipeline(now);
         if self.receive_requests(now) > 0 {
             self.advance_pipeline(now);
-        }
-        if was_receiving && !self.is_receiving {
-            self.pipeline.report_disconnect();
         }
 
         let close_deadline = self.pipeline.get_close_deadline();
@@ -95,6 +91,9 @@ impl NbdTask {
         });
         if self.socket.flush().is_err() {
             (self.is_receiving, self.socket.output) = (false, SendQueue::default());
+        }
+        if self.is_receiving && self.socket.output.queued_bytes() == 0 {
+            self.pipeline.confirm_replies();
         }
     }
 

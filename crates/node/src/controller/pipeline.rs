@@ -146,9 +146,11 @@ impl<C> Pipeline<C> {
         self.request_count == 0
     }
 
-    /// See [`RequestRouter::handle_disconnect`].
-    pub fn report_disconnect(&mut self) {
-        self.router.handle_disconnect();
+    /// See [`RequestRouter::confirm_replies`].
+    pub fn confirm_replies(&mut self) {
+        for (shard, request) in self.router.confirm_replies() {
+            self.config.shards[usize::from(shard.0)].send(ShardInput::Request(request));
+        }
     }
 
     /// See [`ClientInput::Close`].

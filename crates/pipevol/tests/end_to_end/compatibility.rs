@@ -55,12 +55,13 @@ fn replicas_work_on_tmpfs_and_where_io_uring_or_direct_io_fails() {
             start_with_failing_call(&cluster, "replica-2", open, libc::EINVAL);
             cluster.start_stopped_nodes();
         };
-        restart_with_filters();
         let volume = cluster.create_volume();
-        write_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
-        restart_with_filters();
-        assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
-        write_pattern(&volume.uri, LOAD_BYTES..5 * MIB, Pattern(2));
+        for pattern in [Pattern(1), Pattern(2)] {
+            write_pattern(&volume.uri, LOAD_BYTES..8 * MIB, pattern);
+            restart_with_filters();
+            assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, pattern);
+        }
+        write_pattern(&volume.uri, LOAD_BYTES..5 * MIB, Pattern(3));
         volume.assert_converged();
         for (node, feature) in [("replica-1", "io_uring"), ("replica-2", "direct I/O")] {
             let log = cluster.read_log_tail(node, usize::MAX).unwrap();

@@ -8,7 +8,7 @@ use pipevol_protocol::{BlockRange, Mutation, OperationError, Position, Sequence}
 use super::lease::Lease;
 use super::log::get_range;
 use super::outbox::Outbox;
-use crate::exchange::{Requester, ShardOutput};
+use crate::exchange::{LossId, Requester, ShardOutput};
 
 /// Admission stops at this many unsynced mutations, and a sync is requested at a quarter of it.
 const MAX_UNSYNCED_COUNT: usize = 1 << 20;
@@ -35,7 +35,9 @@ pub(super) struct Durability {
     /// In ascending order of sequence.
     waiters: VecDeque<Waiter>,
     sync_target: Sequence,
-    fails_next_flush: bool,
+    /// Flushes fail until a client has been told of the last loss.
+    last_loss: LossId,
+    reported_loss: LossId,
 }
 
 impl Durability {
@@ -68,8 +70,8 @@ impl Durability {
         self.waiters.push_back(Waiter { through, requester, is_flush, waiting_since: None });
     }
 
-    pub fn clear_flush_error(&mut self) {
-        self.fails_next_flush = false;
+    pub fn clear_flush_error(&mut self, loss: LossId) {
+        self.reported_loss = self.reported_loss.max(loss);
     }
 
     pub fn record_commit(&mut self, sequence: Sequence, mutation: &Mutation) {
@@ -95,10 +97,10 @@ impl Durability {
         let synced = self.waiters.iter_mut().take_while(|waiter| waiter.through <= durable);
         synced.for_each(|waiter| _ = is_ready(waiter));
         while let Some(waiter) = self.waiters.pop_front_if(is_ready) {
-            let is_failed = self.fails_next_flush && waiter.is_flush;
-            let result =
-                if is_failed { Err(OperationError::DataLost) } else { Ok(ShardOutput::Done) };
-            outbox.send_reply(waiter.requester, result);
+            let is_failed = waiter.is_flush && self.reported_loss < self.last_loss;
+            let output =
+                if is_failed { ShardOutput::LostWrites(self.last_loss) } else { ShardOutput::Done };
+            outbox.send_reply(waiter.requester, Ok(output));
         }
     }
 
@@ -134,7 +136,9 @@ impl Durability {
                 }
             })
             .collect();
-        self.fails_next_flush |= is_lost(durable) || !replacements.is_empty();
+        if is_lost(durable) || !replacements.is_empty() {
+            self.last_loss = self.last_loss.successor();
+        }
         replacements
     }
 
@@ -153,6 +157,10 @@ impl Durability {
 
     /// The flush that reports lost writes also waits for their marks.
     pub fn get_flush_target(&self, committed: Sequence) -> Sequence {
-        if self.fails_next_flush { committed.max(self.sync_target) } else { committed }
+        if self.reported_loss < self.last_loss {
+            committed.max(self.sync_target)
+        } else {
+            committed
+        }
     }
 }

@@ -147,7 +147,7 @@ impl ShardController {
                 self.last_lease_use_at = Some(now);
                 self.reads.insert(Reader::Client(requester), kind, view, range);
             }
-            ShardOperation::ClearFlushError => self.durability.clear_flush_error(),
+            ShardOperation::ClearFlushError(loss) => self.durability.clear_flush_error(loss),
             ShardOperation::Flush => {
                 self.last_lease_use_at = Some(now);
                 let through = self.durability.get_flush_target(self.log.committed());

@@ -63,12 +63,20 @@ impl VolumeController {
     }
 
     fn has_other_proven_member(&self, shard: ShardIndex, excluded: &[DiskId]) -> bool {
+        // A member of an old or salvaged healthy set may have missed acknowledged writes.
+        if self.committer.membership.is_restored || self.is_salvage_pending() {
+            return false;
+        }
         let members = self.committer.membership.healthy_set.iter();
         let others = members.filter(|disk| !excluded.contains(disk));
         let attempts = others.filter_map(|disk| self.get_attempt(*disk));
         attempts
             .flat_map(|attempt| &attempt.summaries)
             .any(|(index, summary)| *index == shard && summary.continuity > Continuity::Unproven)
+    }
+
+    fn is_salvage_pending(&self) -> bool {
+        self.spec.salvage_count > self.committer.membership.salvage_count
     }
 
     pub(super) fn acquire_epoch(&mut self, now: Instant) {
@@ -94,7 +102,7 @@ impl VolumeController {
     }
 
     pub(super) fn advance_fencing(&mut self, now: Instant, started_at: Instant) {
-        let may_salvage = self.spec.salvage_count > self.committer.membership.salvage_count;
+        let may_salvage = self.is_salvage_pending();
         let mut has_every_answer = true;
         for replica in self.spec.replicas.clone() {
             if replica.directive != ReplicaDirective::Lost {

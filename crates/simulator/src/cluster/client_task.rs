@@ -124,14 +124,18 @@ impl ClientTask {
             }
         }
         self.router.handle_timeout(now);
+        let owner = self.info.owner;
+        let send_request = |context: &mut Context, (shard, request)| {
+            let route = Route::for_machines(node, machine, Machine::Shard(owner, shard));
+            context.environment.send_message(route, Message::ShardRequest(request));
+        };
         while let Some(action) = self.router.poll_action() {
             match action {
-                RouterAction::Submit { shard, request } => {
-                    let route =
-                        Route::for_machines(node, machine, Machine::Shard(self.info.owner, shard));
-                    context.environment.send_message(route, Message::ShardRequest(request));
-                }
+                RouterAction::Submit { shard, request } => send_request(context, (shard, request)),
                 RouterAction::Complete { context: id, result } => {
+                    self.router
+                        .confirm_replies()
+                        .for_each(|request| send_request(context, request));
                     self.complete_operation(context, now, id, result)?;
                 }
             }

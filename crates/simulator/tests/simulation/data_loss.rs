@@ -141,7 +141,7 @@ fn revert_that_is_pending_in_old_metadata_is_not_repeated() -> CheckResult {
         "old".into(),
         SnapshotAction::Revert,
     ));
-    let is_pending = |simulation: &Simulation| {
+    let is_pending = |simulation: &mut Simulation| {
         simulation.cluster.get_metadata()[&format!("volumes/{VOLUME}")].contains("change_catalog")
     };
     simulation.wait_until(SECOND, "the revert's record", is_pending)?;
@@ -156,6 +156,25 @@ fn revert_that_is_pending_in_old_metadata_is_not_repeated() -> CheckResult {
     simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(CONTROLLER)))?;
     assert_eq!(simulation.read_block(0)?, expected);
     simulation.check_recovery()
+}
+
+#[test]
+fn damage_to_the_newest_member_of_a_backup_rolls_nothing_back() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    simulation.reduce_members(&REPLICAS[..1])?;
+    write_durable_block(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    truncate_files(&mut simulation, FileKind::Segment);
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.cluster.remove_all_faults();
+    simulation.cluster.set_errors_forbidden(false);
+    // The takeover retries unreadable blocks for 30 s before it marks them as lost.
+    simulation.wait_until(60 * SECOND, "the takeover", |simulation| {
+        simulation.get_state() == Some(pipevol_protocol::VolumeState::Healthy)
+    })?;
+    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+    Ok(())
 }
 
 #[test]

@@ -42,8 +42,8 @@ fn thousand_fixed_seeds_keep_every_guarantee() {
     }
 }
 
-/// Any change of timing changes what a seed does, so the bugs that these once found also have
-/// scripted tests. `journal/simulator.md` lists them.
+/// Any change of timing changes what a seed does, so the product bugs that these once found also
+/// have scripted tests. `journal/simulator.md` lists them.
 #[test]
 fn seeds_that_found_bugs_pass() {
     for seed in [
