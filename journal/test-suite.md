@@ -43,3 +43,7 @@ withdrawal and reports that it is not running. This delays the next rebuild by o
   too, and passed the test. A new scenario fails exactly one sync.
 - The test of injected I/O errors expected a failed write to leave no file, but its first write went
   to a segment that already existed. It failed whenever that write drew an error: one run in four.
+- The test of 100 rebuilds failed once at load average 27, and its output was lost. Pausing the other
+  two nodes for 9 s before the kill reproduces a failure: the killed replica is then the last member,
+  which never becomes stale. The test now waits until every volume is healthy before the kill, and
+  passes with the same pause. That this was the original cause is an inference.

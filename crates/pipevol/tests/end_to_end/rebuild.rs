@@ -191,6 +191,11 @@ fn rebuilds_of_a_hundred_replicas_are_admitted_gradually() {
         let replicas = volumes.iter().flat_map(|volume| &volume.replicas);
         replicas.filter(|replica| replica.node == "replica-3" && replica.state == state).count()
     };
+    // An overloaded host can evict both other replicas, and a last member never becomes stale.
+    wait_until(
+        || block_on(cluster.client.get_status()).unwrap().volumes,
+        |counts| counts.healthy == VOLUME_COUNT,
+    );
     cluster.kill_node("replica-3").unwrap();
     wait_until(|| count_replicas(ReplicaState::Stale), |count| *count == VOLUME_COUNT);
     cluster.start_stopped_nodes();
