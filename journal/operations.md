@@ -65,7 +65,7 @@ rolling upgrade between two builds under checked load, and the loss of etcd's ma
 | Surprise | Consequence |
 |---|---|
 | Deleting a 32 MiB snapshot on a full disk did not resume writes | A store needs 96 MiB free; the runbook says so. |
-| A manager that starts with empty metadata closes every export | The runbook restores before it starts one. |
-| A disk that is deleted from `data_dirs` is reported missing indefinitely | The runbook drains, removes and rejoins the node. |
+| A manager that starts with empty metadata closes every export | It now refuses a controller that has exports and no node record, and leaves its commits undecided. A stored metadata id would do the same, but node records are never deleted, so their absence is enough. |
+| A disk that is deleted from `data_dirs` is reported missing indefinitely | It is now marked lost once it holds no replica. Doing so for every absent disk would hide a failed one before its alert fires, so the node reports the length of `data_dirs`. |
 | `node join` fails if its only URL is a standby | The manual gives it every URL. |
-| An expired node logs `CertificateExpired`, with advice to check the managers | The runbook names that message. |
+| An expired node logs `CertificateExpired`, with advice to check the managers | It now logs that it must join again. |

@@ -70,6 +70,7 @@ impl Registration {
             pid: std::process::id(),
             data_dir: data_dir.into(),
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
+            has_exports: false,
         }
     }
 }
@@ -189,13 +190,14 @@ impl Shared {
 
     async fn run_sessions(self: Arc<Self>) {
         let mut backoff = Backoff::default();
-        let mut logged_code = None;
+        let mut logged_cause = None;
         loop {
-            let registered = self.post_json("agent/register", &self.registration, RESPONSE_TIMEOUT);
+            let registration = self.build_registration();
+            let registered = self.post_json("agent/register", &registration, RESPONSE_TIMEOUT);
             let error = match registered.await {
                 Ok(()) => {
                     tracing::info!("registered with the manager");
-                    logged_code = None;
+                    logged_cause = None;
                     tokio::select! {
                         error = self.send_heartbeats() => error,
                         error = self.poll_assignments() => error,
@@ -207,11 +209,35 @@ impl Shared {
             if self.is_registered.swap(false, Ordering::Relaxed) {
                 backoff = Backoff::default();
             }
-            if logged_code.replace(error.code) != Some(error.code) {
+            let cause = (error.code, self.is_certificate_expired());
+            if logged_cause.replace(cause) != Some(cause) {
                 tracing::warn!(%error, "not registered with a manager; retrying");
             }
             sleep_until(backoff.record_failure(Instant::now()).into()).await;
         }
+    }
+
+    fn build_registration(&self) -> Registration {
+        let has_exports = self.assignments.borrow().as_ref().is_some_and(|assignments| {
+            assignments.volumes.iter().any(|volume| !volume.exports.is_empty())
+        });
+        Registration { has_exports, ..self.registration.clone() }
+    }
+
+    fn is_certificate_expired(&self) -> bool {
+        let expires_at_ms = self.lock_outbox().report.certificate_expires_at_ms;
+        expires_at_ms.is_some_and(|time_ms| time_ms < get_unix_time_ms())
+    }
+
+    /// An expired certificate fails the TLS handshake, so every manager appears to be unavailable.
+    fn explain_error(&self, error: ApiError) -> ApiError {
+        if error.code != ErrorCode::Unavailable || !self.is_certificate_expired() {
+            return error;
+        }
+        error.code.with_message(
+            "this node's certificate has expired; check the clock, or repeat `pipevol node join` \
+             with a token from `pipevol cluster token --node NAME`",
+        )
     }
 
     async fn run_renewals(self: Arc<Self>, credential: TlsCredential, path: PathBuf) {
@@ -222,15 +248,6 @@ impl Shared {
                 && !has_failed
             {
                 tracing::warn!(%error, "cannot renew the certificate; retrying");
-                if credential
-                    .get_expiry_time_ms()
-                    .is_some_and(|time_ms| time_ms < get_unix_time_ms())
-                {
-                    tracing::error!(
-                        "the certificate has expired; check the clock, or repeat `pipevol node \
-                         join` with a token from `pipevol cluster token --node NAME`"
-                    );
-                }
             }
             has_failed = result.is_err();
             sleep(result.unwrap_or(RENEWAL_RETRY_DELAY)).await;
@@ -318,6 +335,7 @@ impl Shared {
         response_timeout: Duration,
     ) -> Result<T, ApiError> {
         let configure = |request: RequestBuilder| request.json(body).timeout(response_timeout);
-        Ok(self.transport.send_request(Method::POST, path, Duration::ZERO, configure).await?.body)
+        let sent = self.transport.send_request(Method::POST, path, Duration::ZERO, configure);
+        Ok(sent.await.map_err(|error| self.explain_error(error))?.body)
     }
 }

@@ -32,6 +32,9 @@ pub struct Registration {
     pub pid: u32,
     pub data_dir: PathBuf,
     pub core_count: usize,
+    /// The latest assignments that this process received include an export.
+    #[serde(default)]
+    pub has_exports: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +71,8 @@ pub struct NodeReport {
     pub allows_fault_injection: bool,
     /// Replica nodes only.
     pub disks: Vec<DiskReport>,
+    /// Replica nodes only. The length of `data_dirs`, which includes the disks that failed to open.
+    pub configured_disk_count: Option<usize>,
     /// Controller nodes only.
     pub volumes: BTreeMap<VolumeId, VolumeReport>,
 }

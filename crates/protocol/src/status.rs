@@ -119,6 +119,7 @@ pub enum VolumeEventKind {
     ReplicaJoined,
     CorruptionRepaired,
     DataLost,
+    VolumeFull,
 }
 
 impl VolumeEventKind {
@@ -134,6 +135,7 @@ impl VolumeEventKind {
         Self::ReplicaJoined,
         Self::CorruptionRepaired,
         Self::DataLost,
+        Self::VolumeFull,
     ];
 }
 

@@ -52,10 +52,15 @@ impl Manager {
         identity: &NodeIdentity,
         request: CommitRequest,
     ) -> Result<CommitOutcome, ApiError> {
-        self.authorize_node(identity)?;
+        let has_record = self.authorize_node(identity)?.is_some();
         if identity.role != NodeRole::Controller {
             return Err(ErrorCode::PermissionDenied
                 .with_message("only a controller node can commit a membership"));
+        }
+        // With empty metadata, `NotAssigned` would stop a volume that a restore can continue.
+        if !has_record {
+            return Err(ErrorCode::Unavailable
+                .with_message(format!("the metadata has no record of node {}", identity.name)));
         }
         // The controller acts on a refusal too, so no outcome may come from a deposed leader.
         self.write_queue.start_group();

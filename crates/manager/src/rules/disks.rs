@@ -41,6 +41,27 @@ impl Manager {
         }
     }
 
+    /// A disk that is in `data_dirs` and failed to open stays listed, so that its alert persists.
+    /// A lost disk keeps its tombstones, which release its obsolete replicas if it returns.
+    pub(super) fn mark_unconfigured_disks_lost(&mut self, now: Instant) {
+        let unconfigured = self.disks.values().filter(|disk| {
+            !disk.is_reachable() && !disk.record.is_lost && disk.volumes.is_empty() && {
+                let session = self.nodes[&disk.record.node].session.as_ref();
+                session.is_some_and(|session| session.reports_all_disks)
+            }
+        });
+        for record in Vec::from_iter(unconfigured.map(|disk| disk.record.clone())) {
+            let DiskRecord { id, node, path, .. } = record;
+            let message = format!(
+                "disk {id} at {path:?} is no longer listed, because it holds no replica and is not \
+                 in the data_dirs of node {node}"
+            );
+            self.write_queue.start_group();
+            self.mark_disk_lost(id);
+            self.record_event(now, EventKind::DiskLost, None, Some(&node), message);
+        }
+    }
+
     /// Another node that reports the disk, as happens when a data directory is copied.
     fn find_other_owner(&self, name: &str, id: DiskId) -> Option<&str> {
         let disk = self.disks.get(&id)?;

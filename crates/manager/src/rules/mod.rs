@@ -109,6 +109,8 @@ pub struct Manager {
     blocked_volumes: BTreeSet<VolumeId>,
     /// The stored nodes that have sent no report in this term.
     unreported_nodes: BTreeSet<String>,
+    /// The nodes whose registration this term has refused because they have no record.
+    refused_controllers: BTreeSet<String>,
     changed_nodes: BTreeSet<String>,
 }
 
@@ -142,6 +144,7 @@ impl Manager {
             repair_queue: BTreeSet::new(),
             blocked_volumes: BTreeSet::new(),
             unreported_nodes: BTreeSet::new(),
+            refused_controllers: BTreeSet::new(),
             changed_nodes: BTreeSet::new(),
         };
         for record in records::decode_records(records)? {
@@ -199,6 +202,7 @@ impl Manager {
             self.expire_sessions(now, delay);
             self.expire_queries(now);
             self.age_rebuilds();
+            self.mark_unconfigured_disks_lost(now);
             self.sweep_tombstones(now);
             self.rebalance_replicas(now);
         }

@@ -32,6 +32,8 @@ pub(super) struct Session {
     /// Absent until the node has applied assignments of this term.
     pub applied_counter: Option<u64>,
     pub allows_fault_injection: bool,
+    /// The node reports a disk for each entry of its `data_dirs`.
+    pub reports_all_disks: bool,
     /// The latest disk reports, kept while another node reports one of the same disks.
     pub conflicting_disks: Option<Vec<DiskReport>>,
 }
@@ -46,7 +48,11 @@ impl Manager {
         self.validate_registration(identity, &registration)?;
         self.write_queue.start_group();
         let name = &identity.name;
-        self.store_registration(now, identity, registration);
+        if registration.has_exports && !self.nodes.contains_key(name) {
+            return Err(self.refuse_unknown_controller(now, name));
+        }
+        // A change of `has_exports` must not rewrite the node's record.
+        self.store_registration(now, identity, Registration { has_exports: false, ..registration });
         self.end_session(now, name);
         let node = self.get_node_mut(name);
         node.session_count += 1;
@@ -56,6 +62,7 @@ impl Manager {
             has_reported: false,
             applied_counter: None,
             allows_fault_injection: false,
+            reports_all_disks: false,
             conflicting_disks: None,
         });
         Ok(())
@@ -199,6 +206,19 @@ impl Manager {
         registration.rack.iter().try_for_each(|rack| validate_name("rack", rack))
     }
 
+    /// Node records are never deleted, so this metadata is not the one that assigned the node's
+    /// exports. Its assignments would close them all.
+    fn refuse_unknown_controller(&mut self, now: Instant, name: &str) -> ApiError {
+        let message = format!(
+            "node {name} serves exports, but the metadata has no record of it, so the metadata is \
+             empty or old; run `pipevol metadata restore`, or restart the node to close its exports"
+        );
+        if self.refused_controllers.insert(name.into()) {
+            self.record_event(now, EventKind::NodeDown, None, Some(name), message.clone());
+        }
+        ErrorCode::FailedPrecondition.with_message(message)
+    }
+
     fn store_registration(
         &mut self,
         now: Instant,
@@ -258,6 +278,7 @@ impl Manager {
         let session = node.session.as_mut().expect("a heartbeat has a session");
         session.applied_counter = applied_counter;
         session.allows_fault_injection = report.allows_fault_injection;
+        session.reports_all_disks = report.configured_disk_count == Some(report.disks.len());
         if !std::mem::replace(&mut session.has_reported, true) {
             node.state_changed_at = now;
             self.unreported_nodes.remove(name);

@@ -185,6 +185,39 @@ fn swapped_disks_keep_their_replicas_and_a_copied_disk_is_ignored() {
 }
 
 #[test]
+fn absent_disk_is_listed_until_it_is_unconfigured_and_holds_no_replica() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    create_volumes(&mut fleet, 1);
+    let spare = fleet.create_disk("spare");
+    let original = fleet.swap_disk("r0", spare);
+    for (configured_count, seconds, expected_count) in [(1, 3, 2), (2, 30, 2), (1, 3, 1)] {
+        fleet.get_node_mut("r0").report.configured_disk_count = Some(configured_count);
+        fleet.run_seconds(seconds);
+        assert_eq!(fleet.manager.get_node("r0").unwrap().disks.len(), expected_count);
+    }
+    fleet.get_node_mut("r0").report.disks.push(original);
+    assert_eq!(fleet.count_stores("r0"), 2);
+    fleet.start_node("r0");
+    fleet.run_seconds(5);
+    fleet.assert_converged();
+    assert_eq!(fleet.count_stores("r0"), 1);
+}
+
+#[test]
+fn empty_metadata_leaves_the_outcome_of_a_commit_unknown() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    create_volumes(&mut fleet, 1);
+    fleet.records.clear();
+    fleet.restart_manager();
+    let node = &fleet.nodes["c0"];
+    let VolumeAssignment { spec, membership, .. } = node.assignments.volumes[0].clone();
+    let request =
+        CommitRequest { volume: spec.id, expected_revision: membership.revision, membership };
+    let result = fleet.manager.handle_commit(fleet.now, &node.identity, request);
+    assert_refused(result, Unavailable, "no record of node c0");
+}
+
+#[test]
 fn empty_or_old_metadata_deletes_no_store() {
     let mut fleet = Fleet::new(1, 3, 3);
     fleet.create_volume("old", 3).unwrap();

@@ -62,6 +62,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
         .map_err(|cause| ReplicaError::Listen { address, cause })?;
     let report = NodeReport {
         allows_fault_injection: config.fault_injection,
+        configured_disk_count: Some(config.data_dirs.len()),
         disks: disks.iter().map(|disk| disk.get_report()).collect(),
         ..NodeReport::default()
     };

@@ -73,6 +73,32 @@ fn no_write_is_acknowledged_until_an_eviction_is_known_to_be_committed() {
 }
 
 #[test]
+fn exports_keep_serving_while_the_metadata_is_empty() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    cluster.run_command("metadata backup backup.json");
+    let mut client = BlockClient::connect(&volume.uri).unwrap();
+    cluster.wipe_node("manager-1");
+    cluster.start_nodes(&["manager-1"]).unwrap();
+    for node in ["manager-1", "controller-1"] {
+        wait_until(
+            || cluster.read_log_tail(node, 40).unwrap(),
+            |log| log.contains("run `pipevol metadata restore`"),
+        );
+    }
+    client.write_at(DATA.start, &[1; 4096]).unwrap();
+    assert_eq!(cluster.run_command("events").matches("has no record of it").count(), 1);
+
+    cluster.stop_node("manager-1").unwrap();
+    cluster
+        .run_command("metadata restore backup.json --manager-config nodes/manager-1/config.toml");
+    cluster.start_stopped_nodes();
+    client.write_at(DATA.start + 4096, &[2; 4096]).unwrap();
+    assert_eq!(read_block(&volume.uri, DATA.start).unwrap(), [1; 4096]);
+    volume.assert_converged();
+}
+
+#[test]
 fn empty_metadata_deletes_nothing_and_a_backup_restores_the_volumes() {
     let cluster = TestCluster::start();
     let volume = cluster.create_volume();
@@ -85,6 +111,8 @@ fn empty_metadata_deletes_nothing_and_a_backup_restores_the_volumes() {
         || cluster.build_command("node show replica-1").expect_json()["disks"][0]["orphans"].take();
 
     cluster.wipe_node("manager-1");
+    // Only a restarted controller accepts the assignments of empty metadata.
+    cluster.kill_node("controller-1").unwrap();
     cluster.start_stopped_nodes();
     assert_eq!(cluster.build_command("volume list").expect_json(), json!([]));
     wait_until(list_orphans, |orphans| orphans.as_array().map(Vec::len) == Some(2));

@@ -66,6 +66,29 @@ fn removed_node_can_neither_register_nor_renew_its_certificate() {
 }
 
 #[test]
+fn node_whose_certificate_expires_during_an_outage_logs_that_it_must_join_again() {
+    let cluster = TestCluster::start_with_options("replica_count = 1\nencrypts_loopback = true");
+    cluster.kill_all_nodes().unwrap();
+    let manager: ManagerConfig = load_config(&cluster.get_config_path("manager-1")).unwrap();
+    let replica: ReplicaConfig = load_config(&cluster.get_config_path("replica-1")).unwrap();
+    let node = NodeIdentity { role: NodeRole::Replica, name: "replica-1".into(), serial: 1 };
+    let lifetime = Some(Duration::from_secs(2));
+    let issued =
+        manager.credentials.authority.issue_credential(&Subject::Node(node).into(), lifetime);
+    let path = cluster.get_config_path("replica-1").with_file_name(replica.cluster.credential_file);
+    std::fs::write(path, issued.unwrap().format_pem()).unwrap();
+    // `start_nodes` would issue a new certificate.
+    let mut command = std::process::Command::new(EXECUTABLE);
+    command.args(["replica", "--config"]).arg(cluster.get_config_path("replica-1"));
+    let log = std::fs::File::create(cluster.get_log_path("replica-1")).unwrap();
+    let _daemon = ChildProcess::spawn(command.stdout(log.try_clone().unwrap()).stderr(log));
+    wait_until(
+        || cluster.read_log_tail("replica-1", 20).unwrap(),
+        |log| log.lines().any(|line| line.contains("not registered") && line.contains("node join")),
+    );
+}
+
+#[test]
 fn encrypted_links_reconnect_to_a_restarted_replica_while_the_manager_is_down() {
     let cluster = TestCluster::start();
     cluster.run_command("down");

@@ -1,5 +1,6 @@
 //! Thin provisioning, the release of space, and full disks.
 
+use pipevol_protocol::VolumeEventKind;
 use rustix::io::Errno;
 
 use crate::harness::*;
@@ -88,6 +89,7 @@ fn full_disks_refuse_writes_until_space_is_released() {
     assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
     assert_pattern(&volume.uri, 8 * MIB..16 * MIB, Pattern(3));
     volume.assert_converged();
+    cluster.wait_for_event(VolumeEventKind::VolumeFull);
 }
 
 #[test]

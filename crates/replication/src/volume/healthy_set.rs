@@ -8,6 +8,7 @@ use pipevol_protocol::{
 };
 
 use super::attempt::{Attempt, Stage};
+use super::status::describe_full_disk;
 use super::{Phase, VolumeController};
 use crate::exchange::{Command, Failure};
 
@@ -75,7 +76,21 @@ impl VolumeController {
         }
     }
 
+    /// Emits one event for each period in which a member is full and too few others remain to evict it.
+    fn report_full_member(&mut self) {
+        let members = self.committer.membership.healthy_set.iter().copied();
+        let is_full = |disk: &DiskId| matches!(self.find_failure(*disk), Some(Failure::Full));
+        let full_member = members.clone().find(is_full);
+        let full_member = full_member.filter(|_| members.filter(|disk| !is_full(disk)).count() < 2);
+        let was_full = std::mem::replace(&mut self.has_full_member, full_member.is_some());
+        if let Some(disk) = full_member.filter(|_| !was_full) {
+            let message = describe_full_disk(&self.get_node_name(disk));
+            self.emit_event(VolumeEventKind::VolumeFull, message);
+        }
+    }
+
     pub(super) fn advance_serving(&mut self, now: Instant) {
+        self.report_full_member();
         let tracked = self.trackers.keys().copied();
         let unplaced: Vec<_> = tracked.filter(|disk| self.find_replica(*disk).is_none()).collect();
         for disk in unplaced {

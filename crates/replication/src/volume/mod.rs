@@ -70,6 +70,7 @@ pub struct VolumeController {
     last_proposal_at: Instant,
     /// The shards hold state that is valid only while no other owner has intervened.
     has_served: bool,
+    has_full_member: bool,
     /// The highest epoch that a replica has seen and the metadata store has not.
     unexplained_fence: Option<Epoch>,
     /// A stored revision below this one shows that the metadata store was rolled back.
@@ -105,6 +106,7 @@ impl VolumeController {
             committer: Committer::new(spec.id, owner, membership),
             last_proposal_at: now,
             has_served: false,
+            has_full_member: false,
             unexplained_fence: None,
             known_revision,
             unreadable_sources: BTreeMap::new(),

@@ -14,6 +14,10 @@ use crate::exchange::{Failure, PeerStatus};
 
 const SALVAGE_ADVICE: &str = "`pipevol volume salvage` continues from the best reachable copy that has data, and may lose writes";
 
+pub(super) fn describe_full_disk(node: &str) -> String {
+    format!("the disk on {node} is full, so writes fail; free space, trim, or delete snapshots")
+}
+
 impl VolumeController {
     pub fn get_status(&self) -> VolumeStatus {
         let (state, reason) = match (self.describe_outage(), &self.phase) {
@@ -79,14 +83,15 @@ impl VolumeController {
         let is_short = members.len() < self.spec.replica_count.into();
         let replicas = self.spec.replicas.iter();
         let causes: Vec<_> = replicas
-            .filter_map(|replica| match (members.contains(&replica.disk), self.find_failure(replica.disk)) {
-                (true, Some(Failure::Full)) => Some(format!(
-                    "the disk on {} is full, so writes fail; free space, trim, or delete snapshots",
-                    replica.node
-                )),
-                (true, Some(_)) => Some(format!("check {}", self.describe_failure(replica.disk))),
-                (false, _) if is_short => Some(self.describe_stale_replica(replica)),
-                _ => None,
+            .filter_map(|replica| {
+                match (members.contains(&replica.disk), self.find_failure(replica.disk)) {
+                    (true, Some(Failure::Full)) => Some(describe_full_disk(&replica.node)),
+                    (true, Some(_)) => {
+                        Some(format!("check {}", self.describe_failure(replica.disk)))
+                    }
+                    (false, _) if is_short => Some(self.describe_stale_replica(replica)),
+                    _ => None,
+                }
             })
             .collect();
         let summary = format!(

@@ -41,6 +41,7 @@ impl Agent {
                 pid: 1,
                 data_dir: "data".into(),
                 core_count: 1,
+                has_exports: false,
             },
             is_registered: false,
             heartbeat_count: 0,

@@ -233,6 +233,7 @@ fn full_disks_refuse_only_writes_and_recover() -> CheckResult {
     simulation.cluster.remove_all_faults();
     simulation.run_for(2 * SECOND)?;
     simulation.execute_request(build_write(0))?.unwrap();
+    assert_eq!(simulation.cluster.count_events(VolumeEventKind::VolumeFull), 1);
     simulation.check_recovery()
 }
 
