@@ -206,3 +206,14 @@ A new fault kind or a changed timer gives an old seed another run. These tests d
 | 557016907435 | `idle_volume_retries_a_rebuild_once_the_disk_has_space` |
 | 978455798091 | `clones_from_different_epochs_have_different_states` |
 | 55138155232 | `damaged_half_replicated_write_does_not_destroy_the_acknowledged_version` |
+
+## Found by reading, after 100,000 clean seeds
+
+Random seeds never copy metadata at the right moment, so two reviews found what they could not. Each of the
+first two now has a scripted test, which gives a stale read without its fix.
+
+- A revert that was pending in a raw copy of the metadata ran again, and erased later writes.
+- After a restore, one damaged block made the takeover prefer a member that had been evicted since the backup.
+  That rule came from the fix for an earlier seed.
+- A clone that was pending in such a copy was deleted when its snapshot no longer existed.
+- Clearing the flush error for lost writes also cleared a later loss on another shard. It now names the loss.

@@ -100,13 +100,97 @@ volume, and they were loaded in turn, three times for 0.75 s. The table gives th
 - **A mistake.** The first polling commit dropped the result of arming the timer, so a loop could sleep
   through an expired deadline. A review found it. It had made a 0.3 s rebuild take 13 s.
 
-## Not tried yet
+## The host decides more than the code
 
-- **Longer runs of free slots.** They are the limit on a real disk, and a sixth of the time on tmpfs.
-- **Writing tmpfs through a mapping** would save up to 3.5 µs. It helps no real disk, and turns a
-  truncated file into SIGBUS.
-- **One connection for all shards of a volume on a server,** so that a light load does not pay for
-  four sets of wake-ups.
-- **io_uring for sockets,** and a faster allocator (about 3% of the profile).
-- **The open-loop tail on two cores.** At 70,000 writes/s the cores are saturated, and p99 is 6 to 20 ms
-  in every variant. Only less CPU for each write can fix that.
+One unchanged binary (aed0bec, four shards) peaked at 560,000 writes/s on one 32-core VM and at 850,000 on
+another. Some hosts are Zen 3 and some Zen 5, the 32 virtual CPUs are probably 16 cores with two threads
+each, and a busy host withholds up to 7 of them. Only alternating runs on one VM compare two designs.
+
+The main job had a second problem, in the benchmark. Its open loop allowed 256 outstanding requests, which
+at 400,000 writes/s is 0.64 ms. Above that latency the loop closed, and p99 measured the client's backlog.
+With depth 1,024 the same binary had a p99 of 1.0 to 1.6 ms with TLS, against 4 to 64 ms at depth 256. The
+suite now allows the rate times 2 ms.
+
+## A second round of changes
+
+The method is that of the first table, with trials of 0.75 to 2 s. See also
+[task-migration.md](task-migration.md), which had the largest effect.
+
+| Change | Case | Before | After | Kept |
+|---|---|---|---|---|
+| Reno instead of BBR | 32 cores, 6 shards, depth 1,024 | 859–900k/s | 1,059–1,156k/s | Yes |
+| | The same at depth 256 | 774–877k/s | 801–864k/s | |
+| | Two cores, TLS, depth 256 | 60–64k/s | 67–76k/s | |
+| AWS-LC instead of ring | Copy and encrypt 4 KiB of a 16 KiB record | 558–615 ns | 292–322 ns | Yes |
+| | Two cores, TLS, depth 256, with the two smaller changes below | 51–59k/s | 60–64k/s | |
+| One worker job for a flush's syncs on tmpfs, and a prefetch in the client | Two cores, TLS, depth 256 | 71–79k/s | 83–85k/s | Yes |
+| Polling for 300 µs | 32 cores, depth 2,048, quiet host | 1,003–1,037k/s | 1,029–1,163k/s | From 8 cores |
+| | The same on a busy host | 585–714k/s | 913–1,031k/s | |
+| Polling for 1 ms | Two cores, TLS, depth 256 | 83–85k/s | 70–77k/s | No |
+| Five shards instead of four | Zen 3, depth 1,024 | 580–618k/s | 664–704k/s | Yes |
+| | Zen 3, the main job at depth 256 | 286–309k/s | 311–329k/s | |
+| Six instead of four | Zen 3, depth 1,024 | 580–618k/s | 683–751k/s | No |
+| | A busy host, the main job at depth 256 | 187–236k/s | 156–187k/s | |
+| Three sends in one `io_uring_enter` | 32 cores, depth 1,024 | 928–1,028k/s | 901–1,080k/s | No |
+| | 32 cores, depth 1 | 114–125 µs | 100–113 µs | |
+| | Two cores, depth 256, six trials | 94–124k/s | 91–116k/s | |
+| Writing tmpfs through a mapping | Two cores, depth 256, six trials | 94–124k/s | 102–137k/s | No |
+| | 32 cores, depth 1,024 | 928–1,028k/s | 1,066–1,108k/s | |
+| mimalloc, preloaded | Two cores, depth 256, six trials | 94–124k/s | 84–120k/s | No |
+| Socket batches of 136 KiB instead of 272 | Two cores, TLS, depth 256 | 83–85k/s | 81–92k/s | No |
+| No polling after long turns | 32 cores, depth 2,048 | 713–793k/s | 700–775k/s | No |
+
+`experiments/ring-sends-and-mapping.patch` applies to commit 5280af0; run `pipevol bench` with
+`PV_SOCKET_RING=1` or `PV_MMAP=1`. The other rows change one constant.
+
+- **Reno** had been dismissed after a test at depth 64, which was the wrong case. BBR's pacing timer matters
+  only when a batch has several segments.
+- **io_uring for sockets** saves two of three system calls, but entering the kernel is 1% of the profile.
+  The cost of a send is its copy, its page allocation and the receiver's wake-up. The small gain at depth 1
+  does not pay for a second socket path, which containers would also need a fallback for.
+- **The mapping** gains about 12%, and nothing on a real disk. A full tmpfs would raise SIGBUS. A killed process
+  also unmaps its pages before its sockets close, which would delay failover in proportion to the volume.
+- **Shards.** Each shard adds four threads, and a closed loop waits for whichever of them the host has
+  descheduled. Five is also odd, so a power-of-two stride reaches every shard.
+- **AWS-LC** encrypts only records. The handshakes stay on ring, which needed no change.
+- **A budget for long yields.** A polling loop that yields to a computing thread loses a time slice. The
+  budget lowered light tenants' p99 in one pair of runs, and cost depth 64 on two cores about 10% (52–61k
+  against 58–70k with TLS). A test beside 24 computing processes decided nothing: the host withheld 4 cores.
+- **Undecided on busy hosts:** `PAUSE` between polls, and a client that wakes only every 300 µs.
+- **An idle store kept punching holes** after writes had resumed, which took 5% of all samples in one
+  profile. The first fix did nothing, as a review showed: the running release restored the cleared count.
+
+## Why two cores stay below their targets
+
+At depth 256 without TLS, a write took 17.4 µs of the two cores together at aed0bec:
+
+| µs | Where |
+|---|---|
+| 4.9 | The four daemons in user space: four checksums 0.5, three indexes and their checkpoints about 1.8 |
+| 3.2 | Three TCP sends, with the loopback receive path and the wake-ups |
+| 2.2 | Three `pwritev` calls, of which 0.8 are cache misses in the page cache's tree |
+| 1.9 | The client |
+| 1.6 | Receive calls |
+| 2.0 | Idle: five threads form a pipeline, and one core waits while the other has two runnable threads |
+| 1.6 | Scheduling and acknowledgements |
+
+200,000 writes/s would allow 10 µs. The probe reaches that because it appends to one file, hashes nothing and
+keeps no index. TLS adds six cipher passes and a copy, about 2 µs with AVX-512 and 4 µs without. The main job
+adds timers, flushes and small batches, which leaves the two cores saturated at about 80,000 writes/s. A
+saturated core serves its threads in slices of milliseconds, so the p99 target needs a lower rate.
+
+On 32 cores the controller's shard loops saturate first, in TCP sends. A write costs 18 to 20 µs there even
+without polling, because each hop moves the data to another core's cache and wakes an idle virtual CPU.
+
+## A real disk
+
+Three copies on one virtual disk share its 82,000 small writes/s. Filling holes gives 2.5 blocks for each
+write on one shard, so the bound is 68,000 writes/s; the cores are 75% idle. The probe appends, and is bound
+by bandwidth instead. Compaction that reads whole segments would move about 4.4 blocks for each write, which
+at 545,000 blocks/s and three copies is 41,000 writes/s. Only more spare space would lengthen the runs.
+
+## Not tried
+
+- **Shared memory between nodes of one host.** It would speed up this benchmark and no real cluster.
+- **One connection for all shards of a volume on a server.** Task migration removed its main benefit.
+- **Sending from the page cache with `splice`.** It would save one copy, but only without TLS.
