@@ -74,13 +74,6 @@ pub enum IntentAction {
     Clone { snapshot: SnapshotId, volume: VolumeId },
 }
 
-impl IntentAction {
-    /// Whether executing it again after later writes destroys nothing.
-    pub fn is_repeatable(self) -> bool {
-        matches!(self, Self::Clone { .. } | Self::ChangeCatalog(CatalogChange::DeleteSnapshot(_)))
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     pub revision: Revision,

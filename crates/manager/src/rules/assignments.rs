@@ -88,15 +88,11 @@ impl Manager {
         volume.record_last_available_time(now);
         let previous = &volume.record.membership;
         let has_same_members = previous.healthy_set == membership.healthy_set;
-        let is_found_old = membership.is_restored && !previous.is_restored;
         if (previous.epoch, previous.owner) != (membership.epoch, membership.owner) {
             volume.record.takeover_revision = membership.revision;
         }
         self.update_volume(id, |record| record.membership = membership);
         self.complete_intents(now, id);
-        if is_found_old {
-            self.fail_unrepeatable_intents(now, id);
-        }
         if !has_same_members {
             self.track_rebuilds(now, id);
             self.notify_controller(id);

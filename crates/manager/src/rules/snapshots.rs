@@ -53,9 +53,8 @@ impl VolumeRecord {
             return Ok(());
         }
         Err(ErrorCode::FailedPrecondition.with_message(format!(
-            "the replicas do not hold snapshot {0}@{name}, or the metadata was found to be old, so \
-             nothing was changed; if a repeat fails too, the snapshot was lost in a salvage or \
-             deleted after a metadata backup, so run `pipevol snapshot delete {0}@{name}`",
+            "the replicas do not hold snapshot {0}@{name}, so nothing was changed; it was lost in \
+             a salvage or deleted after a metadata backup, so run `pipevol snapshot delete {0}@{name}`",
             self.name
         )))
     }
@@ -176,25 +175,13 @@ impl Manager {
         let completed_id = self.volumes[&id].record.membership.completed_intent;
         let is_complete = |intent: &mut Intent| intent.id <= completed_id;
         while let Some(intent) = self.get_volume_mut(id).record.intents.pop_front_if(is_complete) {
-            let has_failed = self.volumes[&id].record.membership.failed_intent == intent.id;
-            self.apply_intent(now, id, intent, has_failed);
+            self.apply_intent(now, id, intent);
         }
     }
 
-    /// For a record that was found to be old. Its reverts and snapshots may have completed since,
-    /// and repeating one would destroy newer data.
-    pub(super) fn fail_unrepeatable_intents(&mut self, now: Instant, id: VolumeId) {
-        let intents = &mut self.get_volume_mut(id).record.intents;
-        let failed_intents;
-        (*intents, failed_intents) =
-            intents.iter().copied().partition(|intent| intent.action.is_repeatable());
-        for intent in failed_intents {
-            self.apply_intent(now, id, intent, true);
-        }
-    }
-
-    fn apply_intent(&mut self, now: Instant, id: VolumeId, intent: Intent, has_failed: bool) {
+    fn apply_intent(&mut self, now: Instant, id: VolumeId, intent: Intent) {
         let time_ms = self.get_unix_time_ms(now);
+        let has_failed = self.volumes[&id].record.membership.failed_intent == intent.id;
         self.update_volume(id, |record| match intent.action {
             IntentAction::ChangeCatalog(CreateSnapshot(refused)) if has_failed => {
                 record.snapshots.retain(|snapshot| snapshot.id != refused);

@@ -166,10 +166,6 @@ impl VolumeController {
             Some(_) if matches!(self.phase, Phase::Stopped) => {}
             Some(Settlement::Advanced { previous }) => {
                 self.clear_completed_intent();
-                if self.committer.membership.is_restored && !previous.is_restored {
-                    // The manager fails such an intent with this commit.
-                    self.spec.intent.take_if(|intent| !intent.action.is_repeatable());
-                }
                 self.apply_membership(now, &previous);
                 if self.committer.membership.epoch > previous.epoch {
                     self.begin_epoch(now);

@@ -132,33 +132,6 @@ fn rebuilding_member_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
 }
 
 #[test]
-fn revert_that_is_pending_in_old_metadata_is_not_repeated() -> CheckResult {
-    let mut simulation = start_used_volume(ClusterConfig::default())?;
-    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
-    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Detach))?;
-    simulation.start_admin_request(AdminRequest::Snapshot(
-        VOLUME,
-        "old".into(),
-        SnapshotAction::Revert,
-    ));
-    let is_pending = |simulation: &mut Simulation| {
-        simulation.cluster.get_metadata()[&format!("volumes/{VOLUME}")].contains("change_catalog")
-    };
-    simulation.wait_until(SECOND, "the revert's record", is_pending)?;
-    let copy = simulation.cluster.get_metadata().clone();
-    simulation.run_for(SECOND)?;
-    simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(CONTROLLER)))?;
-    let expected = write_durable_block(&mut simulation)?;
-    simulation.kill_all_nodes()?;
-    simulation.cluster.restore_metadata(copy)?;
-    simulation.cluster.remove_all_faults();
-    simulation.run_for(10 * SECOND)?;
-    simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(CONTROLLER)))?;
-    assert_eq!(simulation.read_block(0)?, expected);
-    simulation.check_recovery()
-}
-
-#[test]
 fn damage_to_the_newest_member_of_a_backup_rolls_nothing_back() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
     let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
