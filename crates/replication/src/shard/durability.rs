@@ -146,13 +146,16 @@ impl Durability {
     pub fn start_epoch(&mut self, start: Position) {
         self.unsynced.clear();
         (self.durable, self.sync_target) = (start, start.sequence);
-        self.defer_waiters(start.sequence);
+        self.waiters.iter_mut().for_each(|waiter| waiter.through = start.sequence);
     }
 
-    /// Makes the current waiters cover every mutation up to `through`.
-    pub fn defer_waiters(&mut self, through: Sequence) {
+    /// Makes the waiting flushes cover every mutation up to `through`. A waiting FUA write is already
+    /// durable, and must not fail if those mutations are lost.
+    pub fn defer_flushes(&mut self, through: Sequence) {
         self.require_sync(through);
-        self.waiters.iter_mut().for_each(|waiter| waiter.through = through);
+        let flushes = self.waiters.iter_mut().filter(|waiter| waiter.is_flush);
+        flushes.for_each(|flush| flush.through = through);
+        self.waiters.make_contiguous().sort_by_key(|waiter| waiter.through);
     }
 
     /// The flush that reports lost writes also waits for their marks.
@@ -162,5 +165,25 @@ impl Durability {
         } else {
             committed
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pipevol_protocol::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn fua_write_that_survived_one_takeover_does_not_fail_in_the_next() {
+        let (client, request, part_index) = Default::default();
+        let requester = Requester { client, request, part_index, deadline: Instant::now() };
+        let (mut durability, mut outbox) = (Durability::default(), Outbox::default());
+        durability.add_waiter(Sequence(1), requester, false);
+        let start = Position { epoch: Epoch(1), sequence: Sequence(2) };
+        durability.start_epoch(start);
+        durability.defer_flushes(Sequence(3));
+        assert_eq!(durability.take_lost(start, &mut outbox), []);
+        assert!(outbox.actions.is_empty(), "{:?}", outbox.actions);
     }
 }

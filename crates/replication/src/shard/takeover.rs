@@ -107,7 +107,7 @@ impl ShardController {
             tracing::debug!("new epoch repeats or marks a mutation of the previous one");
             self.sequence_mutation(entry);
         }
-        self.durability.defer_waiters(self.log.last_sequence());
+        self.durability.defer_flushes(self.log.last_sequence());
         self.jobs.start_scrub(now, scrub_start, self.limits.scrub_interval * shard_count.into());
     }
 }
