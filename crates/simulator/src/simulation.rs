@@ -107,8 +107,11 @@ impl Simulation {
             simulation.workload.remaining_count == 0
                 && simulation.cluster.count_outstanding_requests() == 0
         })
-        .or_else(|stall| {
-            completion::check_all_answered(self.cluster.get_checkers()).and(Err(stall))
+        .or_else(|violation| {
+            if violation.checker == crate::checkers::CheckerKind::Progress {
+                completion::check_all_answered(self.cluster.get_checkers())?;
+            }
+            Err(violation)
         })
     }
 
