@@ -209,11 +209,20 @@ A new fault kind or a changed timer gives an old seed another run. These tests d
 
 ## Found by reading, after 100,000 clean seeds
 
-Random seeds never copy metadata at the right moment, so two reviews found what they could not. Each of the
-first two now has a scripted test, which gives a stale read without its fix.
+Random seeds never copy metadata at the right moment, so two reviews found what they could not.
 
-- A revert that was pending in a raw copy of the metadata ran again, and erased later writes.
 - After a restore, one damaged block made the takeover prefer a member that had been evicted since the backup.
-  That rule came from the fix for an earlier seed.
-- A clone that was pending in such a copy was deleted when its snapshot no longer existed.
+  That rule came from the fix for an earlier seed. Its new scripted test gives a stale read without the fix.
+- A clone that was pending in a raw copy of the metadata was deleted when its snapshot no longer existed.
 - Clearing the flush error for lost writes also cleared a later loss on another shard. It now names the loss.
+- A revert that is pending in a raw copy runs again, and erases later writes. **This one is not fixed.**
+
+The attempted fix (18b12bb) failed pending reverts whenever a takeover marked the metadata as old. It passed
+its own test and the 1,000 fixed seeds. Five of the next 50,000 fresh seeds then gave wrong reads: the mark is
+a suspicion, which also arises with current metadata, so a revert that had already run reported that nothing
+had changed. That is worse than the defect, which needs an unsupported restore, so the change was removed. A
+real fix must store the last completed intent on the replicas.
+
+Two more of those seeds (331113999187, 331114012988) found an older bug. A FUA write that one takeover had
+made durable was tied to that epoch's repeated mutations, and failed when a second takeover lost them. For two
+seeds the report named the replies that the violation had cut off, instead of the violation.

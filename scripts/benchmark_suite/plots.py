@@ -41,6 +41,8 @@ def draw_latency_curve(axes, trials):
         axes.fill_between(rates, list(map(min, values)), list(map(max, values)), alpha=0.2)
     axes.axhline(TARGET_P99_MS, color="gray", linestyle="--", label="p99 target")
     axes.set(xlabel="Offered load, 1,000 writes/s", ylabel="Write latency, ms", yscale="log")
+    axes.yaxis.set_major_formatter("{x:g}")
+    axes.yaxis.set_minor_formatter("{x:g}")
     axes.set_title("The main job: median and range of the trials")
 
 
