@@ -70,6 +70,8 @@ pub struct VolumeController {
     last_proposal_at: Instant,
     /// The shards hold state that is valid only while no other owner has intervened.
     has_served: bool,
+    /// From then on, a newer replica outside the healthy set may be one that this controller evicted.
+    has_selected_members: bool,
     has_full_member: bool,
     /// The highest epoch that a replica has seen and the metadata store has not.
     unexplained_fence: Option<Epoch>,
@@ -106,6 +108,7 @@ impl VolumeController {
             committer: Committer::new(spec.id, owner, membership),
             last_proposal_at: now,
             has_served: false,
+            has_selected_members: false,
             has_full_member: false,
             unexplained_fence: None,
             known_revision,

@@ -127,7 +127,8 @@ impl VolumeController {
             replicas.iter().filter(|replica| matches!(replica.observation, Observation::Unreached));
         let Membership { is_restored, watermarks, .. } = self.committer.membership.clone();
         let has_unreached = unreached.clone().next().is_some();
-        if has_unreached && !is_restored && suggests_old_membership(&replicas, &watermarks) {
+        let may_be_old = !is_restored && !self.has_selected_members;
+        if has_unreached && may_be_old && suggests_old_membership(&replicas, &watermarks) {
             tracing::debug!("takeover found a replica that is newer than the membership");
             // The record keeps this evidence if that replica or this process stops.
             return self.committer.propose(now, |membership| membership.is_restored = true);
@@ -198,6 +199,7 @@ impl VolumeController {
     /// Reconciles `healthy_set` if it is the committed one. Otherwise commits it, after which the
     /// selection is made again.
     fn adopt_healthy_set(&mut self, now: Instant, healthy_set: Vec<DiskId>, is_salvage: bool) {
+        self.has_selected_members = true;
         let committed_set = self.committer.membership.healthy_set.clone();
         let omitted: Vec<_> =
             committed_set.iter().filter(|disk| !healthy_set.contains(disk)).collect();

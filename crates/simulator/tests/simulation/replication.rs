@@ -89,6 +89,33 @@ fn damaged_half_replicated_write_does_not_destroy_the_acknowledged_version() -> 
 }
 
 #[test]
+fn takeover_serves_after_it_evicts_a_late_member_with_an_unacknowledged_write() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    for node in [REPLICAS[0], REPLICAS[2]] {
+        simulation.cluster.cut_one_way(CONTROLLER, node);
+    }
+    simulation.submit_request(build_write(0));
+    simulation.run_for(10 * MILLISECOND)?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.cluster.pause_node(REPLICAS[1]);
+    simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)));
+    let owner = simulation.cluster.get_membership(VOLUME).owner;
+    simulation.wait_until(10 * SECOND, "a new owner", |simulation| {
+        simulation.cluster.get_membership(VOLUME).owner != owner
+    })?;
+    // The late member opens while its eviction is being committed.
+    simulation.run_for(SECOND)?;
+    simulation.cluster.pause_node(NodeId::Manager);
+    simulation.run_for(2 * SECOND)?;
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.run_for(SECOND)?;
+    simulation.cluster.start_node(NodeId::Manager);
+    simulation.wait_for_event(VolumeEventKind::TakeoverCompleted)?;
+    simulation.check_recovery()
+}
+
+#[test]
 fn deposed_controller_answers_no_read_and_no_flush() -> CheckResult {
     for (is_cut_off, is_paused) in [(true, false), (false, true), (true, true)] {
         let mut simulation = start_used_volume(ClusterConfig::default())?;
