@@ -226,3 +226,8 @@ real fix must store the last completed intent on the replicas.
 Two more of those seeds (331113999187, 331114012988) found an older bug. A FUA write that one takeover had
 made durable was tied to that epoch's repeated mutations, and failed when a second takeover lost them. For two
 seeds the report named the replies that the violation had cut off, instead of the violation.
+
+The same suspicion also stopped a takeover on real processes. It evicted a late member, which then opened with
+an unacknowledged write, and so looked newer than the metadata. The volume waited for a dead replica. Random
+seeds miss this, because they restart every node before they check progress. A controller now applies the rule
+only before its first selection. A controller that restarts just after such an eviction still waits.

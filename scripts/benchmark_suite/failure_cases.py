@@ -101,7 +101,7 @@ def measure_during_rebuild(fixture, load):
     with fixture.inject_faults(DISK_LATENCY_FLAGS, FLUSH_STALL_FLAGS):
         fixture.erase_replica(FAILING_NODE)
         # A write commits the eviction, which is not part of this measurement.
-        fixture.export.run_load(Load(queue_depth=1, duration=0.001))
+        fixture.export.run_load(Load(queue_depth=1, duration=0.1))
         metrics = run_load_with_action(fixture, load, restart_replica)
     started_at, joined_at = rebuild.wait_for_interval()
     overlap_s = max(0, min(joined_at, restarted_at + load.duration) - started_at)
