@@ -230,4 +230,8 @@ seeds the report named the replies that the violation had cut off, instead of th
 The same suspicion also stopped a takeover on real processes. It evicted a late member, which then opened with
 an unacknowledged write, and so looked newer than the metadata. The volume waited for a dead replica. Random
 seeds miss this, because they restart every node before they check progress. A controller now applies the rule
-only before its first selection. A controller that restarts just after such an eviction still waits.
+only before its first selection.
+
+That fix was incomplete: the next controller hung in the same way. In seed 569608062617 the false mark also
+made a takeover mark an intact block as lost. A newer replica now counts only if its writes are from the
+record's last epoch or later.

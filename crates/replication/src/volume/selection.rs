@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use pipevol_protocol::{Continuity, DiskId, Position};
+use pipevol_protocol::{Continuity, DiskId, Epoch, Position};
 
 use crate::exchange::OpenedSummary;
 
@@ -87,10 +87,12 @@ pub(super) fn select_healthy_set(
     Ok(members.iter().chain(ahead).map(|(replica, _)| replica.disk).collect())
 }
 
-/// Whether a reached replica indicates a change of the healthy set that the record lacks.
+/// Whether a reached replica indicates a change of the healthy set that the record lacks. `epoch` is
+/// the takeover's. The record had every change from before the preceding epoch.
 pub(super) fn suggests_old_membership(
     replicas: &[ObservedReplica],
     watermarks: &[Position],
+    epoch: Epoch,
 ) -> bool {
     watermarks.iter().enumerate().any(|(index, watermark)| {
         let iter_stores = |is_member| {
@@ -107,6 +109,7 @@ pub(super) fn suggests_old_membership(
         };
         let [member_rank, other_rank] =
             [true, false].map(|is_member| iter_stores(is_member).map(|store| store.rank).max());
+        let other_rank = other_rank.filter(|rank| rank.epoch.successor() >= epoch);
         iter_stores(true).any(was_evicted)
             || (member_rank >= Some(*watermark) && other_rank > member_rank)
     })

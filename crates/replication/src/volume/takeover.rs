@@ -125,10 +125,10 @@ impl VolumeController {
         let replicas = self.observe_replicas();
         let unreached =
             replicas.iter().filter(|replica| matches!(replica.observation, Observation::Unreached));
-        let Membership { is_restored, watermarks, .. } = self.committer.membership.clone();
+        let Membership { epoch, is_restored, watermarks, .. } = self.committer.membership.clone();
         let has_unreached = unreached.clone().next().is_some();
         let may_be_old = !is_restored && !self.has_selected_members;
-        if has_unreached && may_be_old && suggests_old_membership(&replicas, &watermarks) {
+        if has_unreached && may_be_old && suggests_old_membership(&replicas, &watermarks, epoch) {
             tracing::debug!("takeover found a replica that is newer than the membership");
             // The record keeps this evidence if that replica or this process stops.
             return self.committer.propose(now, |membership| membership.is_restored = true);
