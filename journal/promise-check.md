@@ -57,3 +57,62 @@ each: 94 episodes, all 25 scenarios at least three times, 1.5 million requests, 
 
 `pipevol soak` passed 212 rounds with 12 million requests at commit 79ae747, with one to four shards,
 both frontends, TLS and a real disk.
+
+## Second check
+
+Another model repeated the check from the documents alone, after tasks began to migrate between threads.
+
+| Promise or configuration | Added to the check |
+|---|---|
+| The five guarantees | TLS between nodes, 1 to 5 shards, three volumes on two controllers, tmpfs and ext4 with io_uring |
+| The same while tasks migrate | Unthrottled bursts of 512 requests, alternating with pauses of 25 ms to 2 s. Up to four event loops ran. |
+| Reads and flushes work above a 1 s round trip | 1.3 s on every replica link |
+| A takeover detects copied metadata | An old manager directory, with only stale replicas up |
+| A restore lists `recovered-ID`, and a missing snapshot cannot be reverted to or cloned | One snapshot deleted and one created after the backup |
+| A salvage without data fails and has no later effect | Empty stores, after which a stale one returns |
+| Deleting an unfinished clone, growth and `verify` do not disturb a volume | Each under load |
+
+Both negative controls failed as they must: the total rollback, and a trim that the burst client did not know of.
+
+Ten clusters and four soaks (five shards, both frontends, with and without TLS, one on a real disk) shared
+20 cores of a 32-core VM, at a load average of 55 to 90. The simulator had the other 12.
+
+| Commit | Minutes | Episodes passed | Soak rounds | Simulator seeds | Failing seeds |
+|---|---|---|---|---|---|
+| 2334450 | 16, interrupted | 291 of 292 | About 970 | 189,000 | 8 |
+| 9720e20 | 12, interrupted | Not run | Not run | 177,000 | 2 |
+| 7776b0a | 18 | 384 of 384 | 1,237 | 133,000 | 1 |
+| df6984b | 9, one cluster | 19 of 19 | Not run | 129,271 | 0 |
+
+No real process returned stale, torn or corrupt data. At 7776b0a, each of the 31 scenarios ran at least 19
+times, with 7.1 million recorded and 16 million burst requests; the soaks had 63 million requests.
+
+Two reproductions of the takeover hang below ran separately. At df6984b, the deterministic one passed 50 of 50
+episodes. The one with a slow proxy passed 63 of 64, and the other episode had killed the only member.
+
+### Findings
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| A revert reported that nothing had changed although it had run, so reads returned older data | Six seeds, such as 331114012815 | Fixed in 41cd633 |
+| A durable FUA write failed in a second takeover | Seeds 331113999187 and 331114012988 | Fixed in eb53fa3 |
+| The simulator reported missing replies instead of the violation that had stopped the run | Two of those eight seeds | Fixed in 9720e20 |
+| A takeover evicted a dead and a late replica, took the late one for a sign of old metadata, and waited for the dead one indefinitely | One episode on real processes | 7776b0a fixed it only within one takeover. With a controller restart after the eviction, 6 of 6 runs still hung. Fixed in df6984b. |
+| After the same false sign, a block read `EIO` without a fault that allows it | Seeds 569608062617 and 1059045754226 | Both pass at df6984b |
+| After swapped addresses, a takeover still dials the wrong node 2 s after the last fault, and evicts a live replica. No data is wrong. | Seed 569608141407 | **Open** at df6984b. The fault may be the checker's. |
+
+### Mistakes of the check
+
+- The hang appeared by accident: the TLS proxy blocked for about 67 ms on each connection, which delayed a
+  takeover's links. 89 runs with simpler delays missed it, so the proxy itself seemed to be the cause.
+  The volume stayed unavailable after the delay was removed, which ruled that out.
+- With that delay, a takeover can leave one member, which the scenario then kills. Those episodes fail
+  although the volume is correctly unavailable.
+- The daemon that was supplied as 9720e20 had the checksum of the previous build, and a missing import broke
+  the TLS proxy in that run. Only its simulator results count.
+
+### Not covered
+
+No commit ran for the planned 31 minutes, and df6984b ran only as a debug build and without a soak. The
+independent client does not use vhost-user-blk, NBD over TLS or block status. No real-process run had etcd,
+several managers, full disks, separate hosts or a real power loss. Migrations were not counted.
