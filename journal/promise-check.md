@@ -88,7 +88,7 @@ No real process returned stale, torn or corrupt data. At 7776b0a, each of the 31
 times, with 7.1 million recorded and 16 million burst requests; the soaks had 63 million requests.
 
 Two reproductions of the takeover hang below ran separately. At df6984b, the deterministic one passed 50 of 50
-episodes. The one with a slow proxy passed 63 of 64, and the other episode had killed the only member.
+episodes. The one with a slow proxy passed 63 of 65, and the other two had killed the only member.
 
 ### Findings
 
