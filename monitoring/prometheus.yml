@@ -1,7 +1,6 @@
 # A complete Prometheus config for one pipevol cluster; see docs/monitoring.md.
 # Paths are relative to this file.
 global:
-  scrape_interval: 15s
   evaluation_interval: 15s
 
 rule_files:
@@ -9,6 +8,8 @@ rule_files:
 
 scrape_configs:
   - job_name: pipevol
+    # Grafana derives its rate windows from this interval, and assumes this value by default.
+    scrape_interval: 15s
     # List every manager. The leader exports the whole cluster.
     static_configs:
       - targets: ["host-0:7400"]
