@@ -23,7 +23,14 @@ and Prometheus accepted it, but `histogram_quantile` returned NaN for every late
 
 Five deliberate errors each failed the test: a wrong threshold, a renamed runbook section, a label value
 misspelled in both a rule and its unit test, one misspelled in a panel, and an absent label in a legend.
-No Grafana was available, so the dashboard's layout is unchecked.
+No Grafana was available, so the dashboard's layout is unchecked. Reading Grafana's source and issues
+found two mistakes that the query test cannot:
+
+- A stat without data takes the colour of its lowest threshold. With every manager down, "Unavailable
+  volumes" would have shown a green `No data`. Green now starts at 0.
+- `$__rate_interval` assumes a 15 s scrape interval, and can be as short as 1 min. The sample set the
+  interval globally, so its job, merged into a config with Prometheus's default of 1 min, would have had
+  empty rate graphs. The job now sets it.
 
 `RequestErrors` is only a warning, because its counter includes a tenant's own invalid requests.
 
@@ -68,4 +75,6 @@ rolling upgrade between two builds under checked load, and the loss of etcd's ma
 | A manager that starts with empty metadata closes every export | It now refuses a controller that has exports and no node record, and leaves its commits undecided. A stored metadata id would do the same, but node records are never deleted, so their absence is enough. |
 | A disk that is deleted from `data_dirs` is reported missing indefinitely | It is now marked lost once it holds no replica. Doing so for every absent disk would hide a failed one before its alert fires, so the node reports the length of `data_dirs`. |
 | `node join` fails if its only URL is a standby | The manual gives it every URL. |
+| The drain procedure was one block, which stopped the daemon even after a blocked drain | It is now two steps. |
+| The runbook's regular backup failed on its second run, because the file existed | The name now has a timestamp. |
 | An expired node logs `CertificateExpired`, with advice to check the managers | It now logs that it must join again. |
