@@ -80,6 +80,15 @@ impl VolumeController {
         self.broadcast_command(Command::Open { disk, address, attempt, discards_damaged });
     }
 
+    /// Ends the backoff and any connection attempt of a replica whose address has changed.
+    pub(super) fn redial_replica(&mut self, disk: DiskId) {
+        if self.get_attempt(disk).is_some_and(|attempt| attempt.stage == Stage::Opening) {
+            self.cancel_attempt(disk);
+        }
+        let tracker = self.get_tracker(disk);
+        (tracker.retry_at, tracker.failure_count) = (None, 0);
+    }
+
     pub(super) fn cancel_attempt(&mut self, disk: DiskId) {
         if self.get_tracker(disk).attempt.take().is_some() {
             self.broadcast_command(Command::Close(disk));

@@ -134,6 +134,7 @@ impl VolumeController {
         for &ReplicaSpec { disk, address, .. } in &spec.replicas {
             if self.find_replica(disk).is_some_and(|old| old.address != address) {
                 self.broadcast_command(Command::SetAddress { disk, address });
+                self.redial_replica(disk);
             }
         }
         if spec.salvage_count > self.spec.salvage_count

@@ -257,6 +257,24 @@ fn replicas_with_swapped_addresses_receive_only_their_own_data() -> CheckResult 
 }
 
 #[test]
+fn takeover_dials_a_new_address_before_it_evicts_the_member() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let epoch = simulation.cluster.get_membership(VOLUME).epoch;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.swap_addresses(REPLICAS[0], REPLICAS[1])?;
+    simulation.cluster.start_node(CONTROLLER);
+    simulation.wait_until(SECOND, "the takeover", |simulation| {
+        simulation.cluster.get_membership(VOLUME).epoch > epoch
+    })?;
+    // This is after the last redial that precedes the takeover's timeout of 2 s.
+    simulation.run_for(1800 * MILLISECOND)?;
+    simulation.start_nodes(&REPLICAS[..2]);
+    simulation.wait_for_event(VolumeEventKind::TakeoverCompleted)?;
+    assert_eq!(simulation.get_eviction_count(), 0);
+    simulation.check_recovery()
+}
+
+#[test]
 fn no_write_is_acknowledged_until_the_eviction_is_known_to_be_committed() -> CheckResult {
     for is_reply_lost in [true, false] {
         let mut simulation = start_used_volume(ClusterConfig::default())?;
