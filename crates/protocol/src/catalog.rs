@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, Sequence, SnapshotId};
+use crate::{Generation, IntentId, Sequence, SnapshotId};
 
 pub const MAX_SNAPSHOT_COUNT: usize = 1024;
 
@@ -25,6 +25,8 @@ pub enum CatalogChange {
     /// Raises the head to a generation that a stale replica has used, so that a rebuild sees that
     /// replica's versions and removes them. Never part of an intent.
     AdvanceHead(Generation),
+    /// Sets [`Catalog::completed_intent`]. Never part of an intent.
+    CompleteIntent(IntentId),
 }
 
 /// A run of consecutive generations that a revert started.
@@ -49,8 +51,11 @@ pub struct Catalog {
     /// In ascending order. A branch that no view descends from is dropped, which is harmless:
     /// its generations then appear as descendants, never ancestors, of the preceding branch.
     pub branches: Vec<Branch>,
-    /// The sequence of the latest change.
+    /// The sequence of the latest change to the fields above.
     pub changed_at: Sequence,
+    /// The latest intent whose change was durable on every shard. Once every shard records it, the
+    /// intent is not executed again, even if old metadata lists it as pending.
+    pub completed_intent: IntentId,
 }
 
 impl Catalog {
@@ -88,6 +93,10 @@ impl Catalog {
             }
             CatalogChange::DeleteSnapshot(id) => self.snapshots.retain(|snapshot| snapshot.0 != id),
             CatalogChange::AdvanceHead(head) => self.head = self.head.max(head),
+            CatalogChange::CompleteIntent(id) => {
+                self.completed_intent = id;
+                return;
+            }
             CatalogChange::Revert(id) => {
                 if let Some(parent) = self.get_generation(View::Snapshot(id)) {
                     self.head = self.head.successor();
@@ -99,10 +108,10 @@ impl Catalog {
         self.prune_branches();
     }
 
-    /// The catalog of a clone of `snapshot`: the same data, and no snapshots.
+    /// The catalog of a clone of `snapshot`: the same data, and no snapshots or intents.
     pub fn derive_clone(&self, snapshot: SnapshotId) -> Option<Self> {
         self.get_generation(View::Snapshot(snapshot))?;
-        let mut catalog = self.clone();
+        let mut catalog = Self { completed_intent: IntentId::default(), ..self.clone() };
         catalog.apply_change(CatalogChange::Revert(snapshot), Sequence(0));
         catalog.snapshots.clear();
         catalog.prune_branches();

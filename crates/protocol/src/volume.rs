@@ -58,7 +58,8 @@ pub enum ReplicaDirective {
 }
 
 /// An operation that spans shards. It is complete once [`Membership::completed_intent`] reaches
-/// its id; until then each new owner executes it again.
+/// its id. Until then each new owner executes it again, unless every shard's
+/// [`crate::Catalog::completed_intent`] has reached it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {
     pub id: IntentId,

@@ -158,6 +158,8 @@ pub(crate) enum Command {
     /// later mutation is acknowledged until `ReleaseCut`.
     ExecuteIntent(IntentAction),
     ReleaseCut,
+    /// Record that this intent's change is durable on every shard. Answered by `IntentDurable`.
+    CompleteIntent(IntentId),
     Verify(u64),
     CancelVerify(u64),
     QueryUsage(u64),
@@ -273,6 +275,7 @@ pub(crate) struct ShardStatus {
     /// On stable storage on every member.
     pub durable: Position,
     pub snapshots: Vec<SnapshotId>,
+    pub completed_intent: IntentId,
     pub peers: Vec<PeerStatus>,
 }
 

@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::Result;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 pub const HEADER_BYTES: usize = size_of::<Header>();
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<U64>();
 

@@ -120,7 +120,7 @@ impl Manager {
             replica_count: record.replica_count,
             replicas: replicas.collect(),
             intent: record.intents.front().copied(),
-            salvage_count: record.salvage_count,
+            salvage_count: self.volumes[&record.id].salvage_count,
         }
     }
 }

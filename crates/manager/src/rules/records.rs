@@ -98,7 +98,6 @@ pub(super) struct VolumeRecord {
     pub takeover_revision: Revision,
     /// The revision at which a commit was last refused for naming a replica that is not placed.
     pub refused_revision: Option<Revision>,
-    pub salvage_count: u64,
     /// The source of a clone whose stores do not exist yet. It has no replicas until they do.
     pub clone_source: Option<VolumeId>,
     pub exports: Vec<ExportRecord>,
@@ -264,7 +263,7 @@ fn decode_record(key: &str, value: &str) -> serde_json::Result<Record> {
 }
 
 /// Validates a backup, and cancels the requests that were incomplete when it was taken. They may
-/// have completed since, and repeating a revert, a snapshot or a salvage would destroy newer data.
+/// have completed since, and nobody waits for their result.
 pub fn prepare_restored_records(mut records: Records) -> Result<Records, DecodeError> {
     for record in decode_records(&records)? {
         let Record::Volume(original) = record else { continue };
@@ -279,7 +278,6 @@ pub fn prepare_restored_records(mut records: Records) -> Result<Records, DecodeE
         volume.intents.retain(|intent| {
             matches!(intent.action, IntentAction::ChangeCatalog(CatalogChange::DeleteSnapshot(_)))
         });
-        volume.salvage_count = volume.membership.salvage_count;
         volume.membership.is_restored = true;
         volume.last_id += RESTORED_ID_GAP;
         records.insert(volume.get_key(), volume.encode_value());

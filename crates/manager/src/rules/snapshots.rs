@@ -253,6 +253,16 @@ impl Manager {
     ) -> Result<(), ApiError> {
         let volume = &self.volumes[&id];
         self.require_available(now, volume)?;
+        // An old record would reuse the id of a completed intent, which is never executed.
+        if volume
+            .get_status()
+            .is_some_and(|status| status.revision > volume.record.membership.revision)
+        {
+            return Err(ErrorCode::Pending.with_message(format!(
+                "the metadata of volume {0} is older than its controller's state; see `pipevol volume show {0}`",
+                volume.record.name
+            )));
+        }
         if volume.record.intents.len() >= MAX_PENDING_INTENTS {
             return Err(ErrorCode::Pending.with_message(format!(
                 "volume {} has {MAX_PENDING_INTENTS} unfinished snapshot requests; try again later",

@@ -114,6 +114,9 @@ pub(super) struct Volume {
     pub unavailable_since: Instant,
     /// The controller node's assignments counter at the volume's latest change.
     pub assignments_counter: u64,
+    /// See [`pipevol_protocol::VolumeSpec::salvage_count`]. It is not stored, so that a salvage ends
+    /// with its term, and old metadata cannot repeat one.
+    pub salvage_count: u64,
     /// Why a replica that the volume needs cannot be placed.
     pub placement_refusal: Option<String>,
     /// Why the latest attach failed.
@@ -222,6 +225,7 @@ impl Manager {
         self.volume_ids.insert(record.name.clone(), id);
         self.index_placement(&record, true);
         let volume = Volume {
+            salvage_count: record.membership.salvage_count,
             record,
             observation: None,
             unavailable_since: now,

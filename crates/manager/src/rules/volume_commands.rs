@@ -124,11 +124,9 @@ impl Manager {
 
     /// A salvage that the volume recovered without must not let a later takeover lose data.
     pub(super) fn cancel_unused_salvage(&mut self, id: VolumeId) {
-        let volume = &self.volumes[&id];
-        if volume.record.salvage_count > volume.record.membership.salvage_count
-            && volume.is_available()
-        {
-            self.update_volume(id, |record| record.salvage_count = record.membership.salvage_count);
+        let volume = self.get_volume_mut(id);
+        if volume.salvage_count > volume.record.membership.salvage_count && volume.is_available() {
+            volume.salvage_count = volume.record.membership.salvage_count;
             self.notify_controller(id);
         }
     }
@@ -197,10 +195,10 @@ impl Manager {
                 "none of its replica nodes is up; start every one that still exists first";
             return create_error(ErrorCode::FailedPrecondition, problem);
         }
-        self.get_volume_mut(id).unavailable_since = now;
-        self.reconfigure_volume(now, id, |record| {
-            record.salvage_count = record.membership.salvage_count + 1
-        });
+        let volume = self.get_volume_mut(id);
+        volume.unavailable_since = now;
+        volume.salvage_count = volume.record.membership.salvage_count + 1;
+        self.notify_controller(id);
         Ok(())
     }
 

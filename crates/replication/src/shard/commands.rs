@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    CatalogChange, DiskId, IntentAction, Mutation, Position, Request, ShardState, StoreRequest,
+    CatalogChange, DiskId, IntentAction, Mutation, Position, Request, Sequence, ShardState,
+    StoreRequest,
 };
 
 use super::ShardController;
@@ -44,6 +45,9 @@ impl ShardController {
             Command::Promote(disk) => self.promote_peer(disk),
             Command::ExecuteIntent(action) => self.execute_intent(action),
             Command::ReleaseCut => self.unreleased_cut = None,
+            Command::CompleteIntent(id) => {
+                self.unsynced_cut = Some(self.change_catalog(CatalogChange::CompleteIntent(id)));
+            }
             Command::Verify(id) => self.jobs.start_verify(now, id),
             Command::CancelVerify(id) => self.cancel_verify(id),
             Command::QueryUsage(id) => self.jobs.start_broadcast(Broadcast::Usage(id)),
@@ -108,8 +112,7 @@ impl ShardController {
         let Some(state) = self.replicas.peers[index].opened_state.take() else { return };
         if state.catalog.head > self.catalog.head {
             tracing::debug!("rebuild target is in a later generation than the volume");
-            let change = CatalogChange::AdvanceHead(state.catalog.head);
-            self.sequence_mutation(Mutation::ChangeCatalog(change).into());
+            self.change_catalog(CatalogChange::AdvanceHead(state.catalog.head));
         }
         self.start_copy(now, index, &state);
     }
@@ -151,13 +154,17 @@ impl ShardController {
         }
     }
 
+    fn change_catalog(&mut self, change: CatalogChange) -> Sequence {
+        self.sequence_mutation(Mutation::ChangeCatalog(change).into())
+    }
+
     fn sequence_cut(&mut self, change: CatalogChange) {
         if matches!(change, CatalogChange::Revert(_)) {
             // The volume is detached, so no client waits for these writes.
             self.requeue_merges(0..BLOCK_LIMIT);
             self.queued_changes.clear();
         }
-        let cut = Some(self.sequence_mutation(Mutation::ChangeCatalog(change).into()));
+        let cut = Some(self.change_catalog(change));
         (self.unreleased_cut, self.unsynced_cut) = (cut, cut);
         self.replicas.outbox.send_report(Report::CutSequenced);
     }

@@ -180,6 +180,7 @@ impl ShardController {
         let status = ShardStatus {
             durable: self.durability.durable(),
             snapshots: self.catalog.snapshots.iter().map(|(id, _)| *id).collect(),
+            completed_intent: self.catalog.completed_intent,
             peers: peers.collect(),
         };
         if status != self.reported_status {

@@ -55,8 +55,14 @@ impl ShardController {
             if get_rank(source) < *watermark || snapshot.0 > completed_intent.0 {
                 tracing::debug!("salvage deletes a snapshot that its source has only in part");
                 self.catalog.apply_change(CatalogChange::DeleteSnapshot(snapshot), start);
+                if self.catalog.completed_intent.0 == snapshot.0 {
+                    // If its creation is still pending, it must be executed again.
+                    self.catalog.completed_intent.0 = snapshot.0.saturating_sub(1);
+                }
             }
         }
+        // The source of a salvage can be older than a committed intent.
+        self.catalog.completed_intent = self.catalog.completed_intent.max(*completed_intent);
         for state in &states {
             if state.catalog.head > self.catalog.head {
                 tracing::debug!("takeover source is in an earlier generation than a member");

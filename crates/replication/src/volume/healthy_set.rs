@@ -19,8 +19,8 @@ const MIN_DISCARD_GAIN_BYTES: u64 = 16 << 10;
 /// An incremental rebuild does not read the whole index, so it leaves a bad sector there in use.
 const MAX_INDEX_FAILURE_COUNT: u32 = 2;
 const WATERMARK_INTERVAL: Duration = Duration::from_secs(30);
-/// Only the watermark can expose an old image of the last copy.
-const LAST_COPY_WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
+/// For old metadata, and for the last copy, whose old image only the watermark can expose.
+const URGENT_WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a replica must stay connected before its rebuild: zero after two flaps, then 2 to 32 s.
 fn get_rebuild_delay(flap_count: u32) -> Duration {
@@ -116,10 +116,9 @@ impl VolumeController {
                 return self.restart_takeover(now);
             }
             self.propose_change(now, |membership| membership.salvage_count = salvage_count);
-        } else if membership.watermarks != self.list_watermarks() {
-            let is_last_copy = membership.healthy_set.len() == 1;
-            let interval =
-                if is_last_copy { LAST_COPY_WATERMARK_INTERVAL } else { WATERMARK_INTERVAL };
+        } else if self.may_have_old_record || membership.watermarks != self.list_watermarks() {
+            let is_urgent = self.may_have_old_record || membership.healthy_set.len() == 1;
+            let interval = if is_urgent { URGENT_WATERMARK_INTERVAL } else { WATERMARK_INTERVAL };
             if self.check_deadline(now, self.last_proposal_at + interval) {
                 self.propose_change(now, |_| {});
             }

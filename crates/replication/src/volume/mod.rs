@@ -6,7 +6,8 @@
 mod attempt;
 mod committer;
 mod healthy_set;
-mod operations;
+mod intents;
+mod queries;
 mod selection;
 mod status;
 mod takeover;
@@ -14,15 +15,16 @@ mod takeover;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-pub use operations::VerifyError;
 use pipevol_protocol::{
     CommitOutcome, CommitRequest, DiskId, Epoch, Membership, OwnerId, Position, ReplicaSpec,
     Revision, ShardIndex, SnapshotId, VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
 };
+pub use queries::VerifyError;
 
 use self::attempt::ReplicaTracker;
 use self::committer::{Committer, Settlement};
-use self::operations::{Aggregates, RunningIntent};
+use self::intents::RunningIntent;
+use self::queries::Aggregates;
 use self::selection::SelectionError;
 use self::takeover::Reconciliation;
 use crate::exchange::{AttemptId, Command, Report, ShardCommand, ShardReport, ShardStatus};
@@ -68,6 +70,8 @@ pub struct VolumeController {
     phase: Phase,
     committer: Committer,
     last_proposal_at: Instant,
+    /// The manager's copy of the membership is delayed or was restored. A commit brings it up to date.
+    may_have_old_record: bool,
     /// The shards hold state that is valid only while no other owner has intervened.
     has_served: bool,
     /// From then on, a newer replica outside the healthy set may be one that this controller evicted.
@@ -107,6 +111,7 @@ impl VolumeController {
             phase: Phase::Acquiring { start_at: now },
             committer: Committer::new(spec.id, owner, membership),
             last_proposal_at: now,
+            may_have_old_record: false,
             has_served: false,
             has_selected_members: false,
             has_full_member: false,
@@ -150,15 +155,9 @@ impl VolumeController {
     /// Compares the manager's copy of the membership, which may be delayed, with this one.
     pub fn handle_recorded_membership(&mut self, now: Instant, recorded: &Membership) {
         let own = &self.committer.membership;
+        self.may_have_old_record = recorded.revision < own.revision || recorded.is_restored;
         if self.has_served && recorded.owner != own.owner && recorded.epoch > own.epoch {
             self.relinquish_volume();
-        } else if matches!(self.phase, Phase::Serving)
-            && self.committer.is_idle()
-            && (recorded.revision < own.revision || recorded.is_restored)
-            && self.last_proposal_at + Duration::from_secs(1) <= now
-        {
-            // The metadata store may have been restored from a backup.
-            self.propose_change(now, |_| {});
         }
         self.advance(now);
     }
@@ -336,7 +335,7 @@ impl VolumeController {
     /// Proposes `update` together with the current watermarks.
     fn propose_change(&mut self, now: Instant, update: impl FnOnce(&mut Membership)) {
         let watermarks = self.list_watermarks();
-        self.last_proposal_at = now;
+        (self.last_proposal_at, self.may_have_old_record) = (now, false);
         self.committer.propose(now, |membership| {
             (membership.watermarks, membership.is_restored) = (watermarks, false);
             update(membership);

@@ -251,7 +251,15 @@ impl VolumeController {
         }
         if self.committer.membership.watermarks != self.list_watermarks() {
             let salvage_count = self.spec.salvage_count;
-            return self.propose_change(now, |membership| membership.salvage_count = salvage_count);
+            let intents = self.shard_statuses.iter().map(|status| status.completed_intent);
+            let recorded_intent = intents.min().unwrap_or_default();
+            return self.propose_change(now, |membership| {
+                membership.salvage_count = membership.salvage_count.max(salvage_count);
+                if recorded_intent > membership.completed_intent {
+                    tracing::debug!("takeover commits an intent that the replicas have completed");
+                    membership.completed_intent = recorded_intent;
+                }
+            });
         }
 
         (self.phase, self.has_served, self.unexplained_fence) = (Phase::Serving, true, None);

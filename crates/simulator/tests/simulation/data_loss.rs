@@ -1,31 +1,11 @@
 //! Faults that hit every member must never lead to old data without an error.
 
-use pipevol_api::AttachRequest;
 use pipevol_checker::Request;
-use pipevol_manager::rules::{Records, SnapshotAction, VolumeAction, prepare_restored_records};
-use pipevol_protocol::{OperationError, SnapshotId, View, VolumeEventKind};
-use pipevol_store::disk::{FileId, FileKind};
+use pipevol_manager::rules::{SnapshotAction, VolumeAction};
+use pipevol_protocol::{OperationError, VolumeEventKind};
+use pipevol_store::disk::FileKind;
 
 use crate::support::*;
-
-/// Overwrites the first stripe on stable storage, and returns the new content of block 0.
-fn write_durable_block(simulation: &mut Simulation) -> CheckResult<Vec<u8>> {
-    simulation.write_stripes(1)?;
-    simulation.read_block(0)
-}
-
-/// The files of replica 0 in the first shard.
-fn list_files(simulation: &Simulation, kind: FileKind) -> Vec<FileId> {
-    let files = simulation.cluster.get_disk(REPLICAS[0]).files.list_files(FIRST_SHARD);
-    files.into_iter().map(|info| info.file).filter(|file| file.kind == kind).collect()
-}
-
-fn truncate_files(simulation: &mut Simulation, kind: FileKind) {
-    for file in list_files(simulation, kind) {
-        let damage = Damage::Truncate { size_bytes: 20 };
-        simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, file, damage);
-    }
-}
 
 /// Restarts every replica from `images`, and returns the images that it replaced.
 fn replace_disks(
@@ -40,114 +20,8 @@ fn replace_disks(
     Ok(replaced)
 }
 
-/// Returns once replica 0 has the catalog and a few of the blocks.
-fn start_partial_rebuild(simulation: &mut Simulation) -> CheckResult {
-    simulation.cluster.start_node(REPLICAS[0]);
-    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
-    simulation.run_for(3 * MILLISECOND)
-}
-
 fn copy_disks(simulation: &Simulation) -> [DiskImage; 3] {
     REPLICAS.map(|node| simulation.cluster.get_disk(node).clone())
-}
-
-#[test]
-fn takeover_after_a_metadata_restore_waits_for_every_replica() -> CheckResult {
-    let mut simulation = start_used_volume(ClusterConfig::default())?;
-    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
-    simulation.reduce_members(&REPLICAS[2..])?;
-    let expected = write_durable_block(&mut simulation)?;
-    simulation.kill_all_nodes()?;
-    simulation.cluster.restore_metadata(backup)?;
-    // The backup lists both stale replicas as members, and both prove a process crash.
-    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
-    simulation.wait_for_members(&REPLICAS)?;
-    simulation.assert_unavailable()?;
-
-    simulation.cluster.start_node(REPLICAS[2]);
-    assert_eq!(simulation.read_block(0)?, expected);
-    simulation.check_recovery()
-}
-
-/// Restarts the cluster from an unmarked copy of the metadata, without its newest replica. The
-/// volume must wait for that replica, also after `controller` has restarted.
-fn assert_old_metadata_is_detected(
-    mut simulation: Simulation,
-    copy: Records,
-    controller: NodeId,
-) -> CheckResult {
-    simulation.reduce_members(&REPLICAS[2..])?;
-    let expected = write_durable_block(&mut simulation)?;
-    simulation.kill_all_nodes()?;
-    simulation.cluster.restore_metadata(copy)?;
-    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, controller]);
-    simulation.run_for(SECOND)?;
-    simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(controller)));
-    for _ in 0..2 {
-        simulation.run_for(10 * SECOND)?;
-        simulation.assert_unavailable()?;
-        simulation.cluster.kill_node(controller)?;
-        simulation.cluster.start_node(controller);
-    }
-    simulation.cluster.start_node(REPLICAS[2]);
-    assert_eq!(simulation.read_block(0)?, expected);
-    simulation.check_recovery()
-}
-
-#[test]
-fn controller_node_detects_an_unmarked_copy_of_old_metadata() -> CheckResult {
-    let simulation = start_used_volume(ClusterConfig::default())?;
-    let copy = simulation.cluster.get_metadata().clone();
-    assert_old_metadata_is_detected(simulation, copy, CONTROLLER)
-}
-
-#[test]
-fn higher_fence_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
-    let mut simulation = start_used_volume(ClusterConfig::default())?;
-    let copy = simulation.cluster.get_metadata().clone();
-    simulation.cluster.restart_node(CONTROLLER)?;
-    simulation.wait_for_event(VolumeEventKind::TakeoverCompleted)?;
-    assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
-}
-
-#[test]
-fn newer_non_member_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
-    let mut simulation = start_used_volume(ClusterConfig::default())?;
-    simulation.reduce_members(&REPLICAS[..1])?;
-    let copy = simulation.cluster.get_metadata().clone();
-    simulation.check_recovery()?;
-    simulation.reduce_members(&REPLICAS[1..])?;
-    simulation.write_stripes(2)?;
-    assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
-}
-
-#[test]
-fn rebuilding_member_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
-    let mut simulation = start_used_volume(build_small_config(0))?;
-    let copy = simulation.cluster.get_metadata().clone();
-    simulation.reduce_members(&REPLICAS[1..])?;
-    simulation.write_stripes(2)?;
-    start_partial_rebuild(&mut simulation)?;
-    assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
-}
-
-#[test]
-fn damage_to_the_newest_member_of_a_backup_rolls_nothing_back() -> CheckResult {
-    let mut simulation = start_used_volume(ClusterConfig::default())?;
-    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
-    simulation.reduce_members(&REPLICAS[..1])?;
-    write_durable_block(&mut simulation)?;
-    simulation.kill_all_nodes()?;
-    truncate_files(&mut simulation, FileKind::Segment);
-    simulation.cluster.restore_metadata(backup)?;
-    simulation.cluster.remove_all_faults();
-    simulation.cluster.set_errors_forbidden(false);
-    // The takeover retries unreadable blocks for 30 s before it marks them as lost.
-    simulation.wait_until(60 * SECOND, "the takeover", |simulation| {
-        simulation.get_state() == Some(pipevol_protocol::VolumeState::Healthy)
-    })?;
-    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
-    Ok(())
 }
 
 #[test]
@@ -209,13 +83,6 @@ fn salvage_discards_no_damaged_store_and_selects_no_empty_store() -> CheckResult
     Ok(())
 }
 
-fn create_attached_snapshot(simulation: &mut Simulation, name: &str) -> CheckResult<View> {
-    simulation.execute_snapshot_action(name, SnapshotAction::Create)?;
-    let snapshot = SnapshotId(simulation.cluster.get_membership(VOLUME).completed_intent.0);
-    simulation.execute_snapshot_action(name, SnapshotAction::Attach(AttachRequest::default()))?;
-    Ok(View::Snapshot(snapshot))
-}
-
 #[test]
 fn salvage_from_an_interrupted_rebuild_keeps_only_complete_snapshots() -> CheckResult {
     let mut simulation = start_used_volume(build_small_config(0))?;
@@ -240,23 +107,6 @@ fn salvage_from_an_interrupted_rebuild_keeps_only_complete_snapshots() -> CheckR
     let membership = simulation.cluster.get_membership(VOLUME);
     assert_eq!(membership.failed_intent, membership.completed_intent);
     simulation.check_recovery()
-}
-
-#[test]
-fn salvage_after_a_metadata_restore_keeps_no_incomplete_snapshot() -> CheckResult {
-    let mut simulation = start_used_volume(build_small_config(0))?;
-    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
-    simulation.reduce_members(&REPLICAS[1..])?;
-    simulation.write_stripes(2)?;
-    simulation.execute_snapshot_action("incomplete", SnapshotAction::Create)?;
-    start_partial_rebuild(&mut simulation)?;
-    simulation.kill_all_nodes()?;
-    simulation.cluster.restore_metadata(backup)?;
-    simulation.start_nodes(&[REPLICAS[0], NodeId::Manager, CONTROLLER]);
-    simulation.run_for(5 * SECOND)?;
-    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
-    assert_eq!(simulation.cluster.get_volume_status(VOLUME).unwrap().snapshots, []);
-    Ok(())
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod data_loss;
 mod data_path;
+mod old_metadata;
 mod rebuild;
 mod replication;
 mod seeds;

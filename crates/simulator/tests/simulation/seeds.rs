@@ -23,6 +23,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "mutations arrived before their predecessors",
     "read hedged",
     "replica refused a fenced controller",
+    "takeover commits an intent that the replicas have completed",
     "takeover reconciles members that differ",
     "write refused for lack of space",
 ];

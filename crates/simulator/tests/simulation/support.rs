@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use pipevol_api::AttachRequest;
 use pipevol_checker::Request;
 use pipevol_manager::rules::SnapshotAction;
 use pipevol_protocol::{
-    BLOCK_SIZE, OperationResult, Output, ReplicaStatus, ShardIndex, ShardKey, View,
+    BLOCK_SIZE, OperationResult, Output, ReplicaStatus, ShardIndex, ShardKey, SnapshotId, View,
     VolumeEventKind, VolumeId, VolumeState,
 };
 use pipevol_replication::{STRIPE_BYTES, ShardLimits};
 pub use pipevol_simulator::*;
 use pipevol_store::StoreTuning;
+use pipevol_store::disk::{FileId, FileKind};
 
 pub const VOLUME: VolumeId = VolumeId(1);
 pub const FIRST_SHARD: ShardKey = ShardKey { volume: VOLUME, shard: ShardIndex(0) };
@@ -65,6 +67,39 @@ pub fn start_single_copy(seed: u64) -> CheckResult<Simulation> {
         config,
         VolumeConfig { replica_count: 1, shard_count: 1, ..Default::default() },
     )
+}
+
+/// Overwrites the first stripe on stable storage, and returns the new content of block 0.
+pub fn write_durable_block(simulation: &mut Simulation) -> CheckResult<Vec<u8>> {
+    simulation.write_stripes(1)?;
+    simulation.read_block(0)
+}
+
+/// The files of replica 0 in the first shard.
+pub fn list_files(simulation: &Simulation, kind: FileKind) -> Vec<FileId> {
+    let files = simulation.cluster.get_disk(REPLICAS[0]).files.list_files(FIRST_SHARD);
+    files.into_iter().map(|info| info.file).filter(|file| file.kind == kind).collect()
+}
+
+pub fn truncate_files(simulation: &mut Simulation, kind: FileKind) {
+    for file in list_files(simulation, kind) {
+        let damage = Damage::Truncate { size_bytes: 20 };
+        simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, file, damage);
+    }
+}
+
+/// Returns once replica 0 has the catalog and a few of the blocks.
+pub fn start_partial_rebuild(simulation: &mut Simulation) -> CheckResult {
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
+    simulation.run_for(3 * MILLISECOND)
+}
+
+pub fn create_attached_snapshot(simulation: &mut Simulation, name: &str) -> CheckResult<View> {
+    simulation.execute_snapshot_action(name, SnapshotAction::Create)?;
+    let snapshot = SnapshotId(simulation.cluster.get_membership(VOLUME).completed_intent.0);
+    simulation.execute_snapshot_action(name, SnapshotAction::Attach(AttachRequest::default()))?;
+    Ok(View::Snapshot(snapshot))
 }
 
 pub trait Scenario {

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::Path;
 
-use pipevol_protocol::CatalogChange::{CreateSnapshot, Revert};
+use pipevol_protocol::CatalogChange::{CompleteIntent, CreateSnapshot, Revert};
 use pipevol_protocol::*;
 
 use super::driver::*;
@@ -15,7 +15,7 @@ use crate::memory_disk::MemoryDisk;
 use crate::superblock::SUPERBLOCK_FILE;
 use crate::{Result, StoreTuning};
 
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/version-1");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/version-2");
 
 /// The batches end in a base run, a delta run and the log.
 fn list_batches() -> [Vec<Mutation>; 3] {
@@ -27,6 +27,7 @@ fn list_batches() -> [Vec<Mutation>; 3] {
             Mutation::Trim(0..7),
             change(CreateSnapshot(SnapshotId(2))),
             change(Revert(SnapshotId(1))),
+            change(CompleteIntent(IntentId(3))),
             build_write(6, 3),
         ],
     ]
@@ -84,11 +85,11 @@ fn an_unknown_format_version_is_refused_and_never_discarded() {
         if file == SUPERBLOCK_FILE {
             let length = Structure::Superblock.parse_length(bytes).unwrap();
             let (covered, checksum) = bytes[..length].split_at_mut(length - 8);
-            covered[4] = 2;
+            covered[4] = 3;
             checksum.copy_from_slice(&Checksum::compute(covered).0.to_le_bytes());
         }
     });
     let mut options = build_options(StoreTuning::tiny(), 0);
     options.discards_damaged = true;
-    assert_eq!(Driver::open(disk, options).err(), Some(StoreError::UnknownFormat(2)));
+    assert_eq!(Driver::open(disk, options).err(), Some(StoreError::UnknownFormat(3)));
 }

@@ -1,16 +1,12 @@
-//! Operations that span the shards of a serving volume: intents, verification and usage queries.
+//! Combines the results of the shards: verification, snapshot usage and damage reports.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use pipevol_protocol::{
-    CatalogChange, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, ShardIndex, SnapshotId,
-    VerifyReport, VolumeEventKind,
-};
+use pipevol_protocol::{ShardIndex, SnapshotId, VerifyReport, VolumeEventKind};
 
-use super::attempt::Stage;
-use super::{Phase, VolumeAction, VolumeController};
-use crate::exchange::{CheckSummary, Command, ShardStatus};
+use super::{VolumeAction, VolumeController};
+use crate::exchange::{CheckSummary, Command};
 use crate::striping::BLOCK_BYTES;
 
 const DAMAGE_EVENT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
@@ -19,12 +15,6 @@ const DAMAGE_EVENT_INTERVAL: std::time::Duration = std::time::Duration::from_sec
 #[error("the volume is not serving: {reason}")]
 pub struct VerifyError {
     reason: String,
-}
-
-pub(super) struct RunningIntent {
-    id: IntentId,
-    pub sequenced_count: u16,
-    pub durable_count: u16,
 }
 
 /// A result that each shard adds to.
@@ -162,84 +152,10 @@ impl VolumeController {
         }
     }
 
-    pub(super) fn advance_intent(&mut self, now: Instant) {
-        debug_assert!(matches!(self.phase, Phase::Serving));
-        let mut attempts = self.trackers.values().filter_map(|tracker| tracker.attempt.as_ref());
-        let is_joining = attempts.any(|attempt| attempt.stage >= Stage::Promoting);
-        match (&self.intent, self.spec.intent) {
-            (None, Some(intent))
-                if intent.id > self.committer.membership.completed_intent && !is_joining =>
-            {
-                self.start_intent(now, intent);
-            }
-            (&Some(RunningIntent { id, durable_count, .. }), _)
-                if durable_count == self.spec.shard_count && self.committer.is_idle() =>
-            {
-                self.propose_change(now, |membership| membership.completed_intent = id);
-            }
-            _ => {}
-        }
-    }
-
-    fn start_intent(&mut self, now: Instant, Intent { id, action }: Intent) {
-        match find_refusal_reason(&self.shard_statuses, action) {
-            None => {
-                self.intent = Some(RunningIntent { id, sequenced_count: 0, durable_count: 0 });
-                self.broadcast_command(Command::ExecuteIntent(action));
-            }
-            Some(reason) if self.committer.is_idle() => {
-                tracing::warn!(volume = %self.spec.id, ?action, reason, "refused an intent");
-                self.propose_change(now, |membership| {
-                    (membership.completed_intent, membership.failed_intent) = (id, id);
-                });
-            }
-            Some(_) => {}
-        }
-    }
-
-    pub(super) fn clear_completed_intent(&mut self) {
-        self.intent.take_if(|intent| intent.id <= self.committer.membership.completed_intent);
-    }
-
     fn list_mismatch_offsets(&self, shard: ShardIndex, summary: &CheckSummary) -> Vec<u64> {
         let blocks = summary.mismatch_blocks.iter();
         blocks
             .map(|block| self.get_striping().to_volume_offset(shard, block * BLOCK_BYTES))
             .collect()
-    }
-}
-
-/// After a salvage or a metadata restore, the manager's list of snapshots can differ from the
-/// catalogs. A store would fail on such a request, and again after each restart.
-fn find_refusal_reason(statuses: &[ShardStatus], action: IntentAction) -> Option<&'static str> {
-    let mut catalogs = statuses.iter().map(|status| &status.snapshots);
-    match action {
-        IntentAction::ChangeCatalog(CatalogChange::Revert(snapshot))
-        | IntentAction::Clone { snapshot, .. } => {
-            catalogs.any(|ids| !ids.contains(&snapshot)).then_some("a shard lacks the snapshot")
-        }
-        IntentAction::ChangeCatalog(CatalogChange::CreateSnapshot(snapshot)) => catalogs
-            .any(|ids| ids.len() >= MAX_SNAPSHOT_COUNT && !ids.contains(&snapshot))
-            .then_some("a shard has the maximum snapshot count"),
-        IntentAction::ChangeCatalog(_) => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn one_shard_can_refuse_an_intent() {
-        let statuses = [1, MAX_SNAPSHOT_COUNT as u64].map(|count| ShardStatus {
-            snapshots: (1..=count).map(SnapshotId).collect(),
-            ..Default::default()
-        });
-        let is_refused =
-            |change| find_refusal_reason(&statuses, IntentAction::ChangeCatalog(change)).is_some();
-        assert!(is_refused(CatalogChange::CreateSnapshot(SnapshotId(5000))));
-        assert!(!is_refused(CatalogChange::CreateSnapshot(SnapshotId(2))));
-        assert!(is_refused(CatalogChange::Revert(SnapshotId(2))));
-        assert!(!is_refused(CatalogChange::Revert(SnapshotId(1))));
     }
 }

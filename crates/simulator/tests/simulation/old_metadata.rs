@@ -1,0 +1,229 @@
+//! A backup or an unmarked copy of the metadata must neither promote a stale replica nor repeat a
+//! request that has completed since.
+
+use pipevol_api::AttachRequest;
+use pipevol_manager::rules::{Records, SnapshotAction, VolumeAction, prepare_restored_records};
+use pipevol_protocol::{OperationError, Output, SnapshotId, View, VolumeEventKind};
+use pipevol_store::disk::FileKind;
+
+use crate::support::*;
+
+#[test]
+fn takeover_after_a_metadata_restore_waits_for_every_replica() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    simulation.reduce_members(&REPLICAS[2..])?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    // The backup lists both stale replicas as members, and both prove a process crash.
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
+    simulation.wait_for_members(&REPLICAS)?;
+    simulation.assert_unavailable()?;
+
+    simulation.cluster.start_node(REPLICAS[2]);
+    assert_eq!(simulation.read_block(0)?, expected);
+    simulation.check_recovery()
+}
+
+/// Restarts the cluster from an unmarked copy of the metadata, without its newest replica. The
+/// volume must wait for that replica, also after `controller` has restarted.
+fn assert_old_metadata_is_detected(
+    mut simulation: Simulation,
+    copy: Records,
+    controller: NodeId,
+) -> CheckResult {
+    simulation.reduce_members(&REPLICAS[2..])?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, controller]);
+    simulation.run_for(SECOND)?;
+    simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(controller)));
+    for _ in 0..2 {
+        simulation.run_for(10 * SECOND)?;
+        simulation.assert_unavailable()?;
+        simulation.cluster.kill_node(controller)?;
+        simulation.cluster.start_node(controller);
+    }
+    simulation.cluster.start_node(REPLICAS[2]);
+    assert_eq!(simulation.read_block(0)?, expected);
+    simulation.check_recovery()
+}
+
+#[test]
+fn controller_node_detects_an_unmarked_copy_of_old_metadata() -> CheckResult {
+    let simulation = start_used_volume(ClusterConfig::default())?;
+    let copy = simulation.cluster.get_metadata().clone();
+    assert_old_metadata_is_detected(simulation, copy, CONTROLLER)
+}
+
+#[test]
+fn higher_fence_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let copy = simulation.cluster.get_metadata().clone();
+    simulation.cluster.restart_node(CONTROLLER)?;
+    simulation.wait_for_event(VolumeEventKind::TakeoverCompleted)?;
+    assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
+}
+
+#[test]
+fn newer_non_member_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.reduce_members(&REPLICAS[..1])?;
+    let copy = simulation.cluster.get_metadata().clone();
+    simulation.check_recovery()?;
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.write_stripes(2)?;
+    assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
+}
+
+#[test]
+fn rebuilding_member_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
+    let mut simulation = start_used_volume(build_small_config(0))?;
+    let copy = simulation.cluster.get_metadata().clone();
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.write_stripes(2)?;
+    start_partial_rebuild(&mut simulation)?;
+    assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
+}
+
+#[test]
+fn damage_to_the_newest_member_of_a_backup_rolls_nothing_back() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    simulation.reduce_members(&REPLICAS[..1])?;
+    write_durable_block(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    truncate_files(&mut simulation, FileKind::Segment);
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.cluster.remove_all_faults();
+    simulation.cluster.set_errors_forbidden(false);
+    // The takeover retries unreadable blocks for 30 s before it marks them as lost.
+    simulation.wait_until(60 * SECOND, "the takeover", |simulation| {
+        simulation.get_state() == Some(pipevol_protocol::VolumeState::Healthy)
+    })?;
+    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+    Ok(())
+}
+
+#[test]
+fn salvage_after_a_metadata_restore_keeps_no_incomplete_snapshot() -> CheckResult {
+    let mut simulation = start_used_volume(build_small_config(0))?;
+    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.write_stripes(2)?;
+    simulation.execute_snapshot_action("incomplete", SnapshotAction::Create)?;
+    start_partial_rebuild(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.start_nodes(&[REPLICAS[0], NodeId::Manager, CONTROLLER]);
+    simulation.run_for(5 * SECOND)?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    assert_eq!(simulation.cluster.get_volume_status(VOLUME).unwrap().snapshots, []);
+    Ok(())
+}
+
+/// Executes `request`, and returns the first version of the metadata that follows it.
+fn copy_metadata_during(
+    simulation: &mut Simulation,
+    request: AdminRequest,
+) -> CheckResult<Records> {
+    simulation.run_for(2 * SECOND)?;
+    let previous = simulation.cluster.get_metadata().clone();
+    let membership = simulation.cluster.get_membership(VOLUME);
+    let deadline = simulation.cluster.get_time() + SECOND;
+    simulation.start_admin_request(request);
+    while *simulation.cluster.get_metadata() == previous {
+        assert!(simulation.cluster.get_time() < deadline, "the request was not recorded");
+        simulation.run_for(10 * MICROSECOND)?;
+    }
+    let copy = simulation.cluster.get_metadata().clone();
+    assert_eq!(simulation.cluster.get_membership(VOLUME), membership);
+    simulation.run_for(5 * SECOND)?;
+    assert_ne!(simulation.cluster.get_membership(VOLUME), membership);
+    Ok(copy)
+}
+
+fn restart_from_copy(
+    simulation: &mut Simulation,
+    copy: Records,
+    controller: NodeId,
+) -> CheckResult {
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.start_nodes(&REPLICAS);
+    simulation.start_nodes(&[NodeId::Manager, controller]);
+    simulation.run_for(20 * SECOND)?;
+    simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(controller)))
+}
+
+#[test]
+fn revert_that_is_pending_in_old_metadata_is_not_repeated() -> CheckResult {
+    for controller in [CONTROLLER, OTHER_CONTROLLER] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Detach))?;
+        let revert = AdminRequest::Snapshot(VOLUME, "old".into(), SnapshotAction::Revert);
+        let copy = copy_metadata_during(&mut simulation, revert)?;
+        simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(CONTROLLER)))?;
+        let expected = write_durable_block(&mut simulation)?;
+        restart_from_copy(&mut simulation, copy, controller)?;
+        assert!(simulation.read_block(0)? == expected, "the revert erased a later write");
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn snapshot_that_is_pending_in_old_metadata_keeps_its_contents() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let expected = write_durable_block(&mut simulation)?;
+    let creation = AdminRequest::Snapshot(VOLUME, "old".into(), SnapshotAction::Create);
+    let copy = copy_metadata_during(&mut simulation, creation)?;
+    let snapshot = SnapshotId(simulation.cluster.get_membership(VOLUME).completed_intent.0);
+    write_durable_block(&mut simulation)?;
+    restart_from_copy(&mut simulation, copy, CONTROLLER)?;
+    simulation.execute_snapshot_action("old", SnapshotAction::Attach(AttachRequest::default()))?;
+    let results =
+        simulation.execute_requests(VOLUME, View::Snapshot(snapshot), &[build_read(0)])?;
+    assert!(matches!(&results[..], [Ok(Output::Data(data))] if data.concat() == expected));
+    simulation.check_recovery()
+}
+
+#[test]
+fn salvage_that_was_pending_at_a_copy_of_the_metadata_is_not_repeated() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.reduce_members(&REPLICAS[2..])?;
+    simulation.cluster.kill_node(REPLICAS[2])?;
+    simulation.start_nodes(&REPLICAS[..2]);
+    simulation.run_for(5 * SECOND)?;
+    let salvage = AdminRequest::Volume(VOLUME, VolumeAction::Salvage);
+    let copy = copy_metadata_during(&mut simulation, salvage)?;
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    simulation.reduce_members(&REPLICAS[1..2])?;
+    write_durable_block(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(copy)?;
+    let salvage_count = simulation.cluster.count_events(VolumeEventKind::VolumeSalvaged);
+    simulation.start_nodes(&[REPLICAS[0], NodeId::Manager, CONTROLLER]);
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.cluster.count_events(VolumeEventKind::VolumeSalvaged), salvage_count);
+    simulation.assert_unavailable()
+}
+
+#[test]
+fn old_metadata_reuses_no_intent_id_of_a_running_controller() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let copy = simulation.cluster.get_metadata().clone();
+    for action in [SnapshotAction::Create, SnapshotAction::Delete] {
+        simulation.execute_snapshot_action("deleted", action)?;
+    }
+    let completed_intent = simulation.cluster.get_membership(VOLUME).completed_intent;
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.cluster.start_node(NodeId::Manager);
+    simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
+    let snapshots = simulation.cluster.get_volume_status(VOLUME).unwrap().snapshots;
+    assert_eq!(snapshots, [SnapshotId(completed_intent.successor().0)]);
+    simulation.check_recovery()
+}
