@@ -24,3 +24,16 @@ it is sending.
 
 The generator's own CPU time in a release build has not been measured yet. Each run reports it as
 `client_cpu_us_per_request`.
+
+## TLS
+
+pipevol's own exports require TLS off loopback, so `bench` could not measure them from another host.
+
+| Option | Result |
+|---|---|
+| The data path's record layer (`io`) | Rejected without a trial. It needs Tokio and an event loop, implements only AES-128-GCM, and requires a peer that sends no session tickets. |
+| The verifier of the links | Rejected: it checks pipevol's own subjects instead of host names. |
+| A buffered rustls client, with the configuration that etcd already used | Chosen. It also ran against nbdkit and qemu-nbd, with RSA certificates from OpenSSL. |
+
+Records pass through two more byte queues, so a turn still makes one `recv`, and one `send` for each
+64 KiB. A plaintext connection makes the same copies and system calls as before.

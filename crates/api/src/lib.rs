@@ -27,7 +27,7 @@ pub use join::*;
 pub use manager_list::STANDBYS_HEADER;
 pub use node_protocol::*;
 pub use statistics::*;
-pub use tls::{SubjectFilter, TlsCredential, allow_role};
+pub use tls::{SubjectFilter, TlsCredential, allow_role, load_client_tls_config};
 pub use transport::{
     MAX_SERVER_WAIT, REQUEST_ID_HEADER, build_http_client, describe_root_cause, parse_server_urls,
 };

@@ -203,30 +203,39 @@ fn build_anonymous_config(verifier: PeerVerifier) -> ClientConfig {
 }
 
 impl EtcdConfig {
-    /// Verifies host names, trusts only `ca_file`, and allows TLS 1.2, the highest in etcd 3.4.
     pub(crate) fn build_tls_config(&self) -> Result<ClientConfig, Box<dyn std::error::Error>> {
-        let load_certificates = |path: &Path| {
-            CertificateDer::pem_file_iter(path)
-                .and_then(Iterator::collect::<Result<Vec<_>, _>>)
-                .map_err(|error| format!("{}: {error}", path.display()))
-        };
-        let mut roots = RootCertStore::empty();
-        if let Some(path) = &self.ca_file {
-            load_certificates(path)?.into_iter().try_for_each(|root| roots.add(root))?;
+        if self.certificate_file.is_some() != self.key_file.is_some() {
+            return Err("certificate_file and key_file must be set together".into());
         }
-        let builder = ClientConfig::builder_with_provider(build_ring_provider().into())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots);
-        match (&self.certificate_file, &self.key_file) {
-            (None, None) => Ok(builder.with_no_client_auth()),
-            (Some(certificate_path), Some(key_path)) => {
-                let key = PrivateKeyDer::from_pem_file(key_path)
-                    .map_err(|error| format!("{}: {error}", key_path.display()))?;
-                Ok(builder.with_client_auth_cert(load_certificates(certificate_path)?, key)?)
-            }
-            _ => Err("certificate_file and key_file must be set together".into()),
-        }
+        let credential_files = self.certificate_file.as_deref().zip(self.key_file.as_deref());
+        load_client_tls_config(self.ca_file.as_deref(), credential_files)
     }
+}
+
+/// For etcd and NBD servers. Verifies host names, trusts only `ca_file`, and allows TLS 1.2, the
+/// highest in etcd 3.4. `credential_files` are the client's certificate and key.
+pub fn load_client_tls_config(
+    ca_file: Option<&Path>,
+    credential_files: Option<(&Path, &Path)>,
+) -> Result<ClientConfig, Box<dyn std::error::Error>> {
+    let load_certificates = |path: &Path| {
+        CertificateDer::pem_file_iter(path)
+            .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+            .map_err(|error| format!("{}: {error}", path.display()))
+    };
+    let mut roots = RootCertStore::empty();
+    if let Some(path) = ca_file {
+        load_certificates(path)?.into_iter().try_for_each(|root| roots.add(root))?;
+    }
+    let builder = ClientConfig::builder_with_provider(build_ring_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots);
+    let Some((certificate_path, key_path)) = credential_files else {
+        return Ok(builder.with_no_client_auth());
+    };
+    let key = PrivateKeyDer::from_pem_file(key_path)
+        .map_err(|error| format!("{}: {error}", key_path.display()))?;
+    Ok(builder.with_client_auth_cert(load_certificates(certificate_path)?, key)?)
 }
 
 /// SHA-256, in hexadecimal.

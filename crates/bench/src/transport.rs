@@ -14,10 +14,13 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
     #[error(
-        "invalid URI {0:?}: expected nbd://HOST[:PORT]/NAME or nbd+unix:///NAME?socket=PATH, or \
-         the absolute path of a vhost-user-blk socket"
+        "invalid URI {0:?}: expected nbd://HOST[:PORT]/NAME, nbd+unix:///NAME?socket=PATH, \
+         nbds://HOST[:PORT]/NAME?tls-certificates=DIR[&tls-hostname=NAME], or the absolute path of \
+         a vhost-user-blk socket"
     )]
     InvalidUri(String),
+    #[error("TLS failed: {0}")]
+    Tls(String),
     #[error("the server refused the export: {0}")]
     Refused(String),
     #[error("the server violated the protocol: {0}")]

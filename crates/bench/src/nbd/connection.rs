@@ -1,5 +1,6 @@
 //! The transmission phase. One system call sends all queued requests, and one receives all replies.
 
+use std::io;
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
@@ -10,48 +11,18 @@ use rustix::net::{RecvFlags, SendFlags, recv, send};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::byte_queue::ByteQueue;
 use super::handshake::open_export;
+use super::tls::TlsSession;
+use super::uri::parse_uri;
 use crate::{ClientError, Command, CommandKind, Completion, Export, Transport};
 
 const MIN_RECEIVE_BYTES: usize = 256 << 10;
 const REPLY_HEADER_BYTES: usize = size_of::<SimpleReplyHeader>();
 
-/// A byte queue whose storage stays initialized, so that appending never clears memory first.
-#[derive(Default)]
-struct ByteQueue {
-    storage: Vec<u8>,
-    start: usize,
-    end: usize,
-}
-
-impl ByteQueue {
-    fn get_bytes(&self) -> &[u8] {
-        &self.storage[self.start..self.end]
-    }
-
-    /// Returns the free space after the queued bytes, which is at least `length` bytes.
-    fn reserve_space(&mut self, length: usize) -> &mut [u8] {
-        let is_short = self.end + length > self.storage.len();
-        if self.start > 0 && (self.start == self.end || is_short) {
-            self.storage.copy_within(self.start..self.end, 0);
-            (self.start, self.end) = (0, self.end - self.start);
-        }
-        if is_short {
-            // The slack keeps the bytes that compaction moves to a fraction of those appended.
-            self.storage.resize(self.storage.len().max(2 * (self.end + length)), 0);
-        }
-        &mut self.storage[self.end..]
-    }
-
-    fn append_space(&mut self, length: usize) -> &mut [u8] {
-        self.reserve_space(length);
-        self.end += length;
-        &mut self.storage[self.end - length..self.end]
-    }
-}
-
 pub(crate) struct NbdConnection<T> {
     socket: OwnedFd,
+    tls: Option<Box<TlsSession>>,
     export: Export,
     /// The cookie is the key, whose generation exposes a duplicate reply.
     outstanding: SlotMap<DefaultKey, (Command, T)>,
@@ -61,40 +32,71 @@ pub(crate) struct NbdConnection<T> {
 
 impl<T> NbdConnection<T> {
     pub fn connect(uri: &str, timeout: Duration) -> Result<Self, ClientError> {
-        let (socket, export) = open_export(uri, timeout)?;
+        let uri = parse_uri(uri).ok_or_else(|| ClientError::InvalidUri(uri.into()))?;
+        let mut tls = uri.tls.map(TlsSession::new).transpose()?;
+        let (socket, export) =
+            open_export(uri.endpoint, &uri.export_name, tls.as_deref_mut(), timeout)?;
         let (outstanding, output, input) = Default::default();
-        Ok(Self { socket, export, outstanding, output, input })
+        Ok(Self { socket, tls, export, outstanding, output, input })
     }
 
     fn queue_header(&mut self, header: RequestHeader) {
         self.output.append_space(size_of_val(&header)).copy_from_slice(header.as_bytes());
     }
 
-    fn send_output(&mut self) -> Result<(), ClientError> {
-        if self.output.get_bytes().is_empty() {
-            return Ok(());
+    /// Returns whether any output remains.
+    fn send_output(&mut self) -> io::Result<bool> {
+        let Some(tls) = &mut self.tls else { return send_bytes(&self.socket, &mut self.output) };
+        loop {
+            let is_blocked = send_bytes(&self.socket, &mut tls.encrypted_output)?;
+            if is_blocked || self.output.is_empty() {
+                return Ok(is_blocked);
+            }
+            tls.encrypt_bytes(&mut self.output)?;
         }
-        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-        match send(&self.socket, self.output.get_bytes(), flags) {
-            Ok(length) => self.output.start += length,
-            // Replies may still be readable. The receive path reports the close after them.
-            Err(Errno::PIPE) => {}
-            Err(errno) => ignore_transient(errno)?,
-        }
-        Ok(())
     }
 
     fn receive_input(&mut self) -> Result<(), ClientError> {
-        match recv(&self.socket, self.input.reserve_space(MIN_RECEIVE_BYTES), RecvFlags::DONTWAIT) {
-            Ok((0, _)) | Err(Errno::CONNRESET) => return Err(ClientError::Closed),
-            Ok((length, _)) => self.input.end += length,
-            Err(errno) => ignore_transient(errno)?,
+        let Some(tls) = &mut self.tls else { return receive_bytes(&self.socket, &mut self.input) };
+        receive_bytes(&self.socket, &mut tls.encrypted_input)?;
+        tls.decrypt_bytes(&mut self.input)
+    }
+
+    fn send_disconnect(&mut self) -> io::Result<()> {
+        self.queue_header(RequestHeader::new(wire::CMD_DISC, 0, 0, 0, 0));
+        self.send_output()?;
+        if let Some(tls) = &mut self.tls {
+            tls.queue_close_notify()?;
+            send_bytes(&self.socket, &mut tls.encrypted_output)?;
         }
         Ok(())
     }
 }
 
-fn ignore_transient(errno: Errno) -> std::io::Result<()> {
+/// Returns whether any bytes remain in `output`.
+fn send_bytes(socket: &OwnedFd, output: &mut ByteQueue) -> io::Result<bool> {
+    if output.is_empty() {
+        return Ok(false);
+    }
+    match send(socket, output.get_bytes(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
+        Ok(length) => _ = output.take_bytes(length),
+        // Replies may still be readable. The receive path reports the close after them.
+        Err(Errno::PIPE) => {}
+        Err(errno) => ignore_transient(errno)?,
+    }
+    Ok(!output.is_empty())
+}
+
+fn receive_bytes(socket: &OwnedFd, input: &mut ByteQueue) -> Result<(), ClientError> {
+    match recv(socket, input.reserve_space(MIN_RECEIVE_BYTES), RecvFlags::DONTWAIT) {
+        Ok((0, _)) | Err(Errno::CONNRESET) => return Err(ClientError::Closed),
+        Ok((length, _)) => input.commit_space(length),
+        Err(errno) => ignore_transient(errno)?,
+    }
+    Ok(())
+}
+
+fn ignore_transient(errno: Errno) -> io::Result<()> {
     if matches!(errno, Errno::AGAIN | Errno::INTR) { Ok(()) } else { Err(errno.into()) }
 }
 
@@ -122,9 +124,9 @@ impl<T: Send> Transport<T> for NbdConnection<T> {
     }
 
     fn transfer_data(&mut self, timeout: Duration) -> Result<(), ClientError> {
-        self.send_output()?;
+        let has_output = self.send_output()?;
         let mut events = PollFlags::IN;
-        events.set(PollFlags::OUT, !self.output.get_bytes().is_empty());
+        events.set(PollFlags::OUT, has_output);
         let mut descriptors = [PollFd::new(&self.socket, events)];
         let result = poll(&mut descriptors, timeout.try_into().ok().as_ref());
         result.map(drop).or_else(ignore_transient)?;
@@ -150,8 +152,7 @@ impl<T: Send> Transport<T> for NbdConnection<T> {
         if rest.len() < length {
             return Ok(None);
         }
-        self.input.start += REPLY_HEADER_BYTES + length;
-        let data = &self.input.storage[self.input.start - length..self.input.start];
+        let data = &self.input.take_bytes(REPLY_HEADER_BYTES + length)[REPLY_HEADER_BYTES..];
         let result =
             if errno == 0 { Ok(data) } else { Err(ClientError::Failed { command, errno }) };
         Ok(self.outstanding.remove(key).map(|(_, context)| Completion { command, context, result }))
@@ -161,9 +162,8 @@ impl<T: Send> Transport<T> for NbdConnection<T> {
 impl<T> Drop for NbdConnection<T> {
     fn drop(&mut self) {
         if self.outstanding.is_empty() {
-            self.queue_header(RequestHeader::new(wire::CMD_DISC, 0, 0, 0, 0));
             // The socket closes whether or not the server receives the request.
-            let _ = self.send_output();
+            let _ = self.send_disconnect();
         }
     }
 }

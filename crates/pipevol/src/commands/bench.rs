@@ -30,7 +30,8 @@ Examples:
   pipevol bench
   pipevol bench --workload mixed --distribution zipf --connections 4 --queue-depth 256
   pipevol bench --rate 80000 --flush-rate 500 --latency 100us --flush-stall 50ms
-  pipevol bench \"$(pipevol volume attach scratch)\" --duration 30s")]
+  pipevol bench \"$(pipevol volume attach scratch)\" --duration 30s
+  pipevol bench 'nbds://192.0.2.10:10809/scratch?tls-certificates=scratch-tls'")]
 pub struct Arguments {
     /// The NBD URI or vhost-user-blk socket path of the export to overwrite [default: a
     /// three-replica volume on a temporary cluster]
