@@ -55,14 +55,22 @@ fn replicas_work_on_tmpfs_and_where_io_uring_or_direct_io_fails() {
             start_with_failing_call(&cluster, "replica-2", open, libc::EINVAL);
             cluster.start_stopped_nodes();
         };
-        let volume = cluster.create_volume();
-        for pattern in [Pattern(1), Pattern(2)] {
-            write_pattern(&volume.uri, LOAD_BYTES..8 * MIB, pattern);
+        let mut volumes = Vec::new();
+        // The first volume's stores are created without the filters, and the second's under them.
+        for (name, pattern) in [("unfiltered", Pattern(1)), ("filtered", Pattern(2))] {
+            volumes.push(cluster.create_named_volume(name, "--size 1G --shards 2"));
+            for volume in &volumes {
+                write_pattern(&volume.uri, LOAD_BYTES..8 * MIB, pattern);
+            }
             restart_with_filters();
-            assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, pattern);
+            for volume in &volumes {
+                assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, pattern);
+            }
         }
-        write_pattern(&volume.uri, LOAD_BYTES..5 * MIB, Pattern(3));
-        volume.assert_converged();
+        for volume in &volumes {
+            write_pattern(&volume.uri, LOAD_BYTES..5 * MIB, Pattern(3));
+            volume.assert_converged();
+        }
         for (node, feature) in [("replica-1", "io_uring"), ("replica-2", "direct I/O")] {
             let log = cluster.read_log_tail(node, usize::MAX).unwrap();
             assert_eq!(log.contains(&format!("{feature} is unavailable")), is_device, "{log}");
