@@ -1,16 +1,31 @@
 //! Blocks, block ranges and checksums.
 
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::MAX_VOLUME_BYTES;
+
 pub const BLOCK_SIZE: usize = 4096;
 
 /// Index of a block within its shard.
 pub type BlockIndex = u64;
-pub type BlockRange = std::ops::Range<BlockIndex>;
+pub type BlockRange = Range<BlockIndex>;
+
+/// Above the last block of any shard.
+pub const BLOCK_LIMIT: BlockIndex = MAX_VOLUME_BYTES / BLOCK_SIZE as u64;
+
+/// Keeps `ranges` ascending, disjoint and non-adjacent. `range` must not start before the last one.
+pub fn append_range<T: Copy + Ord>(ranges: &mut Vec<Range<T>>, range: Range<T>) {
+    match ranges.last_mut() {
+        _ if range.is_empty() => {}
+        Some(last) if range.start <= last.end => last.end = last.end.max(range.end),
+        _ => ranges.push(range),
+    }
+}
 
 /// XXH3-64. A CRC cannot distinguish blocks that end in their own CRC.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

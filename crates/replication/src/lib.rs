@@ -10,6 +10,7 @@
 mod directory_locks;
 mod exchange;
 mod lineage;
+mod read_results;
 mod replica;
 mod router;
 mod shard;

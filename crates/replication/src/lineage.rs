@@ -1,12 +1,11 @@
 //! Finds the point from which two stores may differ.
 
+pub(crate) use pipevol_protocol::BLOCK_LIMIT;
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockIndex, Catalog, Generation, Lineage, MAX_VOLUME_BYTES, Position,
-    RebuildMarker, Sequence, ShardState, SnapshotId,
+    BlockIndex, Catalog, Generation, Lineage, Position, RebuildMarker, Sequence, ShardState,
+    SnapshotId,
 };
 
-/// Above the last block of any shard.
-pub(crate) const BLOCK_LIMIT: BlockIndex = MAX_VOLUME_BYTES / BLOCK_SIZE as u64;
 /// A replica that is older than this many epochs is compared in full.
 const MAX_EPOCH_COUNT: usize = 32;
 const MAX_CURSOR_COUNT: usize = 16;

@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use pipevol_protocol::{
-    BlockData, BlockRange, Extent, MAX_PAYLOAD_BYTES, Mutation, Operation, OperationError,
-    OperationResult, Output, ShardIndex, View,
+    BlockData, MAX_PAYLOAD_BYTES, Mutation, Operation, OperationError, OperationResult, Output,
+    ShardIndex, View,
 };
 use slotmap::SlotMap;
 use smallvec::SmallVec;
@@ -17,7 +17,8 @@ use crate::exchange::{
     Change, ClientId, ReadKind, RequestKey, Requester, ShardOperation, ShardOutput, ShardReply,
     ShardRequest, get_zeros,
 };
-use crate::striping::{BLOCK_BYTES, STRIPE_BYTES, Striping};
+use crate::read_results::{join_data, join_extents};
+use crate::striping::{BLOCK_BYTES, Striping, clamp_to_stripe, round_down, round_outward};
 
 /// Bounds the work of one block status reply.
 const MAX_BLOCK_STATUS_BYTES: u64 = 4 << 30;
@@ -116,7 +117,7 @@ impl<C> RequestRouter<C> {
             Operation::Read { .. } => self.split_read(key, range),
             Operation::BlockStatus { .. } => {
                 let (kind, view) = (ReadKind::Allocation, self.config.view);
-                for (shard, range) in split_by_shard(self.striping, round_outward(&range)) {
+                for (shard, range) in self.striping.split_by_shard(round_outward(&range)) {
                     self.submit_part(key, shard, ShardOperation::Read { kind, view, range });
                 }
             }
@@ -196,14 +197,13 @@ impl<C> RequestRouter<C> {
 
     fn split_write(&mut self, key: RequestKey, mut offset: u64, mut data: Bytes, is_durable: bool) {
         while !data.is_empty() {
-            let shard = self.striping.find_shard(offset);
-            let block = self.striping.to_shard_offset(shard, offset) / BLOCK_BYTES;
+            let (shard, block) = self.striping.locate_block(offset);
             let (remaining, in_block) = (data.len() as u64, offset % BLOCK_BYTES);
             let change = if in_block > 0 || remaining < BLOCK_BYTES {
                 let bytes = data.split_to(remaining.min(BLOCK_BYTES - in_block) as usize);
                 Change::Partial { block, offset: in_block as usize, bytes }
             } else {
-                let length = round_down(remaining).min(STRIPE_BYTES - offset % STRIPE_BYTES);
+                let length = clamp_to_stripe(offset, round_down(remaining));
                 let data = BlockData::new(data.split_to(length as usize));
                 Change::Whole(Mutation::Write { first_block: block, data })
             };
@@ -217,7 +217,7 @@ impl<C> RequestRouter<C> {
         let end = round_down(range.end).max(start);
         self.split_write(key, range.start, get_zeros((start - range.start) as usize), is_durable);
         self.split_write(key, end, get_zeros((range.end - end) as usize), is_durable);
-        for (shard, blocks) in split_by_shard(self.striping, start..end) {
+        for (shard, blocks) in self.striping.split_by_shard(start..end) {
             let change = Change::Whole(Mutation::Trim(blocks));
             self.submit_part(key, shard, ShardOperation::Change { change, is_durable });
         }
@@ -226,9 +226,8 @@ impl<C> RequestRouter<C> {
     fn split_read(&mut self, key: RequestKey, range: Range<u64>) {
         let Range { mut start, end } = round_outward(&range);
         while start < end {
-            let shard = self.striping.find_shard(start);
-            let block = self.striping.to_shard_offset(shard, start) / BLOCK_BYTES;
-            let length = (end - start).min(STRIPE_BYTES - start % STRIPE_BYTES);
+            let (shard, block) = self.striping.locate_block(start);
+            let length = clamp_to_stripe(start, end - start);
             let (view, range) = (self.config.view, block..block + length / BLOCK_BYTES);
             self.submit_part(
                 key,
@@ -285,81 +284,4 @@ impl<C> RequestRouter<C> {
         };
         self.actions.push_back(RouterAction::Complete { context, result });
     }
-}
-
-fn round_down(offset: u64) -> u64 {
-    offset - offset % BLOCK_BYTES
-}
-
-fn round_outward(range: &Range<u64>) -> Range<u64> {
-    round_down(range.start)..range.end.next_multiple_of(BLOCK_BYTES)
-}
-
-/// The non-empty part of the block-aligned byte `range` in each shard.
-fn split_by_shard(
-    striping: Striping,
-    range: Range<u64>,
-) -> impl Iterator<Item = (ShardIndex, BlockRange)> {
-    let to_block = move |shard, offset| striping.to_shard_offset(shard, offset) / BLOCK_BYTES;
-    striping
-        .iter_shards()
-        .map(move |shard| (shard, to_block(shard, range.start)..to_block(shard, range.end)))
-        .filter(|(_, blocks)| !blocks.is_empty())
-}
-
-/// Cuts the whole blocks in `outputs` to the byte `range`.
-fn join_data(range: Range<u64>, outputs: impl Iterator<Item = ShardOutput>) -> Output {
-    let mut skipped_bytes = (range.start % BLOCK_BYTES) as usize;
-    let mut remaining_bytes = (range.end - range.start) as usize;
-    let mut joined = SmallVec::new();
-    for output in outputs {
-        let ShardOutput::Data(buffers) = output else { continue };
-        for mut buffer in buffers {
-            buffer.advance(std::mem::take(&mut skipped_bytes));
-            buffer.truncate(remaining_bytes);
-            remaining_bytes -= buffer.len();
-            joined.push(buffer);
-        }
-    }
-    Output::Data(joined)
-}
-
-fn join_extents(
-    striping: Striping,
-    range: Range<u64>,
-    outputs: impl Iterator<Item = ShardOutput>,
-) -> Output {
-    let mut known_end = range.end;
-    let mut allocated = Vec::new();
-    for ((shard, _), output) in split_by_shard(striping, round_outward(&range)).zip(outputs) {
-        let ShardOutput::Allocation { ranges, end } = output else { continue };
-        known_end = known_end.min(striping.to_volume_offset(shard, end * BLOCK_BYTES));
-        for blocks in ranges {
-            let (mut offset, end) = (blocks.start * BLOCK_BYTES, blocks.end * BLOCK_BYTES);
-            while offset < end {
-                let length = (end - offset).min(STRIPE_BYTES - offset % STRIPE_BYTES);
-                allocated.push((striping.to_volume_offset(shard, offset), length));
-                offset += length;
-            }
-        }
-    }
-    allocated.sort_unstable();
-
-    let mut extents: Vec<Extent> = Vec::new();
-    let mut cursor = range.start;
-    let mut extend_to = |end: u64, is_allocated| {
-        let length = end.min(known_end).saturating_sub(cursor);
-        cursor += length;
-        match extents.last_mut() {
-            Some(last) if last.is_allocated == is_allocated => last.length += length,
-            _ if length > 0 => extents.push(Extent { length, is_allocated }),
-            _ => {}
-        }
-    };
-    for (offset, length) in allocated {
-        extend_to(offset, false);
-        extend_to(offset + length, true);
-    }
-    extend_to(known_end, false);
-    Output::Extents(extents)
 }

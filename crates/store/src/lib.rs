@@ -14,6 +14,7 @@ mod directory;
 pub mod disk;
 mod envelope;
 mod index;
+mod listing;
 mod log;
 mod maintenance;
 mod manifest;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use pipevol_protocol::{
-    BlockRange, MAX_LIST_LENGTH, ScanEntry, Sequence, StoreReply, VersionKey, View,
+    BlockRange, ScanEntry, Sequence, StoreReply, VersionKey, View, append_range,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -18,6 +18,7 @@ use crate::index::object::CachePolicy;
 use crate::index::visibility::Visibility;
 use crate::index::window::{Layers, Window};
 use crate::index::{BLOCK_LIMIT, Block, Index, StampedRange, intersect_ranges};
+use crate::listing::{RangeListing, StepBudget};
 use crate::log::sync::wait_until_held;
 use crate::log::writer::BatchNumber;
 use crate::scheduler::join_all;
@@ -77,9 +78,11 @@ impl Cut {
     pub async fn read_versions(&self, keys: Vec<VersionKey>) -> Result<StoreReply> {
         let mut blocks: Vec<_> = keys.iter().map(|key| key.block).collect();
         blocks.sort_unstable();
-        let mut ranges = RangeList::default();
-        blocks.into_iter().for_each(|block| ranges.add_range(clamp_range(&(block..block + 1))));
-        let (entries, _) = self.list_versions(ranges.0, None, CachePolicy::Use).await?;
+        let mut ranges = Vec::new();
+        for block in blocks {
+            append_range(&mut ranges, clamp_range(&(block..block + 1)));
+        }
+        let (entries, _) = self.list_versions(ranges, None, CachePolicy::Use).await?;
         let locate = |key| match entries.binary_search_by_key(key, Entry::get_key) {
             Ok(index) => entries[index].location,
             Err(_) => Location::without_data(Slot::ABSENT),
@@ -111,33 +114,32 @@ impl Cut {
     }
 
     pub async fn list_allocated(&self, view: View, requested: BlockRange) -> Result<StoreReply> {
-        let (mut range, mut ranges) = (clamp_range(&requested), RangeList::default());
+        let mut listing = RangeListing::new(&requested, &self.context.tuning);
         self.wait_until_held().await;
         let Some(generation) = self.visibility.catalog.get_generation(view) else {
             // A reader must not take an absent snapshot for zeros.
-            ranges.add_range(range.clone());
-            return Ok(ranges.into_reply(range.end..range.end, &requested));
+            let range = clamp_range(&requested);
+            listing.finish_step([range.clone()], range.end);
+            return Ok(listing.into_reply());
         };
-        let mut steps = 0..self.context.tuning.listing_steps;
-        while !range.is_empty() && !ranges.is_full() && steps.next().is_some() {
-            let window = self.read_canonical_window(range.clone(), CachePolicy::Use).await?;
-            group_versions(&window.entries)
+        while let Some(range) = listing.start_step() {
+            let window = self.read_canonical_window(range, CachePolicy::Use).await?;
+            let ranges = group_versions(&window.entries)
                 .filter_map(|versions| self.visibility.find_visible(versions, generation))
                 .filter(|entry| !entry.is_zero())
-                .for_each(|entry| ranges.add_range(entry.block..entry.block + 1));
-            range.start = window.end;
+                .map(|entry| entry.block..entry.block + 1);
+            listing.finish_step(ranges, window.end);
         }
-        Ok(ranges.into_reply(range, &requested))
+        Ok(listing.into_reply())
     }
 
     pub async fn list_changed(&self, since: Sequence, requested: BlockRange) -> Result<StoreReply> {
-        let (mut range, mut ranges) = (clamp_range(&requested), RangeList::default());
-        let mut steps = 0..self.context.tuning.listing_steps;
-        while !range.is_empty() && !ranges.is_full() && steps.next().is_some() {
+        let mut listing = RangeListing::new(&requested, &self.context.tuning);
+        while let Some(range) = listing.start_step() {
             let partition = self.index.find_partition(range.start);
             let blocks = intersect_ranges(&range, &partition.range);
             let mut stamps = Vec::new();
-            range.start = if partition.floor_stamp > since {
+            let end = if partition.floor_stamp > since {
                 stamps.push(StampedRange { range: blocks.clone(), stamp: partition.floor_stamp });
                 blocks.end
             } else {
@@ -149,9 +151,9 @@ impl Cut {
                     .await?
             };
             stamps.sort_by_key(|stamped| stamped.range.start);
-            stamps.into_iter().for_each(|stamped| ranges.add_range(stamped.range));
+            listing.finish_step(stamps.into_iter().map(|stamped| stamped.range), end);
         }
-        Ok(ranges.into_reply(range, &requested))
+        Ok(listing.into_reply())
     }
 
     /// Reads the whole index. It takes a new cut for each window, so that slots are still reused.
@@ -184,9 +186,9 @@ impl Cut {
     ) -> Result<(Vec<Entry>, Option<Block>)> {
         self.wait_until_held().await;
         let (mut entries, mut index) = (Vec::<Entry>::new(), 0);
-        let mut steps = 0..self.context.tuning.listing_steps;
+        let mut budget = StepBudget::new(&self.context.tuning);
         while index < ranges.len() {
-            if limit.is_some() && steps.next().is_none() {
+            if limit.is_some() && !budget.consume_step() {
                 return Ok((entries, Some(ranges[index].start)));
             }
             let group = ranges[index..].iter().take(CONCURRENT_RANGES);
@@ -233,32 +235,5 @@ impl Cut {
 
     fn wait_until_held(&self) -> impl Future<Output = ()> {
         wait_until_held(&self.context, self.batch)
-    }
-}
-
-/// Ascending, disjoint and non-adjacent ranges.
-#[derive(Default)]
-struct RangeList(Vec<Range<Block>>);
-
-impl RangeList {
-    /// `range` must not start before the previous one.
-    fn add_range(&mut self, range: Range<Block>) {
-        match self.0.last_mut() {
-            _ if range.is_empty() => {}
-            Some(last) if range.start <= last.end => last.end = last.end.max(range.end),
-            _ => self.0.push(range),
-        }
-    }
-
-    fn is_full(&self) -> bool {
-        self.0.len() > MAX_LIST_LENGTH as usize
-    }
-
-    /// `unlisted` is the end of `requested` that the listing did not reach.
-    fn into_reply(self, unlisted: Range<Block>, requested: &BlockRange) -> StoreReply {
-        let mut ranges = self.0.into_iter().map(|range| range.start.into()..range.end.into());
-        let listed = ranges.by_ref().take(MAX_LIST_LENGTH as usize).collect();
-        let reached = if unlisted.is_empty() { requested.end } else { unlisted.start.into() };
-        StoreReply::Ranges { ranges: listed, end: ranges.next().map_or(reached, |next| next.start) }
     }
 }

@@ -183,8 +183,9 @@ impl Queue {
     }
 
     /// Returns true if the caller can wait for the kick eventfd, and false if a request is ready.
-    pub fn request_kick(&mut self) -> bool {
-        self.recovered_heads.len() == 0 && (!self.settings.is_enabled || self.rings.request_kick())
+    pub fn enable_kicks_if_empty(&mut self) -> bool {
+        self.recovered_heads.len() == 0
+            && (!self.settings.is_enabled || self.rings.enable_kicks_if_empty())
     }
 
     pub(super) fn apply_settings(&mut self, settings: QueueSettings) {

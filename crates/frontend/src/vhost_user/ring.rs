@@ -115,7 +115,7 @@ impl Rings {
     }
 
     /// Returns true if the ring is empty and the guest will kick for its next request.
-    pub fn request_kick(&mut self) -> bool {
+    pub fn enable_kicks_if_empty(&mut self) -> bool {
         if self.count_available() > 0 {
             return false;
         }

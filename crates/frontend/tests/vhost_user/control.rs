@@ -94,7 +94,7 @@ fn submit_to_removed_region(guest: &mut Guest) -> (Device, Worker) {
     guest.submit_chain(2, &[(0x3000, 16, 0), (REGION_BYTES, 512, WRITABLE), status]);
     worker.complete_requests([worker.take_only_request().0], Ok(Output::Done));
     assert_eq!(guest.take_used(), [(1, 1)]);
-    assert!(worker.request_kick(), "the waiting request must not keep the worker busy");
+    assert!(worker.enable_kicks_if_empty(), "the waiting request must not keep the worker busy");
     (device, worker)
 }
 

@@ -294,7 +294,7 @@ impl Worker {
         self.0.run_turn(complete_all).unwrap().is_some()
     }
 
-    pub fn request_kick(&self) -> bool {
-        self.0.run_turn(|queue| Ok(queue.request_kick())).unwrap().unwrap()
+    pub fn enable_kicks_if_empty(&self) -> bool {
+        self.0.run_turn(|queue| Ok(queue.enable_kicks_if_empty())).unwrap().unwrap()
     }
 }

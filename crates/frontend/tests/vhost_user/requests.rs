@@ -157,7 +157,7 @@ fn truncated_memory_stops_the_queue_and_never_becomes_a_write_of_zeros() {
 /// Completes four requests in one batch, and returns the number of interrupts.
 fn run_batch(guest: &mut Guest, worker: &Worker) -> u64 {
     (0..4).for_each(|head| guest.submit_request(head, FLUSH, 0, &[], 0));
-    assert!(!worker.request_kick());
+    assert!(!worker.enable_kicks_if_empty());
     let contexts = worker.take_requests().unwrap().into_iter().map(|(context, _)| context);
     take_signal_count(&guest.call_eventfd);
     worker.complete_requests(contexts, Ok(Output::Done));
@@ -175,7 +175,7 @@ fn event_indexes_suppress_notifications_across_the_index_wrap() {
         let index = guest.read_index(USED_RING + 2);
         guest.write_index(AVAILABLE_RING + 4 + 2 * size, index.wrapping_add_signed(event_offset));
         assert_eq!(run_batch(&mut guest, &worker), interrupt_count, "offset {event_offset}");
-        assert!(worker.request_kick());
+        assert!(worker.enable_kicks_if_empty());
         assert_eq!(guest.read_index(USED_RING + 4 + 8 * size), index.wrapping_add(4));
     }
 }
@@ -188,7 +188,7 @@ fn flags_suppress_notifications_without_event_indexes() {
     (0..1000).for_each(|_| assert_eq!(run_batch(&mut guest, &worker), 1));
     guest.write_index(AVAILABLE_RING, 1);
     assert_eq!((run_batch(&mut guest, &worker), guest.read_index(USED_RING)), (0, 1));
-    assert!(worker.request_kick());
+    assert!(worker.enable_kicks_if_empty());
     assert_eq!(guest.read_index(USED_RING), 0);
 }
 

@@ -1,4 +1,4 @@
-//! Enforces a volume's limits across all of its connections, which take turns in FIFO order.
+//! Enforces a volume's limits across all of its connections, which are admitted in FIFO order.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};

@@ -70,7 +70,7 @@ fn process_queue(
     let close_deadline = pipeline.get_close_deadline();
     Ok(if close_deadline.is_some_and(|deadline| deadline <= now || pipeline.is_empty()) {
         Turn::Exit
-    } else if pipeline.has_capacity(0) && !queue.request_kick() {
+    } else if pipeline.has_capacity(0) && !queue.enable_kicks_if_empty() {
         Turn::Yield
     } else {
         Turn::Wait(pipeline.poll_timeout())

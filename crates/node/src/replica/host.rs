@@ -1,27 +1,26 @@
 //! The node's table of shard tasks: starts them for links, and stops them for deletions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    Assignments, Claims, FaultSettings, FreeSpaceStrategyName, Grant, NodeAgent, ReplicaConfig,
-    ReplicaDeletion, StallKind, Subject, TlsCredential,
+    Assignments, FaultSettings, FreeSpaceStrategyName, NodeAgent, ReplicaConfig, ReplicaDeletion,
+    StallKind, TlsCredential,
 };
 use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall};
-use pipevol_protocol::{
-    DiskId, Frame, OpenRequest, Refusal, Request, Response, ShardKey, VolumeId,
-};
+use pipevol_protocol::{DiskId, Frame, Refusal, Response, ShardKey};
 use pipevol_replication::ReplicaShardConfig;
 use pipevol_store::{FreeSpaceStrategy, IndexCache, StoreTuning};
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
 
+use super::ReplicaError;
+use super::deletions::RunningDeletions;
 use super::disk_monitor::DiskMonitor;
+use super::link_authorization::authorize_link;
 use super::shard_task::{ShardMessage, ShardTask};
 use super::witness::Witness;
-use super::{ReplicaError, run_blocking};
 
 pub(super) struct ReplicaHost {
     event_loops: EventLoopPool,
@@ -34,8 +33,7 @@ pub(super) struct ReplicaHost {
     agent: NodeAgent,
     credential: TlsCredential,
     assignments: Arc<Assignments>,
-    running_deletions: BTreeSet<ReplicaDeletion>,
-    deletion_tasks: JoinSet<ReplicaDeletion>,
+    running_deletions: RunningDeletions,
 }
 
 struct ShardHandle {
@@ -65,13 +63,12 @@ impl ReplicaHost {
             agent,
             credential,
             assignments: Arc::default(),
-            running_deletions: BTreeSet::new(),
-            deletion_tasks: JoinSet::new(),
+            running_deletions: RunningDeletions::default(),
         }
     }
 
     pub fn route_link(&mut self, link: AcceptedLink) {
-        let authorized = self.authorize_link(&link);
+        let authorized = authorize_link(&link, &self.credential, &self.assignments);
         let AcceptedLink { stream, first_frame: frame, .. } = link;
         let build_refusal =
             |refusal| Frame { epoch: frame.epoch, message: Response::Refused(refusal) };
@@ -96,25 +93,6 @@ impl ReplicaHost {
             Ok(handle) => handle.mailbox.send(ShardMessage::AddLink(stream, Box::new(frame))),
             Err(error) => tracing::warn!(%disk, ?key, %error, "cannot start a replica shard"),
         }
-    }
-
-    /// Returns the store that the link asks for, if its controller may open it in that epoch.
-    fn authorize_link(&self, link: &AcceptedLink) -> Result<(DiskId, ShardKey), String> {
-        let Request::Open(OpenRequest { disk, key, .. }) = link.first_frame.message else {
-            return Err("the first request must be Open".into());
-        };
-        let subject = Claims::from_certificate(&link.certificate).map(|claims| claims.subject);
-        let Some(Subject::Node(controller)) = &subject else {
-            return Err("the certificate is not that of a node".into());
-        };
-        let (name, volume, epoch) = (&controller.name, key.volume, link.first_frame.epoch);
-        if self.assignments.is_revoked(controller) {
-            return Err(format!("node {name} was removed from the cluster"));
-        }
-        if !self.credential.is_grant_signed(&Grant { controller, volume, epoch }, &link.grant) {
-            return Err(format!("node {name} has no grant for volume {volume} in epoch {epoch}"));
-        }
-        Ok((disk, key))
     }
 
     fn find_or_start_shard(&mut self, disk: DiskId, key: ShardKey) -> io::Result<&ShardHandle> {
@@ -176,26 +154,19 @@ impl ReplicaHost {
     pub fn start_deletions(&mut self) {
         for &deletion @ ReplicaDeletion { disk, volume } in &self.assignments.deletions {
             let Some(monitor) = self.disks.get(&disk).cloned() else { continue };
-            if !self.running_deletions.insert(deletion) {
+            if self.running_deletions.contains(&deletion) {
                 continue;
             }
             let shards =
                 self.shards.extract_if(.., |(id, key), _| *id == disk && key.volume == volume);
             let (handles, agent) = (shards.map(|(_, handle)| handle).collect(), self.agent.clone());
-            self.deletion_tasks.spawn(async move {
-                stop_tasks(handles).await;
-                delete_replica(monitor, volume, agent).await;
-                deletion
-            });
+            self.running_deletions.start_deletion(deletion, monitor, agent, stop_tasks(handles));
         }
     }
 
-    /// Never completes while no deletion is running. Cancelling it loses no result.
+    /// See [`RunningDeletions::join_next`].
     pub async fn finish_next_deletion(&mut self) {
-        let Some(result) = self.deletion_tasks.join_next().await else {
-            return std::future::pending().await;
-        };
-        self.running_deletions.remove(&result.expect("a deletion task panicked"));
+        self.running_deletions.join_next().await;
         self.report_applied_version();
     }
 
@@ -209,7 +180,7 @@ impl ReplicaHost {
         self.set_faults(FaultSettings::default());
         let stopped = async {
             stop_tasks(std::mem::take(&mut self.shards).into_values().collect()).await;
-            while self.deletion_tasks.join_next().await.is_some() {}
+            self.running_deletions.join_all().await;
         };
         if tokio::time::timeout(timeout, stopped).await.is_err() {
             // Dropping the event loops would wait for the disk, and the locks must outlive them.
@@ -225,29 +196,4 @@ async fn stop_tasks(handles: Vec<ShardHandle>) {
     for mut handle in handles {
         handle.activity.closed().await;
     }
-}
-
-/// After a failure the volume stays in the inventory, so the manager keeps its order.
-async fn delete_replica(monitor: Arc<DiskMonitor>, volume: VolumeId, agent: NodeAgent) {
-    let Some(_locks) = monitor.directory_locks.try_lock_for_deletion(volume) else {
-        return tracing::info!(%volume, "deferred a deletion until the clone has been created");
-    };
-    let (disk, reporter) = (monitor.clone(), agent.clone());
-    let deleted = run_blocking(move || {
-        disk.directory.witnesses.delete_volume(volume)?;
-        disk.directory.disk.delete_volume(volume)?;
-        disk.refresh_report(&reporter)
-    });
-    match deleted.await {
-        Ok(()) => tracing::info!(%volume, disk = %monitor.directory.id, "deleted a replica"),
-        Err(error) => {
-            monitor.report_error(
-                &agent,
-                Some(volume),
-                &format!("cannot delete a replica: {error}"),
-            );
-        }
-    }
-    // Stores that were full can continue.
-    monitor.request_measurement();
 }

@@ -4,8 +4,10 @@
 //! loop of its store's [`shard_task::ShardTask`], which is the whole data path.
 
 mod data_directory;
+mod deletions;
 mod disk_monitor;
 mod host;
+mod link_authorization;
 mod shard_task;
 mod space_reserve;
 mod witness;

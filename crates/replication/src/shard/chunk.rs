@@ -23,6 +23,8 @@ use crate::exchange::{CheckSummary, LinkId};
 /// Enough to repair each member from each other member.
 const MAX_REPAIR_ROUND_COUNT: usize = 20;
 const MAX_LISTED_MISMATCH_COUNT: usize = 16;
+/// A version is unreadable after this many failed rounds for each member.
+const READ_ATTEMPTS_PER_MEMBER: usize = 3;
 /// A rebuild retries unreadable versions for this long before it marks them lost on the target.
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
 const UNREADABLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,6 +56,13 @@ pub(super) struct Context<'a> {
 pub(super) struct Findings {
     pub summary: CheckSummary,
     pub first_unreadable_at: Option<Instant>,
+}
+
+/// The indexes are those of the scans of one round.
+struct CopyPlan {
+    source_index: usize,
+    target_index: usize,
+    differences: Differences,
 }
 
 struct LiveMutation {
@@ -216,9 +225,11 @@ impl Chunk {
                 self.plan_repair(context, &mut findings.summary, links, &scans)
             }
         };
-        let Some(((source, target), mut differences)) = plan else { return State::Finished };
+        let Some(CopyPlan { source_index, target_index, mut differences }) = plan else {
+            return State::Finished;
+        };
         live_mutations.iter().for_each(|live| live.exclude_from(&mut differences));
-        let copying = Copying::new(links[source], links[target], differences);
+        let copying = Copying::new(links[source_index], links[target_index], differences);
         self.advance_copy(context, findings, copying)
     }
 
@@ -227,7 +238,7 @@ impl Chunk {
         context: &mut Context,
         target: LinkId,
         scans: &[Vec<ScanEntry>],
-    ) -> Option<((usize, usize), Differences)> {
+    ) -> Option<CopyPlan> {
         if self.scan_count == 1 {
             // Equal ranges are stamped too: a block that changed and changed back still differs
             // on a third replica that left in between, and this target may become its source.
@@ -236,7 +247,8 @@ impl Chunk {
         }
         let mut differences = find_differences(scans, context.catalog);
         differences.retain(|key, _| !self.lost_versions.contains(key));
-        (!differences.is_empty()).then_some(((0, 1), differences))
+        let plan = CopyPlan { source_index: 0, target_index: 1, differences };
+        (!plan.differences.is_empty()).then_some(plan)
     }
 
     fn plan_repair(
@@ -245,7 +257,7 @@ impl Chunk {
         summary: &mut CheckSummary,
         links: &[LinkId],
         scans: &[Vec<ScanEntry>],
-    ) -> Option<((usize, usize), Differences)> {
+    ) -> Option<CopyPlan> {
         let damage = find_damage(scans);
         let mismatch_count = damage.mismatches.len() as u64;
         if self.scan_count == 1 {
@@ -265,7 +277,8 @@ impl Chunk {
         summary.repaired_count += self.unrepaired_count.saturating_sub(mismatch_count);
         self.unrepaired_count = mismatch_count;
         let may_repair = self.mode == Mode::Repair && self.scan_count <= MAX_REPAIR_ROUND_COUNT;
-        damage.repair_pair.filter(|_| may_repair).map(|pair| (pair, damage.repairs))
+        let (source_index, target_index) = damage.repair_pair.filter(|_| may_repair)?;
+        Some(CopyPlan { source_index, target_index, differences: damage.repairs })
     }
 
     fn advance_copy(
@@ -274,7 +287,7 @@ impl Chunk {
         findings: &mut Findings,
         mut copying: Copying,
     ) -> State {
-        let member_count = context.replicas.iter_required().count();
+        let min_round_count = READ_ATTEMPTS_PER_MEMBER * context.replicas.iter_required().count();
         let is_timed_out = findings
             .first_unreadable_at
             .is_some_and(|since| since + UNREADABLE_TIMEOUT <= context.now);
@@ -286,7 +299,7 @@ impl Chunk {
             })
         });
         let is_exhausted = is_timed_out && has_tried_all;
-        let marks_lost = is_exhausted && self.unreadable_round_count >= 3 * member_count;
+        let marks_lost = is_exhausted && self.unreadable_round_count >= min_round_count;
         copying.advance_transfers(context, marks_lost.then_some(&mut self.lost_versions));
         if !copying.is_finished() {
             return State::Copying(copying);
@@ -298,11 +311,11 @@ impl Chunk {
             self.unreadable_round_count += 1;
             self.failed_sources.retain(|link| context.replicas.find_by_link(*link).is_some());
             self.failed_sources.insert(copying.source);
-            if self.unreadable_round_count >= 3 * member_count && !is_exhausted {
+            if self.unreadable_round_count >= min_round_count && !is_exhausted {
                 findings.first_unreadable_at.get_or_insert(context.now);
                 until += UNREADABLE_RETRY_INTERVAL;
             }
-        } else if self.unreadable_round_count >= 3 * member_count && self.lost_versions.is_empty() {
+        } else if self.unreadable_round_count >= min_round_count && self.lost_versions.is_empty() {
             findings.first_unreadable_at = None;
         }
         State::Waiting { until }

@@ -65,9 +65,15 @@ impl Durability {
         self.sync_target = self.sync_target.max(through);
     }
 
-    pub fn add_waiter(&mut self, through: Sequence, requester: Requester, is_flush: bool) {
-        self.require_sync(through);
-        self.waiters.push_back(Waiter { through, requester, is_flush, waiting_since: None });
+    pub fn add_fua_write(&mut self, sequence: Sequence, requester: Requester) {
+        self.add_waiter(sequence, requester, false);
+    }
+
+    /// The flush that reports lost writes also waits for their marks.
+    pub fn add_flush(&mut self, committed: Sequence, requester: Requester) {
+        let through =
+            if self.has_unreported_loss() { committed.max(self.sync_target) } else { committed };
+        self.add_waiter(through, requester, true);
     }
 
     pub fn clear_flush_error(&mut self, loss: LossId) {
@@ -84,7 +90,7 @@ impl Durability {
 
     /// `durable` is committed, and on stable storage on every required replica. A flush also needs
     /// the lease, because it covers the writes of every connection, those to a successor included.
-    pub fn advance(&mut self, durable: Sequence, lease: Lease, outbox: &mut Outbox) {
+    pub fn complete_waiters(&mut self, durable: Sequence, lease: Lease, outbox: &mut Outbox) {
         if durable > self.durable.sequence {
             self.unsynced.drain(..(durable.0 - self.durable.sequence.0) as usize);
             self.durable.sequence = durable;
@@ -97,7 +103,7 @@ impl Durability {
         let synced = self.waiters.iter_mut().take_while(|waiter| waiter.through <= durable);
         synced.for_each(|waiter| _ = is_ready(waiter));
         while let Some(waiter) = self.waiters.pop_front_if(is_ready) {
-            let is_failed = waiter.is_flush && self.reported_loss < self.last_loss;
+            let is_failed = waiter.is_flush && self.has_unreported_loss();
             let output =
                 if is_failed { ShardOutput::LostWrites(self.last_loss) } else { ShardOutput::Done };
             outbox.send_reply(waiter.requester, Ok(output));
@@ -158,28 +164,94 @@ impl Durability {
         self.waiters.make_contiguous().sort_by_key(|waiter| waiter.through);
     }
 
-    /// The flush that reports lost writes also waits for their marks.
-    pub fn get_flush_target(&self, committed: Sequence) -> Sequence {
-        if self.reported_loss < self.last_loss {
-            committed.max(self.sync_target)
-        } else {
-            committed
-        }
+    fn add_waiter(&mut self, through: Sequence, requester: Requester, is_flush: bool) {
+        self.require_sync(through);
+        self.waiters.push_back(Waiter { through, requester, is_flush, waiting_since: None });
+    }
+
+    fn has_unreported_loss(&self) -> bool {
+        self.reported_loss < self.last_loss
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use pipevol_protocol::Epoch;
+    use pipevol_protocol::{BLOCK_SIZE, BlockData, Epoch};
 
     use super::*;
+    use crate::ShardAction;
+    use crate::exchange::{ShardReply, get_zeros};
+
+    fn build_requester() -> Requester {
+        let (client, request, part_index) = Default::default();
+        Requester { client, request, part_index, deadline: Instant::now() }
+    }
+
+    /// Acknowledges a write, and starts the next epoch from members that lack it.
+    fn lose_write(durability: &mut Durability) {
+        let surviving = durability.durable();
+        let (epoch, sequence) = (surviving.epoch.successor(), surviving.sequence.successor());
+        let write = Mutation::Write { first_block: 0, data: BlockData::new(get_zeros(BLOCK_SIZE)) };
+        durability.record_commit(sequence, &write);
+        let replacements = durability.take_lost(surviving, &mut Outbox::default());
+        assert_eq!(replacements, [Mutation::MarkLost(0..1)]);
+        durability.start_epoch(Position { epoch, sequence });
+    }
+
+    fn report_sync(durability: &mut Durability, durable: Sequence) -> Option<ShardAction> {
+        let (now, mut outbox) = (Instant::now(), Outbox::default());
+        durability.complete_waiters(durable, Lease::new(now, Some(now)), &mut outbox);
+        outbox.actions.pop_front()
+    }
+
+    /// Returns the loss that the flush reports.
+    fn execute_flush(durability: &mut Durability) -> Option<LossId> {
+        let durable = durability.durable().sequence;
+        durability.add_flush(durable, build_requester());
+        match report_sync(durability, durable) {
+            Some(ShardAction::Reply(ShardReply { result: Ok(ShardOutput::Done), .. })) => None,
+            Some(ShardAction::Reply(ShardReply {
+                result: Ok(ShardOutput::LostWrites(loss)),
+                ..
+            })) => Some(loss),
+            action => panic!("expected the reply to a flush, got {action:?}"),
+        }
+    }
+
+    #[test]
+    fn flushes_fail_until_a_client_has_received_the_error_of_the_last_loss() {
+        let durability = &mut Durability::default();
+        assert_eq!(execute_flush(durability), None);
+        lose_write(durability);
+        let first_loss = execute_flush(durability).unwrap();
+        assert_eq!(execute_flush(durability), Some(first_loss));
+
+        lose_write(durability);
+        durability.clear_flush_error(first_loss);
+        let second_loss = execute_flush(durability).expect("only the first loss was reported");
+        durability.clear_flush_error(second_loss);
+        assert_eq!(execute_flush(durability), None);
+        // Another connection confirms the first error late.
+        durability.clear_flush_error(first_loss);
+        assert_eq!(execute_flush(durability), None);
+    }
+
+    #[test]
+    fn flush_reports_a_loss_only_once_its_marks_are_durable() {
+        let durability = &mut Durability::default();
+        lose_write(durability);
+        let committed = durability.durable().sequence;
+        durability.defer_flushes(committed.successor());
+        durability.add_flush(committed, build_requester());
+        durability.record_commit(committed.successor(), &Mutation::MarkLost(0..1));
+        assert!(report_sync(durability, committed).is_none());
+        assert!(report_sync(durability, committed.successor()).is_some());
+    }
 
     #[test]
     fn fua_write_that_survived_one_takeover_does_not_fail_in_the_next() {
-        let (client, request, part_index) = Default::default();
-        let requester = Requester { client, request, part_index, deadline: Instant::now() };
         let (mut durability, mut outbox) = (Durability::default(), Outbox::default());
-        durability.add_waiter(Sequence(1), requester, false);
+        durability.add_fua_write(Sequence(1), build_requester());
         let start = Position { epoch: Epoch(1), sequence: Sequence(2) };
         durability.start_epoch(start);
         durability.defer_flushes(Sequence(3));

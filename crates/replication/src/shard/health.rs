@@ -54,7 +54,7 @@ impl ShardController {
             return Ok(());
         }
 
-        let resumable = self.log.committed()..=self.log.last_sequence();
+        let resumable = self.log.committed_sequence()..=self.log.last_sequence();
         let is_current = is_complete && position.epoch == self.replicas.outbox.fence.epoch;
         // An unproven store may be an image from before another owner fenced it. Evicting it and
         // taking over both need a commit, which reveals that owner.

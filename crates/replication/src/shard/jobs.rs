@@ -10,14 +10,14 @@ use pipevol_protocol::{
 use super::chunk::{Context, Mode};
 use super::health::is_recent;
 use super::peer::Role;
-use super::replica_set::{QueryKey, QueryOutcome, QueryOwner};
+use super::replica_set::{QueryKey, QueryOutcome};
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
 use crate::exchange::{AttemptStep, LinkId, Report};
 use crate::lineage::BLOCK_LIMIT;
 
 /// Background work runs one small step at a time for this long after a client request.
-const TENANT_ACTIVITY_PERIOD: Duration = Duration::from_millis(100);
+const CLIENT_ACTIVITY_PERIOD: Duration = Duration::from_millis(100);
 const IDLE_CONCURRENCY: usize = 3;
 /// Further damage is left to the scrub that the first repair starts.
 const MAX_READ_REPAIR_COUNT: usize = 4;
@@ -169,7 +169,7 @@ impl ShardController {
         let index = jobs.iter().position(|(_, job)| job.get_purpose() == Some(Purpose::Verify(id)));
         if let Some((job, _)) = index.and_then(|index| jobs.remove(index)) {
             tracing::debug!("verification is cancelled");
-            self.replicas.queries.retain(|_, query| query.owner != QueryOwner::Job(job));
+            self.replicas.cancel_queries(job);
         }
     }
 
@@ -196,7 +196,7 @@ impl ShardController {
                     }
                 };
                 if is_ended {
-                    self.replicas.queries.retain(|_, query| query.owner != QueryOwner::Job(id));
+                    self.replicas.cancel_queries(id);
                 } else {
                     self.jobs.jobs.push_back((id, job));
                 }
@@ -273,8 +273,8 @@ impl ShardController {
         purpose: Purpose,
         traversal: &mut Traversal,
     ) -> bool {
-        let yields = self.phase == Phase::Serving
-            && is_recent(self.last_request_at, now, TENANT_ACTIVITY_PERIOD);
+        let has_active_client = self.phase == Phase::Serving
+            && is_recent(self.last_request_at, now, CLIENT_ACTIVITY_PERIOD);
         traversal.advance(&mut Context {
             now,
             job,
@@ -282,7 +282,7 @@ impl ShardController {
             catalog: &self.catalog,
             scan_entry_count: self.limits.scan_entry_count,
             copy_version_count: self.limits.copy_version_count,
-            concurrency: if yields { 1 } else { IDLE_CONCURRENCY },
+            concurrency: if has_active_client { 1 } else { IDLE_CONCURRENCY },
         });
         let is_finished = traversal.get_cursor() >= BLOCK_LIMIT;
         let wake_time = traversal.get_wake_time(now).filter(|_| !is_finished);

@@ -49,7 +49,7 @@ impl MutationLog {
         Self { committed, ..Self::default() }
     }
 
-    pub fn committed(&self) -> Sequence {
+    pub fn committed_sequence(&self) -> Sequence {
         self.committed
     }
 
@@ -102,7 +102,7 @@ impl MutationLog {
         Some(entry)
     }
 
-    /// The mutations after `sequence`, which must not be below [`Self::committed`].
+    /// The mutations after `sequence`, which must not be below [`Self::committed_sequence`].
     pub fn iter_after(&self, sequence: Sequence) -> impl Iterator<Item = &Mutation> {
         self.entries.range((sequence.0 - self.committed.0) as usize..).map(|entry| &entry.mutation)
     }

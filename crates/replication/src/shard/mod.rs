@@ -150,8 +150,7 @@ impl ShardController {
             ShardOperation::ClearFlushError(loss) => self.durability.clear_flush_error(loss),
             ShardOperation::Flush => {
                 self.last_lease_use_at = Some(now);
-                let through = self.durability.get_flush_target(self.log.committed());
-                self.durability.add_waiter(through, requester, true);
+                self.durability.add_flush(self.log.committed_sequence(), requester);
             }
         }
     }
@@ -218,7 +217,7 @@ impl ShardController {
 
     fn advance(&mut self, now: Instant) {
         if std::mem::take(&mut self.has_link_change) {
-            self.reads.requeue_orphans(&self.replicas);
+            self.reads.requeue_interrupted_reads(&self.replicas);
             self.jobs.wake();
         }
         if self.phase == Phase::Serving {
@@ -277,7 +276,7 @@ impl ShardController {
 
     fn finish_reads(&mut self, now: Instant, lease: Lease) {
         for _ in 0..self.reads.answered_count() {
-            match self.reads.poll_answered(self.log.committed(), lease) {
+            match self.reads.poll_answered(self.log.committed_sequence(), lease) {
                 Some(FinishedRead { reader: Reader::Client(requester), result, .. }) => {
                     self.replicas.outbox.send_reply(requester, result);
                 }

@@ -29,7 +29,7 @@ pub(super) struct Peer {
     pub address: SocketAddr,
     pub attempt: AttemptId,
     pub role: Role,
-    pub link: Option<Link>,
+    pub link: Option<LinkState>,
     /// The state that a candidate opened with.
     pub opened_state: Option<ShardState>,
     pub held: Sequence,
@@ -54,7 +54,7 @@ pub(super) struct Suspicion {
 }
 
 /// The state of one connection.
-pub(super) struct Link {
+pub(super) struct LinkState {
     pub id: LinkId,
     pub dialed_at: Instant,
     pub is_open: bool,
@@ -85,7 +85,7 @@ pub(super) struct Ping {
     pub requests_lease: bool,
 }
 
-impl Link {
+impl LinkState {
     pub fn new(id: LinkId, now: Instant) -> Self {
         Self {
             id,
@@ -135,12 +135,12 @@ impl Peer {
         self.role >= Role::Promoting
     }
 
-    pub fn get_open_link(&self) -> Option<&Link> {
+    pub fn get_open_link(&self) -> Option<&LinkState> {
         self.link.as_ref().filter(|link| link.is_open)
     }
 
     /// The link of a replica that may serve reads.
-    pub fn get_member_link(&self) -> Option<&Link> {
+    pub fn get_member_link(&self) -> Option<&LinkState> {
         self.get_open_link().filter(|_| self.role == Role::Member)
     }
 

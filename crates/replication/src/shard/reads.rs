@@ -79,17 +79,16 @@ impl ReadTable {
         view: View,
         range: BlockRange,
     ) -> ReadKey {
-        let (barrier, attempts, damaged_links, intact_blocks, result) = Default::default();
         let read = Read {
             reader,
             kind,
             view,
             range,
-            barrier,
-            attempts,
-            damaged_links,
-            intact_blocks,
-            result,
+            barrier: Sequence(0),
+            attempts: SmallVec::new(),
+            damaged_links: Vec::new(),
+            intact_blocks: Vec::new(),
+            result: None,
             waiting_since: None,
         };
         let key = self.reads.insert(read);
@@ -117,7 +116,7 @@ impl ReadTable {
     }
 
     /// Queues the reads that a change of links or members has left without an outstanding query.
-    pub fn requeue_orphans(&mut self, replicas: &ReplicaSet) {
+    pub fn requeue_interrupted_reads(&mut self, replicas: &ReplicaSet) {
         for (key, read) in self.reads.iter_mut().filter(|(_, read)| read.result.is_none()) {
             read.attempts.retain(|(link, _)| replicas.find_by_link(*link).is_some());
             if read.attempts.iter().all(|(link, _)| read.damaged_links.contains(link)) {

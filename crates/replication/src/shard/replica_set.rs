@@ -13,7 +13,7 @@ use super::jobs::JobId;
 use super::lease::Lease;
 use super::log::{MutationLog, count_data_blocks};
 use super::outbox::{Outbox, ShardAction};
-use super::peer::{Link, Peer, Role};
+use super::peer::{LinkState, Peer, Role};
 use super::reads::ReadKey;
 use crate::exchange::LinkId;
 use crate::timing::{BULK_REQUEST_TIMEOUT, DEAD_TIMEOUT};
@@ -70,7 +70,7 @@ impl ReplicaSet {
         self.peers.iter().position(|peer| peer.link.as_ref().is_some_and(|link| link.id == id))
     }
 
-    pub fn get_link_mut(&mut self, id: LinkId) -> Option<&mut Link> {
+    pub fn get_link_mut(&mut self, id: LinkId) -> Option<&mut LinkState> {
         self.peers.iter_mut().filter_map(|peer| peer.link.as_mut()).find(|link| link.id == id)
     }
 
@@ -98,7 +98,7 @@ impl ReplicaSet {
     pub fn dial_peer(&mut self, now: Instant, index: usize, discards_damaged: bool) {
         self.last_link = self.last_link.successor();
         let (link, peer) = (self.last_link, &mut self.peers[index]);
-        peer.link = Some(Link::new(link, now));
+        peer.link = Some(LinkState::new(link, now));
         let (disk, owner) = (peer.disk, self.outbox.fence.owner);
         self.outbox.actions.push_back(ShardAction::Connect { link, disk, address: peer.address });
         let request =
@@ -193,6 +193,10 @@ impl ReplicaSet {
     ) -> Vec<QueryKey> {
         let owner = QueryOwner::Job(job);
         links.iter().map(|link| self.send_query(now, *link, owner, &build_request)).collect()
+    }
+
+    pub fn cancel_queries(&mut self, job: JobId) {
+        self.queries.retain(|_, query| query.owner != QueryOwner::Job(job));
     }
 
     /// Removes the queries from the table, unless the outcome is `Pending`.

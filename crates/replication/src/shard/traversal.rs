@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{BlockIndex, BlockRange, Lineage, StoreReply, StoreRequest};
+use pipevol_protocol::{BlockIndex, BlockRange, Lineage, StoreReply, StoreRequest, append_range};
 
 use super::chunk::{Chunk, Context, Findings, Mode};
 use super::replica_set::{QueryKey, QueryOutcome};
@@ -104,12 +104,9 @@ impl Traversal {
         }
         ranges.extend(self.pending_ranges.drain(..));
         ranges.sort_by_key(|range| range.start);
-        for range in ranges {
-            match self.pending_ranges.back_mut() {
-                Some(last) if range.start <= last.end => last.end = last.end.max(range.end),
-                _ => self.pending_ranges.push_back(range),
-            }
-        }
+        let mut merged = Vec::with_capacity(ranges.len());
+        ranges.into_iter().for_each(|range| append_range(&mut merged, range));
+        self.pending_ranges = merged.into();
     }
 }
 

@@ -94,11 +94,11 @@ impl ShardController {
         let held = self.replicas.iter_required().map(|peer| peer.held).min().unwrap_or_default();
         let limit = self.unreleased_cut.map_or(held, |cut| held.min(cut));
         while let Some(entry) = self.log.commit_next(limit) {
-            let sequence = self.log.committed();
+            let sequence = self.log.committed_sequence();
             self.durability.record_commit(sequence, &entry.mutation);
             match entry.requester {
                 Some(requester) if entry.is_durable => {
-                    self.durability.add_waiter(sequence, requester, false);
+                    self.durability.add_fua_write(sequence, requester);
                 }
                 Some(requester) => {
                     self.replicas.outbox.send_reply(requester, Ok(ShardOutput::Done))
@@ -107,8 +107,8 @@ impl ShardController {
             }
         }
         let durable = self.replicas.iter_required().map(|peer| peer.durable).min();
-        let durable = durable.unwrap_or_default().min(self.log.committed());
-        self.durability.advance(durable, lease, &mut self.replicas.outbox);
+        let durable = durable.unwrap_or_default().min(self.log.committed_sequence());
+        self.durability.complete_waiters(durable, lease, &mut self.replicas.outbox);
     }
 
     fn start_merge(&mut self, block: BlockIndex, queued: QueuedChange) {

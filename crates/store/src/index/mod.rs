@@ -19,7 +19,7 @@ pub mod window;
 
 use std::ops::Range;
 
-use pipevol_protocol::{BLOCK_SIZE, MAX_VOLUME_BYTES, Sequence};
+use pipevol_protocol::Sequence;
 use serde::{Deserialize, Serialize};
 
 use self::object::ObjectRef;
@@ -28,7 +28,7 @@ use crate::space::bitmap::Bitmap;
 
 /// A validated block index.
 pub type Block = u32;
-pub const BLOCK_LIMIT: Block = (MAX_VOLUME_BYTES / BLOCK_SIZE as u64) as Block;
+pub const BLOCK_LIMIT: Block = pipevol_protocol::BLOCK_LIMIT as Block;
 
 pub fn intersect_ranges(first: &Range<Block>, second: &Range<Block>) -> Range<Block> {
     first.start.max(second.start)..first.end.min(second.end)

@@ -21,7 +21,7 @@ use crate::commands::temporary_volume::{TemporaryVolume, TemporaryVolumeArgument
 pub const REPLICA_COUNT: usize = 3;
 /// The checker's memory can reach twice the volume's size.
 const MAX_SIZE_BYTES: u64 = 1 << 30;
-/// Covers the longest probation of a flapping replica and the grace period before a replacement.
+/// Covers the longest rebuild delay of a flapping replica and the grace period before a replacement.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -1,0 +1,28 @@
+//! Checks the identity and the grant of the controller at the other end of a new link.
+
+use pipevol_api::{Assignments, Claims, Grant, Subject, TlsCredential};
+use pipevol_io::AcceptedLink;
+use pipevol_protocol::{DiskId, OpenRequest, Request, ShardKey};
+
+/// Returns the store that the link asks for, if its controller may open it in that epoch.
+pub(super) fn authorize_link(
+    link: &AcceptedLink,
+    credential: &TlsCredential,
+    assignments: &Assignments,
+) -> Result<(DiskId, ShardKey), String> {
+    let Request::Open(OpenRequest { disk, key, .. }) = link.first_frame.message else {
+        return Err("the first request must be Open".into());
+    };
+    let subject = Claims::from_certificate(&link.certificate).map(|claims| claims.subject);
+    let Some(Subject::Node(controller)) = &subject else {
+        return Err("the certificate is not that of a node".into());
+    };
+    let (name, volume, epoch) = (&controller.name, key.volume, link.first_frame.epoch);
+    if assignments.is_revoked(controller) {
+        return Err(format!("node {name} was removed from the cluster"));
+    }
+    if !credential.is_grant_signed(&Grant { controller, volume, epoch }, &link.grant) {
+        return Err(format!("node {name} has no grant for volume {volume} in epoch {epoch}"));
+    }
+    Ok((disk, key))
+}
