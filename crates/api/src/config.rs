@@ -305,6 +305,7 @@ impl Default for ManagerPolicy {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
@@ -329,6 +330,33 @@ mod tests {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         let loaded: ManagerConfig = load_config(&path).unwrap();
         assert!(loaded.credentials.admin_token.matches(config.credentials.admin_token.expose()));
+    }
+
+    /// Enables the commented keys, and saves the text as a Windows editor does.
+    fn load_sample<T: DeserializeOwned>(text: &str) -> T {
+        let lines = text.lines().filter(|line| !line.starts_with("# "));
+        let lines: Vec<_> = lines.map(|line| line.trim_start_matches('#')).collect();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, format!("\u{feff}{}", lines.join("\r\n"))).unwrap();
+        load_config(file.path()).unwrap()
+    }
+
+    #[test]
+    fn packaged_samples_load_with_their_optional_keys() {
+        let replica: ReplicaConfig =
+            load_sample(include_str!("../../../packaging/examples/replica.toml"));
+        assert_eq!(replica.capacity_bytes, Some(2_000_000_000_000));
+        let controller: ControllerConfig =
+            load_sample(include_str!("../../../packaging/examples/controller.toml"));
+        assert_eq!(controller.scrub_interval_ms, Some(2000));
+        let credentials = BTreeMap::from([("credentials", ManagerCredentials::generate())]);
+        let text = include_str!("../../../packaging/examples/manager.toml").to_owned();
+        let manager: ManagerConfig = load_sample(&(text + &toml::to_string(&credentials).unwrap()));
+        assert_eq!(manager.etcd.unwrap().endpoints.len(), 3);
+        manager.credentials.authority.validate().unwrap();
+        for node in [replica.node, controller.node, manager.node] {
+            node.validate().unwrap();
+        }
     }
 
     #[test]

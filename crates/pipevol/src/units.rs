@@ -59,7 +59,8 @@ pub fn format_size(size_bytes: u64) -> String {
 
 /// Parses a duration that is short enough to add to any `Instant`.
 pub fn parse_duration(text: &str) -> Result<Duration, ParseUnitError> {
-    match humantime::parse_duration(text) {
+    // humantime would read `10M` as ten months.
+    match humantime::parse_duration(&text.to_ascii_lowercase()) {
         Ok(duration) if duration <= Duration::from_hours(365 * 24) => Ok(duration),
         Ok(_) => Err(ParseUnitError::DurationOverflow),
         Err(_) => Err(ParseUnitError::InvalidDuration),
@@ -99,6 +100,7 @@ mod tests {
     #[test]
     fn parses_bounded_durations() {
         assert_eq!(parse_duration("100us"), Ok(Duration::from_micros(100)));
+        assert_eq!(parse_duration("10M"), Ok(Duration::from_secs(600)));
         assert_eq!(parse_duration("30"), Err(ParseUnitError::InvalidDuration));
         assert_eq!(parse_duration("400days"), Err(ParseUnitError::DurationOverflow));
     }

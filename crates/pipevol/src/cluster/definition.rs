@@ -64,8 +64,22 @@ impl ClusterOptions {
             self.manager_count == 1 || !self.etcd_endpoints.is_empty(),
             "several managers need a shared metadata store; pass --etcd URL,..."
         );
+        for key in self.overrides.keys() {
+            ensure!(
+                is_role_or_node_name(key),
+                "cluster.toml has overrides for {key:?}; expected manager, controller, replica or \
+                 a node name such as replica-1"
+            );
+        }
         Ok(())
     }
+}
+
+/// The node may be one that a later `up` adds.
+fn is_role_or_node_name(text: &str) -> bool {
+    let node_name = text.split_once('-').filter(|(_, number)| number.parse::<usize>().is_ok());
+    let role_name = node_name.map_or(text, |(role_name, _)| role_name);
+    NodeRole::ALL.iter().any(|role| role.as_str() == role_name)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

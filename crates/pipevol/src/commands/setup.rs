@@ -84,7 +84,7 @@ pub struct JoinArguments {
     #[command(flatten)]
     node: NodeArguments,
     /// For a replica node, one directory on each disk [default: DIR/replica]
-    #[arg(long, value_name = "PATH,...", value_delimiter = ',', value_parser = parse_absolute_path)]
+    #[arg(long, value_name = "PATH,...", value_delimiter = ',', value_parser = parse_listed_path)]
     disks: Vec<PathBuf>,
 }
 
@@ -169,6 +169,9 @@ async fn print_join_token(
 pub fn run_join(arguments: JoinArguments, context: &Context) -> Result<()> {
     let JoinArguments { managers, token, role, node, disks } = arguments;
     ensure!(disks.is_empty() || role == NodeRole::Replica, "--disks requires --role replica");
+    for (index, disk) in disks.iter().enumerate() {
+        ensure!(!disks[..index].contains(disk), "--disks lists {} twice", disk.display());
+    }
     let node = NewNode::prepare(node, role)?;
     let existing = node.load_existing_config()?;
     let address = node.config.get_advertised_address().ip().to_string();
@@ -314,4 +317,9 @@ fn resolve_host(host: &str) -> Result<IpAddr> {
 
 fn parse_absolute_path(text: &str) -> Result<PathBuf> {
     Ok(absolute(Path::new(text))?)
+}
+
+/// A space after a comma would make the path relative, and so place the disk on another file system.
+fn parse_listed_path(text: &str) -> Result<PathBuf> {
+    parse_absolute_path(text.trim())
 }

@@ -167,13 +167,15 @@ pub struct ExportArguments {
 }
 
 impl ExportArguments {
-    pub fn build_request(&self) -> AttachRequest {
-        AttachRequest {
+    /// Creates `--tls-dir` first, so that an invalid path leaves nothing attached.
+    pub fn prepare_request(&self) -> Result<AttachRequest> {
+        self.tls_dir.as_deref().map(create_private_directory).transpose()?;
+        Ok(AttachRequest {
             frontend: self.frontend,
             listen: self.listen,
             tls: self.tls_dir.is_some(),
             ..AttachRequest::default()
-        }
+        })
     }
 
     /// Saves the credential under the file names that libnbd and QEMU expect, and prints the rest.
@@ -226,7 +228,7 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
             context.print_result(&client.get_volume_statistics(&name).await?, print_statistics)
         }
         Command::Attach { name, node, export, force } => {
-            let request = AttachRequest { node, force, ..export.build_request() };
+            let request = AttachRequest { node, force, ..export.prepare_request()? };
             let attachment = client.attach_volume(&name, &request);
             let attachment = show_progress(format!("Attaching {name}"), attachment).await?;
             export.report_attachment(attachment, context)

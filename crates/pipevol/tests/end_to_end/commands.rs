@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::time::{Duration, Instant};
 
+use pipevol::cluster::reserve_ports;
 use pipevol_bench::BlockClient;
 use serde_json::json;
 
@@ -68,7 +69,9 @@ fn volume_commands_cover_the_life_cycle() {
 #[test]
 fn invalid_requests_name_their_cause_and_change_nothing() {
     let cluster = TestCluster::start();
-    cluster.run_command("volume create db --size 1G");
+    cluster.run_command("volume create db --size 1GiB");
+    let ports = reserve_ports(1).unwrap();
+    let address = ports[0].address;
     for (arguments, expected_cause) in [
         ("volume create db --size 2G", "already exists"),
         ("volume create ../db --size 1G", "invalid volume name"),
@@ -81,6 +84,7 @@ fn invalid_requests_name_their_cause_and_change_nothing() {
         ("volume show absent", "absent"),
         ("volume attach db --node replica-1", "controller"),
         ("volume attach db --listen 10809", "expected HOST:PORT"),
+        (&format!("volume attach db --listen {address} --tls-dir client.toml"), "create directory"),
         ("volume resize db --size 1M", "cannot shrink"),
         ("volume set db", "--max-iops"),
         ("volume salvage db --yes", "needs no salvage"),
@@ -175,6 +179,24 @@ fn volume_limits_apply_to_an_open_connection() {
     let expected = json!({ "max_iops": null, "max_bandwidth_bytes": null, "max_inflight": 8 });
     assert_eq!(info["limits"], expected);
     volume.start_load().stop_without_errors();
+}
+
+#[test]
+fn inflight_limit_serializes_the_requests_of_all_connections() {
+    let cluster = TestCluster::start_with_options("replica_count = 1");
+    let volume = cluster.create_named_volume("db", "--size 1048577 --replicas 1");
+    assert_eq!(volume.get_info().size_bytes, MIB + BLOCK_BYTES);
+    let clients = [(); 6].map(|()| BlockClient::connect(&volume.uri).unwrap());
+    cluster.run_command("volume set db --max-inflight 1");
+    write_pattern(&volume.uri, 0..MIB, Pattern(1));
+    cluster.run_command("fault set replica-1 --latency 300ms");
+    let started_at = Instant::now();
+    std::thread::scope(|scope| {
+        for mut client in clients {
+            scope.spawn(move || client.read_at(0, BLOCK_BYTES as u32).unwrap());
+        }
+    });
+    assert!(started_at.elapsed() >= 6 * Duration::from_millis(300));
 }
 
 #[test]

@@ -143,6 +143,12 @@ fn join_needs_a_current_token_for_that_node_from_that_cluster() {
     ] {
         deployment.build_join_command(1, role, &refused_token).expect_failure(cause);
     }
+    let mut join = deployment.build_join_command(2, "replica", &token);
+    join.args(["--disks", "a,a/"]).expect_failure("twice");
+    let mut join = deployment.build_join_command(2, "replica", &token);
+    join.args(["--disks", "/mnt/a, /mnt/b"]).expect_success();
+    assert_contains(deployment.read_file("host-2/replica.toml"), r#"["/mnt/a", "/mnt/b"]"#);
+
     deployment.build_join_command(1, "controller", &token).expect_success();
     deployment.start_daemon(1, "controller");
     deployment.daemons.pop();

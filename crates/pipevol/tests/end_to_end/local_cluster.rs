@@ -197,6 +197,11 @@ fn startup_failures_name_their_cause() {
     home.build_command("fault set replica-1 --latency 1ms").expect_failure("--fault-injection");
     home.build_command("up --detach --nodes 1").expect_failure("cannot shrink");
     home.build_command("up --detach --only replica-3").expect_failure("replica-1 to replica-2");
+    let definition_path = home.data_dir.join("cluster.toml");
+    let definition = fs::read_to_string(&definition_path).unwrap();
+    fs::write(&definition_path, format!("{definition}\n[options.overrides.replicas]\n")).unwrap();
+    home.build_command("up --detach").expect_failure(r#"overrides for "replicas""#);
+    fs::write(&definition_path, definition).unwrap();
 
     let cluster = home.open_cluster();
     cluster.stop_node("replica-1").unwrap();
