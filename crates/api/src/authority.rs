@@ -15,6 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::tls::compute_fingerprint;
 use crate::{ApiError, ErrorCode, NodeIdentity, Secret};
 
+/// Where libnbd and QEMU expect the CA's certificate, the client's certificate and its key.
+pub const NBD_CREDENTIAL_FILE_NAMES: [&str; 3] =
+    ["ca-cert.pem", "client-cert.pem", "client-key.pem"];
+
 const MAX_TLS_NAMES: usize = 16;
 const NODE_URI_PREFIX: &str = "pipevol:node:";
 const EXPORT_URI_PREFIX: &str = "pipevol:export:";
@@ -72,6 +76,11 @@ impl From<Subject> for Claims {
 }
 
 impl Claims {
+    /// Does not verify the certificate.
+    pub fn from_pem(pem: &[u8]) -> Option<Self> {
+        Self::from_certificate(&CertificateDer::from_pem_slice(pem).ok()?)
+    }
+
     /// Does not verify the certificate.
     pub fn from_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
         let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;

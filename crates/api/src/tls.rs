@@ -5,11 +5,12 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock, RwLock};
 use std::time::Duration;
 
+use pipevol_files::read_text_file;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::cipher_suite;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
@@ -48,7 +49,7 @@ pub struct TlsCredential {
 
 impl TlsCredential {
     pub fn load(path: &Path) -> Result<Self, ApiError> {
-        let text = std::fs::read_to_string(path).map_err(create_credential_error);
+        let text = read_text_file(path).map_err(create_credential_error);
         text.and_then(|text| Self::from_pem(&text))
             .map_err(|error| error.code.with_message(format!("{}: {error}", path.display())))
     }
@@ -218,14 +219,9 @@ pub fn load_client_tls_config(
     ca_file: Option<&Path>,
     credential_files: Option<(&Path, &Path)>,
 ) -> Result<ClientConfig, Box<dyn std::error::Error>> {
-    let load_certificates = |path: &Path| {
-        CertificateDer::pem_file_iter(path)
-            .and_then(Iterator::collect::<Result<Vec<_>, _>>)
-            .map_err(|error| format!("{}: {error}", path.display()))
-    };
     let mut roots = RootCertStore::empty();
     if let Some(path) = ca_file {
-        load_certificates(path)?.into_iter().try_for_each(|root| roots.add(root))?;
+        load_pem_objects(path)?.into_iter().try_for_each(|root| roots.add(root))?;
     }
     let builder = ClientConfig::builder_with_provider(build_ring_provider().into())
         .with_safe_default_protocol_versions()?
@@ -233,9 +229,18 @@ pub fn load_client_tls_config(
     let Some((certificate_path, key_path)) = credential_files else {
         return Ok(builder.with_no_client_auth());
     };
-    let key = PrivateKeyDer::from_pem_file(key_path)
-        .map_err(|error| format!("{}: {error}", key_path.display()))?;
-    Ok(builder.with_client_auth_cert(load_certificates(certificate_path)?, key)?)
+    let key = load_pem_objects(key_path)?.swap_remove(0);
+    Ok(builder.with_client_auth_cert(load_pem_objects(certificate_path)?, key)?)
+}
+
+/// The result is not empty.
+fn load_pem_objects<T: PemObject>(path: &Path) -> Result<Vec<T>, String> {
+    let load_objects = || {
+        let text = read_text_file(path).map_err(pem::Error::Io)?;
+        let objects: Vec<T> = T::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
+        if objects.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(objects) }
+    };
+    load_objects().map_err(|error| format!("{}: {error}", path.display()))
 }
 
 /// SHA-256, in hexadecimal.

@@ -1,8 +1,8 @@
 //! Small files and directories that only their owner can access, and that survive a power loss.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use tempfile::{NamedTempFile, PersistError};
@@ -10,6 +10,11 @@ use tempfile::{NamedTempFile, PersistError};
 /// Makes the names in the directory at `path` durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+/// Omits the byte order mark that some editors add.
+pub fn read_text_file(path: &Path) -> io::Result<String> {
+    Ok(fs::read_to_string(path)?.trim_start_matches('\u{feff}').into())
 }
 
 /// Creates `path` and its missing ancestors.
@@ -40,7 +45,10 @@ fn write_file(
 ) -> io::Result<()> {
     let write = || {
         let directory = path.with_file_name(".");
-        let mut file = NamedTempFile::new_in(&directory)?;
+        // The errors of `NamedTempFile::new_in` would name the temporary file.
+        let create_file =
+            |path: &Path| File::options().write(true).create_new(true).mode(0o600).open(path);
+        let mut file = tempfile::Builder::new().make_in(&directory, create_file)?;
         file.write_all(contents)?;
         file.as_file().sync_all()?;
         rename(file)?;
@@ -55,7 +63,6 @@ fn add_context(action: &str, path: &Path, error: &io::Error) -> io::Error {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
     use std::os::unix::fs::MetadataExt;
 
     use super::*;
@@ -64,6 +71,8 @@ mod tests {
     fn files_are_private_and_only_a_replacement_overwrites_one() {
         let root = tempfile::tempdir().unwrap();
         let (directory, path) = (root.path().join("a/b"), root.path().join("a/b/file"));
+        let message = create_private_file(&path, "").unwrap_err().to_string();
+        assert!(message.ends_with("a/b/file: No such file or directory (os error 2)"), "{message}");
         create_private_directory(&directory).unwrap();
         create_private_file(&path, "first").unwrap();
         replace_private_file(&path, "second").unwrap();

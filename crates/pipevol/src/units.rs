@@ -37,12 +37,13 @@ pub fn parse_size(text: &str) -> Result<u64, ParseUnitError> {
 
 fn parse_multiplier(unit: &str) -> Option<u128> {
     let unit = unit.to_ascii_uppercase();
-    let (prefix, base) = match (unit.strip_suffix("IB"), unit.strip_suffix('B')) {
-        (Some(""), _) => return None,
-        (Some(prefix), _) => (prefix, 1024_u128),
-        (None, Some(prefix)) => (prefix, 1000),
-        (None, None) => (unit.as_str(), 1024),
-    };
+    let (prefix, base) =
+        match (unit.strip_suffix("IB").or(unit.strip_suffix('I')), unit.strip_suffix('B')) {
+            (Some(""), _) => return None,
+            (Some(prefix), _) => (prefix, 1024_u128),
+            (None, Some(prefix)) => (prefix, 1000),
+            (None, None) => (unit.as_str(), 1024),
+        };
     let exponent = PREFIXES.iter().position(|candidate| *candidate == prefix)?;
     Some(base.pow(exponent as u32))
 }
@@ -73,7 +74,9 @@ mod tests {
 
     #[test]
     fn parses_binary_and_decimal_sizes_in_any_case() {
-        for text in ["50G", "50g", "50GiB", "50gib", "50 GiB", "53687091200", "53687091200b"] {
+        for text in
+            ["50G", "50g", "50GiB", "50gib", "50Gi", "50 GiB", "53687091200", "53687091200b"]
+        {
             assert_eq!(parse_size(text), Ok(50 << 30), "{text}");
         }
         assert_eq!(parse_size("50gB"), Ok(50_000_000_000));

@@ -4,7 +4,7 @@
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
-use pipevol_api::load_client_tls_config;
+use pipevol_api::{NBD_CREDENTIAL_FILE_NAMES, load_client_tls_config};
 use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
 
@@ -28,8 +28,7 @@ pub(super) struct TlsSession {
 impl TlsSession {
     pub fn new(options: TlsOptions) -> Result<Box<Self>, ClientError> {
         let [ca_file, certificate_file, key_file] =
-            ["ca-cert.pem", "client-cert.pem", "client-key.pem"]
-                .map(|name| options.certificate_directory.join(name));
+            NBD_CREDENTIAL_FILE_NAMES.map(|name| options.certificate_directory.join(name));
         let credential_files = (certificate_file.exists() || key_file.exists())
             .then_some((&*certificate_file, &*key_file));
         let config =

@@ -12,8 +12,8 @@ use crate::terminal::{print_json, quote_argument};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
 pub struct Context {
-    /// The cluster's client.toml [default: ~/.pipevol/client.toml]
-    #[arg(long, global = true, env = "PIPEVOL_CONFIG", value_name = "FILE")]
+    /// The cluster's client.toml [default: $PIPEVOL_CONFIG, or ~/.pipevol/client.toml]
+    #[arg(long, global = true, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Print the result as one JSON document
     #[arg(long, global = true)]
@@ -49,16 +49,23 @@ impl Context {
     }
 
     pub fn get_client_config_path(&self) -> Result<PathBuf> {
-        match &self.config {
-            Some(path) => Ok(path.clone()),
+        match self.get_selected_config_path() {
+            Some(path) => Ok(path),
             None => Ok(get_default_data_dir()?.join(CLIENT_CONFIG_FILE_NAME)),
         }
     }
 
+    /// An empty variable counts as unset, whereas clap would refuse it.
+    fn get_selected_config_path(&self) -> Option<PathBuf> {
+        let variable = std::env::var_os("PIPEVOL_CONFIG").filter(|value| !value.is_empty());
+        self.config.clone().or(variable.map(PathBuf::from))
+    }
+
     /// Without `--data-dir`, `up` and `down` act on the local cluster that other commands use.
     pub fn select_data_dir(&self, data_dir: Option<&Path>) -> Result<PathBuf> {
-        let selected =
-            data_dir.map(PathBuf::from).or_else(|| find_local_cluster(self.config.as_ref()?));
+        let selected = data_dir
+            .map(PathBuf::from)
+            .or_else(|| find_local_cluster(&self.get_selected_config_path()?));
         selected.map_or_else(get_default_data_dir, Ok)
     }
 

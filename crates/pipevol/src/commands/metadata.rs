@@ -1,7 +1,7 @@
 //! `pipevol metadata`.
 
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
@@ -9,7 +9,7 @@ use pipevol_api::{Client, MetadataBackup, load_config};
 use pipevol_files::create_private_file;
 
 use super::Context;
-use crate::terminal::show_progress;
+use crate::terminal::{print_json, show_progress};
 
 /// Back up and restore the managers' metadata, which holds no volume data
 #[derive(clap::Subcommand)]
@@ -18,7 +18,7 @@ Examples:
   pipevol metadata backup metadata.json
   pipevol metadata restore metadata.json --manager-config manager.toml")]
 pub enum Command {
-    /// Write a consistent copy of the metadata to a new file
+    /// Write a consistent copy of the metadata to a new file, or to stdout for -
     #[command(after_help = "Example:\n  pipevol metadata backup metadata.json")]
     Backup { file: PathBuf },
     /// Load a backup into a metadata store that holds no volume, while the managers are stopped
@@ -49,10 +49,19 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
 
 async fn create_backup(path: PathBuf, client: &Client, context: &Context) -> Result<()> {
     let backup = show_progress("Reading the metadata".into(), client.create_backup()).await?;
+    if path == Path::new("-") {
+        return print_json(&backup);
+    }
     create_private_file(&path, serde_json::to_vec(&backup)?)?;
     context.print_message(&format!("Wrote the metadata to {}", path.display()))
 }
 
 fn read_backup(path: &Path) -> Result<MetadataBackup> {
-    Ok(serde_json::from_reader(BufReader::new(File::open(path)?))?)
+    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+    // A stream refuses a wrong file, such as a disk image, without reading all of it.
+    let mut reader = BufReader::new(File::open(path)?);
+    if reader.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        reader.consume(BYTE_ORDER_MARK.len());
+    }
+    Ok(serde_json::from_reader(reader)?)
 }

@@ -13,6 +13,7 @@ mod snapshot;
 mod soak;
 mod status;
 mod temporary_volume;
+mod tls_directory;
 mod top;
 mod value_parsers;
 mod volume;

@@ -100,10 +100,10 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
             context.print_result(snapshots.as_slice(), print_snapshots)
         }
         Command::Attach { name, export } => {
-            let request = export.prepare_request()?;
+            let request = export.prepare_request(&name.to_string())?;
             let attachment = client.attach_snapshot(&name.volume, &name.snapshot, &request);
             let attachment = show_progress(format!("Attaching {name}"), attachment).await?;
-            export.report_attachment(attachment, context)
+            export.report_attachment(&name.to_string(), attachment, context)
         }
         Command::Detach { name } => {
             let detachment = client.detach_snapshot(&name.volume, &name.snapshot);

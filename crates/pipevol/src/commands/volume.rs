@@ -10,11 +10,11 @@ use pipevol_api::{
     AttachRequest, Attachment, Client, CreateVolumeRequest, DEFAULT_REPLICA_COUNT, FailureDomain,
     Frontend, UpdateVolumeRequest,
 };
-use pipevol_files::{create_private_directory, replace_private_file};
 use pipevol_protocol::VolumeState;
 
 use super::Context;
 use super::snapshot::SnapshotName;
+use super::tls_directory::{prepare_tls_directory, save_credential};
 use super::value_parsers::{
     build_frontend_parser, build_variant_parser, parse_milliseconds, resolve_address,
 };
@@ -167,9 +167,10 @@ pub struct ExportArguments {
 }
 
 impl ExportArguments {
-    /// Creates `--tls-dir` first, so that an invalid path leaves nothing attached.
-    pub fn prepare_request(&self) -> Result<AttachRequest> {
-        self.tls_dir.as_deref().map(create_private_directory).transpose()?;
+    pub fn prepare_request(&self, export_name: &str) -> Result<AttachRequest> {
+        if let Some(directory) = &self.tls_dir {
+            prepare_tls_directory(directory, export_name)?;
+        }
         Ok(AttachRequest {
             frontend: self.frontend,
             listen: self.listen,
@@ -178,18 +179,17 @@ impl ExportArguments {
         })
     }
 
-    /// Saves the credential under the file names that libnbd and QEMU expect, and prints the rest.
-    pub fn report_attachment(&self, mut attachment: Attachment, context: &Context) -> Result<()> {
+    /// Saves the credential, and prints the rest.
+    pub fn report_attachment(
+        &self,
+        export_name: &str,
+        mut attachment: Attachment,
+        context: &Context,
+    ) -> Result<()> {
         if let (Some(credential), Some(directory)) =
             (attachment.tls_credential.take(), &self.tls_dir)
         {
-            create_private_directory(directory)?;
-            replace_private_file(&directory.join("ca-cert.pem"), &credential.ca_certificate)?;
-            replace_private_file(&directory.join("client-cert.pem"), &credential.certificate)?;
-            replace_private_file(
-                &directory.join("client-key.pem"),
-                credential.private_key.expose(),
-            )?;
+            save_credential(directory, export_name, &credential)?;
         }
         context.print_change(&attachment, &attachment.uri)
     }
@@ -228,10 +228,10 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
             context.print_result(&client.get_volume_statistics(&name).await?, print_statistics)
         }
         Command::Attach { name, node, export, force } => {
-            let request = AttachRequest { node, force, ..export.prepare_request()? };
+            let request = AttachRequest { node, force, ..export.prepare_request(&name)? };
             let attachment = client.attach_volume(&name, &request);
             let attachment = show_progress(format!("Attaching {name}"), attachment).await?;
-            export.report_attachment(attachment, context)
+            export.report_attachment(&name, attachment, context)
         }
         Command::Detach { name } => {
             show_progress(format!("Detaching {name}"), client.detach_volume(&name)).await?;

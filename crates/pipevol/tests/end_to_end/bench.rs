@@ -78,7 +78,8 @@ fn bench_over_tls_checks_both_certificates_and_never_falls_back_to_plaintext() {
         ("no-key", fs::read_to_string(directory.join("db/ca-cert.pem")).unwrap()),
     ] {
         fs::create_dir(directory.join(name)).unwrap();
-        fs::write(directory.join(name).join("ca-cert.pem"), ca_certificate).unwrap();
+        fs::write(directory.join(name).join("ca-cert.pem"), format!("\u{feff}{ca_certificate}"))
+            .unwrap();
     }
     for (refused_uri, expected_cause) in [
         (uri.clone(), "?tls-certificates=DIR"),

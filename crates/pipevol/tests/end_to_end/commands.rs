@@ -160,6 +160,7 @@ fn help_and_completions_need_no_cluster() {
         assert_contains(build(arguments).expect_success(), "io-timeout");
     }
     build("volume list").expect_failure("pipevol up");
+    build("volume list").env("PIPEVOL_CONFIG", "").expect_failure(".pipevol/client.toml");
 }
 
 #[test]

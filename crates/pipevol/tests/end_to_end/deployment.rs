@@ -155,6 +155,8 @@ fn join_needs_a_current_token_for_that_node_from_that_cluster() {
     deployment.write_file("host-1/controller.pem", "");
     deployment.build_join_command(1, "controller", &token).expect_failure("already exists");
     deployment.build_join_command(1, "controller", &named_token).expect_success();
+    let pem_with_bom = format!("\u{feff}{}", deployment.read_file("host-1/controller.pem"));
+    deployment.write_file("host-1/controller.pem", &pem_with_bom);
     deployment.start_daemon(1, "controller");
     assert_contains(deployment.run_command("events"), "node host-1-controller: join as controller");
     deployment.replace_text("host-0/client.toml", "https:", "http:");

@@ -76,7 +76,8 @@ fn no_write_is_acknowledged_until_an_eviction_is_known_to_be_committed() {
 fn exports_keep_serving_while_the_metadata_is_empty() {
     let cluster = TestCluster::start();
     let volume = cluster.create_volume();
-    cluster.run_command("metadata backup backup.json");
+    let backup = format!("\u{feff}{}", cluster.run_command("metadata backup -"));
+    std::fs::write(cluster.get_directory().join("backup.json"), backup).unwrap();
     let mut client = BlockClient::connect(&volume.uri).unwrap();
     cluster.wipe_node("manager-1");
     cluster.start_nodes(&["manager-1"]).unwrap();

@@ -1,5 +1,6 @@
 //! Credentials and malformed traffic on the ports of a local cluster.
 
+use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 use std::time::Duration;
@@ -76,11 +77,11 @@ fn node_whose_certificate_expires_during_an_outage_logs_that_it_must_join_again(
     let issued =
         manager.credentials.authority.issue_credential(&Subject::Node(node).into(), lifetime);
     let path = cluster.get_config_path("replica-1").with_file_name(replica.cluster.credential_file);
-    std::fs::write(path, issued.unwrap().format_pem()).unwrap();
+    fs::write(path, issued.unwrap().format_pem()).unwrap();
     // `start_nodes` would issue a new certificate.
     let mut command = std::process::Command::new(EXECUTABLE);
     command.args(["replica", "--config"]).arg(cluster.get_config_path("replica-1"));
-    let log = std::fs::File::create(cluster.get_log_path("replica-1")).unwrap();
+    let log = fs::File::create(cluster.get_log_path("replica-1")).unwrap();
     let _daemon = ChildProcess::spawn(command.stdout(log.try_clone().unwrap()).stderr(log));
     wait_until(
         || cluster.read_log_tail("replica-1", 20).unwrap(),
@@ -166,4 +167,27 @@ fn tls12_client_needs_the_certificate_of_its_export() {
     build_client("other").expect_failure("TLS");
     let read_log = || cluster.read_log_tail("controller-1", 20).unwrap();
     wait_until(read_log, |log| log.contains("refused an NBD client"));
+}
+
+#[test]
+fn attach_overwrites_only_the_credential_of_the_same_export() {
+    let cluster = TestCluster::start_with_options("replica_count = 1");
+    let ports = reserve_ports(2).unwrap();
+    cluster.run_command("volume create db --size 1M --replicas 1");
+    cluster.run_command("snapshot create db@first");
+    let attach = format!("volume attach db --listen {} --tls-dir tls", ports[0].address);
+    let directory = cluster.get_directory().join("tls");
+    cluster.run_command(&attach);
+    cluster.run_command(&attach);
+    fs::remove_file(directory.join("export-name")).unwrap();
+    cluster.run_command(&attach);
+
+    let key = fs::read(directory.join("client-key.pem")).unwrap();
+    let other = format!("snapshot attach db@first --listen {} --tls-dir tls", ports[1].address);
+    cluster.build_command(&other).expect_failure("not for db@first");
+    assert!(cluster.build_command("snapshot list db").expect_json()[0]["uri"].is_null());
+    fs::remove_file(directory.join("export-name")).unwrap();
+    fs::copy(directory.join("ca-cert.pem"), directory.join("client-cert.pem")).unwrap();
+    cluster.build_command(&attach).expect_failure("not for db");
+    assert_eq!(fs::read(directory.join("client-key.pem")).unwrap(), key);
 }
