@@ -53,7 +53,7 @@ pub struct Catalog {
     pub branches: Vec<Branch>,
     /// The sequence of the latest change to the fields above.
     pub changed_at: Sequence,
-    /// The latest intent whose change was durable on every shard. Once every shard records it, the
+    /// The latest intent that was durable on every shard. Once every shard records it, the
     /// intent is not executed again, even if old metadata lists it as pending.
     pub completed_intent: IntentId,
 }

@@ -98,6 +98,9 @@ define_counter! {
     /// Version of a [`crate::Membership`], for compare-and-swap.
     #[derive(Serialize, Deserialize)]
     Revision(u64);
+    /// Counts the committed changes of a volume's healthy set.
+    #[derive(Serialize, Deserialize)]
+    SetVersion(u64);
     /// Orders the intents of one volume, starting at 1.
     #[derive(Serialize, Deserialize)]
     IntentId(u64);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockIndex, Epoch, Generation, OwnerId, Position, Sequence};
+use crate::{BlockIndex, Epoch, Generation, OwnerId, Position, Sequence, SetVersion};
 
 /// The highest epoch that a replica has accepted, and the only owner that may use it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub struct Lineage {
     /// Present from the start of a rebuild to its end. The store's own position then says nothing
     /// about its contents.
     pub rebuild: Option<RebuildMarker>,
+    /// The latest version that the store was told of. A lower one in the metadata proves a rollback.
+    pub set_version: SetVersion,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

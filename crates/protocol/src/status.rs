@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, Revision, SnapshotId};
+use crate::{DiskId, IntentId, Revision, SnapshotId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
@@ -32,6 +32,9 @@ pub struct VolumeStatus {
     /// The snapshots that any shard holds, in ascending order. Empty until a takeover completes.
     #[serde(default)]
     pub snapshots: Vec<SnapshotId>,
+    /// The highest intent id that the controller has started. Old metadata must not reuse it.
+    #[serde(default)]
+    pub last_intent: IntentId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

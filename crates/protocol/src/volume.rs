@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogChange, DiskId, Epoch, IntentId, OwnerId, Position, Revision, Sequence, SnapshotId,
-    VolumeId,
+    CatalogChange, DiskId, Epoch, IntentId, OwnerId, Position, Revision, Sequence, SetVersion,
+    SnapshotId, VolumeId,
 };
 
 pub const MAX_VOLUME_BYTES: u64 = 4 << 40;
@@ -28,6 +28,10 @@ pub struct VolumeSpec {
     /// Every placed replica. The controller rebuilds those that are outside the healthy set.
     /// A manager removes a replica from this list only while it is outside the healthy set.
     pub replicas: Vec<ReplicaSpec>,
+    /// `replicas` also lists, as retiring, the unplaced stores that the running nodes report. A
+    /// takeover waits for this while [`Membership::is_restored`] is set.
+    #[serde(default)]
+    pub lists_orphans: bool,
     /// The oldest intent that is not complete.
     pub intent: Option<Intent>,
     /// While this exceeds [`Membership::salvage_count`], a takeover accepts data loss and starts
@@ -82,6 +86,8 @@ pub struct Membership {
     pub owner: OwnerId,
     /// Never empty.
     pub healthy_set: Vec<DiskId>,
+    #[serde(default)]
+    pub set_version: SetVersion,
     /// For each shard, a position that every member has had on stable storage. Empty until the
     /// first takeover of a new volume completes.
     pub watermarks: Vec<Position>,
@@ -92,7 +98,7 @@ pub struct Membership {
     #[serde(default)]
     pub failed_intent: IntentId,
     pub salvage_count: u64,
-    /// The record was restored or found to be old, so any placed replica may have the latest writes.
+    /// The record was restored or found to be old, so any replica may have the latest writes.
     #[serde(default)]
     pub is_restored: bool,
 }

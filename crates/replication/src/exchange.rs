@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use pipevol_protocol::{
     BlockIndex, BlockRange, Continuity, DiskId, Epoch, Fence, IntentAction, IntentId, Mutation,
-    OperationError, Position, Refusal, ReplicaStatistics, SnapshotId, View, define_counter,
+    OperationError, Position, Refusal, ReplicaStatistics, SetVersion, SnapshotId, View,
+    define_counter,
 };
 use smallvec::SmallVec;
 
@@ -147,7 +148,7 @@ pub(crate) enum Command {
         shard_count: u16,
     },
     /// The committed healthy set.
-    SetMembers(Vec<DiskId>),
+    SetMembers(Vec<DiskId>, SetVersion),
     /// Empty this opened, stale replica. Not answered.
     Discard(DiskId),
     /// Answered by `Rebuilt`.
@@ -158,7 +159,7 @@ pub(crate) enum Command {
     /// later mutation is acknowledged until `ReleaseCut`.
     ExecuteIntent(IntentAction),
     ReleaseCut,
-    /// Record that this intent's change is durable on every shard. Answered by `IntentDurable`.
+    /// Record that this intent is durable on every shard. Answered by `IntentDurable`.
     CompleteIntent(IntentId),
     Verify(u64),
     CancelVerify(u64),
@@ -170,6 +171,7 @@ pub(crate) enum Command {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ReconcilePlan {
     pub members: Vec<DiskId>,
+    pub set_version: SetVersion,
     /// Members that cannot read one of their unacknowledged writes, which is therefore undone.
     pub excluded_sources: Vec<DiskId>,
     /// Only a salvage starts below this position.
@@ -231,8 +233,7 @@ pub(crate) enum AttemptStep {
 pub(crate) struct OpenedSummary {
     /// See [`crate::lineage::get_rank`].
     pub rank: Position,
-    /// The latest epoch whose mutations the store has received.
-    pub epoch: Epoch,
+    pub set_version: SetVersion,
     pub is_complete: bool,
     pub is_full: bool,
     pub used_bytes: u64,

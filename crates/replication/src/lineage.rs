@@ -2,8 +2,8 @@
 
 pub(crate) use pipevol_protocol::BLOCK_LIMIT;
 use pipevol_protocol::{
-    BlockIndex, Catalog, Generation, Lineage, Position, RebuildMarker, Sequence, ShardState,
-    SnapshotId,
+    BlockIndex, Catalog, Generation, Lineage, Position, RebuildMarker, Sequence, SetVersion,
+    ShardState, SnapshotId,
 };
 
 /// A replica that is older than this many epochs is compared in full.
@@ -23,10 +23,10 @@ fn list_history(state: &ShardState) -> Vec<Position> {
 }
 
 /// The lineage of an epoch that starts from the contents of `source`.
-pub(crate) fn derive_lineage(source: &ShardState) -> Lineage {
+pub(crate) fn derive_lineage(source: &ShardState, set_version: SetVersion) -> Lineage {
     let mut epoch_ends = list_history(source);
     epoch_ends.drain(..epoch_ends.len().saturating_sub(MAX_EPOCH_COUNT));
-    Lineage { epoch_ends, rebuild: None }
+    Lineage { epoch_ends, rebuild: None, set_version }
 }
 
 /// The lineage that `target` carries while it is rebuilt from `source`: its own, cut back to what
@@ -68,7 +68,7 @@ pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage 
         earlier_cursors,
         first_incomplete_generation,
     };
-    Lineage { epoch_ends, rebuild: Some(marker) }
+    Lineage { epoch_ends, rebuild: Some(marker), set_version: source.lineage.set_version }
 }
 
 /// The snapshots that a store lists although its rebuild has not copied all of their blocks.
@@ -117,7 +117,7 @@ mod tests {
         let position = epoch_ends.pop().unwrap();
         ShardState {
             position,
-            lineage: Lineage { epoch_ends, rebuild: None },
+            lineage: Lineage { epoch_ends, ..Default::default() },
             ..Default::default()
         }
     }

@@ -74,7 +74,9 @@ impl Manager {
         };
         if record.membership.revision == expected_revision {
             validate_membership(record, &membership)?;
-            if membership.healthy_set.iter().all(|disk| record.is_placed(*disk)) {
+            let is_usable = |disk| record.is_placed(disk) || self.can_adopt_store(record, disk);
+            if membership.healthy_set.iter().copied().all(is_usable) {
+                self.adopt_stores(now, id, &membership.healthy_set);
                 self.swap_membership(now, id, membership);
             } else {
                 self.update_volume(id, |record| record.refused_revision = Some(expected_revision));
@@ -88,12 +90,13 @@ impl Manager {
         volume.record_last_available_time(now);
         let previous = &volume.record.membership;
         let has_same_members = previous.healthy_set == membership.healthy_set;
+        let has_same_mark = previous.is_restored == membership.is_restored;
         if (previous.epoch, previous.owner) != (membership.epoch, membership.owner) {
             volume.record.takeover_revision = membership.revision;
         }
         self.update_volume(id, |record| record.membership = membership);
         self.complete_intents(now, id);
-        if !has_same_members {
+        if !has_same_members || !has_same_mark {
             self.track_rebuilds(now, id);
             self.notify_controller(id);
             self.write_queue.start_group();
@@ -102,7 +105,8 @@ impl Manager {
     }
 
     fn build_spec(&self, record: &VolumeRecord) -> VolumeSpec {
-        let replicas = record.iter_disks().map(|disk| {
+        let orphans = self.list_adoptable_stores(record);
+        let replicas = record.iter_disks().chain(orphans.iter().flatten().copied()).map(|disk| {
             let node = &self.get_disk_node(disk).record;
             let directive = self.get_directive(record, disk);
             ReplicaSpec {
@@ -119,6 +123,7 @@ impl Manager {
             io_timeout_ms: record.io_timeout_ms,
             replica_count: record.replica_count,
             replicas: replicas.collect(),
+            lists_orphans: orphans.is_some(),
             intent: record.intents.front().copied(),
             salvage_count: self.volumes[&record.id].salvage_count,
         }

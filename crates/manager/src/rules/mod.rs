@@ -10,6 +10,7 @@ mod event_log;
 mod joins;
 mod node_commands;
 mod observation;
+mod old_metadata;
 mod placement;
 mod queries;
 mod rebalance;
@@ -204,6 +205,7 @@ impl Manager {
             self.age_rebuilds();
             self.mark_unconfigured_disks_lost(now);
             self.sweep_tombstones(now);
+            self.refresh_restored_volumes();
             self.rebalance_replicas(now);
         }
         self.drain_repair_queue(now);

@@ -89,8 +89,16 @@ impl Manager {
     }
 
     pub(super) fn get_directive(&self, record: &VolumeRecord, disk: DiskId) -> ReplicaDirective {
-        if self.disks[&disk].record.is_lost {
-            ReplicaDirective::Lost
+        if !record.is_placed(disk) {
+            ReplicaDirective::Retiring
+        } else if self.disks[&disk].record.is_lost {
+            // The disk may have returned since an old record was written. Only its node can tell.
+            let node = self.get_disk_node(disk);
+            if record.membership.is_restored && !node.is_up() && !node.record.is_removed() {
+                ReplicaDirective::RebuildDeferred
+            } else {
+                ReplicaDirective::Lost
+            }
         } else if self.is_rebuild_deferred(record.id, disk) {
             ReplicaDirective::RebuildDeferred
         } else if record.is_member(disk) && self.is_retiring(record, disk) {

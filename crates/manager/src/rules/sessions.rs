@@ -189,7 +189,18 @@ impl Manager {
         identity: &NodeIdentity,
         registration: &Registration,
     ) -> Result<(), ApiError> {
-        self.authorize_node(identity)?;
+        // Two hosts can join under one name while neither has registered.
+        if let Some(Node { record, .. }) = self.authorize_node(identity)?
+            && identity.role != NodeRole::Manager
+            && identity.serial > record.serial
+            && !record.is_removed()
+            && registration.address != record.registration.address
+        {
+            return Err(ErrorCode::PermissionDenied.with_message(format!(
+                "the name {} belongs to the node at {}; join this host again with another --name",
+                record.name, record.registration.address
+            )));
+        }
         if registration.cluster_id != self.options.cluster_id {
             return Err(ErrorCode::PermissionDenied.with_message(format!(
                 "the node's cluster id is {}, and this manager's is {}; check the node's config",
@@ -313,8 +324,9 @@ impl Manager {
             self.needs_scheduling |= was_available != volume.is_available();
             self.write_queue.start_group();
             self.record_export_states(id);
-            self.cancel_unused_salvage(id);
+            self.clear_ended_salvage(id);
             self.adopt_reported_size(now, id);
+            self.adopt_reported_intent_id(id);
             self.adopt_reported_snapshots(now, id);
         }
     }

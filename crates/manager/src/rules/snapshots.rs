@@ -215,6 +215,15 @@ impl Manager {
         }
     }
 
+    /// An old record would reuse the id of an earlier intent, and the new one would not be executed.
+    pub(super) fn adopt_reported_intent_id(&mut self, id: VolumeId) {
+        let volume = &self.volumes[&id];
+        let last_id = volume.get_status().map_or(0, |status| status.last_intent.0);
+        if last_id >= volume.record.get_next_id() {
+            self.update_volume(id, |record| record.last_id = last_id);
+        }
+    }
+
     /// Names the snapshots that only the replicas know after a restore or a salvage, so that an
     /// operator can use or delete them.
     pub(super) fn adopt_reported_snapshots(&mut self, now: Instant, id: VolumeId) {
@@ -253,16 +262,6 @@ impl Manager {
     ) -> Result<(), ApiError> {
         let volume = &self.volumes[&id];
         self.require_available(now, volume)?;
-        // An old record would reuse the id of a completed intent, which is never executed.
-        if volume
-            .get_status()
-            .is_some_and(|status| status.revision > volume.record.membership.revision)
-        {
-            return Err(ErrorCode::Pending.with_message(format!(
-                "the metadata of volume {0} is older than its controller's state; see `pipevol volume show {0}`",
-                volume.record.name
-            )));
-        }
         if volume.record.intents.len() >= MAX_PENDING_INTENTS {
             return Err(ErrorCode::Pending.with_message(format!(
                 "volume {} has {MAX_PENDING_INTENTS} unfinished snapshot requests; try again later",

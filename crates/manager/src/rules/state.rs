@@ -225,7 +225,7 @@ impl Manager {
         self.volume_ids.insert(record.name.clone(), id);
         self.index_placement(&record, true);
         let volume = Volume {
-            salvage_count: record.membership.salvage_count,
+            salvage_count: 0,
             record,
             observation: None,
             unavailable_since: now,

@@ -122,11 +122,13 @@ impl Manager {
         })
     }
 
-    /// A salvage that the volume recovered without must not let a later takeover lose data.
-    pub(super) fn cancel_unused_salvage(&mut self, id: VolumeId) {
+    /// A salvage that has ended, or that the volume recovered without, must not let a later takeover
+    /// lose data.
+    pub(super) fn clear_ended_salvage(&mut self, id: VolumeId) {
         let volume = self.get_volume_mut(id);
-        if volume.salvage_count > volume.record.membership.salvage_count && volume.is_available() {
-            volume.salvage_count = volume.record.membership.salvage_count;
+        let has_ended = volume.salvage_count <= volume.record.membership.salvage_count;
+        if volume.salvage_count > 0 && (has_ended || volume.is_available()) {
+            volume.salvage_count = 0;
             self.notify_controller(id);
         }
     }

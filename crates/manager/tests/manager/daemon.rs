@@ -168,6 +168,7 @@ fn build_volume_report() -> VolumeReport {
         statistics: Default::default(),
     };
     let status = VolumeStatus {
+        last_intent: Default::default(),
         snapshots: Vec::new(),
         state: VolumeState::Healthy,
         reason: None,

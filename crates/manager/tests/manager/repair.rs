@@ -337,6 +337,18 @@ fn last_healthy_copy_blocks_removal_and_a_removed_node_needs_a_new_credential() 
 }
 
 #[test]
+fn second_host_with_the_same_name_does_not_displace_a_node() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    let mut identity = fleet.nodes["r0"].identity.clone();
+    identity.serial += 1;
+    let address = ([127, 0, 0, 9], 9).into();
+    let registration = Registration { address, ..fleet.nodes["r0"].registration.clone() };
+    let result = fleet.manager.handle_registration(fleet.now, &identity, registration);
+    assert_refused(result, PermissionDenied, "another --name");
+    fleet.manager.get_session_id(&fleet.nodes["r0"].identity).unwrap();
+}
+
+#[test]
 fn replica_count_changes_in_both_directions() {
     let mut fleet = Fleet::new(1, 4, 4);
     create_volumes(&mut fleet, 1);

@@ -1,5 +1,5 @@
 //! What this node keeps on disk: its exports, so that they listen after a restart without a manager,
-//! and the healthy sets that it has seen, which expose a rollback of the metadata store.
+//! and the set versions that it has seen, which expose a rollback of the metadata store.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use pipevol_api::VolumeAssignment;
 use pipevol_files::replace_private_file;
-use pipevol_protocol::{ClusterId, DiskId, Membership, Revision, VolumeId, VolumeSpec};
+use pipevol_protocol::{ClusterId, Membership, SetVersion, VolumeId, VolumeSpec};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "exports.json";
@@ -17,14 +17,7 @@ struct CacheContents {
     cluster_id: ClusterId,
     volumes: Vec<VolumeAssignment>,
     #[serde(default)]
-    healthy_sets: BTreeMap<VolumeId, KnownHealthySet>,
-}
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct KnownHealthySet {
-    members: Vec<DiskId>,
-    /// The first revision seen with these members, so that other commits do not rewrite the file.
-    revision: Revision,
+    set_versions: BTreeMap<VolumeId, SetVersion>,
 }
 
 /// The managers hold the same data, so a failure to read or write the cache is only logged.
@@ -40,7 +33,7 @@ impl AssignmentCache {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(?path, %error, "ignoring the cached exports");
             }
-            CacheContents { cluster_id, volumes: Vec::new(), healthy_sets: BTreeMap::new() }
+            CacheContents { cluster_id, volumes: Vec::new(), set_versions: BTreeMap::new() }
         });
         Self { path, contents }
     }
@@ -50,8 +43,8 @@ impl AssignmentCache {
         &self.contents.volumes
     }
 
-    pub fn get_known_revision(&self, volume: VolumeId) -> Revision {
-        self.contents.healthy_sets.get(&volume).map(|known| known.revision).unwrap_or_default()
+    pub fn get_known_set_version(&self, volume: VolumeId) -> SetVersion {
+        self.contents.set_versions.get(&volume).copied().unwrap_or_default()
     }
 
     pub async fn store_volumes(&mut self, volumes: &[VolumeAssignment]) {
@@ -59,14 +52,14 @@ impl AssignmentCache {
         let mut contents = CacheContents {
             cluster_id: self.contents.cluster_id,
             volumes: attached.map(strip_replication_state).collect(),
-            healthy_sets: volumes
+            set_versions: volumes
                 .iter()
-                .map(|volume| (volume.spec.id, self.select_newer_set(volume)))
+                .map(|volume| (volume.spec.id, self.select_newer_version(volume)))
                 .collect(),
         };
         // Empty metadata assigns nothing, and an old copy may replace it next.
         if volumes.is_empty() {
-            contents.healthy_sets.clone_from(&self.contents.healthy_sets);
+            contents.set_versions.clone_from(&self.contents.set_versions);
         }
         if contents == self.contents {
             return;
@@ -80,13 +73,8 @@ impl AssignmentCache {
         }
     }
 
-    fn select_newer_set(&self, volume: &VolumeAssignment) -> KnownHealthySet {
-        let known = self.contents.healthy_sets.get(&volume.spec.id).cloned().unwrap_or_default();
-        let Membership { revision, ref healthy_set, .. } = volume.membership;
-        if revision > known.revision && *healthy_set != known.members {
-            return KnownHealthySet { members: healthy_set.clone(), revision };
-        }
-        known
+    fn select_newer_version(&self, volume: &VolumeAssignment) -> SetVersion {
+        self.get_known_set_version(volume.spec.id).max(volume.membership.set_version)
     }
 }
 
@@ -101,7 +89,13 @@ fn read_contents(path: &Path, cluster_id: ClusterId) -> io::Result<CacheContents
 /// A takeover needs a manager anyway, and without this state a commit does not rewrite the file.
 fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
     VolumeAssignment {
-        spec: VolumeSpec { replicas: Vec::new(), intent: None, ..volume.spec },
+        spec: VolumeSpec {
+            replicas: Vec::new(),
+            lists_orphans: false,
+            intent: None,
+            salvage_count: 0,
+            ..volume.spec
+        },
         membership: Membership::default(),
         queries: Vec::new(),
         ..volume.clone()

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use pipevol_api::{
     EventKind, NodeEvent, Query, QueryKind, QueryResult, VolumeAssignment, VolumeReport,
 };
-use pipevol_protocol::{CommitOutcome, OwnerId, Revision, VolumeEvent};
+use pipevol_protocol::{CommitOutcome, OwnerId, SetVersion, VolumeEvent};
 use pipevol_replication::{VolumeAction, VolumeController};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -40,7 +40,7 @@ pub enum StopCause {
 pub struct VolumeTask {
     context: Arc<NodeContext>,
     assignment: VolumeAssignment,
-    known_revision: Revision,
+    known_set_version: SetVersion,
     /// `None` until the first update, because the initial assignment may come from the cache.
     controller: Option<VolumeController>,
     exports: ExportSet,
@@ -60,7 +60,7 @@ impl VolumeTask {
     pub fn new(
         context: Arc<NodeContext>,
         assignment: VolumeAssignment,
-        known_revision: Revision,
+        known_set_version: SetVersion,
         updates: mpsc::UnboundedReceiver<VolumeUpdate>,
     ) -> io::Result<Self> {
         let data_path = DataPath::start(&context, &assignment)?;
@@ -73,7 +73,7 @@ impl VolumeTask {
         Ok(Self {
             context,
             assignment,
-            known_revision,
+            known_set_version,
             controller: None,
             exports,
             data_path,
@@ -172,7 +172,13 @@ impl VolumeTask {
         let VolumeAssignment { spec, membership, queries, .. } = &self.assignment;
         let controller = self.controller.get_or_insert_with(|| {
             let owner = OwnerId(rand::random());
-            VolumeController::new(owner, spec.clone(), membership.clone(), self.known_revision, now)
+            VolumeController::new(
+                owner,
+                spec.clone(),
+                membership.clone(),
+                self.known_set_version,
+                now,
+            )
         });
         controller.handle_spec(now, spec.clone());
         controller.handle_recorded_membership(now, membership);

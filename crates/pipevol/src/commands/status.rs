@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use pipevol::units::format_size;
-use pipevol_api::{Client, ClusterStatus, NodeCounts, NodeState, VolumeCounts, get_variant_name};
+use pipevol_api::{
+    Client, ClusterStatus, NodeCounts, NodeInfo, NodeState, VolumeCounts, get_variant_name,
+};
 use pipevol_protocol::VolumeState;
 
 use super::Context;
@@ -37,14 +39,10 @@ fn print_status(status: &ClusterStatus) {
 
 /// The most urgent come first.
 async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[String; 3]>> {
-    let mut problems = Vec::new();
-    if status.managers.down + status.controllers.down + status.replicas.down > 0 {
-        let nodes = client.list_nodes().await?;
-        problems.extend(nodes.iter().filter(|node| node.state == NodeState::Down).map(|node| {
-            let reason = format!("no heartbeat; check its process on host {}", node.host);
-            [format!("node {}", node.name), get_variant_name(&node.state), reason]
-        }));
-    }
+    let nodes = client.list_nodes().await?;
+    let (down_nodes, up_nodes): (Vec<_>, Vec<_>) =
+        nodes.iter().partition(|node| node.state == NodeState::Down);
+    let mut problems = Vec::from_iter(down_nodes.into_iter().filter_map(find_node_problem));
     if status.volumes.degraded + status.volumes.unavailable > 0 {
         let mut volumes = client.list_volumes().await?;
         volumes.retain(|volume| volume.state != VolumeState::Healthy);
@@ -54,7 +52,24 @@ async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[S
             [format!("volume {}", volume.name), state, format_optional(volume.reason)]
         }));
     }
+    problems.extend(up_nodes.into_iter().filter_map(find_node_problem));
     Ok(problems)
+}
+
+fn find_node_problem(node: &NodeInfo) -> Option<[String; 3]> {
+    let NodeInfo { name, state, host, disks, .. } = node;
+    let reason = if *state == NodeState::Down {
+        format!("no heartbeat; check its process on host {host}")
+    } else if let Some(disk) = disks.iter().find(|disk| disk.capacity_bytes == 0) {
+        format!("it runs without its disk {:?}; check the mount and its log", disk.path)
+    } else if *state == NodeState::Draining {
+        format!("its drain is unfinished; `pipevol node drain {name}` shows the progress")
+    } else if disks.iter().any(|disk| !disk.orphans.is_empty()) {
+        format!("it holds replicas that the metadata does not list; see `pipevol node show {name}`")
+    } else {
+        return None;
+    };
+    Some([format!("node {name}"), get_variant_name(state), reason])
 }
 
 fn print_problems(problems: &[[String; 3]]) {

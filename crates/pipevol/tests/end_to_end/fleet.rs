@@ -45,6 +45,7 @@ fn node_with_the_last_healthy_replica_cannot_be_removed_or_drained() {
     cluster.start_stopped_nodes();
     volume.assert_converged();
     cluster.build_command("node drain replica-3").expect_failure("is blocked");
+    assert_contains(cluster.run_command("status"), "its drain is unfinished");
     cluster.run_command("node remove replica-3 --yes");
     volume.wait_for_members(&REPLICAS[..2]);
     volume.assert_content();

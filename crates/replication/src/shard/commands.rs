@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    CatalogChange, DiskId, IntentAction, Mutation, Position, Request, Sequence, ShardState,
-    StoreRequest,
+    CatalogChange, DiskId, IntentAction, Mutation, Position, Request, Sequence, SetVersion,
+    ShardState, StoreRequest,
 };
 
 use super::ShardController;
@@ -25,7 +25,8 @@ impl ShardController {
             }
             Command::SetAddress { disk, address } => {
                 if let Some(index) = self.replicas.find_by_disk(disk) {
-                    self.replicas.peers[index].address = address;
+                    let peer = &mut self.replicas.peers[index];
+                    (peer.address, peer.redial_at) = (address, now);
                 }
             }
             Command::Close(disk) => self.remove_peers(|peer| peer.disk == disk),
@@ -35,7 +36,7 @@ impl ShardController {
             Command::Serve { scrub_start, shard_count } => {
                 self.start_serving(now, scrub_start, shard_count);
             }
-            Command::SetMembers(members) => self.set_members(now, &members),
+            Command::SetMembers(members, version) => self.set_members(now, &members, version),
             Command::Discard(disk) => self.discard_store(disk),
             Command::Rebuild(disk) => {
                 if let Some(index) = self.replicas.find_by_disk(disk) {
@@ -85,8 +86,7 @@ impl ShardController {
         }
     }
 
-    fn set_members(&mut self, now: Instant, members: &[DiskId]) {
-        self.remove_peers(|peer| peer.role == Role::Member && !members.contains(&peer.disk));
+    fn set_members(&mut self, now: Instant, members: &[DiskId], version: SetVersion) {
         for peer in self.replicas.peers.iter_mut().filter(|peer| members.contains(&peer.disk)) {
             assert!(peer.role >= Role::Joining, "a replica joined before it was flushed");
             peer.role = Role::Member;
@@ -94,11 +94,25 @@ impl ShardController {
                 suspicion.reported_at = None;
             }
         }
+        // This includes the members that are about to be removed, which may still be reachable.
+        self.record_set_version(version);
+        self.remove_peers(|peer| peer.role == Role::Member && !members.contains(&peer.disk));
         let member_count =
             self.replicas.peers.iter().filter(|peer| peer.role == Role::Member).count();
         assert_eq!(member_count, members.len(), "the shard dropped a member of the healthy set");
         self.has_link_change = true;
         self.report_status(now);
+    }
+
+    fn record_set_version(&mut self, version: SetVersion) {
+        if std::mem::replace(&mut self.lineage.set_version, version) == version {
+            return;
+        }
+        let members = self.replicas.peers.iter().filter(|peer| peer.role == Role::Member);
+        for link in members.filter_map(Peer::get_open_link) {
+            let request = StoreRequest::SetLineage(self.lineage.clone());
+            self.replicas.outbox.send_store_request(link.id, request);
+        }
     }
 
     fn discard_store(&mut self, disk: DiskId) {

@@ -6,7 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{Continuity, OpenedShard, Progress, ReplicaStatistics, Request};
+use pipevol_protocol::{
+    Continuity, OpenedShard, Progress, ReplicaStatistics, Request, StoreRequest,
+};
 
 use super::peer::{Peer, Ping, Role, Suspicion};
 use super::{Phase, ShardController};
@@ -32,7 +34,8 @@ impl ShardController {
         let OpenedShard { state, continuity, foreign_lease_ms, space } = opened;
         let (position, rank) = (state.position, get_rank(&state));
         let progress = Progress { held: position, durable: position, space };
-        let is_complete = state.lineage.rebuild.is_none();
+        let (is_complete, set_version) =
+            (state.lineage.rebuild.is_none(), state.lineage.set_version);
         let peer = &mut self.replicas.peers[index];
         let Some(link) = &mut peer.link else { return Ok(()) };
         link.is_open = true;
@@ -42,7 +45,7 @@ impl ShardController {
             self.record_progress(now, index, progress);
             let summary = OpenedSummary {
                 rank,
-                epoch: position.epoch,
+                set_version,
                 is_complete,
                 is_full: space.is_full,
                 used_bytes: space.used_bytes,
@@ -68,6 +71,10 @@ impl ShardController {
         tracing::debug!("member resumed after a reconnect");
         link.sent = position.sequence;
         self.replicas.outbox.send_request(link.id, Request::Confirm);
+        if set_version != self.lineage.set_version {
+            let request = StoreRequest::SetLineage(self.lineage.clone());
+            self.replicas.outbox.send_store_request(link.id, request);
+        }
         (peer.suspicion, peer.redial_interval) = (None, MIN_REDIAL_INTERVAL);
         peer.record_progress(now, progress);
         self.has_link_change = true;

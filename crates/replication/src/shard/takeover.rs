@@ -30,7 +30,8 @@ impl ShardController {
     }
 
     pub(super) fn start_reconciliation(&mut self, now: Instant, plan: &ReconcilePlan) {
-        let ReconcilePlan { members, excluded_sources, watermark, completed_intent } = plan;
+        let ReconcilePlan { members, set_version, excluded_sources, watermark, completed_intent } =
+            plan;
         self.remove_peers(|peer| !members.contains(&peer.disk));
         let peers = self.replicas.peers.iter();
         let states: Vec<_> = peers.clone().filter_map(|peer| peer.opened_state.clone()).collect();
@@ -48,7 +49,8 @@ impl ShardController {
         let highest_sequence = states.iter().map(|state| state.position.sequence).max();
         let start = highest_sequence.unwrap_or_default().successor();
         self.log = MutationLog::starting_after(start);
-        (self.catalog, self.lineage) = (source.catalog.clone(), derive_lineage(source));
+        (self.catalog, self.lineage) =
+            (source.catalog.clone(), derive_lineage(source, *set_version));
         // A source at the watermark had every snapshot up to `completed_intent` when it was last
         // complete. Old metadata knows of no later one.
         for snapshot in iter_incomplete_snapshots(source) {

@@ -85,8 +85,11 @@ impl VolumeController {
         if self.get_attempt(disk).is_some_and(|attempt| attempt.stage == Stage::Opening) {
             self.cancel_attempt(disk);
         }
+        let is_fencing = matches!(self.phase, Phase::Fencing { .. });
         let tracker = self.get_tracker(disk);
         (tracker.retry_at, tracker.failure_count) = (None, 0);
+        // A salvage waits for an answer from the new address.
+        tracker.last_failure.take_if(|_| is_fencing);
     }
 
     pub(super) fn cancel_attempt(&mut self, disk: DiskId) {

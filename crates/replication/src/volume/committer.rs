@@ -88,7 +88,11 @@ impl Committer {
     pub fn poll_request(&mut self, now: Instant) -> Option<CommitRequest> {
         let proposal = self.proposal.as_mut()?;
         proposal.send_at.take_if(|send_at| *send_at <= now)?;
-        Some(proposal.request.clone())
+        let mut request = proposal.request.clone();
+        if request.membership.healthy_set != self.membership.healthy_set {
+            request.membership.set_version = request.membership.set_version.successor();
+        }
+        Some(request)
     }
 
     pub fn handle_result(

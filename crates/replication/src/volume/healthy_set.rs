@@ -127,7 +127,8 @@ impl VolumeController {
 
     /// Acts on a committed change of the healthy set.
     pub(super) fn apply_membership(&mut self, now: Instant, previous: &Membership) {
-        let Membership { healthy_set, eviction_count, .. } = self.committer.membership.clone();
+        let Membership { healthy_set, set_version, eviction_count, .. } =
+            self.committer.membership.clone();
         for disk in previous.healthy_set.iter().filter(|disk| !healthy_set.contains(disk)) {
             self.record_removal(now, *disk, eviction_count > previous.eviction_count);
         }
@@ -141,7 +142,7 @@ impl VolumeController {
                 format!("the replica on {} is rebuilt and healthy", self.get_node_name(*disk));
             self.emit_event(VolumeEventKind::ReplicaJoined, message);
         }
-        self.broadcast_command(Command::SetMembers(healthy_set));
+        self.broadcast_command(Command::SetMembers(healthy_set, set_version));
     }
 
     fn record_removal(&mut self, now: Instant, disk: DiskId, is_eviction: bool) {

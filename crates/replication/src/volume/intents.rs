@@ -10,8 +10,7 @@ use crate::exchange::{Command, ShardStatus};
 
 pub(super) struct RunningIntent {
     id: IntentId,
-    /// The replicas record the completion of a catalog change before the metadata store does.
-    /// A clone needs no such record, because repeating it leaves an existing clone unchanged.
+    /// The replicas record the completion before the metadata store does.
     needs_record: bool,
     pub sequenced_count: u16,
     pub durable_count: u16,
@@ -44,9 +43,12 @@ impl VolumeController {
     fn start_intent(&mut self, now: Instant, Intent { id, action }: Intent) {
         match find_refusal_reason(&self.shard_statuses, action) {
             None => {
-                let needs_record = matches!(action, IntentAction::ChangeCatalog(_));
-                self.intent =
-                    Some(RunningIntent { id, needs_record, sequenced_count: 0, durable_count: 0 });
+                self.intent = Some(RunningIntent {
+                    id,
+                    needs_record: true,
+                    sequenced_count: 0,
+                    durable_count: 0,
+                });
                 self.broadcast_command(Command::ExecuteIntent(action));
             }
             Some(reason) if self.committer.is_idle() => {
@@ -57,6 +59,10 @@ impl VolumeController {
             }
             Some(_) => {}
         }
+    }
+
+    pub(super) fn get_last_intent_id(&self) -> IntentId {
+        self.intent.as_ref().map_or(self.committer.membership.completed_intent, |intent| intent.id)
     }
 
     pub(super) fn clear_completed_intent(&mut self) {

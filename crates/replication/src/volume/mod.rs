@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
     CommitOutcome, CommitRequest, DiskId, Epoch, Membership, OwnerId, Position, ReplicaSpec,
-    Revision, ShardIndex, SnapshotId, VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
+    SetVersion, ShardIndex, SnapshotId, VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
 };
 pub use queries::VerifyError;
 
@@ -74,13 +74,11 @@ pub struct VolumeController {
     may_have_old_record: bool,
     /// The shards hold state that is valid only while no other owner has intervened.
     has_served: bool,
-    /// From then on, a newer replica outside the healthy set may be one that this controller evicted.
-    has_selected_members: bool,
     has_full_member: bool,
     /// The highest epoch that a replica has seen and the metadata store has not.
     unexplained_fence: Option<Epoch>,
-    /// A stored revision below this one shows that the metadata store was rolled back.
-    known_revision: Revision,
+    /// A stored version below this one shows that the metadata store was rolled back.
+    known_set_version: SetVersion,
     /// For each shard, the members that the current takeover failed to copy from.
     unreadable_sources: BTreeMap<ShardIndex, Vec<DiskId>>,
     /// Committed with the next epoch, so that a rollback stays detected if this process restarts.
@@ -98,13 +96,13 @@ pub struct VolumeController {
 }
 
 impl VolumeController {
-    /// `owner` must be random. `membership` may be out of date. `known_revision` is one that this
+    /// `owner` must be random. `membership` may be out of date. `known_set_version` is one that this
     /// node has seen committed, possibly before it restarted.
     pub fn new(
         owner: OwnerId,
         spec: VolumeSpec,
         membership: Membership,
-        known_revision: Revision,
+        known_set_version: SetVersion,
         now: Instant,
     ) -> Self {
         let mut controller = Self {
@@ -113,10 +111,9 @@ impl VolumeController {
             last_proposal_at: now,
             may_have_old_record: false,
             has_served: false,
-            has_selected_members: false,
             has_full_member: false,
             unexplained_fence: None,
-            known_revision,
+            known_set_version,
             unreadable_sources: BTreeMap::new(),
             uncommitted_watermarks: None,
             trackers: BTreeMap::new(),
@@ -135,7 +132,7 @@ impl VolumeController {
         controller
     }
 
-    pub fn handle_spec(&mut self, now: Instant, spec: VolumeSpec) {
+    pub fn handle_spec(&mut self, now: Instant, mut spec: VolumeSpec) {
         for &ReplicaSpec { disk, address, .. } in &spec.replicas {
             if self.find_replica(disk).is_some_and(|old| old.address != address) {
                 self.broadcast_command(Command::SetAddress { disk, address });
@@ -147,6 +144,10 @@ impl VolumeController {
         {
             // The operator may have started replicas since their last attempts failed.
             self.restart_takeover(now);
+        }
+        // A new leader knows of no salvage, but this one may have replaced the healthy set already.
+        if self.is_salvage_pending() && !matches!(self.phase, Phase::Serving) {
+            spec.salvage_count = spec.salvage_count.max(self.spec.salvage_count);
         }
         self.spec = spec;
         self.advance(now);

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use pipevol_protocol::{Continuity, DiskId, Epoch, Position};
+use pipevol_protocol::{Continuity, DiskId, Position, SetVersion};
 
 use crate::exchange::OpenedSummary;
 
@@ -87,32 +87,9 @@ pub(super) fn select_healthy_set(
     Ok(members.iter().chain(ahead).map(|(replica, _)| replica.disk).collect())
 }
 
-/// Whether a reached replica indicates a change of the healthy set that the record lacks. `epoch` is
-/// the takeover's. The record had every change from before the preceding epoch.
-pub(super) fn suggests_old_membership(
-    replicas: &[ObservedReplica],
-    watermarks: &[Position],
-    epoch: Epoch,
-) -> bool {
-    watermarks.iter().enumerate().any(|(index, watermark)| {
-        let iter_stores = |is_member| {
-            let selected =
-                iter_opened(replicas).filter(move |(replica, _)| replica.is_member == is_member);
-            selected.map(|(_, shards)| shards[index])
-        };
-        // A member's marker comes from a reconciliation, whose epoch has not served, or from an old
-        // image, which is unproven.
-        let was_evicted = |store: OpenedSummary| {
-            !store.is_complete
-                && store.epoch <= watermark.epoch
-                && store.continuity > Continuity::Unproven
-        };
-        let [member_rank, other_rank] =
-            [true, false].map(|is_member| iter_stores(is_member).map(|store| store.rank).max());
-        let other_rank = other_rank.filter(|rank| rank.epoch.successor() >= epoch);
-        iter_stores(true).any(was_evicted)
-            || (member_rank >= Some(*watermark) && other_rank > member_rank)
-    })
+pub(super) fn find_latest_set_version(replicas: &[ObservedReplica]) -> SetVersion {
+    let stores = iter_opened(replicas).flat_map(|(_, shards)| shards);
+    stores.map(|store| store.set_version).max().unwrap_or_default()
 }
 
 /// The most recent opened replica of each shard, whatever it lacks. It is empty if some shard has

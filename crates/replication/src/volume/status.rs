@@ -43,6 +43,7 @@ impl VolumeController {
             revision: self.committer.membership.revision,
             replicas: replicas.collect(),
             snapshots: BTreeSet::from_iter(snapshots.copied()).into_iter().collect(),
+            last_intent: self.get_last_intent_id(),
         }
     }
 

@@ -11,8 +11,8 @@ use pipevol_protocol::{
 
 use super::attempt::Stage;
 use super::selection::{
-    Observation, ObservedReplica, SelectionError, select_healthy_set, select_salvage_set,
-    suggests_old_membership,
+    Observation, ObservedReplica, SelectionError, find_latest_set_version, select_healthy_set,
+    select_salvage_set,
 };
 use super::{Phase, VolumeController};
 use crate::exchange::{Command, Failure, ReconcilePlan};
@@ -75,7 +75,7 @@ impl VolumeController {
             .any(|(index, summary)| *index == shard && summary.continuity > Continuity::Unproven)
     }
 
-    fn is_salvage_pending(&self) -> bool {
+    pub(super) fn is_salvage_pending(&self) -> bool {
         self.spec.salvage_count > self.committer.membership.salvage_count
     }
 
@@ -83,9 +83,10 @@ impl VolumeController {
         let (owner, fence) = (self.committer.owner, self.unexplained_fence.unwrap_or_default());
         let watermarks = self.uncommitted_watermarks.clone();
         self.committer.propose(now, |membership| {
-            if self.unexplained_fence.is_some() || membership.revision < self.known_revision {
+            if self.unexplained_fence.is_some() || membership.set_version < self.known_set_version {
                 tracing::debug!("takeover marks the membership as old");
-                (membership.is_restored, membership.revision) = (true, self.known_revision);
+                membership.is_restored = true;
+                membership.set_version = membership.set_version.max(self.known_set_version);
             }
             (membership.epoch, membership.owner) = (membership.epoch.max(fence).successor(), owner);
             if let Some(watermarks) = watermarks {
@@ -125,15 +126,20 @@ impl VolumeController {
         let replicas = self.observe_replicas();
         let unreached =
             replicas.iter().filter(|replica| matches!(replica.observation, Observation::Unreached));
-        let Membership { epoch, is_restored, watermarks, .. } = self.committer.membership.clone();
-        let has_unreached = unreached.clone().next().is_some();
-        let may_be_old = !is_restored && !self.has_selected_members;
-        if has_unreached && may_be_old && suggests_old_membership(&replicas, &watermarks, epoch) {
+        let Membership { set_version, is_restored, watermarks, .. } =
+            self.committer.membership.clone();
+        let latest_version = find_latest_set_version(&replicas);
+        if latest_version > set_version {
             tracing::debug!("takeover found a replica that is newer than the membership");
             // The record keeps this evidence if that replica or this process stops.
-            return self.committer.propose(now, |membership| membership.is_restored = true);
+            return self.committer.propose(now, |membership| {
+                (membership.is_restored, membership.set_version) = (true, latest_version);
+            });
         }
-        let selection = if is_restored && has_unreached {
+        if is_restored && !self.spec.lists_orphans {
+            return;
+        }
+        let selection = if is_restored && unreached.clone().next().is_some() {
             Err(SelectionError::Unreached(unreached.clone().map(|replica| replica.disk).collect()))
         } else {
             select_healthy_set(&replicas, &watermarks)
@@ -199,7 +205,6 @@ impl VolumeController {
     /// Reconciles `healthy_set` if it is the committed one. Otherwise commits it, after which the
     /// selection is made again.
     fn adopt_healthy_set(&mut self, now: Instant, healthy_set: Vec<DiskId>, is_salvage: bool) {
-        self.has_selected_members = true;
         let committed_set = self.committer.membership.healthy_set.clone();
         let omitted: Vec<_> =
             committed_set.iter().filter(|disk| !healthy_set.contains(disk)).collect();
@@ -226,11 +231,13 @@ impl VolumeController {
             tracker.attempt = None;
         }
         for shard in self.get_striping().iter_shards() {
-            let Membership { watermarks, completed_intent, .. } = &self.committer.membership;
+            let Membership { set_version, watermarks, completed_intent, .. } =
+                &self.committer.membership;
             let unreadable = self.unreadable_sources.get(&shard);
             let excluded = unreadable.filter(|disks| self.has_other_proven_member(shard, disks));
             let plan = ReconcilePlan {
                 members: healthy_set.clone(),
+                set_version: *set_version,
                 excluded_sources: excluded.cloned().unwrap_or_default(),
                 watermark: watermarks.get(usize::from(shard.0)).copied().unwrap_or_default(),
                 completed_intent: *completed_intent,

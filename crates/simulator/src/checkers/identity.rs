@@ -145,7 +145,9 @@ fn find_difference(
     if (is_quiet && positions[0] != positions[1])
         || positions[0].epoch != positions[1].epoch
         || first.state.catalog != second.state.catalog
-        || first.state.lineage != second.state.lineage
+        || first.state.lineage.epoch_ends != second.state.lineage.epoch_ends
+        || first.state.lineage.rebuild != second.state.lineage.rebuild
+        || (is_quiet && first.state.lineage.set_version != second.state.lineage.set_version)
     {
         return Some(format!("{:?} and {:?}", first.state, second.state));
     }

@@ -83,6 +83,7 @@ pub(crate) struct Checkers {
     pub losses: LossModel,
     pub history: HistoryChecker,
     pub unreadable: UnreadableBlocks,
+    pub was_metadata_replaced: bool,
     acknowledgement: AcknowledgementChecker,
     staleness: StalenessChecker,
     inspections: Vec<Inspection>,
@@ -95,6 +96,7 @@ impl Checkers {
         Self {
             now: Time::ZERO,
             are_errors_forbidden: false,
+            was_metadata_replaced: false,
             observations: Observations::default(),
             losses: LossModel::default(),
             history: HistoryChecker::default(),
@@ -204,6 +206,10 @@ impl Checkers {
             return Ok(());
         }
         tracing::trace!("committed for {volume:?}: {membership:?}");
+        if membership.is_restored && !self.was_metadata_replaced {
+            return CheckerKind::Progress
+                .report_violation(format!("the current metadata of {volume:?} was marked as old"));
+        }
         self.observations.record_membership(self.now, volume, membership.clone());
         let previous = previous.as_ref().unwrap_or(&membership);
         let added =

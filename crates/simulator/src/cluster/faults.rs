@@ -212,6 +212,7 @@ impl Cluster {
     pub fn restore_metadata(&mut self, records: Records) -> CheckResult {
         self.kill_node(NodeId::Manager)?;
         self.manager.records = records;
+        self.context.checkers.was_metadata_replaced = true;
         Ok(())
     }
 

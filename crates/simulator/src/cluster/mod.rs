@@ -18,7 +18,9 @@ use std::time::{Duration, Instant};
 use pipevol_api::ManagerPolicy;
 use pipevol_checker::{OperationId, Request};
 use pipevol_manager::rules::{Manager, Records};
-use pipevol_protocol::{Membership, Operation, Revision, VolumeEventKind, VolumeId, VolumeStatus};
+use pipevol_protocol::{
+    Membership, Operation, SetVersion, VolumeEventKind, VolumeId, VolumeStatus,
+};
 use pipevol_replication::ShardLimits;
 use pipevol_store::StoreTuning;
 use rand::{Rng, SeedableRng};
@@ -83,7 +85,7 @@ struct Context {
     checkers: Checkers,
     listeners: BTreeMap<SocketAddr, NodeId>,
     /// What each controller node keeps on its disk.
-    known_revisions: BTreeMap<(NodeId, VolumeId), Revision>,
+    known_set_versions: BTreeMap<(NodeId, VolumeId), SetVersion>,
     commit_faults: CommitFaults,
     completions: Vec<Completion>,
     volume_events: Vec<VolumeEventKind>,
@@ -139,7 +141,7 @@ impl Cluster {
             environment,
             checkers,
             listeners: replicas.values().map(|replica| (replica.address, replica.node)).collect(),
-            known_revisions: BTreeMap::new(),
+            known_set_versions: BTreeMap::new(),
             commit_faults: CommitFaults::default(),
             completions: Vec::new(),
             volume_events: Vec::new(),

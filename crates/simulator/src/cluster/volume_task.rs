@@ -55,14 +55,15 @@ impl VolumeTask {
         let shards = (0..spec.shard_count).map(ShardIndex).map(|shard| {
             (shard, ShardTask::new(node, owner, ShardKey { volume: spec.id, shard }, limits))
         });
-        let revision = context.known_revisions.get(&(node, spec.id)).copied().unwrap_or_default();
+        let set_version =
+            context.known_set_versions.get(&(node, spec.id)).copied().unwrap_or_default();
         let mut task = Self {
             volume: spec.id,
             controller: VolumeController::new(
                 owner,
                 spec.clone(),
                 membership.clone(),
-                revision,
+                set_version,
                 now,
             ),
             clients: BTreeMap::new(),
@@ -95,8 +96,9 @@ impl VolumeTask {
     ) {
         let now = context.environment.read_clock(self.node);
         if let Some(assignment) = assignment.filter(|_| !self.is_stopping) {
-            let revision = context.known_revisions.entry((self.node, self.volume)).or_default();
-            *revision = assignment.membership.revision.max(*revision);
+            let set_version =
+                context.known_set_versions.entry((self.node, self.volume)).or_default();
+            *set_version = assignment.membership.set_version.max(*set_version);
             self.retain_exports(context, &assignment.exports);
             self.open_exports(context, assignment);
             self.controller.handle_spec(now, assignment.spec.clone());

@@ -1,9 +1,13 @@
 //! A backup or an unmarked copy of the metadata must neither promote a stale replica nor repeat a
 //! request that has completed since.
 
-use pipevol_api::AttachRequest;
-use pipevol_manager::rules::{Records, SnapshotAction, VolumeAction, prepare_restored_records};
-use pipevol_protocol::{OperationError, Output, SnapshotId, View, VolumeEventKind};
+use pipevol_api::{AttachRequest, UpdateVolumeRequest};
+use pipevol_manager::rules::{
+    NodeAction, Records, SnapshotAction, VolumeAction, prepare_restored_records,
+};
+use pipevol_protocol::{
+    OperationError, Output, SnapshotId, View, VolumeEventKind, VolumeId, VolumeState,
+};
 use pipevol_store::disk::FileKind;
 
 use crate::support::*;
@@ -89,19 +93,42 @@ fn rebuilding_member_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
 }
 
 #[test]
-fn damage_to_the_newest_member_of_a_backup_rolls_nothing_back() -> CheckResult {
+fn member_that_outlived_another_exposes_an_unmarked_copy_of_old_metadata() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
-    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    let copy = simulation.cluster.get_metadata().clone();
+    simulation.reduce_members(&REPLICAS[1..])?;
+    assert_old_metadata_is_detected(simulation, copy, OTHER_CONTROLLER)
+}
+
+#[test]
+fn damage_to_the_newest_member_of_a_backup_rolls_nothing_back() -> CheckResult {
+    assert_damage_rolls_nothing_back(|copy| prepare_restored_records(copy).unwrap(), CONTROLLER)
+}
+
+#[test]
+fn damage_to_the_newest_member_of_an_unmarked_copy_rolls_nothing_back() -> CheckResult {
+    assert_damage_rolls_nothing_back(|copy| copy, OTHER_CONTROLLER)
+}
+
+fn assert_damage_rolls_nothing_back(
+    prepare: fn(Records) -> Records,
+    controller: NodeId,
+) -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let backup = prepare(simulation.cluster.get_metadata().clone());
     simulation.reduce_members(&REPLICAS[..1])?;
     write_durable_block(&mut simulation)?;
     simulation.kill_all_nodes()?;
     truncate_files(&mut simulation, FileKind::Segment);
     simulation.cluster.restore_metadata(backup)?;
-    simulation.cluster.remove_all_faults();
+    simulation.start_nodes(&REPLICAS);
+    simulation.start_nodes(&[NodeId::Manager, controller]);
     simulation.cluster.set_errors_forbidden(false);
+    simulation.run_for(SECOND)?;
+    simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(controller)));
     // The takeover retries unreadable blocks for 30 s before it marks them as lost.
     simulation.wait_until(60 * SECOND, "the takeover", |simulation| {
-        simulation.get_state() == Some(pipevol_protocol::VolumeState::Healthy)
+        simulation.get_state() == Some(VolumeState::Healthy)
     })?;
     assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
     Ok(())
@@ -133,6 +160,7 @@ fn copy_metadata_during(
     let previous = simulation.cluster.get_metadata().clone();
     let membership = simulation.cluster.get_membership(VOLUME);
     let deadline = simulation.cluster.get_time() + SECOND;
+    let is_intent = matches!(request, AdminRequest::Snapshot(..));
     simulation.start_admin_request(request);
     while *simulation.cluster.get_metadata() == previous {
         assert!(simulation.cluster.get_time() < deadline, "the request was not recorded");
@@ -140,6 +168,7 @@ fn copy_metadata_during(
     }
     let copy = simulation.cluster.get_metadata().clone();
     assert_eq!(simulation.cluster.get_membership(VOLUME), membership);
+    assert_eq!(copy[&format!("volumes/{VOLUME}")].contains(r#""intents":[{"#), is_intent);
     simulation.run_for(5 * SECOND)?;
     assert_ne!(simulation.cluster.get_membership(VOLUME), membership);
     Ok(copy)
@@ -226,4 +255,98 @@ fn old_metadata_reuses_no_intent_id_of_a_running_controller() -> CheckResult {
     let snapshots = simulation.cluster.get_volume_status(VOLUME).unwrap().snapshots;
     assert_eq!(snapshots, [SnapshotId(completed_intent.successor().0)]);
     simulation.check_recovery()
+}
+
+fn drain_node(simulation: &mut Simulation, node: NodeId) -> CheckResult {
+    simulation.execute_command(AdminRequest::Node(node, NodeAction::Drain))?;
+    simulation.wait_until(30 * SECOND, "the drain", |simulation| {
+        simulation.cluster.get_disk(node).files.list_directories().is_empty()
+    })
+}
+
+#[test]
+fn replica_that_moved_after_a_backup_is_adopted() -> CheckResult {
+    for is_controller_alive in [false, true] {
+        let config = ClusterConfig { replica_node_count: 2, ..Default::default() };
+        let mut simulation =
+            start_empty_volume(config, VolumeConfig { replica_count: 1, ..Default::default() })?;
+        let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+        let old_node = simulation.cluster.list_member_nodes(VOLUME)[0];
+        drain_node(&mut simulation, old_node)?;
+        let expected = write_durable_block(&mut simulation)?;
+        if !is_controller_alive {
+            simulation.kill_all_nodes()?;
+        }
+        simulation.cluster.restore_metadata(backup)?;
+        simulation.cluster.remove_all_faults();
+        simulation.run_for(10 * SECOND)?;
+        if !is_controller_alive {
+            // Every recorded member is empty, so only an operator can tell that no copy is absent.
+            assert_eq!(simulation.get_state(), Some(VolumeState::Unavailable));
+            simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+        }
+        assert!(simulation.read_block(0)? == expected);
+        simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn takeover_prefers_a_replica_that_was_placed_after_the_copy() -> CheckResult {
+    let config = ClusterConfig { replica_node_count: 4, ..Default::default() };
+    let mut simulation = start_used_volume(config)?;
+    let copy = simulation.cluster.get_metadata().clone();
+    let old_members = simulation.cluster.list_member_nodes(VOLUME);
+    let update = UpdateVolumeRequest { replica_count: Some(4), ..Default::default() };
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+    simulation.wait_for_members(&simulation.cluster.list_replica_nodes())?;
+    old_members.into_iter().try_for_each(|node| simulation.cluster.kill_node(node))?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.cluster.remove_all_faults();
+    assert!(simulation.read_block(0)? == expected, "a stale replica was promoted");
+    simulation.check_recovery()
+}
+
+#[test]
+fn clone_that_is_pending_in_old_metadata_is_not_created_again() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+    let clone = VolumeId(2);
+    let action = SnapshotAction::Clone { id: clone, name: "volume-2".into() };
+    let copy = copy_metadata_during(
+        &mut simulation,
+        AdminRequest::Snapshot(VOLUME, "old".into(), action),
+    )?;
+    let update = UpdateVolumeRequest { replica_count: Some(2), ..Default::default() };
+    simulation.execute_command(AdminRequest::Volume(clone, VolumeAction::Update(update)))?;
+    simulation.run_for(5 * SECOND)?;
+    simulation.execute_command(AdminRequest::for_attach(clone, Some(CONTROLLER)))?;
+    simulation.execute_requests(clone, View::Head, &[build_write(0)])?;
+    let expected = simulation.execute_requests(clone, View::Head, &[build_read(0)])?;
+    // A new store of the clone would start at the source's position, and outrank the others.
+    simulation.run_requests(100)?;
+    restart_from_copy(&mut simulation, copy, CONTROLLER)?;
+    simulation.cluster.start_node(OTHER_CONTROLLER);
+    simulation.run_for(5 * SECOND)?;
+    simulation.execute_command(AdminRequest::for_attach(clone, Some(CONTROLLER)))?;
+    assert!(simulation.execute_requests(clone, View::Head, &[build_read(0)])? == expected);
+    simulation.check_recovery()
+}
+
+#[test]
+fn takeover_waits_for_a_disk_that_was_lost_in_a_backup_and_returned() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let image = simulation.cluster.get_disk(REPLICAS[2]).clone();
+    simulation.execute_command(AdminRequest::Node(REPLICAS[2], NodeAction::Cordon))?;
+    simulation.cluster.wipe_disk(REPLICAS[2])?;
+    simulation.cluster.start_node(REPLICAS[2]);
+    simulation.run_for(5 * SECOND)?;
+    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    simulation.cluster.restore_disk(REPLICAS[2], image)?;
+    simulation.cluster.start_node(REPLICAS[2]);
+    simulation.wait_for_members(&REPLICAS)?;
+    assert_old_metadata_is_detected(simulation, backup, CONTROLLER)
 }

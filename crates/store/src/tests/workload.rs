@@ -63,7 +63,10 @@ impl Workload {
                     ..Default::default()
                 }))
             }
-            20 => StoreRequest::SetLineage(Lineage { epoch_ends: vec![*position], rebuild: None }),
+            20 => StoreRequest::SetLineage(Lineage {
+                epoch_ends: vec![*position],
+                ..Default::default()
+            }),
             21 => StoreRequest::SetFence(Fence { epoch: Epoch(tag.0), owner: OwnerId(1) }),
             22 => StoreRequest::GetUsage { tag },
             23 if catalog.get_generation(View::Snapshot(snapshot)).is_some() => {

@@ -183,6 +183,7 @@ impl Fleet {
         });
         VolumeReport {
             status: VolumeStatus {
+                last_intent: Default::default(),
                 snapshots: Vec::new(),
                 state,
                 reason: None,
