@@ -30,6 +30,8 @@ A test that old metadata deletes no later replica found another bug. The manager
 with an unlisted disk, and a live controller repeated that commit forever. The volume showed as healthy
 and could neither evict nor take a snapshot. The controller now removes the unlisted members.
 
+These signs were later [replaced](old-metadata.md) by the third option.
+
 ## Salvage
 
 - **Partial snapshots.** A rebuild gives its target the whole catalog first. The marker now records the

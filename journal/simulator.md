@@ -215,7 +215,7 @@ Random seeds never copy metadata at the right moment, so two reviews found what 
   That rule came from the fix for an earlier seed. Its new scripted test gives a stale read without the fix.
 - A clone that was pending in a raw copy of the metadata was deleted when its snapshot no longer existed.
 - Clearing the flush error for lost writes also cleared a later loss on another shard. It now names the loss.
-- A revert that is pending in a raw copy runs again, and erases later writes. **This one is not fixed.**
+- A revert that is pending in a raw copy runs again, and erases later writes. It was [fixed later](old-metadata.md).
 
 The attempted fix (18b12bb) failed pending reverts whenever a takeover marked the metadata as old. It passed
 its own test and the 1,000 fixed seeds. Five of the next 50,000 fresh seeds then gave wrong reads: the mark is
@@ -235,3 +235,7 @@ only before its first selection.
 That fix was incomplete: the next controller hung in the same way. In seed 569608062617 the false mark also
 made a takeover mark an intact block as lost. A newer replica now counts only if its writes are from the
 record's last epoch or later.
+
+In seed 569608141407 a takeover evicted a live replica. Its new address had arrived 90 ms before the timeout,
+but the controller kept a backoff of 500 ms from the old address. It now dials at once. The commit before that
+fix passed 300,000 further seeds, so a clean run of that size can still hide a bug.

@@ -1,0 +1,54 @@
+# Exact evidence of old metadata
+
+## Problem
+
+The metadata decides which replicas are current and which requests are pending. An old copy of it can
+promote a stale replica, or repeat a revert. The [first design](recovery-limits.md) inferred a rollback from
+positions and rebuild markers, to avoid a change of the store format. That was the wrong saving:
+
+- The signs also arose with current metadata. That caused two hangs and a needless `EIO`, and each fix added
+  an exception to the rule.
+- Failing the pending reverts on such a sign (18b12bb) gave wrong reads in 5 of 50,000 seeds.
+- The signs missed real rollbacks. They never compared members with each other, and expired after one epoch.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Infer from positions (df6984b) | Neither sound nor complete, as above |
+| Each node remembers a revision of the whole metadata store | Not built. The restored store's revision grows past it, and the first node to register may be the one that saw nothing. |
+| Replicas store the membership's revision | Not built. Each takeover commit raises the old record's revision, which erases the evidence. |
+| Replicas store a counter of healthy-set changes | Chosen. It is written only after a commit, so a higher one is proof, and no takeover raises it before it has read the replicas. |
+
+The counter travels in the lineage, which rebuilds and takeovers already copy. It costs one log operation for
+each eviction or join, and no sync. The simulator now fails any run that marks current metadata as old.
+
+## Repeated requests
+
+| Option | Result |
+|---|---|
+| A shard skips an intent that it has applied | Rejected. An interrupted snapshot must be cut again on every shard, and a takeover can repeat earlier writes after a revert. |
+| Record the completion on the replicas after the commit | Rejected. A new export can write before the record exists. |
+| Record it after every shard has synced the cut, and before the commit | Chosen. If the metadata ever had the completion, every shard has the record. |
+
+The request takes one more sync, during which tenants' writes continue. About 7% of random seeds reach a
+takeover that finds the record and commits it. A salvage needed no record: the manager now keeps the request
+only in memory.
+
+## Found by reading
+
+The first version passed 70,000 seeds. A second model then read it, and described eleven sequences. Random
+seeds never replace the metadata, so the main ones became scripted scenarios.
+
+- I had exempted clones, because repeating one leaves an existing store alone. But it creates a new store on a
+  disk that the clone has left, and that store outranks the real ones.
+- One damaged block let a takeover prefer two members that had been evicted since the copy.
+- A disk that was marked as lost in a backup, and had returned since, was not waited for.
+- A replica that was placed after the copy was ignored even when its node reported it. A takeover now opens it,
+  but only while the record is marked. Otherwise any replica node could claim a store and receive the volume.
+
+My own scenario found another: a controller that saw old metadata within 1 s of its last commit skipped the
+correction, and on an idle volume never made it.
+
+One expectation of mine was wrong. With every listed member empty and a complete replica elsewhere, the
+volume stays unavailable. That replica could be an evicted one, so the choice is left to `volume salvage`.
