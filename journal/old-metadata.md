@@ -44,8 +44,12 @@ seeds never replace the metadata, so the main ones became scripted scenarios.
   disk that the clone has left, and that store outranks the real ones.
 - One damaged block let a takeover prefer two members that had been evicted since the copy.
 - A disk that was marked as lost in a backup, and had returned since, was not waited for.
-- A replica that was placed after the copy was ignored even when its node reported it. A takeover now opens it,
-  but only while the record is marked. Otherwise any replica node could claim a store and receive the volume.
+- A replica that was placed after the copy was ignored even when its node reported it. A takeover now opens it.
+
+A third model read that fix, and found a new hole: after a restore, any replica node could report a store,
+claim the highest position and receive the volume. An unlisted store is now only evidence. It can stop a
+takeover, and only an operator's salvage adopts it. That also made it safe to open such stores in every
+takeover, which exposes an unmarked copy whose listed replicas have all left the volume.
 
 My own scenario found another: a controller that saw old metadata within 1 s of its last commit skipped the
 correction, and on an idle volume never made it.

@@ -290,6 +290,23 @@ pub struct ManagerPolicy {
     pub certificate_lifetime_ms: u64,
 }
 
+impl ManagerPolicy {
+    pub fn validate(&self) -> Result<(), ApiError> {
+        let heartbeat_interval_ms = crate::HEARTBEAT_INTERVAL.as_millis() as u64;
+        for (key, value, bound) in [
+            ("node_timeout_ms", self.node_timeout_ms, heartbeat_interval_ms),
+            ("max_rebuilds_per_node", self.max_rebuilds_per_node as u64, 0),
+            ("certificate_lifetime_ms", self.certificate_lifetime_ms, 0),
+        ] {
+            if value <= bound {
+                let message = format!("policy.{key} must be above {bound}, not {value}");
+                return Err(ErrorCode::InvalidArgument.with_message(message));
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Default for ManagerPolicy {
     fn default() -> Self {
         Self {
@@ -317,6 +334,12 @@ mod tests {
         let message = load_config::<ClientConfig>(file.path()).unwrap_err().to_string();
         assert!(message.contains("line 3") && message.contains("`tokne`"), "{message}");
         assert!(!message.contains("hunter2"), "{message}");
+    }
+
+    #[test]
+    fn policy_that_allows_no_rebuild_is_refused() {
+        let policy = ManagerPolicy { max_rebuilds_per_node: 0, ..Default::default() };
+        assert!(policy.validate().unwrap_err().message.contains("max_rebuilds_per_node"));
     }
 
     #[test]

@@ -54,6 +54,7 @@ pub enum ManagerError {
 /// Serves the API until `shutdown` completes, then resigns and answers the open requests.
 pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result<(), ManagerError> {
     config.node.validate().and(config.credentials.validate()).map_err(ManagerError::Config)?;
+    config.policy.validate().map_err(ManagerError::Config)?;
     let store = Arc::new(MetadataStore::open(&config)?);
     let address = config.node.listen;
     let listener =

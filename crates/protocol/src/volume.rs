@@ -25,13 +25,13 @@ pub struct VolumeSpec {
     pub io_timeout_ms: u64,
     /// The number of healthy replicas that the volume should have.
     pub replica_count: u8,
-    /// Every placed replica. The controller rebuilds those that are outside the healthy set.
+    /// Every replica. The controller rebuilds the active ones that are outside the healthy set.
     /// A manager removes a replica from this list only while it is outside the healthy set.
     pub replicas: Vec<ReplicaSpec>,
-    /// `replicas` also lists, as retiring, the unplaced stores that the running nodes report. A
-    /// takeover waits for this while [`Membership::is_restored`] is set.
+    /// Every running node has had time to report its stores. A takeover waits for this while
+    /// [`Membership::is_restored`] is set.
     #[serde(default)]
-    pub lists_orphans: bool,
+    pub has_all_orphans: bool,
     /// The oldest intent that is not complete.
     pub intent: Option<Intent>,
     /// While this exceeds [`Membership::salvage_count`], a takeover accepts data loss and starts
@@ -59,6 +59,9 @@ pub enum ReplicaDirective {
     Retiring,
     /// The disk was found empty or its node was removed, so a takeover does not wait for it.
     Lost,
+    /// A node reports a store that the metadata does not list. It can prove that the metadata is old.
+    /// Only a salvage uses its data, because any replica node can report any store.
+    Orphan,
 }
 
 /// An operation that spans shards. It is complete once [`Membership::completed_intent`] reaches

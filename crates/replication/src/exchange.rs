@@ -128,7 +128,7 @@ pub(crate) enum Command {
     /// Stop serving, release the leases and close every link.
     Suspend,
     BeginEpoch(Fence),
-    /// Answered by `Opened`, or at any later time by `AttemptFailed`.
+    /// Answered by `Opened`, or at any later time by `Failed`.
     Open {
         disk: DiskId,
         address: SocketAddr,

@@ -1,9 +1,8 @@
 //! Finds the point from which two stores may differ.
 
-pub(crate) use pipevol_protocol::BLOCK_LIMIT;
 use pipevol_protocol::{
-    BlockIndex, Catalog, Generation, Lineage, Position, RebuildMarker, Sequence, SetVersion,
-    ShardState, SnapshotId,
+    BLOCK_LIMIT, BlockIndex, Catalog, Generation, Lineage, Position, RebuildMarker, Sequence,
+    SetVersion, ShardState, SnapshotId,
 };
 
 /// A replica that is older than this many epochs is compared in full.

@@ -74,9 +74,11 @@ impl Manager {
         };
         if record.membership.revision == expected_revision {
             validate_membership(record, &membership)?;
-            let is_usable = |disk| record.is_placed(disk) || self.can_adopt_store(record, disk);
+            let is_usable = |disk| {
+                record.is_placed(disk) || self.iter_orphan_disks(id).any(|orphan| orphan == disk)
+            };
             if membership.healthy_set.iter().copied().all(is_usable) {
-                self.adopt_stores(now, id, &membership.healthy_set);
+                self.adopt_orphans(now, id, &membership.healthy_set);
                 self.swap_membership(now, id, membership);
             } else {
                 self.update_volume(id, |record| record.refused_revision = Some(expected_revision));
@@ -105,8 +107,7 @@ impl Manager {
     }
 
     fn build_spec(&self, record: &VolumeRecord) -> VolumeSpec {
-        let orphans = self.list_adoptable_stores(record);
-        let replicas = record.iter_disks().chain(orphans.iter().flatten().copied()).map(|disk| {
+        let replicas = record.iter_disks().chain(self.iter_orphan_disks(record.id)).map(|disk| {
             let node = &self.get_disk_node(disk).record;
             let directive = self.get_directive(record, disk);
             ReplicaSpec {
@@ -123,7 +124,7 @@ impl Manager {
             io_timeout_ms: record.io_timeout_ms,
             replica_count: record.replica_count,
             replicas: replicas.collect(),
-            lists_orphans: orphans.is_some(),
+            has_all_orphans: self.has_all_orphans(record),
             intent: record.intents.front().copied(),
             salvage_count: self.volumes[&record.id].salvage_count,
         }

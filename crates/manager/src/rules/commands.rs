@@ -201,7 +201,7 @@ impl Manager {
         }
         let timeout = Duration::from_millis(volume.record.io_timeout_ms)
             .clamp(MIN_AVAILABILITY_TIMEOUT, MAX_AVAILABILITY_TIMEOUT);
-        let is_recent = now - volume.unavailable_since < timeout;
+        let is_recent = now - volume.last_available_at < timeout;
         let code = if is_recent { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
         let reason = self.explain_volume_state(volume);
         Err(code.with_message(format!("volume {} is unavailable: {reason}", volume.record.name)))

@@ -62,7 +62,7 @@ impl Manager {
     ) {
         self.notify_controller(id);
         let volume = self.get_volume_mut(id);
-        (volume.observation, volume.unavailable_since) = (None, now);
+        (volume.observation, volume.last_available_at) = (None, now);
         let VolumeRecord { name, controller, .. } = &volume.record;
         let message = format!(
             "the controller of volume {name} moves from node {controller} to {node}: {cause}"

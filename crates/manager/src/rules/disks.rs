@@ -148,5 +148,6 @@ impl Manager {
             self.withdraw_deletions(id);
         }
         self.rank_disk(id);
+        self.index_orphans(id);
     }
 }

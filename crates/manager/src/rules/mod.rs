@@ -91,6 +91,8 @@ pub struct Manager {
     volumes: BTreeMap<VolumeId, Box<Volume>>,
     volume_ids: BTreeMap<String, VolumeId>,
     tombstones: BTreeMap<(DiskId, VolumeId), Tombstone>,
+    /// The unplaced stores of existing volumes that nodes have reported in this term.
+    orphans: BTreeSet<(VolumeId, DiskId)>,
     /// One for each placed replica outside its volume's healthy set.
     rebuilds: BTreeMap<(VolumeId, DiskId), Rebuild>,
     /// Rebuilds that have lost their admission. Each counts toward the limits until its controller
@@ -137,6 +139,7 @@ impl Manager {
             volumes: BTreeMap::new(),
             volume_ids: BTreeMap::new(),
             tombstones: BTreeMap::new(),
+            orphans: BTreeSet::new(),
             rebuilds: BTreeMap::new(),
             min_serials: BTreeMap::new(),
             standby_addresses: BTreeMap::new(),
@@ -205,7 +208,7 @@ impl Manager {
             self.age_rebuilds();
             self.mark_unconfigured_disks_lost(now);
             self.sweep_tombstones(now);
-            self.refresh_restored_volumes();
+            self.sweep_old_metadata();
             self.rebalance_replicas(now);
         }
         self.drain_repair_queue(now);

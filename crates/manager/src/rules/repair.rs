@@ -90,7 +90,7 @@ impl Manager {
 
     pub(super) fn get_directive(&self, record: &VolumeRecord, disk: DiskId) -> ReplicaDirective {
         if !record.is_placed(disk) {
-            ReplicaDirective::Retiring
+            ReplicaDirective::Orphan
         } else if self.disks[&disk].record.is_lost {
             // The disk may have returned since an old record was written. Only its node can tell.
             let node = self.get_disk_node(disk);

@@ -190,10 +190,9 @@ impl Manager {
         registration: &Registration,
     ) -> Result<(), ApiError> {
         // Two hosts can join under one name while neither has registered.
-        if let Some(Node { record, .. }) = self.authorize_node(identity)?
+        if let Some(Node { record, session: Some(_), .. }) = self.authorize_node(identity)?
             && identity.role != NodeRole::Manager
             && identity.serial > record.serial
-            && !record.is_removed()
             && registration.address != record.registration.address
         {
             return Err(ErrorCode::PermissionDenied.with_message(format!(
@@ -319,7 +318,7 @@ impl Manager {
             volume.observation =
                 reports.remove(&id).map(|report| Observation::new(now, previous, report));
             if is_first_report {
-                volume.unavailable_since = now;
+                volume.last_available_at = now;
             }
             self.needs_scheduling |= was_available != volume.is_available();
             self.write_queue.start_group();

@@ -342,7 +342,7 @@ impl Manager {
             source.iter_disks().partition(|disk| !is_deleted && source.is_member(*disk));
         if !is_deleted {
             let epoch = source.membership.epoch;
-            self.get_volume_mut(id).unavailable_since = now;
+            self.get_volume_mut(id).last_available_at = now;
             self.reconfigure_volume(now, id, |record| {
                 record.clone_source = None;
                 record.replicas = members.iter().copied().map(ReplicaRecord::new).collect();

@@ -111,7 +111,7 @@ pub(super) struct Volume {
     /// From the current session of the volume's controller node.
     pub observation: Option<Observation>,
     /// When the volume was last available, or last got a new chance to become so.
-    pub unavailable_since: Instant,
+    pub last_available_at: Instant,
     /// The controller node's assignments counter at the volume's latest change.
     pub assignments_counter: u64,
     /// See [`pipevol_protocol::VolumeSpec::salvage_count`]. It is not stored, so that a salvage ends
@@ -145,7 +145,7 @@ impl Volume {
     /// Call this before a change that may make the volume unavailable.
     pub fn record_last_available_time(&mut self, now: Instant) {
         if self.is_available() {
-            self.unavailable_since = now;
+            self.last_available_at = now;
         }
     }
 }
@@ -228,7 +228,7 @@ impl Manager {
             salvage_count: 0,
             record,
             observation: None,
-            unavailable_since: now,
+            last_available_at: now,
             assignments_counter: 0,
             placement_refusal: None,
             export_failure: None,

@@ -192,13 +192,17 @@ impl Manager {
             return create_error(code, &self.explain_volume_state(volume));
         }
         // Otherwise the first replica to return would win, however old it is.
-        if !record.iter_disks().any(|disk| self.disks[&disk].is_reachable()) {
+        if !record
+            .iter_disks()
+            .chain(self.iter_orphan_disks(id))
+            .any(|disk| self.disks[&disk].is_reachable())
+        {
             let problem =
                 "none of its replica nodes is up; start every one that still exists first";
             return create_error(ErrorCode::FailedPrecondition, problem);
         }
         let volume = self.get_volume_mut(id);
-        volume.unavailable_since = now;
+        volume.last_available_at = now;
         volume.salvage_count = volume.record.membership.salvage_count + 1;
         self.notify_controller(id);
         Ok(())

@@ -3,15 +3,15 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    CatalogChange, DiskId, IntentAction, Mutation, Position, Request, Sequence, SetVersion,
-    ShardState, StoreRequest,
+    BLOCK_LIMIT, CatalogChange, DiskId, IntentAction, Mutation, Position, Request, Sequence,
+    SetVersion, ShardState, StoreRequest,
 };
 
 use super::ShardController;
 use super::jobs::Broadcast;
 use super::peer::{Peer, Role};
 use crate::exchange::{Command, Report, ShardCommand};
-use crate::lineage::{BLOCK_LIMIT, plan_rebuild};
+use crate::lineage::plan_rebuild;
 
 impl ShardController {
     pub fn handle_command(&mut self, now: Instant, command: ShardCommand) {

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Generation, Lineage, Mutation, SnapshotId, StoreReply, StoreRequest,
-    VolumeId, define_counter,
+    BLOCK_LIMIT, BlockIndex, BlockRange, Generation, Lineage, Mutation, SnapshotId, StoreReply,
+    StoreRequest, VolumeId, define_counter,
 };
 
 use super::chunk::{Context, Mode};
@@ -14,7 +14,6 @@ use super::replica_set::{QueryKey, QueryOutcome};
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
 use crate::exchange::{AttemptStep, LinkId, Report};
-use crate::lineage::BLOCK_LIMIT;
 
 /// Background work runs one small step at a time for this long after a client request.
 const CLIENT_ACTIVITY_PERIOD: Duration = Duration::from_millis(100);

@@ -2,14 +2,14 @@
 
 use std::time::Instant;
 
-use pipevol_protocol::{BlockIndex, CatalogChange, Mutation, Request};
+use pipevol_protocol::{BLOCK_LIMIT, BlockIndex, CatalogChange, Mutation, Request};
 
 use super::jobs::{Broadcast, JobTable};
 use super::log::MutationLog;
 use super::peer::{Peer, Role};
 use super::{Phase, ShardController};
 use crate::exchange::{ReconcilePlan, Report};
-use crate::lineage::{BLOCK_LIMIT, derive_lineage, get_rank, iter_incomplete_snapshots};
+use crate::lineage::{derive_lineage, get_rank, iter_incomplete_snapshots};
 
 impl ShardController {
     pub(super) fn suspend(&mut self) {

@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{BlockIndex, BlockRange, Lineage, StoreReply, StoreRequest, append_range};
+use pipevol_protocol::{
+    BLOCK_LIMIT, BlockIndex, BlockRange, Lineage, StoreReply, StoreRequest, append_range,
+};
 
 use super::chunk::{Chunk, Context, Findings, Mode};
 use super::replica_set::{QueryKey, QueryOutcome};
 use crate::exchange::LinkId;
-use crate::lineage::{BLOCK_LIMIT, find_rebuild_base};
+use crate::lineage::find_rebuild_base;
 
 const MAX_CHUNK_RANGE_COUNT: usize = 256;
 

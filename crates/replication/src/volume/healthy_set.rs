@@ -190,7 +190,9 @@ impl VolumeController {
         let needed_count = match member.directive {
             ReplicaDirective::Retiring => usize::from(self.spec.replica_count).max(1),
             ReplicaDirective::Lost => 1,
-            ReplicaDirective::Active | ReplicaDirective::RebuildDeferred => return,
+            ReplicaDirective::Active
+            | ReplicaDirective::RebuildDeferred
+            | ReplicaDirective::Orphan => return,
         };
         let remaining =
             self.iter_working_members().filter(|other| other.directive != member.directive);
@@ -233,7 +235,7 @@ impl VolumeController {
     fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {
         let disk = replica.disk;
         match replica.directive {
-            ReplicaDirective::Retiring | ReplicaDirective::Lost => {
+            ReplicaDirective::Retiring | ReplicaDirective::Lost | ReplicaDirective::Orphan => {
                 return self.cancel_attempt(disk);
             }
             ReplicaDirective::Active => self.open_replica_if_due(now, replica, true),

@@ -74,6 +74,8 @@ pub struct VolumeController {
     may_have_old_record: bool,
     /// The shards hold state that is valid only while no other owner has intervened.
     has_served: bool,
+    /// A salvage has selected its members, so it continues even if a new leader does not know of it.
+    is_salvaging: bool,
     has_full_member: bool,
     /// The highest epoch that a replica has seen and the metadata store has not.
     unexplained_fence: Option<Epoch>,
@@ -111,6 +113,7 @@ impl VolumeController {
             last_proposal_at: now,
             may_have_old_record: false,
             has_served: false,
+            is_salvaging: false,
             has_full_member: false,
             unexplained_fence: None,
             known_set_version,
@@ -145,8 +148,7 @@ impl VolumeController {
             // The operator may have started replicas since their last attempts failed.
             self.restart_takeover(now);
         }
-        // A new leader knows of no salvage, but this one may have replaced the healthy set already.
-        if self.is_salvage_pending() && !matches!(self.phase, Phase::Serving) {
+        if self.is_salvaging {
             spec.salvage_count = spec.salvage_count.max(self.spec.salvage_count);
         }
         self.spec = spec;

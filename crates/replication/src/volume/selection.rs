@@ -17,6 +17,7 @@ pub(super) enum Observation {
 pub(super) struct ObservedReplica {
     pub disk: DiskId,
     pub is_member: bool,
+    pub is_orphan: bool,
     pub observation: Observation,
 }
 
@@ -26,6 +27,8 @@ pub(super) enum SelectionError {
     Unreached(Vec<DiskId>),
     /// Every member is empty or older than the watermark.
     NoCurrentMember,
+    /// This replica is ahead of every member, and the metadata does not list it.
+    NewerOrphan(DiskId),
 }
 
 fn iter_opened(
@@ -84,6 +87,9 @@ pub(super) fn select_healthy_set(
             && orderings.any(Ordering::is_gt)
     };
     let ahead = others.iter().filter(|(_, shards)| is_ahead(shards));
+    if let Some((orphan, _)) = ahead.clone().find(|(replica, _)| replica.is_orphan) {
+        return Err(SelectionError::NewerOrphan(orphan.disk));
+    }
     Ok(members.iter().chain(ahead).map(|(replica, _)| replica.disk).collect())
 }
 

@@ -35,7 +35,7 @@ impl VolumeController {
             }
         };
         let replicas =
-            self.spec.replicas.iter().map(|replica| self.get_replica_status(replica.disk));
+            self.iter_placed_replicas().map(|replica| self.get_replica_status(replica.disk));
         let snapshots = self.shard_statuses.iter().flat_map(|status| &status.snapshots);
         VolumeStatus {
             state,
@@ -45,6 +45,10 @@ impl VolumeController {
             snapshots: BTreeSet::from_iter(snapshots.copied()).into_iter().collect(),
             last_intent: self.get_last_intent_id(),
         }
+    }
+
+    fn iter_placed_replicas(&self) -> impl Iterator<Item = &ReplicaSpec> {
+        self.spec.replicas.iter().filter(|replica| replica.directive != ReplicaDirective::Orphan)
     }
 
     /// Why requests stall until something outside this controller changes.
@@ -70,6 +74,12 @@ impl VolumeController {
                     "the data on {nodes} is missing, damaged or old; restore the original disk. Otherwise {SALVAGE_ADVICE}"
                 ));
             }
+            Phase::Fencing { error: Some(SelectionError::NewerOrphan(disk)), .. } => {
+                let node = self.get_node_name(*disk);
+                return Some(format!(
+                    "the metadata is old, and does not list the newer replica on {node}; if you trust that node, {SALVAGE_ADVICE}"
+                ));
+            }
             Phase::Serving if members.iter().all(is_dead) => return Some(describe_wait(members)),
             Phase::Serving => members.iter().any(is_dead),
             Phase::Stopping { .. } | Phase::Stopped => false,
@@ -82,7 +92,7 @@ impl VolumeController {
     fn describe_degradation(&self) -> Option<String> {
         let members = &self.committer.membership.healthy_set;
         let is_short = members.len() < self.spec.replica_count.into();
-        let replicas = self.spec.replicas.iter();
+        let replicas = self.iter_placed_replicas();
         let causes: Vec<_> = replicas
             .filter_map(|replica| {
                 match (members.contains(&replica.disk), self.find_failure(replica.disk)) {

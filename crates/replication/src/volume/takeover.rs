@@ -75,7 +75,7 @@ impl VolumeController {
             .any(|(index, summary)| *index == shard && summary.continuity > Continuity::Unproven)
     }
 
-    pub(super) fn is_salvage_pending(&self) -> bool {
+    fn is_salvage_pending(&self) -> bool {
         self.spec.salvage_count > self.committer.membership.salvage_count
     }
 
@@ -103,7 +103,6 @@ impl VolumeController {
     }
 
     pub(super) fn advance_fencing(&mut self, now: Instant, started_at: Instant) {
-        let may_salvage = self.is_salvage_pending();
         let mut has_every_answer = true;
         for replica in self.spec.replicas.clone() {
             if replica.directive != ReplicaDirective::Lost {
@@ -116,16 +115,17 @@ impl VolumeController {
         }
         let attempts = self.trackers.values().filter_map(|tracker| tracker.attempt.as_ref());
         let lease_expiry = attempts.map(|attempt| attempt.foreign_lease_expiry).max();
-        if !self.committer.is_idle()
-            || !(has_every_answer || self.check_deadline(now, started_at + TAKEOVER_STALE_TIMEOUT))
-            || !self.check_deadline(now, lease_expiry.unwrap_or(now))
+        if self.committer.is_idle()
+            && (has_every_answer || self.check_deadline(now, started_at + TAKEOVER_STALE_TIMEOUT))
+            && self.check_deadline(now, lease_expiry.unwrap_or(now))
         {
-            return;
+            self.select_members(now, started_at, has_every_answer);
         }
+    }
 
-        let replicas = self.observe_replicas();
-        let unreached =
-            replicas.iter().filter(|replica| matches!(replica.observation, Observation::Unreached));
+    fn select_members(&mut self, now: Instant, started_at: Instant, has_every_answer: bool) {
+        let may_salvage = self.is_salvage_pending();
+        let mut replicas = self.observe_replicas();
         let Membership { set_version, is_restored, watermarks, .. } =
             self.committer.membership.clone();
         let latest_version = find_latest_set_version(&replicas);
@@ -136,9 +136,12 @@ impl VolumeController {
                 (membership.is_restored, membership.set_version) = (true, latest_version);
             });
         }
-        if is_restored && !self.spec.lists_orphans {
+        if is_restored && !self.spec.has_all_orphans {
             return;
         }
+        replicas.retain(|replica| is_restored || !replica.is_orphan);
+        let unreached =
+            replicas.iter().filter(|replica| matches!(replica.observation, Observation::Unreached));
         let selection = if is_restored && unreached.clone().next().is_some() {
             Err(SelectionError::Unreached(unreached.clone().map(|replica| replica.disk).collect()))
         } else {
@@ -161,7 +164,8 @@ impl VolumeController {
     /// returns, however old that is.
     fn execute_salvage(&mut self, now: Instant, replicas: &[ObservedReplica]) {
         let salvage_set = select_salvage_set(replicas, self.spec.shard_count.into());
-        if !salvage_set.is_empty() {
+        self.is_salvaging = !salvage_set.is_empty();
+        if self.is_salvaging {
             return self.adopt_healthy_set(now, salvage_set, true);
         }
         let message = "the salvage failed, because no reachable replica has data; start every \
@@ -197,6 +201,7 @@ impl VolumeController {
             .map(|(disk, directive)| ObservedReplica {
                 disk,
                 is_member: self.committer.is_member(disk),
+                is_orphan: directive == ReplicaDirective::Orphan && !self.committer.is_member(disk),
                 observation: observe(disk, directive),
             })
             .collect()
@@ -270,6 +275,7 @@ impl VolumeController {
         }
 
         (self.phase, self.has_served, self.unexplained_fence) = (Phase::Serving, true, None);
+        self.is_salvaging = false;
         self.unreadable_sources.clear();
         for disk in self.committer.membership.healthy_set.clone() {
             let tracker = self.get_tracker(disk);

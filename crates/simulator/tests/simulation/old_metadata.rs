@@ -122,12 +122,12 @@ fn assert_damage_rolls_nothing_back(
     truncate_files(&mut simulation, FileKind::Segment);
     simulation.cluster.restore_metadata(backup)?;
     simulation.start_nodes(&REPLICAS);
-    simulation.start_nodes(&[NodeId::Manager, controller]);
+    simulation.start_nodes(&[NodeId::Manager, controller, OTHER_CONTROLLER]);
     simulation.cluster.set_errors_forbidden(false);
     simulation.run_for(SECOND)?;
     simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(controller)));
     // The takeover retries unreadable blocks for 30 s before it marks them as lost.
-    simulation.wait_until(60 * SECOND, "the takeover", |simulation| {
+    simulation.wait_until(59 * SECOND, "the takeover", |simulation| {
         simulation.get_state() == Some(VolumeState::Healthy)
     })?;
     assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
@@ -293,19 +293,26 @@ fn replica_that_moved_after_a_backup_is_adopted() -> CheckResult {
 }
 
 #[test]
-fn takeover_prefers_a_replica_that_was_placed_after_the_copy() -> CheckResult {
-    let config = ClusterConfig { replica_node_count: 4, ..Default::default() };
+fn replica_that_was_placed_after_an_unmarked_copy_prevents_a_promotion() -> CheckResult {
+    let config = ClusterConfig { replica_node_count: 6, ..Default::default() };
     let mut simulation = start_used_volume(config)?;
     let copy = simulation.cluster.get_metadata().clone();
     let old_members = simulation.cluster.list_member_nodes(VOLUME);
-    let update = UpdateVolumeRequest { replica_count: Some(4), ..Default::default() };
-    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
-    simulation.wait_for_members(&simulation.cluster.list_replica_nodes())?;
-    old_members.into_iter().try_for_each(|node| simulation.cluster.kill_node(node))?;
+    // None of the old members keeps any evidence: one stops, and the others are emptied.
+    simulation.cluster.kill_node(old_members[0])?;
+    simulation.execute_command(AdminRequest::Node(old_members[0], NodeAction::Drain))?;
+    old_members[1..].iter().try_for_each(|node| drain_node(&mut simulation, *node))?;
     let expected = write_durable_block(&mut simulation)?;
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(copy)?;
-    simulation.cluster.remove_all_faults();
+    simulation.start_nodes(&simulation.cluster.list_replica_nodes());
+    simulation.start_nodes(&[NodeId::Manager, OTHER_CONTROLLER]);
+    simulation.run_for(SECOND)?;
+    simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)));
+    simulation.run_for(40 * SECOND)?;
+    let reason = simulation.cluster.get_volume_status(VOLUME).unwrap().reason;
+    assert!(reason.as_ref().is_some_and(|reason| reason.contains("metadata is old")), "{reason:?}");
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
     assert!(simulation.read_block(0)? == expected, "a stale replica was promoted");
     simulation.check_recovery()
 }
