@@ -51,6 +51,10 @@ claim the highest position and receive the volume. An unlisted store is now only
 takeover, and only an operator's salvage adopts it. That also made it safe to open such stores in every
 takeover, which exposes an unmarked copy whose listed replicas have all left the volume.
 
+A fourth reading found two faults in that. A tombstone in the backup hid a replica that had been placed again.
+And an orphan that returned after a salvage stopped the next takeover, whose advice would have erased every
+write since. A marked record now ignores tombstones, and a serving volume records its orphans as obsolete.
+
 My own scenario found another: a controller that saw old metadata within 1 s of its last commit skipped the
 correction, and on an idle volume never made it.
 

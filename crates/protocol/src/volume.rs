@@ -31,7 +31,7 @@ pub struct VolumeSpec {
     /// Every running node has had time to report its stores. A takeover waits for this while
     /// [`Membership::is_restored`] is set.
     #[serde(default)]
-    pub has_all_orphans: bool,
+    pub has_report_timeout_elapsed: bool,
     /// The oldest intent that is not complete.
     pub intent: Option<Intent>,
     /// While this exceeds [`Membership::salvage_count`], a takeover accepts data loss and starts

@@ -148,6 +148,6 @@ impl Manager {
             self.withdraw_deletions(id);
         }
         self.rank_disk(id);
-        self.index_orphans(id);
+        self.index_unplaced_stores(id);
     }
 }

@@ -92,7 +92,7 @@ pub struct Manager {
     volume_ids: BTreeMap<String, VolumeId>,
     tombstones: BTreeMap<(DiskId, VolumeId), Tombstone>,
     /// The unplaced stores of existing volumes that nodes have reported in this term.
-    orphans: BTreeSet<(VolumeId, DiskId)>,
+    unplaced_stores: BTreeSet<(VolumeId, DiskId)>,
     /// One for each placed replica outside its volume's healthy set.
     rebuilds: BTreeMap<(VolumeId, DiskId), Rebuild>,
     /// Rebuilds that have lost their admission. Each counts toward the limits until its controller
@@ -139,7 +139,7 @@ impl Manager {
             volumes: BTreeMap::new(),
             volume_ids: BTreeMap::new(),
             tombstones: BTreeMap::new(),
-            orphans: BTreeSet::new(),
+            unplaced_stores: BTreeSet::new(),
             rebuilds: BTreeMap::new(),
             min_serials: BTreeMap::new(),
             standby_addresses: BTreeMap::new(),
@@ -208,7 +208,8 @@ impl Manager {
             self.age_rebuilds();
             self.mark_unconfigured_disks_lost(now);
             self.sweep_tombstones(now);
-            self.sweep_old_metadata();
+            self.sweep_unplaced_stores();
+            self.refresh_restored_volumes();
             self.rebalance_replicas(now);
         }
         self.drain_repair_queue(now);

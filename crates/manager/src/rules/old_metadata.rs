@@ -1,7 +1,6 @@
 //! Tells a controller of the stores that its volume's record does not list. If the record is old,
 //! they may have the latest writes.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{DiskId, MAX_REPLICA_COUNT, VolumeId};
@@ -13,30 +12,45 @@ use super::records::VolumeRecord;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Manager {
-    pub(super) fn index_orphans(&mut self, disk: DiskId) {
-        for id in self.list_orphans(&self.disks[&disk]) {
-            if self.may_hold_orphan(disk, id) && self.orphans.insert((id, disk)) {
+    pub(super) fn index_unplaced_stores(&mut self, disk: DiskId) {
+        for id in Vec::from_iter(self.disks[&disk].iter_unplaced_stores()) {
+            if self.has_unplaced_store(disk, id)
+                && self.unplaced_stores.insert((id, disk))
+                && self.may_be_current(disk, id)
+            {
                 self.notify_controller(id);
             }
         }
     }
 
     pub(super) fn iter_orphan_disks(&self, id: VolumeId) -> impl Iterator<Item = DiskId> {
-        let entries = self.orphans.range((id, DiskId(0))..=(id, DiskId(u128::MAX)));
-        entries.map(|(_, disk)| *disk).filter(move |disk| self.may_hold_orphan(*disk, id))
+        let entries = self.unplaced_stores.range((id, DiskId(0))..=(id, DiskId(u128::MAX)));
+        let disks = entries.map(|(_, disk)| *disk);
+        disks.filter(move |disk| {
+            self.has_unplaced_store(*disk, id) && self.may_be_current(*disk, id)
+        })
     }
 
     /// A disk that has become unreachable still holds the store that it reported.
-    fn may_hold_orphan(&self, disk: DiskId, id: VolumeId) -> bool {
-        self.volumes.get(&id).is_some_and(|volume| !volume.record.is_placed(disk))
-            && !self.tombstones.contains_key(&(disk, id))
+    fn has_unplaced_store(&self, disk: DiskId, id: VolumeId) -> bool {
+        let record = self.volumes.get(&id).map(|volume| &volume.record);
+        record.is_some_and(|record| record.clone_source.is_none() && !record.is_placed(disk))
             && self.disks.get(&disk).is_some_and(|disk| {
                 !disk.record.is_lost && (disk.reports_store(id) || !disk.is_reachable())
             })
     }
 
+    /// A store that was obsolete at the time of an old record may have been placed again since.
+    fn may_be_current(&self, disk: DiskId, id: VolumeId) -> bool {
+        self.volumes.get(&id).is_some_and(|volume| {
+            let is_obsolete = self.tombstones.contains_key(&(disk, id))
+                || volume.record.obsolete_orphans.contains(&disk);
+            volume.record.membership.is_restored || !is_obsolete
+        })
+    }
+
     /// An old record lacks the nodes that joined later, so only time shows that all have reported.
-    pub(super) fn has_all_orphans(&self, record: &VolumeRecord) -> bool {
+    pub(super) fn has_report_timeout_elapsed(&self, record: &VolumeRecord) -> bool {
         record.membership.is_restored && self.swept_at - self.started_at >= REPORT_TIMEOUT
     }
 
@@ -53,15 +67,28 @@ impl Manager {
         }
     }
 
-    /// The specification of a restored volume depends on the time and on the state of other nodes.
-    pub(super) fn sweep_old_metadata(&mut self) {
-        let (current, ended): (BTreeSet<_>, BTreeSet<_>) =
-            self.orphans.iter().partition(|(id, disk)| self.may_hold_orphan(*disk, *id));
-        self.orphans = current;
-        let changed = ended.iter().map(|(id, _)| id).filter(|id| self.volumes.contains_key(id));
+    pub(super) fn sweep_unplaced_stores(&mut self) {
+        for (id, disk) in self.unplaced_stores.clone() {
+            let is_listed = self.may_be_current(disk, id);
+            if !self.has_unplaced_store(disk, id) {
+                self.unplaced_stores.remove(&(id, disk));
+            } else if is_listed && self.volumes[&id].is_serving_from_record() {
+                self.write_queue.start_group();
+                self.update_volume(id, |record| record.obsolete_orphans.extend([disk]));
+            } else {
+                continue;
+            }
+            if is_listed {
+                self.notify_controller(id);
+            }
+        }
+    }
+
+    /// The specifications of these volumes depend on the time and on the state of other nodes.
+    pub(super) fn refresh_restored_volumes(&mut self) {
         let restored =
             self.volumes.iter().filter(|(_, volume)| volume.record.membership.is_restored);
-        for id in Vec::from_iter(restored.map(|(id, _)| id).chain(changed).copied()) {
+        for id in Vec::from_iter(restored.map(|(id, _)| *id)) {
             self.notify_controller(id);
         }
     }

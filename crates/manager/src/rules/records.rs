@@ -93,6 +93,9 @@ pub(super) struct VolumeRecord {
     pub controller: String,
     /// In order of placement.
     pub replicas: Vec<ReplicaRecord>,
+    /// The disks with an orphan that the volume has served without. A takeover ignores them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub obsolete_orphans: BTreeSet<DiskId>,
     pub membership: Membership,
     /// The revision that named the current owner. A status below it is from an earlier owner.
     pub takeover_revision: Revision,

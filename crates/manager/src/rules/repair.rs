@@ -135,7 +135,10 @@ impl Manager {
         purpose: &str,
     ) {
         self.remove_tombstone(disk, id);
-        self.reconfigure_volume(now, id, |record| record.replicas.push(ReplicaRecord::new(disk)));
+        self.reconfigure_volume(now, id, |record| {
+            record.obsolete_orphans.remove(&disk);
+            record.replicas.push(ReplicaRecord::new(disk));
+        });
         let node = self.disks[&disk].record.node.clone();
         let name = &self.volumes[&id].record.name;
         let message = format!("placed a replica of volume {name} on node {node} {purpose}");

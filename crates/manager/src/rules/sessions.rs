@@ -190,13 +190,15 @@ impl Manager {
         registration: &Registration,
     ) -> Result<(), ApiError> {
         // Two hosts can join under one name while neither has registered.
-        if let Some(Node { record, session: Some(_), .. }) = self.authorize_node(identity)?
+        if let Some(Node { record, .. }) = self.authorize_node(identity)?
             && identity.role != NodeRole::Manager
             && identity.serial > record.serial
+            && !record.is_removed()
             && registration.address != record.registration.address
         {
             return Err(ErrorCode::PermissionDenied.with_message(format!(
-                "the name {} belongs to the node at {}; join this host again with another --name",
+                "the name {0} belongs to the node at {1}; join this host again with another --name, \
+                 or replace that node with a token from `pipevol cluster token --node {0}`",
                 record.name, record.registration.address
             )));
         }

@@ -101,6 +101,10 @@ impl Disk {
         self.report.is_some()
     }
 
+    pub fn iter_unplaced_stores(&self) -> impl Iterator<Item = VolumeId> {
+        self.report.iter().flat_map(|report| report.volumes.difference(&self.volumes)).copied()
+    }
+
     pub fn reports_store(&self, volume: VolumeId) -> bool {
         self.report.as_ref().is_some_and(|report| report.volumes.contains(&volume))
     }
@@ -140,6 +144,14 @@ impl Volume {
 
     pub fn is_available(&self) -> bool {
         self.get_status().is_some_and(|status| status.state != VolumeState::Unavailable)
+    }
+
+    /// A status at another revision may mean that the metadata is older than the volume.
+    pub fn is_serving_from_record(&self) -> bool {
+        let membership = &self.record.membership;
+        self.is_available()
+            && !membership.is_restored
+            && self.get_status().is_some_and(|status| status.revision == membership.revision)
     }
 
     /// Call this before a change that may make the volume unavailable.

@@ -86,13 +86,11 @@ impl Manager {
 
     /// The stores on `disk` that are neither placed nor awaiting deletion.
     pub(super) fn list_orphans(&self, disk: &Disk) -> Vec<VolumeId> {
-        let unplaced =
-            disk.report.iter().flat_map(|report| report.volumes.difference(&disk.volumes));
         let is_orphan = |id: &VolumeId| {
             !self.tombstones.contains_key(&(disk.record.id, *id))
                 && self.volumes.get(id).is_none_or(|volume| volume.record.clone_source.is_none())
         };
-        unplaced.copied().filter(is_orphan).collect()
+        disk.iter_unplaced_stores().filter(is_orphan).collect()
     }
 
     pub(super) fn sweep_tombstones(&mut self, now: Instant) {
@@ -140,12 +138,9 @@ impl Manager {
         if self.is_clone_in_progress(disk, id) {
             return;
         }
-        // A status at another revision may mean that the metadata is older than the volume.
         let is_safe = self.volumes.get(&id).is_none_or(|volume| {
             self.is_healthy(volume)
-                && volume
-                    .get_status()
-                    .is_some_and(|status| status.revision == volume.record.membership.revision)
+                && volume.is_serving_from_record()
                 && self.nodes[&volume.record.controller].has_applied(volume.assignments_counter)
         });
         let node = self.get_disk_node(disk);

@@ -191,12 +191,9 @@ impl Manager {
             let code = if is_starting { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
             return create_error(code, &self.explain_volume_state(volume));
         }
+        let orphans = self.iter_orphan_disks(id).filter(|_| record.membership.is_restored);
         // Otherwise the first replica to return would win, however old it is.
-        if !record
-            .iter_disks()
-            .chain(self.iter_orphan_disks(id))
-            .any(|disk| self.disks[&disk].is_reachable())
-        {
+        if !record.iter_disks().chain(orphans).any(|disk| self.disks[&disk].is_reachable()) {
             let problem =
                 "none of its replica nodes is up; start every one that still exists first";
             return create_error(ErrorCode::FailedPrecondition, problem);

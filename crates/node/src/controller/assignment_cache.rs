@@ -91,7 +91,7 @@ fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
     VolumeAssignment {
         spec: VolumeSpec {
             replicas: Vec::new(),
-            has_all_orphans: false,
+            has_report_timeout_elapsed: false,
             intent: None,
             salvage_count: 0,
             ..volume.spec

@@ -63,7 +63,7 @@ Examples:
         #[command(flatten)]
         confirmation: Confirmation,
     },
-    /// Delete the replicas on a node that belong to no known volume
+    /// Delete the replicas on a node that the metadata does not list
     #[command(after_help = "\
 Examples:
   pipevol node show replica-4

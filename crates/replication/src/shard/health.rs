@@ -15,9 +15,9 @@ use super::{Phase, ShardController};
 use crate::exchange::{AttemptStep, Failure, OpenedSummary, PeerStatus, Report, ShardStatus};
 use crate::lineage::get_rank;
 use crate::timing::{
-    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, DEAD_TIMEOUT, IDLE_EVICTION_DELAY,
-    IDLE_PING_INTERVAL, LEASE_DURATION, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT,
-    STATUS_INTERVAL,
+    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, DEAD_TIMEOUT, GRANTED_LEASE_DURATION,
+    IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, LEASE_DURATION, MAX_REDIAL_INTERVAL,
+    MIN_REDIAL_INTERVAL, SLOW_TIMEOUT, STATUS_INTERVAL,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -51,7 +51,8 @@ impl ShardController {
                 used_bytes: space.used_bytes,
                 lacks_durable_writes: rank < self.durability.durable(),
                 continuity,
-                foreign_lease: Duration::from_millis(foreign_lease_ms.into()),
+                foreign_lease: Duration::from_millis(foreign_lease_ms.into())
+                    .min(GRANTED_LEASE_DURATION),
             };
             self.report_step(index, AttemptStep::Opened(summary));
             return Ok(());

@@ -78,19 +78,23 @@ pub(super) fn select_healthy_set(
     // A complete replica that is ahead of every member, and behind in no shard, has a longer prefix
     // of the same log. That happens when the members lost power after its eviction, or when the
     // metadata is old.
-    let is_ahead = |shards: &[OpenedSummary]| {
-        let mut orderings = shards.iter().enumerate().map(|(index, shard)| {
-            Some(shard.rank).cmp(&members.iter().map(|member| member.1[index].rank).max())
-        });
-        shards.iter().all(|shard| shard.is_complete)
-            && orderings.clone().all(Ordering::is_ge)
-            && orderings.any(Ordering::is_gt)
-    };
-    let ahead = others.iter().filter(|(_, shards)| is_ahead(shards));
-    if let Some((orphan, _)) = ahead.clone().find(|(replica, _)| replica.is_orphan) {
-        return Err(SelectionError::NewerOrphan(orphan.disk));
+    let (orphans, others): (Vec<_>, Vec<_>) =
+        others.into_iter().partition(|(replica, _)| replica.is_orphan);
+    let ahead = others.iter().filter(|(_, shards)| is_ahead(shards, &members));
+    let selected = Vec::from_iter(members.iter().chain(ahead).copied());
+    match orphans.iter().find(|(_, shards)| is_ahead(shards, &selected)) {
+        Some((orphan, _)) => Err(SelectionError::NewerOrphan(orphan.disk)),
+        None => Ok(selected.iter().map(|(replica, _)| replica.disk).collect()),
     }
-    Ok(members.iter().chain(ahead).map(|(replica, _)| replica.disk).collect())
+}
+
+fn is_ahead(shards: &[OpenedSummary], others: &[(&ObservedReplica, &[OpenedSummary])]) -> bool {
+    let mut orderings = shards.iter().enumerate().map(|(index, shard)| {
+        Some(shard.rank).cmp(&others.iter().map(|other| other.1[index].rank).max())
+    });
+    shards.iter().all(|shard| shard.is_complete)
+        && orderings.clone().all(Ordering::is_ge)
+        && orderings.any(Ordering::is_gt)
 }
 
 pub(super) fn find_latest_set_version(replicas: &[ObservedReplica]) -> SetVersion {

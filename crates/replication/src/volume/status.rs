@@ -77,7 +77,7 @@ impl VolumeController {
             Phase::Fencing { error: Some(SelectionError::NewerOrphan(disk)), .. } => {
                 let node = self.get_node_name(*disk);
                 return Some(format!(
-                    "the metadata is old, and does not list the newer replica on {node}; if you trust that node, {SALVAGE_ADVICE}"
+                    "the metadata is old, and does not list the newer replica on {node}; `pipevol volume salvage` continues from it, and `pipevol node delete-orphans {node}` discards it"
                 ));
             }
             Phase::Serving if members.iter().all(is_dead) => return Some(describe_wait(members)),

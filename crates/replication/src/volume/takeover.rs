@@ -136,7 +136,7 @@ impl VolumeController {
                 (membership.is_restored, membership.set_version) = (true, latest_version);
             });
         }
-        if is_restored && !self.spec.has_all_orphans {
+        if is_restored && !self.spec.has_report_timeout_elapsed {
             return;
         }
         replicas.retain(|replica| is_restored || !replica.is_orphan);
@@ -192,12 +192,12 @@ impl VolumeController {
             _ if directive == ReplicaDirective::Lost => Observation::Empty,
             _ => Observation::Unreached,
         };
-        let placed = self.spec.replicas.iter().map(|replica| (replica.disk, replica.directive));
+        let listed = self.spec.replicas.iter().map(|replica| (replica.disk, replica.directive));
         // The specification can be older than the membership.
         let members = self.committer.membership.healthy_set.iter();
-        let unplaced = members.filter(|disk| self.find_replica(**disk).is_none());
-        placed
-            .chain(unplaced.map(|disk| (*disk, ReplicaDirective::Active)))
+        let unlisted = members.filter(|disk| self.find_replica(**disk).is_none());
+        listed
+            .chain(unlisted.map(|disk| (*disk, ReplicaDirective::Active)))
             .map(|(disk, directive)| ObservedReplica {
                 disk,
                 is_member: self.committer.is_member(disk),

@@ -12,10 +12,14 @@ use pipevol_store::disk::FileKind;
 
 use crate::support::*;
 
+fn back_up_metadata(simulation: &Simulation) -> Records {
+    prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap()
+}
+
 #[test]
 fn takeover_after_a_metadata_restore_waits_for_every_replica() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
-    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    let backup = back_up_metadata(&simulation);
     simulation.reduce_members(&REPLICAS[2..])?;
     let expected = write_durable_block(&mut simulation)?;
     simulation.kill_all_nodes()?;
@@ -125,7 +129,9 @@ fn assert_damage_rolls_nothing_back(
     simulation.start_nodes(&[NodeId::Manager, controller, OTHER_CONTROLLER]);
     simulation.cluster.set_errors_forbidden(false);
     simulation.run_for(SECOND)?;
-    simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(controller)));
+    if controller != CONTROLLER {
+        simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(controller)));
+    }
     // The takeover retries unreadable blocks for 30 s before it marks them as lost.
     simulation.wait_until(59 * SECOND, "the takeover", |simulation| {
         simulation.get_state() == Some(VolumeState::Healthy)
@@ -137,7 +143,7 @@ fn assert_damage_rolls_nothing_back(
 #[test]
 fn salvage_after_a_metadata_restore_keeps_no_incomplete_snapshot() -> CheckResult {
     let mut simulation = start_used_volume(build_small_config(0))?;
-    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    let backup = back_up_metadata(&simulation);
     simulation.reduce_members(&REPLICAS[1..])?;
     simulation.write_stripes(2)?;
     simulation.execute_snapshot_action("incomplete", SnapshotAction::Create)?;
@@ -267,11 +273,8 @@ fn drain_node(simulation: &mut Simulation, node: NodeId) -> CheckResult {
 #[test]
 fn replica_that_moved_after_a_backup_is_adopted() -> CheckResult {
     for is_controller_alive in [false, true] {
-        let config = ClusterConfig { replica_node_count: 2, ..Default::default() };
-        let mut simulation =
-            start_empty_volume(config, VolumeConfig { replica_count: 1, ..Default::default() })?;
-        let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
-        let old_node = simulation.cluster.list_member_nodes(VOLUME)[0];
+        let (mut simulation, old_node, _) = start_volume_with_spare()?;
+        let backup = back_up_metadata(&simulation);
         drain_node(&mut simulation, old_node)?;
         let expected = write_durable_block(&mut simulation)?;
         if !is_controller_alive {
@@ -351,9 +354,72 @@ fn takeover_waits_for_a_disk_that_was_lost_in_a_backup_and_returned() -> CheckRe
     simulation.cluster.wipe_disk(REPLICAS[2])?;
     simulation.cluster.start_node(REPLICAS[2]);
     simulation.run_for(5 * SECOND)?;
-    let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+    let backup = back_up_metadata(&simulation);
     simulation.cluster.restore_disk(REPLICAS[2], image)?;
     simulation.cluster.start_node(REPLICAS[2]);
     simulation.wait_for_members(&REPLICAS)?;
     assert_old_metadata_is_detected(simulation, backup, CONTROLLER)
+}
+
+/// Starts a volume with one replica, and returns its node and the spare node.
+fn start_volume_with_spare() -> CheckResult<(Simulation, NodeId, NodeId)> {
+    let config = ClusterConfig { replica_node_count: 2, ..Default::default() };
+    let simulation =
+        start_empty_volume(config, VolumeConfig { replica_count: 1, ..Default::default() })?;
+    let node = simulation.cluster.list_member_nodes(VOLUME)[0];
+    Ok((simulation, node, REPLICAS[usize::from(node == REPLICAS[0])]))
+}
+
+/// Adds a second replica, and stops the first, on `old_node`, before the returned write.
+fn write_on_spare(simulation: &mut Simulation, old_node: NodeId) -> CheckResult<Vec<u8>> {
+    let update = UpdateVolumeRequest { replica_count: Some(2), ..Default::default() };
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    simulation.cluster.kill_node(old_node)?;
+    write_durable_block(simulation)
+}
+
+#[test]
+fn tombstone_in_a_backup_hides_no_replica_that_was_placed_again() -> CheckResult {
+    let (mut simulation, first_node, second_node) = start_volume_with_spare()?;
+    drain_node(&mut simulation, first_node)?;
+    simulation.execute_command(AdminRequest::Node(first_node, NodeAction::Uncordon))?;
+    let backup = back_up_metadata(&simulation);
+    assert!(backup.keys().any(|key| key.starts_with("tombstones/")));
+    let expected = write_on_spare(&mut simulation, second_node)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.cluster.remove_all_faults();
+    simulation.wait_for_members(&[second_node])?;
+    simulation.assert_unavailable()?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    assert!(simulation.read_block(0)? == expected, "a stale replica was promoted");
+    simulation.check_recovery()
+}
+
+#[test]
+fn orphan_that_returns_after_a_salvage_stops_no_later_takeover() -> CheckResult {
+    let (mut simulation, old_node, _) = start_volume_with_spare()?;
+    write_durable_block(&mut simulation)?;
+    let old_image = simulation.cluster.get_disk(old_node).clone();
+    let restart_controller = |simulation: &mut Simulation| {
+        simulation.cluster.restart_node(CONTROLLER)?;
+        simulation.wait_for_event(VolumeEventKind::TakeoverCompleted)
+    };
+    restart_controller(&mut simulation)?;
+    let backup = back_up_metadata(&simulation);
+    write_on_spare(&mut simulation, old_node)?;
+    (0..8).try_for_each(|_| restart_controller(&mut simulation))?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.cluster.restore_disk(old_node, old_image)?;
+    simulation.start_nodes(&[old_node, NodeId::Manager, CONTROLLER]);
+    simulation.run_for(10 * SECOND)?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(3 * SECOND)?;
+    restart_controller(&mut simulation)?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
 }
