@@ -16,6 +16,7 @@ use super::faults::{ActiveFaults, FaultInjector};
 use super::ring::Ring;
 use super::store_files::StoreFiles;
 use super::transfer::Transfer;
+use super::workers::WorkerPool;
 use super::{Disk, DiskEngine};
 use crate::{Context, lock_mutex};
 
@@ -28,6 +29,8 @@ pub struct DiskQueue {
     /// That of the disk, or `Threads` once a ring could not be created.
     engine: DiskEngine,
     ring: Option<Arc<Ring>>,
+    /// `update_ring` has run in this turn.
+    is_ring_current: bool,
     /// The syncs of this turn, on a file system in memory. They need only one thread's wake-up.
     sync_batch: Vec<(PendingRequest, DiskOperation)>,
     /// Requests that an injected fault holds, with their submission times.
@@ -70,6 +73,7 @@ impl DiskQueue {
             context: context.clone(),
             engine,
             ring: None,
+            is_ring_current: false,
             sync_batch: Vec::new(),
             held: VecDeque::new(),
             drained: Vec::new(),
@@ -85,15 +89,10 @@ impl DiskQueue {
     }
 
     pub fn finish_turn(&mut self) {
+        self.is_ring_current = false;
         if !self.sync_batch.is_empty() {
             let batch = std::mem::take(&mut self.sync_batch);
-            self.shared.files.disk.workers.syncs.spawn_job(move || {
-                let waker = batch[0].0.shared.waker.clone();
-                batch
-                    .into_iter()
-                    .for_each(|(mut request, operation)| request.execute_operation(operation));
-                waker.wake();
-            });
+            self.spawn_operations(&self.shared.files.disk.workers.syncs, batch);
         }
     }
 
@@ -153,10 +152,17 @@ impl DiskQueue {
             DiskOperation::PunchHole { .. } | DiskOperation::Remove { .. } => &workers.reclamation,
             _ => &workers.syncs,
         };
-        let mut request = self.create_pending_request(id, volume);
+        self.spawn_operations(pool, vec![(self.create_pending_request(id, volume), operation)]);
+    }
+
+    /// Executes `batch` in order on one thread of `pool`, and then wakes the task.
+    fn spawn_operations(&self, pool: &WorkerPool, batch: Vec<(PendingRequest, DiskOperation)>) {
+        let waker = self.shared.waker.clone();
         pool.spawn_job(move || {
-            request.execute_operation(operation);
-            request.shared.waker.wake_by_ref();
+            for (mut request, operation) in batch {
+                request.execute_operation(operation);
+            }
+            waker.wake();
         });
     }
 
@@ -186,8 +192,11 @@ impl DiskQueue {
         request.transfer_on_worker(transfer);
     }
 
-    /// Selects the ring of the task's current event loop.
+    /// Selects the ring of the task's current event loop, which changes only between turns.
     fn update_ring(&mut self) {
+        if std::mem::replace(&mut self.is_ring_current, true) {
+            return;
+        }
         let is_usable = |ring: &Arc<Ring>| ring.is_usable(&self.context);
         if self.engine == DiskEngine::IoUring && !self.ring.as_ref().is_some_and(is_usable) {
             let ring = Ring::find_or_start(&self.context, &self.shared.files.disk);

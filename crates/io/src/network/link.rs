@@ -127,8 +127,8 @@ impl Link {
 
     /// Sends the queued frames until the socket is full.
     pub fn flush(&mut self) -> Result<(), LinkError> {
-        while self.send_batch()? {}
-        Ok(())
+        let State::Connected(connection) = &mut self.state else { return Ok(()) };
+        Ok(connection.flush()?)
     }
 
     /// See [`Connection::send_batch`]. The task must yield if it returns true.
