@@ -90,13 +90,17 @@ def iter_throughput_cases(writes, options):
 
 
 def iter_failure_cases(writes, options):
-    for state, signal_number in (("killed", signal.SIGKILL), ("paused", signal.SIGSTOP)):
+    for state, inject_fault in (
+        ("killed", partial(failure_cases.signal_replica, signal_number=signal.SIGKILL)),
+        ("paused", partial(failure_cases.signal_replica, signal_number=signal.SIGSTOP)),
+        ("partitioned", failure_cases.partition_replica),
+    ):
         yield Case(
             f"replica-{state}",
             f"The longest write at peak load when a replica is {state}",
             build_peak_load(writes, options).replace_fields(duration=1.5),
             ADDRESSES,
-            partial(failure_cases.measure_failover, signal_number=signal_number),
+            partial(failure_cases.measure_failover, inject_fault=inject_fault),
         )
     for kind, layout in (("dense", {}), ("scattered", EMPTY_THIN_VOLUME | {"scattered_factor": 1})):
         yield Case(

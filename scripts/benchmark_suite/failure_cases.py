@@ -1,13 +1,17 @@
 """Measurements during and after the failure of a replica, and during background work."""
 
+import contextlib
+import os
+import shutil
 import signal
 import time
 
-from harness import HarnessError, wait_until
+from harness import HarnessError, run_command, wait_until
 from harness.nbd import CMD_READ, NbdClient
 
 from .load import BLOCK_BYTES, MIB, Load, extract_metrics
 from .load_cases import DISK_LATENCY_FLAGS, FLUSH_STALL_FLAGS
+from .subjects import UnsupportedVariant
 
 FAILING_NODE = "replica-3"
 REBUILD_TIMEOUT_S = 90
@@ -16,14 +20,42 @@ MISSED_WRITES_LOAD = Load(rate=100 * MIB // BLOCK_BYTES, duration=1)
 STATISTICS_DELAY_S = 2
 
 
-def measure_failover(fixture, load, signal_number):
+@contextlib.contextmanager
+def signal_replica(cluster, signal_number):
+    cluster.signal_nodes(signal_number, FAILING_NODE)
+    yield
+    cluster.signal_nodes(signal.SIGCONT, FAILING_NODE)
+
+
+@contextlib.contextmanager
+def partition_replica(cluster):
+    """Drops the packets of the node's data port in both directions. Its heartbeats continue."""
+    if os.geteuid() != 0 or not shutil.which("nft"):
+        raise UnsupportedVariant("a partition needs root and the nft command")
+    nodes = cluster.run_json_command("node", "list")
+    host, port = next(node["address"] for node in nodes if node["name"] == FAILING_NODE).split(":")
+    table = f"ip pipevol_benchmark_{port}"
+    commands = [
+        f"create table {table}",
+        f"add chain {table} input {{ type filter hook input priority 0; }}",
+        f"add rule {table} input iif lo ip daddr {host} tcp dport {port} drop",
+        f"add rule {table} input iif lo ip saddr {host} tcp sport {port} drop",
+    ]
+    run_command(["nft", "; ".join(commands)])
+    try:
+        yield
+    finally:
+        run_command(["nft", f"delete table {table}"])
+
+
+def measure_failover(fixture, load, inject_fault):
+    """inject_fault(cluster) is a context manager, within which the replica has failed."""
     fixture.reach_steady_state()
     rebuild = RebuildObserver(fixture)
     with fixture.export.start_load(load) as run:
         time.sleep(load.warmup + load.duration / 3)
-        fixture.cluster.signal_nodes(signal_number, FAILING_NODE)
-        report = run.wait_for_report()
-    fixture.cluster.signal_nodes(signal.SIGCONT, FAILING_NODE)
+        with inject_fault(fixture.cluster):
+            report = run.wait_for_report()
     fixture.cluster.start_nodes(FAILING_NODE)
     rebuild.wait_for_interval()
     metrics, rates = extract_metrics(report), report["iops_timeline"]
