@@ -24,7 +24,7 @@ struct Limits {
 }
 
 const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 700, shedding_load: 850 };
-const SHARED_LIMITS: Limits = Limits { packing_load: 250, shedding_load: 400 };
+const SHARED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300 };
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
 const NEGLIGIBLE_LOAD: Load = 40;
 /// A task moves between two busy loops only if the load beside it falls by this much.
@@ -60,10 +60,13 @@ impl LoopLoad {
         self.other_load > NEGLIGIBLE_LOAD
     }
 
+    fn get_foreign_load(&self, volume: VolumeId) -> Load {
+        if self.main_volume == Some(volume) { self.other_load } else { self.total_load }
+    }
+
     fn get_limits(&self, volume: VolumeId) -> Limits {
-        let is_main = self.main_volume == Some(volume);
-        let foreign_load = if is_main { self.other_load } else { self.total_load };
-        if foreign_load <= NEGLIGIBLE_LOAD { ONE_VOLUME_LIMITS } else { SHARED_LIMITS }
+        let is_shared = self.get_foreign_load(volume) > NEGLIGIBLE_LOAD;
+        if is_shared { SHARED_LIMITS } else { ONE_VOLUME_LIMITS }
     }
 
     fn has_capacity(&self, task: TaskLoad) -> bool {
@@ -87,6 +90,15 @@ impl LoopLoad {
             self.other_load = self.other_load.saturating_sub(task.load);
         }
     }
+}
+
+/// Whether the pool has more than a negligible load beside the main volume of its busiest loop.
+pub(super) fn is_pool_shared(loops: &[LoopLoad]) -> bool {
+    let active_loops = loops.iter().filter(|load| load.main_volume.is_some());
+    let busiest = active_loops.clone().max_by_key(|load| load.total_load);
+    busiest.and_then(|load| load.main_volume).is_some_and(|volume| {
+        active_loops.map(|load| load.get_foreign_load(volume)).sum::<Load>() > NEGLIGIBLE_LOAD
+    })
 }
 
 /// The first loop with capacity for `task`, or else the least loaded one.
@@ -145,6 +157,19 @@ mod tests {
         let mut loads: Vec<_> = (0..loops.len()).map(list_tasks).map(sum_tasks).collect();
         let moves = plan_moves(LoopIndex(source), list_tasks(source), &mut loads, true);
         moves.into_iter().map(|(id, destination)| (id.0, destination.0)).collect()
+    }
+
+    #[test]
+    fn pool_is_shared_only_if_another_volume_has_load() {
+        let build_loop = |volume: u8, load| {
+            LoopLoad::new(
+                load,
+                &[TaskLoad { id: TaskId(1), volume: VolumeId(volume.into()), load }],
+            )
+        };
+        let (busy, blocked) = (build_loop(1, 900), LoopLoad::new(FULL_LOAD, &[]));
+        assert!(!is_pool_shared(&[busy, busy, blocked, build_loop(2, 30)]));
+        assert!(is_pool_shared(&[busy, blocked, build_loop(2, 30), build_loop(3, 30)]));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The threads of the data path. Each runs many [`Task`]s, and is their single owner.
 
 mod balancer;
+mod contention;
 mod context;
 mod load_meter;
 mod mailbox;
@@ -9,6 +10,7 @@ mod polling_policy;
 mod pool;
 mod scheduler;
 mod sources;
+mod time_slice;
 mod timers;
 
 use std::time::Instant;

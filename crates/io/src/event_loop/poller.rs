@@ -44,7 +44,15 @@ impl Poller {
         if !poll_deadline.is_some_and(|deadline| self.poll_until(inbox, deadline)) {
             self.sleep_until_event(inbox, extra_deadline);
         }
-        self.policy.record_wait(started_at.elapsed());
+        self.policy.record_wait(started_at, started_at.elapsed());
+    }
+
+    /// Lets any runnable thread use the core. Returns the time at which this thread continued.
+    pub fn yield_core(&mut self, now: Instant) -> Instant {
+        std::thread::yield_now();
+        let resumed_at = Instant::now();
+        self.policy.record_yield(now, resumed_at - now);
+        resumed_at
     }
 
     /// Returns whether there is work before `deadline`.
@@ -61,8 +69,7 @@ impl Poller {
             if now >= deadline {
                 return false;
             }
-            std::thread::yield_now();
-            self.policy.record_yield(now, now.elapsed());
+            self.yield_core(now);
         }
     }
 

@@ -3,10 +3,15 @@
 //! Waking an idle core takes longer than a batch does, so a loop with frequent events polls, and
 //! yields to any runnable thread meanwhile. A thread that computes, such as a guest's, then keeps
 //! the core for a whole time slice, whereas a sleeping loop would have preempted it.
+//!
+//! If a pool serves several volumes and its threads wait for cores, the polling of a busy volume
+//! delays the others. Its loops then sleep at once, and also yield between turns. See
+//! `journal/task-migration.md`.
 
 use std::time::{Duration, Instant};
 
-use super::balancer::{Load, LoopLoad};
+use super::balancer::{Load, LoopLoad, is_pool_shared};
+use super::contention::ContentionMeter;
 
 const POLL_DURATION: Duration = Duration::from_micros(100);
 /// For a loop with this load from one volume, in a pool of this size. Otherwise it delays others.
@@ -24,7 +29,17 @@ const YIELD_ALLOWANCE: Duration = Duration::from_millis(10);
 /// Bounds the charge for one yield, during which the whole process may have been stopped.
 const MAX_CHARGED_YIELD: Duration = Duration::from_millis(5);
 
+/// Under contention, a loop yields after it has run for this long. The kernel would end its time
+/// slice only at the next tick, which can be 4 ms away.
+const YIELD_INTERVAL: Duration = Duration::from_micros(200);
+/// A shorter wait probably returned without a sleep.
+const MIN_SLEEP_DURATION: Duration = Duration::from_micros(20);
+
 pub(super) struct PollingPolicy {
+    contention_meter: ContentionMeter,
+    is_contended: bool,
+    /// The end of the last sleep or yield.
+    running_since: Instant,
     poll_duration: Duration,
     last_wait: Duration,
     /// When the budget for long yields is full again.
@@ -33,21 +48,34 @@ pub(super) struct PollingPolicy {
 
 impl PollingPolicy {
     pub fn new(now: Instant) -> Self {
-        Self { poll_duration: POLL_DURATION, last_wait: Duration::MAX, budget_refilled_at: now }
+        Self {
+            contention_meter: ContentionMeter::new(now),
+            is_contended: false,
+            running_since: now,
+            poll_duration: POLL_DURATION,
+            last_wait: Duration::MAX,
+            budget_refilled_at: now,
+        }
     }
 
-    pub fn record_load(&mut self, load: LoopLoad, loop_count: usize) {
+    /// `load` is that of the calling thread's loop, and `loops` are those of its pool.
+    pub fn record_load(&mut self, now: Instant, load: LoopLoad, loops: &[LoopLoad]) {
+        self.is_contended = is_pool_shared(loops) && self.contention_meter.detect_contention(now);
         let is_long = !load.is_shared()
             && load.total_load >= MIN_LONG_POLL_LOAD
-            && loop_count >= MIN_LONG_POLL_LOOP_COUNT;
+            && loops.len() >= MIN_LONG_POLL_LOOP_COUNT;
         self.poll_duration = if is_long { LONG_POLL_DURATION } else { POLL_DURATION };
     }
 
-    pub fn record_wait(&mut self, duration: Duration) {
+    pub fn record_wait(&mut self, started_at: Instant, duration: Duration) {
         self.last_wait = duration;
+        if duration > MIN_SLEEP_DURATION {
+            self.running_since = started_at + duration;
+        }
     }
 
     pub fn record_yield(&mut self, now: Instant, duration: Duration) {
+        self.running_since = now + duration;
         if duration > MAX_YIELD_DURATION {
             let refill_duration = YIELD_BUDGET_DIVISOR * duration.min(MAX_CHARGED_YIELD);
             self.budget_refilled_at = self.budget_refilled_at.max(now) + refill_duration;
@@ -56,9 +84,19 @@ impl PollingPolicy {
 
     /// Returns `None` if the loop should sleep at once.
     pub fn get_poll_deadline(&self, now: Instant) -> Option<Instant> {
-        let has_budget = self.budget_refilled_at < now + YIELD_BUDGET_DIVISOR * YIELD_ALLOWANCE;
         let is_frequent = self.last_wait < MAX_WAIT_FACTOR * self.poll_duration;
-        (has_budget && is_frequent).then(|| now + self.poll_duration)
+        let is_polling = is_frequent && !self.is_contended && self.has_yield_budget(now);
+        is_polling.then(|| now + self.poll_duration)
+    }
+
+    pub fn is_yield_due(&self, now: Instant) -> bool {
+        self.is_contended
+            && now >= self.running_since + YIELD_INTERVAL
+            && self.has_yield_budget(now)
+    }
+
+    fn has_yield_budget(&self, now: Instant) -> bool {
+        self.budget_refilled_at < now + YIELD_BUDGET_DIVISOR * YIELD_ALLOWANCE
     }
 }
 
@@ -71,11 +109,25 @@ mod tests {
         let now = Instant::now();
         let mut policy = PollingPolicy::new(now);
         assert_eq!(policy.get_poll_deadline(now), None);
-        policy.record_wait(POLL_DURATION);
+        policy.record_wait(now, POLL_DURATION);
         policy.record_yield(now, Duration::from_hours(1));
         assert_eq!(policy.get_poll_deadline(now), Some(now + POLL_DURATION));
         policy.record_yield(now, MAX_CHARGED_YIELD);
         assert_eq!(policy.get_poll_deadline(now), None);
         assert!(policy.get_poll_deadline(now + Duration::from_secs(1)).is_some());
+    }
+
+    #[test]
+    fn contended_loop_does_not_poll_and_yields_after_a_long_run() {
+        let now = Instant::now();
+        let mut policy = PollingPolicy::new(now);
+        policy.record_wait(now, POLL_DURATION);
+        let due_at = now + POLL_DURATION + YIELD_INTERVAL;
+        assert!(!policy.is_yield_due(due_at));
+        policy.is_contended = true;
+        assert_eq!(policy.get_poll_deadline(now), None);
+        assert!(!policy.is_yield_due(now + YIELD_INTERVAL) && policy.is_yield_due(due_at));
+        policy.record_yield(due_at, Duration::ZERO);
+        assert!(!policy.is_yield_due(due_at));
     }
 }

@@ -15,6 +15,7 @@ use super::load_meter::LoadMeter;
 use super::mailbox::Runnable;
 use super::poller::Poller;
 use super::pool::{LoopIndex, Loops, TaskId};
+use super::time_slice::shorten_time_slice;
 use super::{Context, Turn, sources};
 use crate::{buffer_pool, lock_mutex};
 
@@ -40,6 +41,9 @@ pub(super) fn start_thread(
     };
     let thread =
         std::thread::Builder::new().name(format!("event-loop-{index}")).spawn(move || {
+            if let Err(error) = shorten_time_slice() {
+                tracing::debug!(%error, "the event loop keeps the default time slice");
+            }
             while scheduler.run_ready_tasks() {
                 scheduler.wait_for_events();
                 let now = Instant::now();
@@ -103,7 +107,7 @@ impl Scheduler {
         id
     }
 
-    /// Returns the time at which the turn ended.
+    /// Returns the time at which the next turn can start.
     fn run_task(&mut self, started_at: Instant, id: TaskId) -> Instant {
         let Some(entry) = self.tasks.get_mut(&id) else { return started_at };
         // The swap acquires the writes of every thread that found the task already scheduled.
@@ -125,7 +129,11 @@ impl Scheduler {
             Turn::Yield => self.yielded.push(id),
             Turn::Exit => self.drop_task(id),
         }
-        ended_at
+        if self.poller.policy.is_yield_due(ended_at) {
+            self.poller.yield_core(ended_at)
+        } else {
+            ended_at
+        }
     }
 
     fn remove_task(&mut self, id: TaskId) -> TaskEntry {
@@ -176,7 +184,7 @@ impl Scheduler {
         let Some(sample) = self.load_meter.poll_sample(now) else { return };
         let mut loads = self.loops.list_loads(now);
         loads[self.index.0] = sample.loop_load;
-        self.poller.policy.record_load(sample.loop_load, loads.len());
+        self.poller.policy.record_load(now, sample.loop_load, &loads);
         for (id, index) in
             plan_moves(self.index, sample.task_loads, &mut loads, sample.allows_packing)
         {
