@@ -44,6 +44,8 @@ pub(super) struct LoopLoad {
     main_volume: Option<VolumeId>,
     /// The load of all volumes but `main_volume`.
     other_load: Load,
+    /// The part of `other_load` from tasks whose own load is negligible.
+    light_load: Load,
 }
 
 impl LoopLoad {
@@ -53,20 +55,19 @@ impl LoopLoad {
         tasks.iter().for_each(|task| *volume_loads.entry(task.volume).or_default() += task.load);
         let main_volume = volume_loads.keys().copied().max_by_key(|volume| volume_loads[volume]);
         let other_tasks = tasks.iter().filter(|task| Some(task.volume) != main_volume);
-        Self { total_load, main_volume, other_load: other_tasks.map(|task| task.load).sum() }
+        let other_loads = other_tasks.map(|task| task.load);
+        let light_load = other_loads.clone().filter(|load| *load <= NEGLIGIBLE_LOAD).sum();
+        Self { total_load, main_volume, other_load: other_loads.sum(), light_load }
     }
 
     pub fn is_shared(&self) -> bool {
         self.other_load > NEGLIGIBLE_LOAD
     }
 
-    fn get_foreign_load(&self, volume: VolumeId) -> Load {
-        if self.main_volume == Some(volume) { self.other_load } else { self.total_load }
-    }
-
     fn get_limits(&self, volume: VolumeId) -> Limits {
-        let is_shared = self.get_foreign_load(volume) > NEGLIGIBLE_LOAD;
-        if is_shared { SHARED_LIMITS } else { ONE_VOLUME_LIMITS }
+        let is_main = self.main_volume == Some(volume);
+        let foreign_load = if is_main { self.other_load } else { self.total_load };
+        if foreign_load <= NEGLIGIBLE_LOAD { ONE_VOLUME_LIMITS } else { SHARED_LIMITS }
     }
 
     fn has_capacity(&self, task: TaskLoad) -> bool {
@@ -92,13 +93,12 @@ impl LoopLoad {
     }
 }
 
-/// Whether the pool has more than a negligible load beside the main volume of its busiest loop.
-pub(super) fn is_pool_shared(loops: &[LoopLoad]) -> bool {
-    let active_loops = loops.iter().filter(|load| load.main_volume.is_some());
-    let busiest = active_loops.clone().max_by_key(|load| load.total_load);
-    busiest.and_then(|load| load.main_volume).is_some_and(|volume| {
-        active_loops.map(|load| load.get_foreign_load(volume)).sum::<Load>() > NEGLIGIBLE_LOAD
-    })
+/// Whether light volumes share these loops. Busy volumes have light tasks in some windows too, but
+/// those are a small part of their load.
+pub(super) fn has_light_volumes(loops: &[LoopLoad]) -> bool {
+    let light_load: Load = loops.iter().map(|load| load.light_load).sum();
+    let other_load: Load = loops.iter().map(|load| load.other_load).sum();
+    light_load > NEGLIGIBLE_LOAD.max(other_load / 3)
 }
 
 /// The first loop with capacity for `task`, or else the least loaded one.
@@ -160,16 +160,19 @@ mod tests {
     }
 
     #[test]
-    fn pool_is_shared_only_if_another_volume_has_load() {
-        let build_loop = |volume: u8, load| {
-            LoopLoad::new(
-                load,
-                &[TaskLoad { id: TaskId(1), volume: VolumeId(volume.into()), load }],
-            )
+    fn light_volumes_are_many_small_tasks_beside_the_main_volume() {
+        let build_loop = |loads: &[Load]| {
+            let build_task = |(volume, load): (u8, &Load)| TaskLoad {
+                id: TaskId(volume.into()),
+                volume: VolumeId(volume.into()),
+                load: *load,
+            };
+            LoopLoad::new(loads.iter().sum(), &Vec::from_iter((1..).zip(loads).map(build_task)))
         };
-        let (busy, blocked) = (build_loop(1, 900), LoopLoad::new(FULL_LOAD, &[]));
-        assert!(!is_pool_shared(&[busy, busy, blocked, build_loop(2, 30)]));
-        assert!(is_pool_shared(&[busy, blocked, build_loop(2, 30), build_loop(3, 30)]));
+        let (busy, light) = (build_loop(&[900]), build_loop(&[20; 4]));
+        assert!(has_light_volumes(&[busy, light]));
+        assert!(!has_light_volumes(&[busy, build_loop(&[1; 15])]));
+        assert!(!has_light_volumes(&[light, build_loop(&[100; 3])]));
     }
 
     #[test]

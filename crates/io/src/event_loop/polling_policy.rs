@@ -4,13 +4,13 @@
 //! yields to any runnable thread meanwhile. A thread that computes, such as a guest's, then keeps
 //! the core for a whole time slice, whereas a sleeping loop would have preempted it.
 //!
-//! If a pool serves several volumes and its threads wait for cores, the polling of a busy volume
-//! delays the others. Its loops then sleep at once, and also yield between turns. See
-//! `journal/task-migration.md`.
+//! If a pool serves light volumes and its threads wait for cores, the polling of a busy volume
+//! delays them. Its loops then sleep at once, and those of one volume yield between turns.
+//! See `journal/task-migration.md`.
 
 use std::time::{Duration, Instant};
 
-use super::balancer::{Load, LoopLoad, is_pool_shared};
+use super::balancer::{Load, LoopLoad, has_light_volumes};
 use super::contention::ContentionMeter;
 
 const POLL_DURATION: Duration = Duration::from_micros(100);
@@ -38,6 +38,8 @@ const MIN_SLEEP_DURATION: Duration = Duration::from_micros(20);
 pub(super) struct PollingPolicy {
     contention_meter: ContentionMeter,
     is_contended: bool,
+    /// The loop serves several volumes.
+    is_shared: bool,
     /// The end of the last sleep or yield.
     running_since: Instant,
     poll_duration: Duration,
@@ -51,6 +53,7 @@ impl PollingPolicy {
         Self {
             contention_meter: ContentionMeter::new(now),
             is_contended: false,
+            is_shared: false,
             running_since: now,
             poll_duration: POLL_DURATION,
             last_wait: Duration::MAX,
@@ -60,8 +63,10 @@ impl PollingPolicy {
 
     /// `load` is that of the calling thread's loop, and `loops` are those of its pool.
     pub fn record_load(&mut self, now: Instant, load: LoopLoad, loops: &[LoopLoad]) {
-        self.is_contended = is_pool_shared(loops) && self.contention_meter.detect_contention(now);
-        let is_long = !load.is_shared()
+        self.is_contended =
+            has_light_volumes(loops) && self.contention_meter.detect_contention(now);
+        self.is_shared = load.is_shared();
+        let is_long = !self.is_shared
             && load.total_load >= MIN_LONG_POLL_LOAD
             && loops.len() >= MIN_LONG_POLL_LOOP_COUNT;
         self.poll_duration = if is_long { LONG_POLL_DURATION } else { POLL_DURATION };
@@ -89,8 +94,10 @@ impl PollingPolicy {
         is_polling.then(|| now + self.poll_duration)
     }
 
+    /// A shared loop is light, or else every loop is saturated and a yield only costs throughput.
     pub fn is_yield_due(&self, now: Instant) -> bool {
         self.is_contended
+            && !self.is_shared
             && now >= self.running_since + YIELD_INTERVAL
             && self.has_yield_budget(now)
     }
