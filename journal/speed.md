@@ -160,6 +160,43 @@ The method is that of the first table, with trials of 0.75 to 2 s. See also
 - **An idle store kept punching holes** after writes had resumed, which took 5% of all samples in one
   profile. The first fix did nothing, as a review showed: the running release restored the cleared count.
 
+## A third round, on a quiet host
+
+This VM's host withheld about 0.1 cores. **Without any change**, commit 843f2e6 ran the main job with a p99 of
+0.81 to 0.91 ms, with uniform or zipf addresses, and peaked at 1,025,000 to 1,099,000 uniform writes/s. The
+guess that zipf's earlier 22 ms came from a hot shard was not confirmed: a trace of one second had no turn above
+1 ms and no task migration. The host is the likely cause. The job uses 22 cores, or 17 without polling.
+
+The one eviction in `main-rebuild` did not recur in 18 trials on this VM, or in 3 on an overloaded 2-core VM.
+Its cause is unknown.
+
+| Change | Case | Before | After | Kept |
+|---|---|---|---|---|
+| A time slice of 100 µs | Two cores, the main job at 60k, p99, median of seven | 7.5 ms (3.9–13.1) | 4.4 ms (2.5–9.6) | Yes |
+| | Two cores, depth 64, the same | 125k/s (104–155k) | 120k/s (84–137k) | |
+| Syncs on the loop, on tmpfs | The main job, flush p50, two trials | 1.1–1.2 ms | 0.8 ms | No |
+| | Two cores, the main job at 60k, p99 | 4.1–8.9 ms | 3.3–6.9 ms | |
+| Six shards instead of five | Depth 1,024 | 964–1,103k/s | 1,229–1,261k/s | No |
+| | Depth 256 | 784–808k/s | 840–882k/s | |
+| Seven shards | Depth 1,024 | 964–1,103k/s | 1,290–1,347k/s | No |
+| No polling | Depth 1,024 | 964–1,103k/s, 22–25 µs | 898–928k/s, 17–18 µs | No |
+| | Depth 256 | 784–808k/s | 514–553k/s | |
+| Sleeping for 50 µs on a timer instead of polling | Depth 1,024 | 1,037–1,178k/s, 20–23 µs | 1,015–1,057k/s, 16 µs | No |
+| | Depth 256 | 832–874k/s | 448–464k/s | |
+| | The busy tenant | 666–696k/s | 662–670k/s | |
+| 60 `PAUSE` instructions between polls | Depth 1,024 | 964–1,103k/s | 1,076–1,126k/s | No |
+| Socket batches of 1 MB | Depth 1,024 | 964–1,103k/s | 1,056–1,123k/s | No |
+
+[task-migration.md](task-migration.md) describes the switches and the time slice, which tenant isolation needs.
+`experiments/timed-sleep.patch` applies to commit e31609d in the same way.
+
+- **A timed sleep** spares the sender its wake-up and enlarges the batches. It saves a quarter of the CPU time
+  at depth 1,024, but adds its duration to every hop, and a replica cannot see the client's depth.
+- **Six shards** need 27 cores for the servers alone, and lost on a busy host in the second round.
+- **Syncs on the loop** help only tmpfs, and would need a special case for injected stalls.
+- The final build's peak was 5% below that of 843f2e6 in the suite, where each has its own cluster. Switching the
+  time slice within one cluster showed no loss, and no other change applies to a single volume.
+
 ## Why two cores stay below their targets
 
 At depth 256 without TLS, a write took 17.4 µs of the two cores together at aed0bec:
