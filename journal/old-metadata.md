@@ -55,6 +55,10 @@ A fourth reading found two faults in that. A tombstone in the backup hid a repli
 And an orphan that returned after a salvage stopped the next takeover, whose advice would have erased every
 write since. A marked record now ignores tombstones, and a serving volume records its orphans as obsolete.
 
+The [independent check](promise-check.md) then got stale data in one of four runs on real processes: the
+takeover finished 1.1 s after the election, while the nodes with the orphans were in their registration backoff.
+No takeover now omits a member in a leader's first 4 s. That delays a failover only if the leader changed too.
+
 My own scenario found another: a controller that saw old metadata within 1 s of its last commit skipped the
 correction, and on an idle volume never made it.
 

@@ -28,8 +28,8 @@ pub struct VolumeSpec {
     /// Every replica. The controller rebuilds the active ones that are outside the healthy set.
     /// A manager removes a replica from this list only while it is outside the healthy set.
     pub replicas: Vec<ReplicaSpec>,
-    /// Every running node has had time to report its stores. A takeover waits for this while
-    /// [`Membership::is_restored`] is set.
+    /// Every running node has had time to report its stores. A takeover waits for this before it
+    /// omits a member, and while [`Membership::is_restored`] is set.
     #[serde(default)]
     pub has_report_timeout_elapsed: bool,
     /// The oldest intent that is not complete.

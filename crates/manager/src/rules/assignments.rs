@@ -124,7 +124,7 @@ impl Manager {
             io_timeout_ms: record.io_timeout_ms,
             replica_count: record.replica_count,
             replicas: replicas.collect(),
-            has_report_timeout_elapsed: self.has_report_timeout_elapsed(record),
+            has_report_timeout_elapsed: self.has_report_timeout_elapsed(),
             intent: record.intents.front().copied(),
             salvage_count: self.volumes[&record.id].salvage_count,
         }

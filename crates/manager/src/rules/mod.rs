@@ -202,6 +202,7 @@ impl Manager {
             return;
         }
         if let Some(delay) = now.checked_duration_since(self.swept_at + SWEEP_INTERVAL) {
+            let had_timeout_elapsed = self.has_report_timeout_elapsed();
             self.swept_at = now;
             self.expire_sessions(now, delay);
             self.expire_queries(now);
@@ -209,7 +210,7 @@ impl Manager {
             self.mark_unconfigured_disks_lost(now);
             self.sweep_tombstones(now);
             self.sweep_unplaced_stores();
-            self.refresh_restored_volumes();
+            self.refresh_specs(self.has_report_timeout_elapsed() != had_timeout_elapsed);
             self.rebalance_replicas(now);
         }
         self.drain_repair_queue(now);

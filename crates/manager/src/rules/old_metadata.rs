@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use pipevol_protocol::{DiskId, MAX_REPLICA_COUNT, VolumeId};
 
 use super::Manager;
-use super::records::VolumeRecord;
 
 /// Covers a request to the previous manager that times out, the node's backoff and its registration.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -50,8 +49,8 @@ impl Manager {
     }
 
     /// An old record lacks the nodes that joined later, so only time shows that all have reported.
-    pub(super) fn has_report_timeout_elapsed(&self, record: &VolumeRecord) -> bool {
-        record.membership.is_restored && self.swept_at - self.started_at >= REPORT_TIMEOUT
+    pub(super) fn has_report_timeout_elapsed(&self) -> bool {
+        self.swept_at - self.started_at >= REPORT_TIMEOUT
     }
 
     /// Places the unplaced `members`. The recorded replica count may be old too, so none is retired.
@@ -84,11 +83,12 @@ impl Manager {
         }
     }
 
-    /// The specifications of these volumes depend on the time and on the state of other nodes.
-    pub(super) fn refresh_restored_volumes(&mut self) {
-        let restored =
-            self.volumes.iter().filter(|(_, volume)| volume.record.membership.is_restored);
-        for id in Vec::from_iter(restored.map(|(id, _)| *id)) {
+    /// Sends the specifications that depend on the state of other nodes, or all if `includes_all`.
+    pub(super) fn refresh_specs(&mut self, includes_all: bool) {
+        let volumes = self.volumes.iter();
+        let selected =
+            volumes.filter(|(_, volume)| includes_all || volume.record.membership.is_restored);
+        for id in Vec::from_iter(selected.map(|(id, _)| *id)) {
             self.notify_controller(id);
         }
     }

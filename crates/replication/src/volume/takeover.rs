@@ -136,9 +136,6 @@ impl VolumeController {
                 (membership.is_restored, membership.set_version) = (true, latest_version);
             });
         }
-        if is_restored && !self.spec.has_report_timeout_elapsed {
-            return;
-        }
         replicas.retain(|replica| is_restored || !replica.is_orphan);
         let unreached =
             replicas.iter().filter(|replica| matches!(replica.observation, Observation::Unreached));
@@ -147,6 +144,13 @@ impl VolumeController {
         } else {
             select_healthy_set(&replicas, &watermarks)
         };
+        // A member that is absent or empty may have been replaced by an orphan.
+        let keeps_members = selection.as_ref().is_ok_and(|selected| {
+            self.committer.membership.healthy_set.iter().all(|member| selected.contains(member))
+        });
+        if (is_restored || !keeps_members) && !self.spec.has_report_timeout_elapsed {
+            return;
+        }
         let is_incomplete =
             selection.is_err() || unreached.clone().any(|replica| replica.is_member);
         if is_incomplete && !self.check_deadline(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {

@@ -308,11 +308,13 @@ fn replica_that_was_placed_after_an_unmarked_copy_prevents_a_promotion() -> Chec
     let expected = write_durable_block(&mut simulation)?;
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(copy)?;
-    simulation.start_nodes(&simulation.cluster.list_replica_nodes());
+    simulation.start_nodes(&old_members);
     simulation.start_nodes(&[NodeId::Manager, OTHER_CONTROLLER]);
     simulation.run_for(SECOND)?;
     simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)));
-    simulation.run_for(40 * SECOND)?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.start_nodes(&simulation.cluster.list_replica_nodes());
+    simulation.run_for(10 * SECOND)?;
     let reason = simulation.cluster.get_volume_status(VOLUME).unwrap().reason;
     assert!(reason.as_ref().is_some_and(|reason| reason.contains("metadata is old")), "{reason:?}");
     simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
