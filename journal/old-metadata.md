@@ -59,6 +59,10 @@ The [independent check](promise-check.md) then got stale data in one of four run
 takeover finished 1.1 s after the election, while the nodes with the orphans were in their registration backoff.
 No takeover now omits a member in a leader's first 4 s. That delays a failover only if the leader changed too.
 
+Its run on a 32-core VM found two more. A pending clone was placed only on its source's present members, which
+dropped the clone's last current replica. And a tombstone in an unmarked copy blocked every commit of a running
+controller.
+
 My own scenario found another: a controller that saw old metadata within 1 s of its last commit skipped the
 correction, and on an idle volume never made it.
 

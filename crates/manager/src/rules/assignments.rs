@@ -74,10 +74,11 @@ impl Manager {
         };
         if record.membership.revision == expected_revision {
             validate_membership(record, &membership)?;
-            let is_usable = |disk| {
-                record.is_placed(disk) || self.iter_orphan_disks(id).any(|orphan| orphan == disk)
-            };
-            if membership.healthy_set.iter().copied().all(is_usable) {
+            if membership
+                .healthy_set
+                .iter()
+                .all(|disk| self.may_be_member(record, &membership, *disk))
+            {
                 self.adopt_orphans(now, id, &membership.healthy_set);
                 self.swap_membership(now, id, membership);
             } else {
@@ -92,12 +93,13 @@ impl Manager {
         volume.record_last_available_time(now);
         let previous = &volume.record.membership;
         let has_same_members = previous.healthy_set == membership.healthy_set;
+        let served_epoch = previous.watermarks.first().copied().unwrap_or_default().epoch;
         let has_same_mark = previous.is_restored == membership.is_restored;
         if (previous.epoch, previous.owner) != (membership.epoch, membership.owner) {
             volume.record.takeover_revision = membership.revision;
         }
         self.update_volume(id, |record| record.membership = membership);
-        self.complete_intents(now, id);
+        self.complete_intents(now, id, served_epoch);
         if !has_same_members || !has_same_mark {
             self.track_rebuilds(now, id);
             self.notify_controller(id);

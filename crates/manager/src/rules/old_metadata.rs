@@ -3,9 +3,10 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{DiskId, MAX_REPLICA_COUNT, VolumeId};
+use pipevol_protocol::{DiskId, MAX_REPLICA_COUNT, Membership, VolumeId};
 
 use super::Manager;
+use super::records::VolumeRecord;
 
 /// Covers a request to the previous manager that times out, the node's backoff and its registration.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -28,6 +29,19 @@ impl Manager {
         disks.filter(move |disk| {
             self.has_unplaced_store(*disk, id) && self.may_be_current(*disk, id)
         })
+    }
+
+    pub(super) fn may_be_member(
+        &self,
+        record: &VolumeRecord,
+        proposal: &Membership,
+        disk: DiskId,
+    ) -> bool {
+        let is_record_old = proposal.revision > record.membership.revision.successor();
+        record.is_placed(disk)
+            || (self.unplaced_stores.contains(&(record.id, disk))
+                && self.has_unplaced_store(disk, record.id)
+                && (is_record_old || self.may_be_current(disk, record.id)))
     }
 
     /// A disk that has become unreachable still holds the store that it reported.

@@ -6,7 +6,8 @@ use std::time::Instant;
 use pipevol_api::{ApiError, ErrorCode, SnapshotInfo, validate_name};
 use pipevol_protocol::CatalogChange::{self, CreateSnapshot, DeleteSnapshot, Revert};
 use pipevol_protocol::{
-    Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, Membership, SnapshotId, View, VolumeId,
+    Epoch, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, Membership, SnapshotId, View,
+    VolumeId,
 };
 
 use super::records::{ReplicaRecord, SnapshotRecord, VolumeRecord};
@@ -170,16 +171,17 @@ impl Manager {
     }
 
     /// Applies the intents that the stored membership completes. After a restore there can be
-    /// several, because the controller continued after the backup.
-    pub(super) fn complete_intents(&mut self, now: Instant, id: VolumeId) {
+    /// several, because the controller continued after the backup. `epoch` is the last one that had
+    /// served before this commit. A higher fence on a clone's store thus proves that the record is old.
+    pub(super) fn complete_intents(&mut self, now: Instant, id: VolumeId, epoch: Epoch) {
         let completed_id = self.volumes[&id].record.membership.completed_intent;
         let is_complete = |intent: &mut Intent| intent.id <= completed_id;
         while let Some(intent) = self.get_volume_mut(id).record.intents.pop_front_if(is_complete) {
-            self.apply_intent(now, id, intent);
+            self.apply_intent(now, id, intent, epoch);
         }
     }
 
-    fn apply_intent(&mut self, now: Instant, id: VolumeId, intent: Intent) {
+    fn apply_intent(&mut self, now: Instant, id: VolumeId, intent: Intent, epoch: Epoch) {
         let time_ms = self.get_unix_time_ms(now);
         let has_failed = self.volumes[&id].record.membership.failed_intent == intent.id;
         self.update_volume(id, |record| match intent.action {
@@ -210,7 +212,7 @@ impl Manager {
                 // If this record is old, the clone exists and has data, so its stores stay.
                 self.remove_volume(clone);
             } else {
-                self.complete_clone(now, id, clone);
+                self.complete_clone(now, id, clone, epoch);
             }
         }
     }
@@ -334,22 +336,21 @@ impl Manager {
         Ok(())
     }
 
-    /// The source's other disks may hold a store of the clone from an interrupted attempt.
-    fn complete_clone(&mut self, now: Instant, source_id: VolumeId, id: VolumeId) {
+    /// The clone is placed on every disk of its source. Those outside the healthy set may hold a store
+    /// from an interrupted attempt or, if this record is old, the clone's latest writes.
+    fn complete_clone(&mut self, now: Instant, source_id: VolumeId, id: VolumeId, epoch: Epoch) {
         let source = &self.volumes[&source_id].record;
-        let is_deleted = !self.volumes.contains_key(&id);
-        let (members, others): (Vec<_>, Vec<_>) =
-            source.iter_disks().partition(|disk| !is_deleted && source.is_member(*disk));
-        if !is_deleted {
-            let epoch = source.membership.epoch;
-            self.get_volume_mut(id).last_available_at = now;
-            self.reconfigure_volume(now, id, |record| {
-                record.clone_source = None;
-                record.replicas = members.iter().copied().map(ReplicaRecord::new).collect();
-                record.membership = Membership::for_clone(members, record.shard_count, epoch);
-            });
-            self.queue_repair(id);
+        let disks = Vec::from_iter(source.iter_disks());
+        if !self.volumes.contains_key(&id) {
+            return disks.into_iter().for_each(|disk| self.create_tombstone(now, disk, id));
         }
-        others.into_iter().for_each(|disk| self.create_tombstone(now, disk, id));
+        let healthy_set = source.membership.healthy_set.clone();
+        self.get_volume_mut(id).last_available_at = now;
+        self.reconfigure_volume(now, id, |record| {
+            record.clone_source = None;
+            record.replicas = disks.into_iter().map(ReplicaRecord::new).collect();
+            record.membership = Membership::for_clone(healthy_set, record.shard_count, epoch);
+        });
+        self.queue_repair(id);
     }
 }

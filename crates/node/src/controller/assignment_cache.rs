@@ -11,6 +11,8 @@ use pipevol_protocol::{ClusterId, Membership, SetVersion, VolumeId, VolumeSpec};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "exports.json";
+/// Beyond this, the versions of volumes that are no longer assigned are dropped.
+const MAX_VERSION_COUNT: usize = 1024;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct CacheContents {
@@ -57,9 +59,11 @@ impl AssignmentCache {
                 .map(|volume| (volume.spec.id, self.select_newer_version(volume)))
                 .collect(),
         };
-        // Empty metadata assigns nothing, and an old copy may replace it next.
-        if volumes.is_empty() {
-            contents.set_versions.clone_from(&self.contents.set_versions);
+        // Old metadata can assign a volume to this node again.
+        for (volume, version) in &self.contents.set_versions {
+            if contents.set_versions.len() < MAX_VERSION_COUNT && *version > SetVersion::default() {
+                contents.set_versions.entry(*volume).or_insert(*version);
+            }
         }
         if contents == self.contents {
             return;

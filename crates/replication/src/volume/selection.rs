@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use pipevol_protocol::{Continuity, DiskId, Position, SetVersion};
+use pipevol_protocol::{Continuity, DiskId, Epoch, Position, SetVersion};
 
 use crate::exchange::OpenedSummary;
 
@@ -57,10 +57,10 @@ pub(super) fn select_healthy_set(
         let is_proven = |shard: &OpenedSummary| shard.continuity >= least;
         members.iter().filter(|(_, shards)| shards.iter().all(is_proven)).count()
     };
-    // No write is acknowledged before the first watermarks are committed.
+    // No write is acknowledged before the first takeover commits its watermarks.
     let may_omit_members = count_members(Continuity::Uninterrupted) >= 1
         || count_members(Continuity::ProcessCrash) >= 2
-        || (watermarks.is_empty() && !members.is_empty());
+        || (watermarks.iter().all(|watermark| watermark.epoch == Epoch(0)) && !members.is_empty());
     let unreached: Vec<_> = replicas
         .iter()
         .filter(|replica| {

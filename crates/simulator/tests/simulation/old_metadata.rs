@@ -5,9 +5,7 @@ use pipevol_api::{AttachRequest, UpdateVolumeRequest};
 use pipevol_manager::rules::{
     NodeAction, Records, SnapshotAction, VolumeAction, prepare_restored_records,
 };
-use pipevol_protocol::{
-    OperationError, Output, SnapshotId, View, VolumeEventKind, VolumeId, VolumeState,
-};
+use pipevol_protocol::{OperationError, Output, SnapshotId, View, VolumeEventKind, VolumeState};
 use pipevol_store::disk::FileKind;
 
 use crate::support::*;
@@ -325,26 +323,21 @@ fn replica_that_was_placed_after_an_unmarked_copy_prevents_a_promotion() -> Chec
 #[test]
 fn clone_that_is_pending_in_old_metadata_is_not_created_again() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
-    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
-    let clone = VolumeId(2);
-    let action = SnapshotAction::Clone { id: clone, name: "volume-2".into() };
-    let copy = copy_metadata_during(
-        &mut simulation,
-        AdminRequest::Snapshot(VOLUME, "old".into(), action),
-    )?;
+    let request = prepare_clone(&mut simulation)?;
+    let copy = copy_metadata_during(&mut simulation, request)?;
     let update = UpdateVolumeRequest { replica_count: Some(2), ..Default::default() };
-    simulation.execute_command(AdminRequest::Volume(clone, VolumeAction::Update(update)))?;
+    simulation.execute_command(AdminRequest::Volume(CLONE, VolumeAction::Update(update)))?;
     simulation.run_for(5 * SECOND)?;
-    simulation.execute_command(AdminRequest::for_attach(clone, Some(CONTROLLER)))?;
-    simulation.execute_requests(clone, View::Head, &[build_write(0)])?;
-    let expected = simulation.execute_requests(clone, View::Head, &[build_read(0)])?;
+    simulation.execute_command(AdminRequest::for_attach(CLONE, Some(CONTROLLER)))?;
+    simulation.execute_requests(CLONE, View::Head, &[build_write(0)])?;
+    let expected = simulation.execute_requests(CLONE, View::Head, &[build_read(0)])?;
     // A new store of the clone would start at the source's position, and outrank the others.
     simulation.run_requests(100)?;
     restart_from_copy(&mut simulation, copy, CONTROLLER)?;
     simulation.cluster.start_node(OTHER_CONTROLLER);
     simulation.run_for(5 * SECOND)?;
-    simulation.execute_command(AdminRequest::for_attach(clone, Some(CONTROLLER)))?;
-    assert!(simulation.execute_requests(clone, View::Head, &[build_read(0)])? == expected);
+    simulation.execute_command(AdminRequest::for_attach(CLONE, Some(CONTROLLER)))?;
+    assert!(simulation.execute_requests(CLONE, View::Head, &[build_read(0)])? == expected);
     simulation.check_recovery()
 }
 
@@ -424,4 +417,37 @@ fn orphan_that_returns_after_a_salvage_stops_no_later_takeover() -> CheckResult 
     restart_controller(&mut simulation)?;
     assert!(simulation.read_block(0)? == expected);
     Ok(())
+}
+
+#[test]
+fn running_controller_keeps_a_member_that_has_a_tombstone_in_an_unmarked_copy() -> CheckResult {
+    let (mut simulation, first_node, second_node) = start_volume_with_spare()?;
+    drain_node(&mut simulation, first_node)?;
+    simulation.execute_command(AdminRequest::Node(first_node, NodeAction::Uncordon))?;
+    let copy = simulation.cluster.get_metadata().clone();
+    write_on_spare(&mut simulation, second_node)?;
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn clone_that_is_pending_in_old_metadata_waits_for_its_last_member() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let request = prepare_clone(&mut simulation)?;
+    let copy = copy_metadata_during(&mut simulation, request)?;
+    simulation.reduce_members(&REPLICAS[2..])?;
+    // The controller node that starts again has never seen the clone.
+    simulation.execute_command(AdminRequest::for_attach(CLONE, Some(OTHER_CONTROLLER)))?;
+    simulation.execute_requests(CLONE, View::Head, &[build_write(0)])?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
+    simulation.run_for(10 * SECOND)?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(
+        simulation.cluster.get_volume_status(CLONE).unwrap().state,
+        VolumeState::Unavailable
+    );
+    simulation.check_recovery()
 }

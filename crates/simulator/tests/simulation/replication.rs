@@ -482,3 +482,21 @@ fn reads_and_flushes_succeed_with_a_round_trip_longer_than_the_lease() -> CheckR
     assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
     simulation.check_recovery()
 }
+
+#[test]
+fn clone_starts_without_a_member_that_died_before_its_first_takeover() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let request = prepare_clone(&mut simulation)?;
+    // This node has no volume, so it receives the clone.
+    simulation.cluster.pause_node(OTHER_CONTROLLER);
+    simulation.start_admin_request(request);
+    simulation.run_for(SECOND)?;
+    let record = &simulation.cluster.get_metadata()[&format!("volumes/{CLONE}")];
+    assert!(record.contains(r#""clone_source":null"#), "the clone is incomplete");
+    assert_eq!(simulation.cluster.get_volume_status(CLONE), None);
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.cluster.start_node(OTHER_CONTROLLER);
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.cluster.get_volume_status(CLONE).unwrap().state, VolumeState::Degraded);
+    simulation.check_recovery()
+}

@@ -15,6 +15,7 @@ use pipevol_store::StoreTuning;
 use pipevol_store::disk::{FileId, FileKind};
 
 pub const VOLUME: VolumeId = VolumeId(1);
+pub const CLONE: VolumeId = VolumeId(2);
 pub const FIRST_SHARD: ShardKey = ShardKey { volume: VOLUME, shard: ShardIndex(0) };
 pub const REPLICAS: [NodeId; 3] = [NodeId::Replica(0), NodeId::Replica(1), NodeId::Replica(2)];
 pub const CONTROLLER: NodeId = NodeId::Controller(0);
@@ -100,6 +101,13 @@ pub fn create_attached_snapshot(simulation: &mut Simulation, name: &str) -> Chec
     let snapshot = SnapshotId(simulation.cluster.get_membership(VOLUME).completed_intent.0);
     simulation.execute_snapshot_action(name, SnapshotAction::Attach(AttachRequest::default()))?;
     Ok(View::Snapshot(snapshot))
+}
+
+/// Creates a snapshot, and returns the request that clones it to [`CLONE`].
+pub fn prepare_clone(simulation: &mut Simulation) -> CheckResult<AdminRequest> {
+    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+    let action = SnapshotAction::Clone { id: CLONE, name: "volume-2".into() };
+    Ok(AdminRequest::Snapshot(VOLUME, "old".into(), action))
 }
 
 pub trait Scenario {
