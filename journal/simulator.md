@@ -239,3 +239,7 @@ record's last epoch or later.
 In seed 569608141407 a takeover evicted a live replica. Its new address had arrived 90 ms before the timeout,
 but the controller kept a backoff of 500 ms from the old address. It now dials at once. The commit before that
 fix passed 300,000 further seeds, so a clean run of that size can still hide a bug.
+
+Seed 121328665525 failed the new check that current metadata is never marked as old. A replica compared an
+`Open` with its store's fence, which lags while the store's queue is blocked. A delayed `Open` of epoch 3 thus
+displaced the unanswered one of epoch 4. The replica now compares with the last fence that it accepted.

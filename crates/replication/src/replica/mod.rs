@@ -83,6 +83,8 @@ pub struct ReplicaShard {
     /// The target directories of the unfinished `Clone` requests, by store tag.
     clone_locks: BTreeMap<Tag, DirectoryLock>,
     available_bytes: Option<u64>,
+    /// Valid while the store is recovered. The store's own fence lags while a `SetFence` is queued.
+    accepted_fence: Fence,
     session: Option<Session>,
     recipients: foldhash::HashMap<Tag, Recipient>,
     last_tag: Tag,
@@ -103,6 +105,7 @@ impl ReplicaShard {
             directory_lock: None,
             clone_locks: BTreeMap::new(),
             available_bytes: None,
+            accepted_fence: Fence::default(),
             session: None,
             recipients: Default::default(),
             last_tag: Tag(0),

@@ -30,7 +30,7 @@ impl ReplicaShard {
             return Err(Refusal::InvalidRequest(format!("link {link_number} has been replaced")));
         }
         if self.is_recovered {
-            check_fence(self.get_store().get_fence(), fence)?;
+            check_fence(self.accepted_fence, fence)?;
         } else if let Some(session) = &self.session {
             check_fence(session.fence, fence)?;
         } else if self.store.is_none() {
@@ -87,6 +87,7 @@ impl ReplicaShard {
             self.record_witness(None);
         }
         let stored_fence = self.get_store().get_fence();
+        self.accepted_fence = stored_fence;
         if stored_fence != Fence::default() {
             // The previous process may have granted a lease just before it ended.
             let expiry = self.config.process_started_at + GRANTED_LEASE_DURATION;
@@ -101,7 +102,7 @@ impl ReplicaShard {
     }
 
     fn persist_fence(&mut self, now: Instant, link: LinkId, fence: Fence) {
-        if self.get_store().get_fence() != fence {
+        if std::mem::replace(&mut self.accepted_fence, fence) != fence {
             self.foreign_lease_expiry = self.foreign_lease_expiry.max(self.lease_expiry.take());
             self.get_store().handle_request(now, StoreRequest::SetFence(fence));
         }

@@ -207,7 +207,7 @@ impl Checkers {
         }
         tracing::trace!("committed for {volume:?}: {membership:?}");
         if membership.is_restored && !self.was_metadata_replaced {
-            return CheckerKind::Progress
+            return CheckerKind::Staleness
                 .report_violation(format!("the current metadata of {volume:?} was marked as old"));
         }
         self.observations.record_membership(self.now, volume, membership.clone());

@@ -48,6 +48,7 @@ fn thousand_fixed_seeds_keep_every_guarantee() {
 #[test]
 fn seeds_that_found_bugs_pass() {
     for seed in [
+        121_328_665_525,
         569_608_062_617,
         569_608_141_407,
         948_602_370_974,
