@@ -243,3 +243,7 @@ fix passed 300,000 further seeds, so a clean run of that size can still hide a b
 Seed 121328665525 failed the new check that current metadata is never marked as old. A replica compared an
 `Open` with its store's fence, which lags while the store's queue is blocked. A delayed `Open` of epoch 3 thus
 displaced the unanswered one of epoch 4. The replica now compares with the last fence that it accepted.
+
+In seeds 121328684509 and 121328703475, a cut delayed a dead process's registration and report until its successor
+had started with a new disk. The manager marked that disk as lost. It now refuses a replaced process while a later
+one is up. Refusing it for good could lock out the live one, because incarnations have no order.

@@ -16,6 +16,7 @@ use super::records::{NodeMode, NodeRecord};
 use super::state::Node;
 
 const MAX_DISKS_PER_NODE: usize = 64;
+const MAX_REPLACED_INCARNATIONS: usize = 8;
 const MAX_PATH_LENGTH: usize = 4096;
 const MAX_EVENT_MESSAGE_LENGTH: usize = 1024;
 
@@ -202,6 +203,15 @@ impl Manager {
                 record.name, record.registration.address
             )));
         }
+        // The delayed report of a dead process would mark its successor's new disks as lost.
+        if self.nodes.get(&identity.name).is_some_and(|node| {
+            node.is_up()
+                && node.record.registration.incarnation != registration.incarnation
+                && node.replaced_incarnations.contains(&registration.incarnation)
+        }) {
+            let message = format!("a later process of node {} is running", identity.name);
+            return Err(ErrorCode::FailedPrecondition.with_message(message));
+        }
         if registration.cluster_id != self.options.cluster_id {
             return Err(ErrorCode::PermissionDenied.with_message(format!(
                 "the node's cluster id is {}, and this manager's is {}; check the node's config",
@@ -258,6 +268,8 @@ impl Manager {
             record.faults = node.record.faults;
         } else {
             node.event_count = 0;
+            node.replaced_incarnations.insert(0, node.record.registration.incarnation);
+            node.replaced_incarnations.truncate(MAX_REPLACED_INCARNATIONS);
         }
         let was_down = node.session.is_none() && node.session_count > 0;
         let has_changed = is_new || node.record != record;

@@ -16,6 +16,8 @@ use super::sessions::Session;
 pub(super) struct Node {
     pub record: NodeRecord,
     pub session: Option<Session>,
+    /// The latest processes that another one has replaced in this term, newest first.
+    pub replaced_incarnations: Vec<u64>,
     /// The number of registrations in this term.
     pub session_count: u64,
     /// When the node last came up or went down, or the start of the term.
@@ -39,6 +41,7 @@ impl Node {
         Self {
             record,
             session: None,
+            replaced_incarnations: Vec::new(),
             session_count: 0,
             state_changed_at: now,
             event_count: 0,

@@ -349,6 +349,18 @@ fn second_host_with_the_same_name_does_not_displace_a_node() {
 }
 
 #[test]
+fn delayed_registration_of_a_dead_process_is_refused() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    let registration = fleet.nodes["r0"].registration.clone();
+    fleet.stop_node("r0");
+    fleet.start_node("r0");
+    fleet.run_seconds(1);
+    let result =
+        fleet.manager.handle_registration(fleet.now, &fleet.nodes["r0"].identity, registration);
+    assert_refused(result, FailedPrecondition, "a later process");
+}
+
+#[test]
 fn replica_count_changes_in_both_directions() {
     let mut fleet = Fleet::new(1, 4, 4);
     create_volumes(&mut fleet, 1);

@@ -49,6 +49,8 @@ fn thousand_fixed_seeds_keep_every_guarantee() {
 fn seeds_that_found_bugs_pass() {
     for seed in [
         121_328_665_525,
+        121_328_684_509,
+        121_328_703_475,
         569_608_062_617,
         569_608_141_407,
         948_602_370_974,
