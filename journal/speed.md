@@ -231,3 +231,8 @@ at 545,000 blocks/s and three copies is 41,000 writes/s. Only more spare space w
 - **Shared memory between nodes of one host.** It would speed up this benchmark and no real cluster.
 - **One connection for all shards of a volume on a server.** Task migration removed its main benefit.
 - **Sending from the page cache with `splice`.** It would save one copy, but only without TLS.
+
+On two cores, commit bbebc52 looked about 10% slower than 7776b0a in seven alternating trials with a cluster each:
+103k against 113k at depth 64, and 144k against 164k at depth 256. I suspected the short time slice. Switching it
+within one cluster, 14 times each, gave 112k against 110k and 132k against 139k, with ranges of 75k to 173k. That is
+within the noise, and the difference between the builds is unexplained.
