@@ -99,7 +99,7 @@ episodes. The one with a slow proxy passed 63 of 65, and the other two had kille
 | The simulator reported missing replies instead of the violation that had stopped the run | Two of those eight seeds | Fixed in 9720e20 |
 | A takeover evicted a dead and a late replica, took the late one for a sign of old metadata, and waited for the dead one indefinitely | One episode on real processes | 7776b0a fixed it only within one takeover. With a controller restart after the eviction, 6 of 6 runs still hung. Fixed in df6984b. |
 | After the same false sign, a block read `EIO` without a fault that allows it | Seeds 569608062617 and 1059045754226 | Both pass at df6984b |
-| After swapped addresses, a takeover still dials the wrong node 2 s after the last fault, and evicts a live replica. No data is wrong. | Seed 569608141407 | **Open** at df6984b. The fault may be the checker's. |
+| After swapped addresses, a takeover still dials the wrong node 2 s after the last fault, and evicts a live replica. No data is wrong. | Seed 569608141407 | Fixed in 2931553, "Dial a replica as soon as its address changes" |
 
 ### Mistakes of the check
 
@@ -116,3 +116,64 @@ episodes. The one with a slow proxy passed 63 of 65, and the other two had kille
 No commit ran for the planned 31 minutes, and df6984b ran only as a debug build and without a soak. The
 independent client does not use vhost-user-blk, NBD over TLS or block status. No real-process run had etcd,
 several managers, full disks, separate hosts or a real power loss. Migrations were not counted.
+
+## Third check
+
+A third model extended the check to the rewritten [handling of old metadata](../docs/guarantees.md#old-metadata),
+and to the gaps above. Each group of scenarios has a negative control, which failed as it must in every run.
+
+| Promise | Added to the check | Negative control |
+|---|---|---|
+| Old metadata repeats no request, and promotes no stale replica | A copy taken while a revert, snapshot, clone or salvage is pending, or before a takeover on another node; a request directly after the restore | The documented case without evidence reads stale data. |
+| The same with replicas placed after the copy | Six replica nodes: one to three moves, additions, and a store that the copy orders deleted | With the added replicas down, it reads stale data. |
+| A manager or etcd member can fail without an I/O error | Three managers on three etcd 3.4 members, killed, stopped and paused during other faults; a lost quorum; restored etcd directories | With a quorum, a write is acknowledged without a dead member. |
+| Full disks fail only writes, with `ENOSPC` | One or three tmpfs disks filled to 80 MiB, 1 MiB or no free space, with restarts | Three full disks fail the one-disk scenario. |
+
+Restores ran with and without the mark, under a live, a restarted and a wiped controller node.
+
+On a 32-core VM, 22 clusters and the four soaks shared 26 cores, at a load average of 60 to 92. The simulator had
+the other six. Each run but the last was interrupted for a fix.
+
+| Commit | Minutes | Episodes passed | Failed: product | Failed: check | Soak rounds | Simulator seeds | Failing seeds |
+|---|---|---|---|---|---|---|---|
+| bbebc52 | 22 | 1,221 | 21 | 2 | About 1,380 | 130,000 | 0 |
+| 4d7d207 | 13 | 853 | 0 | 0 | About 840 | 82,000 | 3 |
+| 9d212d6 | 5 | 357 | 0 | 1 | About 360 | 36,000 | 0 |
+| 9422ddd | 32 | 2,088 | 1 | 0 | 2,032 | 207,583 | 0 |
+
+At 9422ddd, no read was stale, torn or corrupt. The failed episode is the last finding below. Each of the 52 scenarios
+passed at least 20 times, with 16.6 million recorded and 26 million burst requests, 814 restores in the new scenarios,
+246 faults of a manager or etcd member, and 608 filled disks. The soaks had 131 million requests, and none failed.
+
+### Findings
+
+The first three were found on a debug build, before these runs.
+
+| Finding | Effect | Outcome |
+|---|---|---|
+| An unmarked copy listed one stale replica and two whose stores had been deleted. A wiped controller node never opened the three current ones, although they ran. | **Stale reads** | 82619af left a race, in 1 of 4 runs: the controller reached the manager before those nodes. Fixed in bbebc52. |
+| The same with all three stores deleted | A salvage found no data | Fixed in 82619af |
+| An unmarked copy listed none of a live controller's members | No commit succeeded, so rebuilds stayed at 99% | Fixed in 82619af |
+| The same, where the copy ordered the only member deleted (9 episodes) | The same | Fixed in 4d7d207 |
+| A clone that was pending in an unmarked copy was placed only on its source's present members, while its current replica was down (7 episodes) | **Stale reads** | Fixed in 4d7d207 |
+| One replica died before a clone's first takeover (4 episodes) | The clone was unavailable | Fixed in 4d7d207 |
+| A delayed `Open` of an earlier epoch displaced an unanswered later one (seed 121328665525). The simulator reported it as missing replies. | Current metadata was marked as old | Fixed in 9d212d6 |
+| The delayed registration of a dead process marked its successor's new disk as lost (seeds 121328684509 and 121328703475) | A needless eviction | Fixed in 9422ddd |
+| Another program filled every disk, and evidently took the released reserve too (1 episode) | Reads stalled | Not changed. A separate test that refills the disks stalled reads in 9 of 11 runs, and all 11 had intact data once space was free. |
+| A new leader waits 2 s for the nodes, but a request to a paused leader takes 3 s to time out (1 episode) | `volume clone` failed with "no controller node is up" | **Open** at 9422ddd |
+
+### Mistakes of the check
+
+- The first two runs after 82619af passed only because of the order in which the daemons started. The scenario
+  now starts the manager last, after a random delay.
+- The first guess for the stalled reads was that a sudden fill leaves no time to allocate the reserve. Filling
+  the disks once, with the replicas paused, kept reads working in 40 of 40 runs. These disks are so small that they
+  always hold a reserve, so that case is untested.
+- Two episodes renamed a directory across file systems, and one raced with another cluster during its set-up.
+- A wait counted cordoned nodes as down, and hung for ten minutes.
+
+### Not covered
+
+The independent client does not use vhost-user-blk, NBD over TLS or block status. These runs had no separate hosts,
+real power loss, full ext4, partition between managers and etcd, or etcd with TLS. No restore involved a cut-off
+controller.
