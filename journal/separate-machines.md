@@ -90,3 +90,36 @@ with a correct script, and passed. A second reader checked the checker's rule an
 This power loss tears no 4 KiB block, keeps every completed direct write, and has no device cache. So it
 cannot expose a missing sync of a directory, and may miss one of a direct file. Only the simulator covers
 those cases. The systemd unit, xfs and several managers were not run on separate hosts.
+
+## Second run, with a build that skips syncs
+
+The takeover changed after the first run, so a release build of 9422ddd repeated it for five minutes, with
+the same load and checker, on four 2-core VMs (three with Linux 7.3, one with 6.18). Of 426,459 requests,
+5,882 were successful flushes. None returned an error, no flushed write was lost, and no read was stale, torn or
+corrupt. A volume had returned all 8 MiB 0.7 to 1.4 s after the daemons started.
+
+The control was a debug build of that commit, in which `sync_data` in `crates/io/src/disk/file.rs` returns
+success without a system call. Directory syncs and the manager's database were unchanged. That build passed
+the check after SIGKILL on all hosts, and failed it after each power loss.
+
+| Power loss on all four hosts | Rounds | Blocks that lost an unflushed write | Blocks that lost a flushed write |
+|---|---|---|---|
+| Direct I/O | 6 | 1,253 | 0 |
+| `direct_io = false` | 5 | 705 | 0 |
+| Syncs skipped, `direct_io = false` | 1 | | **All 6,144** were unreadable |
+| Syncs skipped, `direct_io = false`, new volumes | 1 | | **5,145** of 6,144 |
+| Syncs skipped, direct I/O, new volumes | 1 | | **5,284** of 6,144 |
+
+The release build read what the control had written. It detected the loss in all nine volumes and kept them
+`unavailable`, so the last two rows were counted after `volume salvage`. In the third row the stores
+reported a flushed log record as unreadable, and the salvage failed, as documented. The control build read
+back the last round of the second row.
+
+| Fault, once each | Slowest request on `db` and `rare` | Result |
+|---|---|---|
+| One replica host is cut off for 6 s | 0.5 s | Evicted, and healthy within 2 s of the partition's end |
+| In that partition, its controller loses a volume to `attach --force` | | Its last successful read came 3.1 s before the new controller's first write |
+| Clocks step by up to 2 days in opposite directions, and back | 0.13 s | No effect, nor on recovery from a power loss between the steps |
+| A replica host is destroyed, and a new VM joins with a `--node` token. Then both other replica hosts are cut off. | 5.1 s | Rebuilt within 2 s of the join, and `volume verify` passed. The new host alone returned the right data. |
+
+The limits under [Not shown](#not-shown) apply to this run too.
