@@ -33,6 +33,10 @@ At 400 servers, killing the leading manager stopped the API for 4.8 s, and killi
 it for 2.0 s. Neither those nor an outage of the whole control plane caused an I/O error, and the longest
 request took 69 ms. About 1.2 million requests had no error and no wrong read.
 
+Commit 9422ddd repeated the 400-server run without an error. Writes paused for up to 55 ms after one kill and 1.8 s
+after a rack's, and a cold start took 10.6 s. A first attempt, on a VM with the remains of an interrupted benchmark,
+made no visible progress for 160 s after attaching the volumes. Its logs were not kept, so the cause is unknown.
+
 ## The failure at 1,000 servers
 
 All 20,000 volumes were attached and served without an error. Then the load average passed 1,000, the
