@@ -65,9 +65,13 @@ impl BlockData {
     }
 
     pub fn slice_block(&self, index: usize) -> Self {
+        self.slice_blocks(index..index + 1)
+    }
+
+    pub fn slice_blocks(&self, indexes: Range<usize>) -> Self {
         Self {
-            checksums: SmallVec::from_slice(&self.checksums[index..=index]),
-            bytes: self.bytes.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE),
+            bytes: self.bytes.slice(indexes.start * BLOCK_SIZE..indexes.end * BLOCK_SIZE),
+            checksums: SmallVec::from_slice(&self.checksums[indexes]),
         }
     }
 }

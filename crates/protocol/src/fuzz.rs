@@ -95,7 +95,8 @@ fn mutated_response_frame_is_refused_or_round_trips() {
     let opened = OpenedShard {
         state: build_state(),
         continuity: Continuity::ProcessCrash,
-        foreign_lease_ms: 9,
+        damage_count: 9,
+        known_stamps: Default::default(),
         space: SpaceReport::default(),
     };
     let entry = ScanEntry { key: KEY, content: Content::Data(Checksum(1)), is_corrupt: false };
@@ -106,7 +107,7 @@ fn mutated_response_frame_is_refused_or_round_trips() {
         Response::Refused(Refusal::Store(StoreError::Io("text".into()))),
         Response::Store(StoreResponse::Progress(Progress::default())),
         build_reply(StoreReply::Blocks(runs.into())),
-        build_reply(StoreReply::Entries { entries: vec![entry], end: 4 }),
+        build_reply(StoreReply::Entries { lost_ranges: Vec::new(), entries: vec![entry], end: 4 }),
     ];
     run_cases(20_000, EXPECTED_OUTCOMES, |case| check_mutated_frame(case, &responses));
 }

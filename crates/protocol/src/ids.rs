@@ -89,9 +89,9 @@ define_random_id! {
 }
 
 define_counter! {
-    /// Incremented by each takeover of a volume.
+    /// One attachment of a volume. Exports, intents and snapshots share one sequence of ids.
     #[derive(Serialize, Deserialize)]
-    Epoch(u64);
+    ExportId(u64);
     /// Orders the mutations of one shard. It continues across epochs.
     #[derive(Serialize, Deserialize)]
     Sequence(u64);
@@ -116,6 +116,40 @@ define_counter! {
     /// Matches a response to its request. Never reused on a link.
     #[derive(Serialize, Deserialize)]
     Tag(u64);
+}
+
+/// One takeover of a volume: a number in the high 32 bits, and a random id in the low 32 bits.
+///
+/// The number orders the epochs of one history. Old metadata issues a number again, and the id then
+/// distinguishes the two histories. The epochs of release 0.1.0 all have number 0, in order of id.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    pub const fn new(number: u32, random_id: u32) -> Self {
+        Self((number as u64) << u32::BITS | random_id as u64)
+    }
+
+    pub const fn number(self) -> u32 {
+        (self.0 >> u32::BITS) as u32
+    }
+
+    #[must_use]
+    pub const fn successor(self, random_id: u32) -> Self {
+        Self::new(self.number().saturating_add(1), random_id)
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:08x}", self.number(), self.0 as u32)
+    }
+}
+
+impl fmt::Debug for Epoch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Epoch({self})")
+    }
 }
 
 /// The end of a replica's gap-free prefix of mutations in one shard.

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    BlockData, BlockIndex, BlockRange, Catalog, CatalogChange, Checksum, DiskId, Epoch, Fence,
-    Generation, Lineage, OwnerId, Position, Sequence, ShardKey, SnapshotId, Tag, View, VolumeId,
+    BlockData, BlockIndex, BlockRange, Catalog, CatalogChange, Checksum, DiskId, EncodedRecordCopy,
+    Epoch, Fence, Generation, Lineage, OwnerId, Position, RecordStamp, Sequence, ShardKey,
+    SnapshotId, Tag, View, VolumeId,
 };
 
 /// The most data blocks in one write mutation or one read.
@@ -22,13 +23,10 @@ pub enum Request {
     /// The first request on a link. It fences lower epochs, and creates the store if it is absent.
     Open(OpenRequest),
     /// Answered without disk I/O. A link has at most one outstanding.
-    Ping {
-        requests_lease: bool,
-    },
+    Ping,
     /// The controller has checked that this store holds every write that it has acknowledged.
     Confirm,
-    /// The controller has stopped serving, and returns its lease.
-    ReleaseLease,
+
     Store(StoreRequest),
 }
 
@@ -57,9 +55,12 @@ pub struct OpenedShard {
     /// The store's state, all of it on stable storage.
     pub state: ShardState,
     pub continuity: Continuity,
-    /// How long a lease that was granted to another epoch may still be in use.
-    pub foreign_lease_ms: u32,
+
     pub space: SpaceReport,
+    /// See [`Progress::damage_count`].
+    pub damage_count: u64,
+    /// The commits that the store knew of before this request: its fence and its record copy.
+    pub known_stamps: [RecordStamp; 2],
 }
 
 /// The persistent state of a store, apart from its blocks.
@@ -73,6 +74,8 @@ pub struct ShardState {
 /// The evidence that a store still holds every write that it acknowledged since its last `Confirm`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Continuity {
+    /// The store is below the durable position that is kept in volatile memory, so it is stale.
+    RolledBack,
     /// Power loss, a failed sync, an old image or an empty disk cannot be excluded.
     Unproven,
     /// The process restarted, and the store reached the position kept in volatile memory.
@@ -154,10 +157,21 @@ pub enum StoreRequest {
     /// Sets or removes versions, and stamps `ranges` with the store's current sequence.
     /// Answered by `Done` when it is held.
     Repair { tag: Tag, ranges: Vec<BlockRange>, versions: Vec<(VersionKey, BlockRun)> },
+    /// Adds `range` to the store's *lost ranges*, or removes it. It keeps the canonical versions, and
+    /// stamps nothing. Answered by `Done` when it is held.
+    ///
+    /// In a lost range, versions may be missing: a view that finds none reads `Lost` instead of zeros,
+    /// and every `Zero` version that a view sees is canonical. A store also adds the range of a damaged
+    /// index object by itself, and drops each version there that a missing one could hide.
+    SetLostRange { tag: Tag, range: LostRange, is_lost: bool },
+    /// Resets [`Progress::damage_count`] if it has this value. Not answered.
+    ClearDamage { damage_count: u64 },
     /// Replaces the position, catalog and lineage, and keeps the blocks. Not answered.
     Reset(Box<ShardState>),
     /// Not answered.
     SetLineage(Lineage),
+    /// Not answered. `Reset` keeps the copy, and a clone starts without one.
+    SetRecordCopy(EncodedRecordCopy),
     /// Sent by the replica to its own store, never over a link. Not answered.
     SetFence(Fence),
     /// Creates the store of `volume` on the same disk, sharing the data of `snapshot`, unless that
@@ -194,6 +208,8 @@ pub enum StoreReply {
     /// In ascending key order. They describe the requested ranges below `end`.
     Entries {
         entries: Vec<ScanEntry>,
+        /// Ascending and disjoint. See [`StoreRequest::SetLostRange`].
+        lost_ranges: Vec<LostRange>,
         end: BlockIndex,
     },
     /// For each snapshot, the bytes that deleting it would release.
@@ -207,6 +223,9 @@ pub struct Progress {
     /// Mutations up to here survive power loss.
     pub durable: Position,
     pub space: SpaceReport,
+    /// Increases when the store finds a damaged index object, or a missing or short data file. It
+    /// survives a restart.
+    pub damage_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,6 +257,14 @@ pub struct ScanEntry {
     pub content: Content,
     /// The scan verified data, and this version's bytes are unreadable or fail their checksum.
     pub is_corrupt: bool,
+}
+
+/// See [`StoreRequest::SetLostRange`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostRange {
+    pub blocks: BlockRange,
+    /// No change with a higher stamp is missing.
+    pub stamp: Sequence,
 }
 
 /// Consecutive blocks of one kind. Each variant but `Data` holds its block count.
@@ -272,12 +299,15 @@ impl StoreRequest {
             | Self::Scan { tag, .. }
             | Self::ReadVersions { tag, .. }
             | Self::Repair { tag, .. }
+            | Self::SetLostRange { tag, .. }
             | Self::Clone { tag, .. }
             | Self::GetUsage { tag } => Some(tag),
             Self::Mutate { .. }
             | Self::Sync { .. }
             | Self::Reset(_)
             | Self::SetLineage(_)
+            | Self::SetRecordCopy(_)
+            | Self::ClearDamage { .. }
             | Self::SetFence(_)
             | Self::Discard => None,
         }

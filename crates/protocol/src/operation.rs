@@ -55,11 +55,13 @@ pub enum OperationError {
     ReadOnly,
     #[error("a replica's disk is full")]
     NoSpace,
-    /// A mutation that fails this way may still take effect.
+    /// A mutation that fails this way may still take effect, but not after a later write.
     #[error("the I/O timeout expired")]
     TimedOut,
     #[error("no replica has an intact copy of the data")]
     DataLost,
+    #[error("the connection is closed, or its export must be attached again")]
+    Revoked,
 }
 
 pub type OperationResult = Result<Output, OperationError>;

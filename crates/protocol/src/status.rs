@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, IntentId, Revision, SnapshotId};
+use crate::{DiskId, IntentId, RecordStamp, Revision, SnapshotId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
@@ -28,6 +28,9 @@ pub struct VolumeStatus {
     pub reason: Option<String>,
     /// The revision of the membership that this status reflects.
     pub revision: Revision,
+    /// A commit that this node or a replica knows of, and that the controller's membership lacks.
+    #[serde(default)]
+    pub unrecorded_stamp: Option<RecordStamp>,
     pub replicas: Vec<ReplicaStatus>,
     /// The snapshots that any shard holds, in ascending order. Empty until a takeover completes.
     #[serde(default)]

@@ -1,14 +1,10 @@
-//! The two records of a volume in the metadata store: the specification, which only managers
-//! change, and the membership, which only the volume's controller changes.
+//! The part of a volume's record that only managers change.
 
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    CatalogChange, DiskId, Epoch, IntentId, OwnerId, Position, Revision, Sequence, SetVersion,
-    SnapshotId, VolumeId,
-};
+use crate::{CatalogChange, DiskId, ExportId, IntentId, SnapshotId, VolumeId};
 
 pub const MAX_VOLUME_BYTES: u64 = 4 << 40;
 pub const MAX_SHARD_COUNT: u16 = 32;
@@ -25,6 +21,13 @@ pub struct VolumeSpec {
     pub io_timeout_ms: u64,
     /// The number of healthy replicas that the volume should have.
     pub replica_count: u8,
+    /// Writes and flushes are not acknowledged while the healthy set is smaller.
+    #[serde(default)]
+    pub min_replica_count: u8,
+    #[serde(default)]
+    pub head_export: Option<ExportId>,
+    #[serde(default)]
+    pub description: VolumeDescription,
     /// Every replica. The controller rebuilds the active ones that are outside the healthy set.
     /// A manager removes a replica from this list only while it is outside the healthy set.
     pub replicas: Vec<ReplicaSpec>,
@@ -34,9 +37,18 @@ pub struct VolumeSpec {
     pub has_report_timeout_elapsed: bool,
     /// The oldest intent that is not complete.
     pub intent: Option<Intent>,
-    /// While this exceeds [`Membership::salvage_count`], a takeover accepts data loss and starts
+    /// While this exceeds [`crate::Membership::salvage_count`], a takeover accepts data loss and starts
     /// from the best replicas that it can reach.
     pub salvage_count: u64,
+}
+
+/// What a manager needs, besides the membership, to create the volume's record again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeDescription {
+    /// Increases with each change of `json`.
+    pub version: u64,
+    /// Only managers interpret it.
+    pub json: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +76,7 @@ pub enum ReplicaDirective {
     Orphan,
 }
 
-/// An operation that spans shards. It is complete once [`Membership::completed_intent`] reaches
+/// An operation that spans shards. It is complete once [`crate::Membership::completed_intent`] reaches
 /// its id. Until then each new owner executes it again, unless every shard's
 /// [`crate::Catalog::completed_intent`] has reached it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,60 +92,4 @@ pub enum IntentAction {
     ChangeCatalog(CatalogChange),
     /// Creates the stores of `volume` on the disks of the healthy set that completes the intent.
     Clone { snapshot: SnapshotId, volume: VolumeId },
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Membership {
-    pub revision: Revision,
-    pub epoch: Epoch,
-    pub owner: OwnerId,
-    /// Never empty.
-    pub healthy_set: Vec<DiskId>,
-    #[serde(default)]
-    pub set_version: SetVersion,
-    /// For each shard, a position that every member has had on stable storage. Empty until the
-    /// first takeover of a new volume completes.
-    pub watermarks: Vec<Position>,
-    pub eviction_count: u64,
-    pub completed_intent: IntentId,
-    /// The latest intent that was completed without effect: a shard lacks its snapshot, or has no
-    /// room for another.
-    #[serde(default)]
-    pub failed_intent: IntentId,
-    pub salvage_count: u64,
-    /// The record was restored or found to be old, so any replica may have the latest writes.
-    #[serde(default)]
-    pub is_restored: bool,
-}
-
-impl Membership {
-    pub fn for_new_volume(healthy_set: Vec<DiskId>) -> Self {
-        Self { healthy_set, ..Self::default() }
-    }
-
-    /// The watermarks exclude an empty store from being the source of a clone's first takeover.
-    /// `epoch` is the source's, which the clone's epochs continue.
-    pub fn for_clone(healthy_set: Vec<DiskId>, shard_count: u16, epoch: Epoch) -> Self {
-        let watermark = Position { epoch: Epoch(0), sequence: Sequence(1) };
-        let watermarks = vec![watermark; shard_count.into()];
-        Self { epoch, healthy_set, watermarks, ..Self::default() }
-    }
-}
-
-/// Compare-and-swap on a volume's membership. It is safe to repeat.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CommitRequest {
-    pub volume: VolumeId,
-    pub expected_revision: Revision,
-    /// Its revision is above `expected_revision`.
-    pub membership: Membership,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum CommitOutcome {
-    /// The stored membership after the compare-and-swap, whether or not it swapped.
-    Current(Membership),
-    /// The volume does not exist or is assigned to another controller node. Nothing was swapped.
-    NotAssigned,
 }

@@ -1,22 +1,17 @@
 //! Messages between the state machines of one controller. Drivers only carry them.
 
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Continuity, DiskId, Epoch, Fence, IntentAction, IntentId, Mutation,
-    OperationError, Position, Refusal, ReplicaStatistics, SetVersion, SnapshotId, View,
-    define_counter,
+    BlockIndex, BlockRange, Continuity, DiskId, EncodedRecordCopy, Epoch, ExportId, Fence,
+    IntentAction, IntentId, Mutation, OperationError, Position, RecordStamp, Refusal,
+    ReplicaStatistics, ShardIndex, SnapshotId, View, define_counter,
 };
 use smallvec::SmallVec;
 
 use crate::striping::STRIPE_BYTES;
-
-define_counter! {
-    /// Counts the times that every member of a shard lost acknowledged writes.
-    LossId(u64);
-}
 
 define_counter! {
     /// Names one connection within one state machine, and is never reused there.
@@ -43,6 +38,8 @@ pub(crate) fn get_zeros(length: usize) -> Bytes {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Requester {
     pub client: ClientId,
+    /// Absent for a snapshot, whose export is never revoked.
+    pub export: Option<ExportId>,
     pub request: RequestKey,
     pub part_index: u32,
     /// After this instant the router has answered, so a shard drops the part unless it is sequenced.
@@ -61,25 +58,29 @@ impl Requester {
 }
 
 #[derive(Debug)]
-pub struct ShardRequest {
-    pub(crate) requester: Requester,
-    pub(crate) operation: ShardOperation,
+pub struct ShardRequest(pub(crate) ClientMessage);
+
+#[derive(Debug)]
+pub(crate) enum ClientMessage {
+    Part(Requester, ShardOperation),
+    /// Releases the client's changes that wait for a proof. Not answered.
+    ProveOpen(ClientId, OpenProof),
 }
 
 #[derive(Debug)]
 pub(crate) enum ShardOperation {
-    Change {
-        change: Change,
-        is_durable: bool,
-    },
-    Read {
-        kind: ReadKind,
-        view: View,
-        range: BlockRange,
-    },
+    Change { change: Change, is_durable: bool, proof: OpenProof },
+
+    Read { kind: ReadKind, view: View, range: BlockRange },
     Flush,
-    /// A client has been given the error for this loss. Not answered.
-    ClearFlushError(LossId),
+}
+
+/// The client had not closed its connection at `open_at`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OpenProof {
+    pub open_at: Instant,
+    /// The connection has closed since, so no later proof follows.
+    pub is_final: bool,
 }
 
 #[derive(Debug)]
@@ -110,8 +111,12 @@ pub struct ShardReply {
 #[derive(Debug)]
 pub(crate) enum ShardOutput {
     Done,
-    /// A flush covers writes that every member lost.
-    LostWrites(LossId),
+    /// Not a result: the change waits for a proof that its connection is open after `since`.
+    ProofNeeded {
+        shard: ShardIndex,
+        since: Instant,
+    },
+
     Data(SmallVec<[Bytes; 1]>),
     Allocation {
         ranges: Vec<BlockRange>,
@@ -125,7 +130,7 @@ pub struct ShardCommand(pub(crate) Command);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Command {
-    /// Stop serving, release the leases and close every link.
+    /// Stop serving and close every link.
     Suspend,
     BeginEpoch(Fence),
     /// Answered by `Opened`, or at any later time by `Failed`.
@@ -148,12 +153,15 @@ pub(crate) enum Command {
         shard_count: u16,
     },
     /// The committed healthy set.
-    SetMembers(Vec<DiskId>, SetVersion),
+    SetMembers(Vec<DiskId>),
+    Configure(ClientPolicy),
+    /// Send this to every replica that receives mutations, now and later.
+    SetRecordCopy(EncodedRecordCopy),
     /// Empty this opened, stale replica. Not answered.
     Discard(DiskId),
     /// Answered by `Rebuilt`.
     Rebuild(DiskId),
-    /// Require the rebuilt replica for every acknowledgement and lease. Answered by `Promoted`.
+    /// Require the rebuilt replica for every acknowledgement and read. Answered by `Promoted`.
     Promote(DiskId),
     /// Answered by `IntentDurable`. A catalog change is first answered by `CutSequenced`, and no
     /// later mutation is acknowledged until `ReleaseCut`.
@@ -161,17 +169,34 @@ pub(crate) enum Command {
     ReleaseCut,
     /// Record that this intent is durable on every shard. Answered by `IntentDurable`.
     CompleteIntent(IntentId),
-    Verify(u64),
-    CancelVerify(u64),
+    /// Answered by `Checked`.
+    StartCheck(Check),
+    CancelCheck(Check),
     QueryUsage(u64),
     /// Sync, then suspend. Answered by `Stopped`.
     Stop,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ClientPolicy {
+    /// The requests of earlier exports of the head fail.
+    pub min_export: ExportId,
+    /// With fewer members, no write or flush is acknowledged.
+    pub min_member_count: usize,
+}
+
+/// A comparison of all stored bytes of the members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Check {
+    /// Answers the query with this id, and changes nothing.
+    Verify(u64),
+    /// Repairs what it can, before a copy is erased.
+    BeforeErasure(u64),
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ReconcilePlan {
     pub members: Vec<DiskId>,
-    pub set_version: SetVersion,
     /// Members that cannot read one of their unacknowledged writes, which is therefore undone.
     pub excluded_sources: Vec<DiskId>,
     /// Only a salvage starts below this position.
@@ -200,15 +225,16 @@ pub(crate) enum Report {
         failure: Failure,
         responsive: Vec<DiskId>,
     },
+    /// `has_lost_writes`: no member has some acknowledged write that the shard no longer keeps.
     Reconciled {
-        lost_write_count: usize,
+        has_lost_writes: bool,
     },
     /// None of these sources of a reconciliation can read a version that another member lacks.
     SourcesUnreadable(Vec<DiskId>),
     CutSequenced,
     IntentDurable,
-    Verified {
-        id: u64,
+    Checked {
+        check: Check,
         summary: CheckSummary,
     },
     /// A scrub or a read found damaged blocks.
@@ -223,7 +249,8 @@ pub(crate) enum Report {
 
 #[derive(Debug)]
 pub(crate) enum AttemptStep {
-    Opened(OpenedSummary),
+    /// Without a summary, the store's metadata is damaged.
+    Opened(Option<OpenedSummary>),
     Rebuilt,
     Promoted,
     Failed(Failure),
@@ -233,14 +260,15 @@ pub(crate) enum AttemptStep {
 pub(crate) struct OpenedSummary {
     /// See [`crate::lineage::get_rank`].
     pub rank: Position,
-    pub set_version: SetVersion,
+    pub known_stamps: [RecordStamp; 2],
     pub is_complete: bool,
     pub is_full: bool,
     pub used_bytes: u64,
     /// The store lacks writes that this controller has seen on stable storage.
     pub lacks_durable_writes: bool,
+    /// The store lacks acknowledged writes that this controller cannot send again.
+    pub lacks_released_writes: bool,
     pub continuity: Continuity,
-    pub foreign_lease: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -267,6 +295,8 @@ pub(crate) struct CheckSummary {
     pub version_count: u64,
     pub mismatch_count: u64,
     pub repaired_count: u64,
+    /// Some member still lacks data of which another has an intact copy.
+    pub has_failed_repair: bool,
     /// The first few mismatches.
     pub mismatch_blocks: Vec<BlockIndex>,
 }
@@ -277,6 +307,7 @@ pub(crate) struct ShardStatus {
     pub durable: Position,
     pub snapshots: Vec<SnapshotId>,
     pub completed_intent: IntentId,
+    pub scrub_cursor: BlockIndex,
     pub peers: Vec<PeerStatus>,
 }
 

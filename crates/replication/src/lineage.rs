@@ -2,7 +2,7 @@
 
 use pipevol_protocol::{
     BLOCK_LIMIT, BlockIndex, Catalog, Generation, Lineage, Position, RebuildMarker, Sequence,
-    SetVersion, ShardState, SnapshotId,
+    ShardState, SnapshotId,
 };
 
 /// A replica that is older than this many epochs is compared in full.
@@ -22,10 +22,10 @@ fn list_history(state: &ShardState) -> Vec<Position> {
 }
 
 /// The lineage of an epoch that starts from the contents of `source`.
-pub(crate) fn derive_lineage(source: &ShardState, set_version: SetVersion) -> Lineage {
+pub(crate) fn derive_lineage(source: &ShardState) -> Lineage {
     let mut epoch_ends = list_history(source);
     epoch_ends.drain(..epoch_ends.len().saturating_sub(MAX_EPOCH_COUNT));
-    Lineage { epoch_ends, rebuild: None, set_version }
+    Lineage { epoch_ends, ..Lineage::default() }
 }
 
 /// The lineage that `target` carries while it is rebuilt from `source`: its own, cut back to what
@@ -67,7 +67,14 @@ pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage 
         earlier_cursors,
         first_incomplete_generation,
     };
-    Lineage { epoch_ends, rebuild: Some(marker), set_version: source.lineage.set_version }
+    Lineage { epoch_ends, rebuild: Some(marker), ..Lineage::default() }
+}
+
+/// The sequence through which `target` equals the source of `plan`, if it has nothing beyond that.
+pub(crate) fn find_exact_prefix(plan: &Lineage, target: &ShardState) -> Option<Sequence> {
+    let is_prefix =
+        target.lineage.rebuild.is_none() && plan.epoch_ends.last() == Some(&target.position);
+    is_prefix.then_some(target.position.sequence)
 }
 
 /// The snapshots that a store lists although its rebuild has not copied all of their blocks.

@@ -1,21 +1,21 @@
 //! The request table of one client connection: splits each operation over the shards, and
 //! completes it exactly once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pipevol_protocol::{
-    BlockData, MAX_PAYLOAD_BYTES, Mutation, Operation, OperationError, OperationResult, Output,
-    ShardIndex, View,
+    BlockData, ExportId, MAX_PAYLOAD_BYTES, Mutation, Operation, OperationError, OperationResult,
+    Output, ShardIndex, View,
 };
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 
 use crate::exchange::{
-    Change, ClientId, ReadKind, RequestKey, Requester, ShardOperation, ShardOutput, ShardReply,
-    ShardRequest, get_zeros,
+    Change, ClientId, ClientMessage, OpenProof, ReadKind, RequestKey, Requester, ShardOperation,
+    ShardOutput, ShardReply, ShardRequest, get_zeros,
 };
 use crate::read_results::{join_data, join_extents};
 use crate::striping::{BLOCK_BYTES, Striping, clamp_to_stripe, round_down, round_outward};
@@ -26,6 +26,9 @@ const MAX_BLOCK_STATUS_BYTES: u64 = 4 << 30;
 #[derive(Clone, Copy, Debug)]
 pub struct RouterConfig {
     pub client: ClientId,
+    pub export: ExportId,
+    /// An instant at which the client had not closed the connection.
+    pub open_at: Instant,
     /// A snapshot is read-only.
     pub view: View,
     pub size_bytes: u64,
@@ -53,8 +56,10 @@ pub struct RequestRouter<C> {
     config: RouterConfig,
     striping: Striping,
     requests: SlotMap<RequestKey, (C, PendingRequest)>,
-    /// The lost writes that completed flushes have reported since `confirm_replies`.
-    reported_losses: Vec<(ShardIndex, ShardRequest)>,
+
+    proof: OpenProof,
+    /// For each shard that holds a change, the instant after which it needs a proof.
+    proof_requests: BTreeMap<ShardIndex, Instant>,
     /// No deadline is earlier.
     next_expiry: Option<Instant>,
     actions: VecDeque<RouterAction<C>>,
@@ -66,7 +71,9 @@ impl<C> RequestRouter<C> {
             config,
             striping: Striping { shard_count: config.shard_count },
             requests: SlotMap::default(),
-            reported_losses: Vec::new(),
+
+            proof: OpenProof { open_at: config.open_at, is_final: false },
+            proof_requests: BTreeMap::new(),
             next_expiry: None,
             actions: VecDeque::new(),
         }
@@ -81,10 +88,23 @@ impl<C> RequestRouter<C> {
         self.config.io_timeout = io_timeout;
     }
 
-    /// Call it once every result so far has been sent to the client, and submit what it returns.
-    /// Until then, a flush that the client repeats on a new connection fails too.
-    pub fn confirm_replies(&mut self) -> impl Iterator<Item = (ShardIndex, ShardRequest)> {
-        self.reported_losses.drain(..)
+    /// While this is set, a write waits for [`Self::handle_open_proof`] with a later instant, because
+    /// another connection has written the same bytes since the last proof.
+    pub fn get_proof_request(&self) -> Option<Instant> {
+        self.proof_requests.values().max().copied()
+    }
+
+    /// The client had not closed the connection at `open_at`. Frequent calls avoid proof requests.
+    pub fn handle_open_proof(&mut self, open_at: Instant) {
+        self.proof.open_at = self.proof.open_at.max(open_at);
+        self.answer_proof_requests();
+    }
+
+    /// No further proof is possible. The remaining writes take effect, except in the blocks that
+    /// another connection may have written since the last proof; those fail.
+    pub fn handle_connection_closed(&mut self) {
+        self.proof.is_final = true;
+        self.answer_proof_requests();
     }
 
     /// Exactly one `Complete` with `context` follows, within the I/O timeout.
@@ -102,7 +122,6 @@ impl<C> RequestRouter<C> {
         *next_expiry = request.deadline.min(*next_expiry);
         let key = self.requests.insert((context, request));
         match operation {
-            // A snapshot has nothing to flush, and must not consume the report of a lost write.
             Operation::Flush if self.config.view != View::Head => self.complete_request(key),
             Operation::Flush => {
                 for shard in self.striping.iter_shards() {
@@ -125,6 +144,10 @@ impl<C> RequestRouter<C> {
     }
 
     pub fn handle_reply(&mut self, reply: ShardReply) {
+        if let Ok(ShardOutput::ProofNeeded { shard, since }) = reply.result {
+            self.proof_requests.insert(shard, since);
+            return self.answer_proof_requests();
+        }
         let Some((_, request)) = self.requests.get_mut(reply.request) else { return };
         match reply.result {
             Ok(ShardOutput::Done) => {}
@@ -157,6 +180,15 @@ impl<C> RequestRouter<C> {
 
     pub fn poll_action(&mut self) -> Option<RouterAction<C>> {
         self.actions.pop_front()
+    }
+
+    fn answer_proof_requests(&mut self) {
+        let (proof, client) = (self.proof, self.config.client);
+        let is_answered = |_: &_, since: &mut Instant| proof.is_final || *since < proof.open_at;
+        for (shard, _) in self.proof_requests.extract_if(.., is_answered) {
+            let request = ShardRequest(ClientMessage::ProveOpen(client, proof));
+            self.actions.push_back(RouterAction::Submit { shard, request });
+        }
     }
 
     fn build_pending_request(
@@ -208,7 +240,7 @@ impl<C> RequestRouter<C> {
                 Change::Whole(Mutation::Write { first_block: block, data })
             };
             offset += remaining - data.len() as u64;
-            self.submit_part(key, shard, ShardOperation::Change { change, is_durable });
+            self.submit_change(key, shard, change, is_durable);
         }
     }
 
@@ -219,7 +251,7 @@ impl<C> RequestRouter<C> {
         self.split_write(key, end, get_zeros((range.end - end) as usize), is_durable);
         for (shard, blocks) in self.striping.split_by_shard(start..end) {
             let change = Change::Whole(Mutation::Trim(blocks));
-            self.submit_part(key, shard, ShardOperation::Change { change, is_durable });
+            self.submit_change(key, shard, change, is_durable);
         }
     }
 
@@ -238,41 +270,39 @@ impl<C> RequestRouter<C> {
         }
     }
 
+    fn submit_change(
+        &mut self,
+        key: RequestKey,
+        shard: ShardIndex,
+        change: Change,
+        is_durable: bool,
+    ) {
+        self.submit_part(
+            key,
+            shard,
+            ShardOperation::Change { change, is_durable, proof: self.proof },
+        );
+    }
+
     fn submit_part(&mut self, key: RequestKey, shard: ShardIndex, operation: ShardOperation) {
         let (_, request) = &mut self.requests[key];
         let requester = Requester {
             client: self.config.client,
+            export: (self.config.view == View::Head).then_some(self.config.export),
             request: key,
             part_index: request.remaining_part_count,
             deadline: request.deadline,
         };
         request.remaining_part_count += 1;
-        let request = ShardRequest { requester, operation };
+        let request = ShardRequest(ClientMessage::Part(requester, operation));
         self.actions.push_back(RouterAction::Submit { shard, request });
-    }
-
-    fn record_reported_losses(&mut self, key: RequestKey, flush: PendingRequest) {
-        let (client, deadline) = (self.config.client, flush.deadline);
-        self.reported_losses.clear();
-        for (part_index, output) in flush.outputs {
-            let ShardOutput::LostWrites(loss) = output else { continue };
-            let requester = Requester { client, request: key, part_index, deadline };
-            let request =
-                ShardRequest { requester, operation: ShardOperation::ClearFlushError(loss) };
-            // A flush has one part for each shard, in order.
-            self.reported_losses.push((ShardIndex(part_index as u16), request));
-        }
     }
 
     fn complete_request(&mut self, key: RequestKey) {
         let Some((context, mut request)) = self.requests.remove(key) else { return };
         let result = match (request.error, request.read_kind) {
             (Some(error), _) => Err(error),
-            (None, None) if request.outputs.is_empty() => Ok(Output::Done),
-            (None, None) => {
-                self.record_reported_losses(key, request);
-                Err(OperationError::DataLost)
-            }
+            (None, None) => Ok(Output::Done),
             (None, Some(kind)) => {
                 request.outputs.sort_unstable_by_key(|(part_index, _)| *part_index);
                 let outputs = request.outputs.into_iter().map(|(_, output)| output);

@@ -1,11 +1,6 @@
-//! Timeouts of the replication protocol. Only the two lease durations affect safety.
+//! Timeouts of the replication protocol. None of them affects safety.
 
 use std::time::Duration;
-
-/// How long a controller uses a lease, from the time that it sent the request.
-pub const LEASE_DURATION: Duration = Duration::from_secs(1);
-/// How long a replica honours a lease. The margin covers clock rates that differ by up to 25%.
-pub const GRANTED_LEASE_DURATION: Duration = Duration::from_millis(1250);
 
 /// A member is slow when it has delayed a request for this long.
 pub const SLOW_TIMEOUT: Duration = Duration::from_millis(400);

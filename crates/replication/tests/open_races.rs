@@ -33,8 +33,7 @@ impl Replica {
             cache: IndexCache::new(1 << 20),
             directory_locks: directory_locks.clone(),
             random_seed: 0,
-            witness: None,
-            process_started_at: now,
+            witness: Default::default(),
         });
         Self { shard, key, now, disk_requests: VecDeque::new(), responses: Vec::new() }
     }
@@ -136,6 +135,6 @@ fn delayed_open_does_not_displace_a_newer_link() {
     replica.shard.handle_request(replica.now, LinkId(2), frame);
     replica.collect_actions();
     assert!(matches!(replica.finish_request(&mut disk), Some(Response::Refused(_))));
-    replica.send_request(Request::Ping { requests_lease: false });
+    replica.send_request(Request::Ping);
     assert_eq!(replica.finish_request(&mut disk), Some(Response::Pong));
 }

@@ -96,6 +96,7 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
         inspection_probability: random.choose_value(&[0.0, 0.02, 0.1]),
         index_cache_bytes: random.choose_value(&[0, 16 << 10, 16 << 20]),
         shard_limits: ShardLimits {
+            max_retained_block_count: 16384,
             max_mutation_count: random.choose_value(&[2, 16, 4096]),
             max_block_count: random.choose_value(&[4, 64, 8192]),
             frame_block_count: random.choose_value(&[1, 4, 32]),

@@ -149,6 +149,9 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
     match request {
         StoreRequest::Mutate { .. } => unreachable!("mutations are queued separately"),
         StoreRequest::Discard => unreachable!("a discard is not queued"),
+        StoreRequest::SetRecordCopy(_)
+        | StoreRequest::SetLostRange { .. }
+        | StoreRequest::ClearDamage { .. } => {}
         StoreRequest::Sync { through } => context.log.borrow_mut().request_sync(through),
         StoreRequest::SyncAll { tag } => {
             let batch = context.log.borrow_mut().request_full_sync();

@@ -83,7 +83,11 @@ async fn populate_directory(
         .collect();
     let (segments, used_pages) = (source.segments.clone(), source.used_pages.clone());
     // Every epoch of the clone must rank above the position that it starts from.
-    let label = Label { fence: Fence { epoch: state.position.epoch, ..Fence::default() }, state };
+    let label = Label {
+        record_copy: Default::default(),
+        fence: Fence { epoch: state.position.epoch, ..Fence::default() },
+        state,
+    };
     let manifest =
         write_manifest(directory, 0, &label, &Index { partitions, segments, used_pages }).await?;
     // The manifest's name is new, so this syncs the directory, with the links.

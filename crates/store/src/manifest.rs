@@ -1,6 +1,6 @@
 //! The manifest: the state of a store at a checkpoint. Two files alternate to hold it.
 
-use pipevol_protocol::{Checksum, Fence, ShardState};
+use pipevol_protocol::{Checksum, EncodedRecordCopy, Fence, ShardState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,9 @@ pub struct ManifestRef {
 pub struct Label {
     pub state: ShardState,
     pub fence: Fence,
+    /// Format 2 has no field for it.
+    #[serde(skip)]
+    pub record_copy: EncodedRecordCopy,
 }
 
 /// The file of the manifest that precedes log `log_number`.

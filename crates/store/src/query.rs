@@ -110,7 +110,7 @@ impl Cut {
             is_corrupt: is_verified(entry) && results.next() != Some(Ok(true)),
         });
         let end = end.map_or(ranges.last().map_or(0, |range| range.end), u64::from);
-        Ok(StoreReply::Entries { entries: entries.collect(), end })
+        Ok(StoreReply::Entries { entries: entries.collect(), lost_ranges: Vec::new(), end })
     }
 
     pub async fn list_allocated(&self, view: View, requested: BlockRange) -> Result<StoreReply> {

@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Fence, Progress, ShardKey, ShardState, StoreError, StoreRequest, StoreResponse,
+    EncodedRecordCopy, Fence, Progress, ShardKey, ShardState, StoreError, StoreRequest,
+    StoreResponse,
 };
 
 use crate::admission::Admission;
@@ -201,13 +202,17 @@ impl Store {
         self.accepted.state.clone()
     }
 
+    pub fn get_record_copy(&self) -> EncodedRecordCopy {
+        self.accepted.record_copy.clone()
+    }
+
     pub fn get_fence(&self) -> Fence {
         self.accepted.fence
     }
 
     pub fn get_progress(&self) -> Progress {
         let (log, space) = (self.context.log.borrow(), self.context.get_space_report());
-        Progress { held: log.held.position, durable: log.durable.position, space }
+        Progress { held: log.held.position, durable: log.durable.position, space, damage_count: 0 }
     }
 
     /// Runs everything that the latest input has made possible.

@@ -97,6 +97,10 @@ pub fn accept_request(label: &mut Label, request: &StoreRequest, volume: VolumeI
             *state = (**replacement).clone();
         }
         StoreRequest::SetLineage(lineage) => state.lineage = lineage.clone(),
+        StoreRequest::SetRecordCopy(copy) => label.record_copy = copy.clone(),
+        StoreRequest::SetLostRange { .. } => {
+            return Err(StoreError::InvalidRequest("format 2 has no lost ranges".to_owned()));
+        }
         StoreRequest::SetFence(fence) => label.fence = *fence,
         StoreRequest::Clone { volume: target, .. } => {
             require!(*target != volume, "volume {volume} cannot be its own clone");
@@ -104,6 +108,7 @@ pub fn accept_request(label: &mut Label, request: &StoreRequest, volume: VolumeI
         StoreRequest::Sync { .. }
         | StoreRequest::SyncAll { .. }
         | StoreRequest::GetUsage { .. }
+        | StoreRequest::ClearDamage { .. }
         | StoreRequest::Discard => {}
     }
     Ok(())

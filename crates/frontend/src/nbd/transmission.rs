@@ -195,7 +195,7 @@ fn map_error(request: &RequestHeader, error: OperationError) -> u32 {
         OperationError::OutOfRange => EINVAL,
         OperationError::ReadOnly => EPERM,
         OperationError::NoSpace => ENOSPC,
-        OperationError::TimedOut | OperationError::DataLost => EIO,
+        OperationError::TimedOut | OperationError::DataLost | OperationError::Revoked => EIO,
     }
 }
 

@@ -6,7 +6,7 @@ use pipevol_api::{
     ApiError, Assignments, AssignmentsVersion, ErrorCode, NodeIdentity, NodeRole, VolumeAssignment,
 };
 use pipevol_protocol::{
-    CommitOutcome, CommitRequest, Membership, ReplicaSpec, VolumeId, VolumeSpec,
+    CommitOutcome, CommitRequest, ExportId, Membership, ReplicaSpec, View, VolumeId, VolumeSpec,
 };
 
 use super::Manager;
@@ -65,14 +65,14 @@ impl Manager {
         // The controller acts on a refusal too, so no outcome may come from a deposed leader.
         self.write_queue.start_group();
         self.write_queue.require_transaction();
-        let CommitRequest { volume: id, expected_revision, membership } = request;
+        let CommitRequest { volume: id, expected, membership } = request;
         let record = self.volumes.get(&id).map(|volume| &volume.record);
         let Some(record) = record
             .filter(|record| record.controller == identity.name && record.clone_source.is_none())
         else {
             return Ok(CommitOutcome::NotAssigned);
         };
-        if record.membership.revision == expected_revision {
+        if record.membership.get_stamp() == expected {
             validate_membership(record, &membership)?;
             if membership
                 .healthy_set
@@ -82,7 +82,7 @@ impl Manager {
                 self.adopt_orphans(now, id, &membership.healthy_set);
                 self.swap_membership(now, id, membership);
             } else {
-                self.update_volume(id, |record| record.refused_revision = Some(expected_revision));
+                self.update_volume(id, |record| record.refused_revision = Some(expected.revision));
             }
         }
         Ok(CommitOutcome::Current(self.volumes[&id].record.membership.clone()))
@@ -126,6 +126,9 @@ impl Manager {
             io_timeout_ms: record.io_timeout_ms,
             replica_count: record.replica_count,
             replicas: replicas.collect(),
+            min_replica_count: 1,
+            head_export: record.find_export(View::Head).map(|export| ExportId(export.spec.id)),
+            description: Default::default(),
             has_report_timeout_elapsed: self.has_report_timeout_elapsed(),
             intent: record.intents.front().copied(),
             salvage_count: self.volumes[&record.id].salvage_count,

@@ -168,6 +168,7 @@ fn build_volume_report() -> VolumeReport {
         statistics: Default::default(),
     };
     let status = VolumeStatus {
+        unrecorded_stamp: None,
         last_intent: Default::default(),
         snapshots: Vec::new(),
         state: VolumeState::Healthy,
@@ -185,7 +186,8 @@ async fn commit_revision(controller: &NodeAgent, volume: VolumeId, revision: u64
     let membership =
         Membership { revision: Revision(revision), ..Membership::for_new_volume(vec![DiskId(1)]) };
     let expected = Some(CommitOutcome::Current(membership.clone()));
-    let request = CommitRequest { volume, expected_revision: Revision(revision - 1), membership };
+    let stamp = RecordStamp { revision: Revision(revision - 1), ..membership.get_stamp() };
+    let request = CommitRequest { volume, expected: stamp, membership };
     let mut outcome = None;
     wait_until("the commit has an outcome", async || {
         outcome = controller.commit_membership(&request).await.map(|reply| reply.outcome);
@@ -242,7 +244,7 @@ async fn three_managers_keep_commits_across_manager_and_etcd_failures() {
     etcd.kill_member(1);
     let request = CommitRequest {
         volume: VolumeId(0),
-        expected_revision: Revision(0),
+        expected: Default::default(),
         membership: Membership::default(),
     };
     assert_eq!(controller.commit_membership(&request).await, None);
@@ -440,8 +442,11 @@ async fn commit_grants_only_the_stored_epoch_of_an_assigned_volume() {
             epoch: Epoch(epoch),
             ..Membership::for_new_volume(vec![DiskId(1)])
         };
-        let request =
-            CommitRequest { volume, expected_revision: Revision(revision - 1), membership };
+        let expected = RecordStamp {
+            epoch: Epoch(if revision == 1 { 0 } else { 5 }),
+            revision: Revision(revision - 1),
+        };
+        let request = CommitRequest { volume, expected, membership };
         controller.commit_membership(&request).await.map(|reply| reply.grant.is_some())
     };
     assert_eq!(request_grant(volume, 1, 5).await, Some(true));

@@ -211,8 +211,7 @@ fn empty_metadata_leaves_the_outcome_of_a_commit_unknown() {
     fleet.restart_manager();
     let node = &fleet.nodes["c0"];
     let VolumeAssignment { spec, membership, .. } = node.assignments.volumes[0].clone();
-    let request =
-        CommitRequest { volume: spec.id, expected_revision: membership.revision, membership };
+    let request = CommitRequest { volume: spec.id, expected: membership.get_stamp(), membership };
     let result = fleet.manager.handle_commit(fleet.now, &node.identity, request);
     assert_refused(result, Unavailable, "no record of node c0");
 }

@@ -28,11 +28,7 @@ fn build_commit(fleet: &Fleet, change: impl FnOnce(&mut Membership)) -> CommitRe
     let mut membership = volume.membership.clone();
     membership.revision = membership.revision.successor();
     change(&mut membership);
-    CommitRequest {
-        volume: volume.spec.id,
-        expected_revision: volume.membership.revision,
-        membership,
-    }
+    CommitRequest { volume: volume.spec.id, expected: volume.membership.get_stamp(), membership }
 }
 
 fn send_commit(
@@ -305,10 +301,10 @@ fn one_commit_completes_every_intent_that_finished_after_a_backup() {
     let backup = fleet.records.clone();
     let get_membership =
         |fleet: &Fleet| fleet.nodes["c0"].assignments.volumes[0].membership.clone();
-    let expected_revision = get_membership(&fleet).revision;
+    let expected = get_membership(&fleet).get_stamp();
     fleet.run_seconds(3);
     let volume = fleet.get_volume("db").id;
-    let request = CommitRequest { volume, expected_revision, membership: get_membership(&fleet) };
+    let request = CommitRequest { volume, expected, membership: get_membership(&fleet) };
     fleet.records = prepare_restored_records(backup).unwrap();
     fleet.restart_manager();
     assert_eq!(fleet.get_volume("db").snapshot_count, 2);

@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use pipevol_api::VolumeAssignment;
 use pipevol_files::replace_private_file;
-use pipevol_protocol::{ClusterId, Membership, SetVersion, VolumeId, VolumeSpec};
+use pipevol_protocol::{ClusterId, Membership, RecordStamp, VolumeId, VolumeSpec};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "exports.json";
@@ -19,7 +19,7 @@ struct CacheContents {
     cluster_id: ClusterId,
     volumes: Vec<VolumeAssignment>,
     #[serde(default)]
-    set_versions: BTreeMap<VolumeId, SetVersion>,
+    stamps: BTreeMap<VolumeId, RecordStamp>,
 }
 
 /// The managers hold the same data, so a failure to read or write the cache is only logged.
@@ -35,7 +35,7 @@ impl AssignmentCache {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(?path, %error, "ignoring the cached exports");
             }
-            CacheContents { cluster_id, volumes: Vec::new(), set_versions: BTreeMap::new() }
+            CacheContents { cluster_id, volumes: Vec::new(), stamps: BTreeMap::new() }
         });
         Self { path, contents }
     }
@@ -45,8 +45,8 @@ impl AssignmentCache {
         &self.contents.volumes
     }
 
-    pub fn get_known_set_version(&self, volume: VolumeId) -> SetVersion {
-        self.contents.set_versions.get(&volume).copied().unwrap_or_default()
+    pub fn get_known_stamp(&self, volume: VolumeId) -> RecordStamp {
+        self.contents.stamps.get(&volume).copied().unwrap_or_default()
     }
 
     pub async fn store_volumes(&mut self, volumes: &[VolumeAssignment]) {
@@ -54,15 +54,15 @@ impl AssignmentCache {
         let mut contents = CacheContents {
             cluster_id: self.contents.cluster_id,
             volumes: attached.map(strip_replication_state).collect(),
-            set_versions: volumes
+            stamps: volumes
                 .iter()
                 .map(|volume| (volume.spec.id, self.select_newer_version(volume)))
                 .collect(),
         };
         // Old metadata can assign a volume to this node again.
-        for (volume, version) in &self.contents.set_versions {
-            if contents.set_versions.len() < MAX_VERSION_COUNT && *version > SetVersion::default() {
-                contents.set_versions.entry(*volume).or_insert(*version);
+        for (volume, version) in &self.contents.stamps {
+            if contents.stamps.len() < MAX_VERSION_COUNT && *version > RecordStamp::default() {
+                contents.stamps.entry(*volume).or_insert(*version);
             }
         }
         if contents == self.contents {
@@ -77,8 +77,8 @@ impl AssignmentCache {
         }
     }
 
-    fn select_newer_version(&self, volume: &VolumeAssignment) -> SetVersion {
-        self.get_known_set_version(volume.spec.id).max(volume.membership.set_version)
+    fn select_newer_version(&self, volume: &VolumeAssignment) -> RecordStamp {
+        self.get_known_stamp(volume.spec.id).max(volume.membership.get_stamp())
     }
 }
 
@@ -98,6 +98,7 @@ fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
             has_report_timeout_elapsed: false,
             intent: None,
             salvage_count: 0,
+            description: Default::default(),
             ..volume.spec
         },
         membership: Membership::default(),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{ExportSpec, IoCounters, VolumeAssignment};
 use pipevol_io::{EventLoopPool, Mailbox};
-use pipevol_protocol::{ShardIndex, ShardKey, VolumeId};
+use pipevol_protocol::{ExportId, ShardIndex, ShardKey, VolumeId};
 use pipevol_replication::{ClientId, ShardCommand, ShardReport};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
@@ -111,6 +111,8 @@ impl DataPath {
         let (client, counters) = (self.last_client, SharedCounters::default());
         let config = PipelineConfig {
             client,
+            export: ExportId(export.id),
+            open_at: Instant::now(),
             view: export.view,
             snapshot_size_bytes: export.snapshot_size_bytes,
             settings: self.settings.clone(),

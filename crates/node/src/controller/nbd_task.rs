@@ -92,9 +92,6 @@ impl NbdTask {
         if self.socket.flush().is_err() {
             (self.is_receiving, self.socket.output) = (false, SendQueue::default());
         }
-        if self.is_receiving && self.socket.output.queued_bytes() == 0 {
-            self.pipeline.confirm_replies();
-        }
     }
 
     fn can_admit_request(&self) -> bool {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::IoCounters;
 use pipevol_io::{Context, Mailbox, lock_mutex};
-use pipevol_protocol::{Operation, OperationResult, View};
+use pipevol_protocol::{ExportId, Operation, OperationResult, View};
 use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig, ShardReply};
 
 use super::limiter::{Admission, ClientLimiter, VolumeLimiter};
@@ -50,6 +50,8 @@ impl SharedCounters {
 
 pub struct PipelineConfig {
     pub client: ClientId,
+    pub export: ExportId,
+    pub open_at: Instant,
     pub view: View,
     pub snapshot_size_bytes: Option<u64>,
     pub settings: ClientSettings,
@@ -89,6 +91,8 @@ impl<C> Pipeline<C> {
         }
         let router = RequestRouter::new(RouterConfig {
             client: config.client,
+            export: config.export,
+            open_at: config.open_at,
             view: config.view,
             size_bytes: config.settings.size_bytes,
             shard_count: config.shards.len() as u16,
@@ -146,13 +150,6 @@ impl<C> Pipeline<C> {
         self.request_count == 0
     }
 
-    /// See [`RequestRouter::confirm_replies`].
-    pub fn confirm_replies(&mut self) {
-        for (shard, request) in self.router.confirm_replies() {
-            self.config.shards[usize::from(shard.0)].send(ShardInput::Request(request));
-        }
-    }
-
     /// See [`ClientInput::Close`].
     pub fn get_close_deadline(&self) -> Option<Instant> {
         self.close_deadline
@@ -187,6 +184,8 @@ impl<C> Pipeline<C> {
         if let Some(request) = self.deferred.take() {
             self.admit_request(now, request.context, request.operation);
         }
+        // The frontends do not check their connections yet.
+        self.router.handle_open_proof(now);
         self.router.handle_timeout(now);
         let request_count = self.request_count;
         self.execute_actions(now, complete_request);

@@ -66,7 +66,7 @@ impl Task for ShardTask {
 
     fn run_turn(&mut self) -> Turn {
         self.visit_links(|_, _, link| link.receive());
-        // A lease must be valid at an instant after the data of a read arrived.
+        // The write fence needs an instant after the requests of this turn arrived.
         let now = Instant::now();
         self.visit_links(|controller, id, link| {
             while let Some(frame) = link.poll_frame()? {

@@ -137,8 +137,8 @@ impl Supervisor {
         let volume = assignment.spec.id;
         let _span = tracing::info_span!("volume", name = assignment.name).entered();
         let (sender, updates) = mpsc::unbounded_channel();
-        let set_version = self.cache.get_known_set_version(volume);
-        let task = VolumeTask::new(self.context.clone(), assignment.clone(), set_version, updates);
+        let stamp = self.cache.get_known_stamp(volume);
+        let task = VolumeTask::new(self.context.clone(), assignment.clone(), stamp, updates);
         self.volumes.insert(volume, sender);
         self.tasks.spawn(supervise_volume(volume, task).in_current_span());
     }

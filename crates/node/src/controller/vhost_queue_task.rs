@@ -83,7 +83,7 @@ fn advance_pipeline(
     pipeline: &mut Pipeline<ReplyContext>,
 ) -> Result<(), QueueError> {
     pipeline.advance(now, |reply_context, result| queue.complete_request(reply_context, result));
-    queue.publish_completions().map(|()| pipeline.confirm_replies())
+    queue.publish_completions()
 }
 
 /// Returns whether it took any request.

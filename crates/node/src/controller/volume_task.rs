@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use pipevol_api::{
     EventKind, NodeEvent, Query, QueryKind, QueryResult, VolumeAssignment, VolumeReport,
 };
-use pipevol_protocol::{CommitOutcome, OwnerId, SetVersion, VolumeEvent};
+use pipevol_protocol::{CommitOutcome, OwnerId, RecordStamp, VolumeEvent};
 use pipevol_replication::{VolumeAction, VolumeController};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -40,7 +40,7 @@ pub enum StopCause {
 pub struct VolumeTask {
     context: Arc<NodeContext>,
     assignment: VolumeAssignment,
-    known_set_version: SetVersion,
+    known_stamp: RecordStamp,
     /// `None` until the first update, because the initial assignment may come from the cache.
     controller: Option<VolumeController>,
     exports: ExportSet,
@@ -60,7 +60,7 @@ impl VolumeTask {
     pub fn new(
         context: Arc<NodeContext>,
         assignment: VolumeAssignment,
-        known_set_version: SetVersion,
+        known_stamp: RecordStamp,
         updates: mpsc::UnboundedReceiver<VolumeUpdate>,
     ) -> io::Result<Self> {
         let data_path = DataPath::start(&context, &assignment)?;
@@ -73,7 +73,7 @@ impl VolumeTask {
         Ok(Self {
             context,
             assignment,
-            known_set_version,
+            known_stamp,
             controller: None,
             exports,
             data_path,
@@ -172,13 +172,7 @@ impl VolumeTask {
         let VolumeAssignment { spec, membership, queries, .. } = &self.assignment;
         let controller = self.controller.get_or_insert_with(|| {
             let owner = OwnerId(rand::random());
-            VolumeController::new(
-                owner,
-                spec.clone(),
-                membership.clone(),
-                self.known_set_version,
-                now,
-            )
+            VolumeController::new(owner, spec.clone(), membership.clone(), self.known_stamp, now)
         });
         controller.handle_spec(now, spec.clone());
         controller.handle_recorded_membership(now, membership);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pipevol_api::{
     Assignments, FaultSettings, FreeSpaceStrategyName, NodeAgent, ReplicaConfig, ReplicaDeletion,
@@ -20,7 +20,7 @@ use super::deletions::RunningDeletions;
 use super::disk_monitor::DiskMonitor;
 use super::link_authorization::authorize_link;
 use super::shard_task::{ShardMessage, ShardTask};
-use super::witness::Witness;
+use super::witness::WitnessFile;
 
 pub(super) struct ReplicaHost {
     event_loops: EventLoopPool,
@@ -28,8 +28,7 @@ pub(super) struct ReplicaHost {
     shards: BTreeMap<(DiskId, ShardKey), ShardHandle>,
     index_cache: IndexCache,
     tuning: StoreTuning,
-    /// No earlier process could use the disks after this time.
-    started_at: Instant,
+
     agent: NodeAgent,
     credential: TlsCredential,
     assignments: Arc<Assignments>,
@@ -59,7 +58,7 @@ impl ReplicaHost {
                 Some(FreeSpaceStrategyName::Compact) => FreeSpaceStrategy::Compact,
                 Some(FreeSpaceStrategyName::Adaptive) => FreeSpaceStrategy::Adaptive,
             }),
-            started_at: Instant::now(),
+
             agent,
             credential,
             assignments: Arc::default(),
@@ -96,12 +95,10 @@ impl ReplicaHost {
     }
 
     fn find_or_start_shard(&mut self, disk: DiskId, key: ShardKey) -> io::Result<&ShardHandle> {
-        let started_at = match self.shards.get(&(disk, key)) {
-            None => self.started_at,
-            // The task panicked. Like a process that crashed, it may have granted a lease until then.
-            Some(handle) if handle.activity.is_closed() => Instant::now(),
-            Some(_) => return Ok(&self.shards[&(disk, key)]),
-        };
+        // A task whose activity is closed has panicked.
+        if self.shards.get(&(disk, key)).is_some_and(|handle| !handle.activity.is_closed()) {
+            return Ok(&self.shards[&(disk, key)]);
+        }
         let monitor = self.disks[&disk].clone();
         let witness = monitor.directory.witnesses.open_witness(key)?;
         let config = ReplicaShardConfig {
@@ -110,8 +107,7 @@ impl ReplicaHost {
             cache: self.index_cache.clone(),
             directory_locks: monitor.directory_locks.clone(),
             random_seed: rand::random(),
-            witness: witness.as_ref().and_then(Witness::load_position),
-            process_started_at: started_at,
+            witness: witness.as_ref().map(WitnessFile::load_witness).unwrap_or_default(),
         };
         let (activity, guard) = oneshot::channel();
         let mailbox = self.event_loops.spawn_task(key.volume, |context, _| {

@@ -11,7 +11,7 @@ use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfi
 use pipevol_store::disk::DiskOperation;
 
 use super::disk_monitor::DiskMonitor;
-use super::witness::Witness;
+use super::witness::WitnessFile;
 
 const MAX_FRAMES_PER_TURN: usize = 128;
 /// On tmpfs every request completes at once, so background work could otherwise prolong one turn.
@@ -33,7 +33,7 @@ pub(super) struct ShardTask {
     shard: ReplicaShard,
     links: BTreeMap<LinkId, LinkEntry>,
     last_link_id: LinkId,
-    witness: Option<Witness>,
+    witness: Option<WitnessFile>,
     disk_queue: DiskQueue,
     monitor: Arc<DiskMonitor>,
     context: Context,
@@ -58,7 +58,7 @@ impl LinkEntry {
         if !std::mem::take(&mut self.has_buffered_frames) {
             self.link.receive()?;
         }
-        // A lease must be timed from after its request arrived.
+
         let now = Instant::now();
         for _ in 0..MAX_FRAMES_PER_TURN {
             let Some(frame) = self.link.poll_frame::<Request>()? else { return Ok(()) };
@@ -79,7 +79,7 @@ impl ShardTask {
         context: &Context,
         config: ReplicaShardConfig,
         monitor: Arc<DiskMonitor>,
-        witness: Option<Witness>,
+        witness: Option<WitnessFile>,
         guard: impl Send + Sync + 'static,
     ) -> Self {
         Self {
@@ -130,9 +130,10 @@ impl ShardTask {
                 }
                 ReplicaAction::RecordWitness(position) => {
                     if let Some(witness) = &mut self.witness {
-                        witness.store_position(position);
+                        witness.store_witness(position);
                     }
                 }
+                ReplicaAction::PublishSummary(_) => {}
                 ReplicaAction::Send { link, frame } => self.queue_response(link, frame),
                 ReplicaAction::Close { link } => {
                     if let Some(entry) = self.links.get_mut(&link) {

@@ -1,7 +1,7 @@
-//! Each store's last acknowledged position, in memory that outlives the process but not a reboot.
+//! Each store's last acknowledged and durable positions, in memory that outlives the process but not a reboot.
 //!
 //! A witness is a mapped file, `<root>/<disk id>/<volume id>/<shard>`, so recording a position takes
-//! three stores to memory and no system call. Losing a witness is always safe: the replica then
+//! five stores to memory and no system call. Losing a witness is always safe: the replica then
 //! counts as unproven. Keeping an outdated one is not.
 
 #![allow(unsafe_code)]
@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use pipevol_files::create_private_directory;
 use pipevol_io::{ignore_not_found, is_memory_file_system};
 use pipevol_protocol::{Checksum, DiskId, Epoch, Position, Sequence, ShardKey, VolumeId};
+use pipevol_replication::Witness;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::geteuid;
@@ -23,7 +24,7 @@ use crate::directory::try_lock_file;
 
 /// The symbolic link from a disk's witness directory to its data directory.
 const DATA_DIRECTORY_LINK_NAME: &str = "data-directory";
-const MAGIC_AND_VERSION: [u8; 8] = *b"PVWIT002";
+const MAGIC_AND_VERSION: [u8; 8] = *b"PVWIT003";
 
 /// Shared by the replica processes of one user.
 pub(super) struct WitnessRoot {
@@ -82,12 +83,12 @@ impl WitnessDirectory {
     }
 
     /// Returns `None` if the store has to run without a witness, as when tmpfs is full.
-    pub fn open_witness(&self, key: ShardKey) -> io::Result<Option<Witness>> {
+    pub fn open_witness(&self, key: ShardKey) -> io::Result<Option<WitnessFile>> {
         let directory = self.path.join(key.volume.to_string());
         let path = directory.join(key.shard.to_string());
         // If this fails for another reason than an existing directory, so does opening the file.
         let _ = fs::create_dir(&directory);
-        Witness::open(&path).map(Some).or_else(|error| {
+        WitnessFile::open(&path).map(Some).or_else(|error| {
             tracing::warn!(?path, %error, "no witness: a crash will count as a power loss");
             ignore_not_found(fs::remove_file(&path)).map(|_| None)
         })
@@ -103,23 +104,26 @@ impl WitnessDirectory {
 struct Record {
     /// Any value but that of `compute_selector` means no position.
     selector: AtomicU64,
-    /// Epoch and sequence.
-    slots: [[AtomicU64; 2]; 2],
+    slots: [[AtomicU64; 4]; 2],
 }
 
 /// The lowest bit is `slot_index`, and the others are a checksum. A position that damage has lowered
 /// would otherwise prove the continuity of a store that has lost writes.
-fn compute_selector(slot_index: usize, Position { epoch, sequence }: Position) -> u64 {
-    let fields = [MAGIC_AND_VERSION, epoch.0.to_le_bytes(), sequence.0.to_le_bytes()];
-    Checksum::compute(fields.as_flattened()).0 << 1 | slot_index as u64
+fn compute_selector(slot_index: usize, words: Words) -> u64 {
+    let checksum = Checksum::compute(words.map(u64::to_le_bytes).as_flattened());
+    (checksum.0 ^ u64::from_le_bytes(MAGIC_AND_VERSION)) << 1 | slot_index as u64
 }
 
-pub(super) struct Witness(*mut Record);
+/// The epoch and sequence of `held`, then those of `durable`. No fence has epoch 0, so that stands for
+/// an absent `held`.
+type Words = [u64; 4];
+
+pub(super) struct WitnessFile(*mut Record);
 
 // SAFETY: the witness owns its mapping, which any thread may use and unmap.
-unsafe impl Send for Witness {}
+unsafe impl Send for WitnessFile {}
 
-impl Witness {
+impl WitnessFile {
     fn open(path: &Path) -> io::Result<Self> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
@@ -138,26 +142,32 @@ impl Witness {
         unsafe { &*self.0 }
     }
 
-    pub fn load_position(&self) -> Option<Position> {
+    pub fn load_witness(&self) -> Witness {
         let Record { selector, slots } = self.get_record();
         let selector = selector.load(Ordering::Acquire);
         let index = (selector & 1) as usize;
-        let [epoch, sequence] = slots[index].each_ref().map(|word| word.load(Ordering::Acquire));
-        let position = Position { epoch: Epoch(epoch), sequence: Sequence(sequence) };
-        (selector == compute_selector(index, position)).then_some(position)
+        let words = slots[index].each_ref().map(|word| word.load(Ordering::Acquire));
+        if selector != compute_selector(index, words) {
+            return Witness::default();
+        }
+        let [held, durable] = [0, 2].map(|offset| Position {
+            epoch: Epoch(words[offset]),
+            sequence: Sequence(words[offset + 1]),
+        });
+        Witness { held: (held.epoch != Epoch(0)).then_some(held), durable }
     }
 
-    pub fn store_position(&mut self, position: Option<Position>) {
+    pub fn store_witness(&mut self, Witness { held, durable }: Witness) {
         let Record { selector, slots } = self.get_record();
-        let Some(position) = position else { return selector.store(0, Ordering::Release) };
+        let held = held.unwrap_or_default();
+        let words = [held.epoch.0, held.sequence.0, durable.epoch.0, durable.sequence.0];
         let index = (!selector.load(Ordering::Acquire) & 1) as usize;
-        slots[index][0].store(position.epoch.0, Ordering::Release);
-        slots[index][1].store(position.sequence.0, Ordering::Release);
-        selector.store(compute_selector(index, position), Ordering::Release);
+        slots[index].iter().zip(words).for_each(|(slot, word)| slot.store(word, Ordering::Release));
+        selector.store(compute_selector(index, words), Ordering::Release);
     }
 }
 
-impl Drop for Witness {
+impl Drop for WitnessFile {
     fn drop(&mut self) {
         // SAFETY: this is the mapping from `open`, and no reference to it outlives `self`.
         let _ = unsafe { munmap(self.0.cast(), size_of::<Record>()) };
@@ -174,38 +184,40 @@ mod tests {
 
     const KEY: ShardKey = ShardKey { volume: VolumeId(1), shard: ShardIndex(2) };
     const POSITION: Position = Position { epoch: Epoch(3), sequence: Sequence(4) };
+    const WITNESS: Witness =
+        Witness { held: Some(Position { sequence: Sequence(9), ..POSITION }), durable: POSITION };
 
     fn open_directory(parent: &Path) -> WitnessDirectory {
         WitnessRoot::open(&parent.join("root")).unwrap().open_directory(DiskId(5)).unwrap()
     }
 
-    fn open_witness(parent: &Path) -> Witness {
+    fn open_witness(parent: &Path) -> WitnessFile {
         open_directory(parent).open_witness(KEY).unwrap().unwrap()
     }
 
     #[test]
     fn last_position_survives_until_the_volume_is_deleted() {
         let parent = tempfile::tempdir_in("/dev/shm").unwrap();
-        assert_eq!(open_witness(parent.path()).load_position(), None);
-        for position in [Some(POSITION), Some(Position::default()), None, Some(POSITION)] {
-            open_witness(parent.path()).store_position(position);
-            assert_eq!(open_witness(parent.path()).load_position(), position);
+        assert_eq!(open_witness(parent.path()).load_witness(), Witness::default());
+        for position in [WITNESS, Witness { held: None, ..WITNESS }, Witness::default(), WITNESS] {
+            open_witness(parent.path()).store_witness(position);
+            assert_eq!(open_witness(parent.path()).load_witness(), position);
         }
         open_directory(parent.path()).delete_volume(KEY.volume).unwrap();
-        assert_eq!(open_witness(parent.path()).load_position(), None);
+        assert_eq!(open_witness(parent.path()).load_witness(), Witness::default());
     }
 
     #[test]
     fn witnesses_of_a_deleted_data_directory_are_removed() {
         let [parent, data_directory] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
         open_directory(parent.path()).link_data_directory(data_directory.path()).unwrap();
-        open_witness(parent.path()).store_position(Some(POSITION));
-        assert_eq!(open_witness(parent.path()).load_position(), Some(POSITION));
+        open_witness(parent.path()).store_witness(WITNESS);
+        assert_eq!(open_witness(parent.path()).load_witness(), WITNESS);
         let lock = try_lock_file(File::open(open_directory(parent.path()).path).unwrap()).unwrap();
         drop(data_directory);
-        assert_eq!(open_witness(parent.path()).load_position(), Some(POSITION));
+        assert_eq!(open_witness(parent.path()).load_witness(), WITNESS);
         drop(lock);
-        assert_eq!(open_witness(parent.path()).load_position(), None);
+        assert_eq!(open_witness(parent.path()).load_witness(), Witness::default());
     }
 
     #[test]
@@ -221,18 +233,18 @@ mod tests {
     #[test]
     fn fuzzed_witness_file_opens_and_takes_a_new_position() {
         let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
-        Witness::open(file.path()).unwrap().store_position(Some(POSITION));
+        WitnessFile::open(file.path()).unwrap().store_witness(WITNESS);
         let valid_bytes = fs::read(&file).unwrap();
         pipevol_fuzz::run_cases(2000, "Some None", |case| {
             let mut bytes = valid_bytes.clone();
             case.mutate_bytes(&mut bytes);
             fs::write(&file, &bytes).unwrap();
-            let mut witness = Witness::open(file.path()).unwrap();
-            let position = witness.load_position();
-            assert!(position.is_none_or(|position| position == POSITION), "{position:?}");
-            case.record_outcome(position);
-            witness.store_position(Some(Position::default()));
-            assert_eq!(witness.load_position(), Some(Position::default()));
+            let mut witness = WitnessFile::open(file.path()).unwrap();
+            let position = witness.load_witness();
+            assert!([WITNESS, Witness::default()].contains(&position), "{position:?}");
+            case.record_outcome(position.held);
+            witness.store_witness(WITNESS);
+            assert_eq!(witness.load_witness(), WITNESS);
         });
     }
 }

@@ -116,7 +116,7 @@ async fn frames_beyond_one_turn_are_all_answered() {
     let mut fixture = Fixture::new().await;
     let disk = fixture.start_daemon().await.disks[0].id;
     let (mut link, _) = open_store(&fixture, disk, VOLUME).await;
-    (0..20_000).for_each(|_| link.send_request(Request::Ping { requests_lease: false }));
+    (0..20_000).for_each(|_| link.send_request(Request::Ping));
     for _ in 0..20_000 {
         assert!(link.find_response(|response| *response == Response::Pong).await.is_some());
     }

@@ -1,5 +1,6 @@
-//! The replica side of one shard: fencing, leases, ordering and continuity in front of a store.
+//! The replica side of one shard: fencing, ordering and continuity in front of a store.
 
+mod continuity;
 mod opening;
 mod sequencer;
 
@@ -7,16 +8,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Continuity, Epoch, Fence, Frame, Message, Position, Refusal, Request, Response, ShardKey,
-    StoreError, StoreReply, StoreRequest, StoreResponse, Tag,
+    Epoch, Fence, Frame, Message, Refusal, Request, Response, ShardKey, StoreError, StoreReply,
+    StoreRequest, StoreResponse, StoreSummary, Tag,
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
 use pipevol_store::{IndexCache, Store, StoreEvent, StoreTuning};
 
+use self::continuity::ContinuityTracker;
+pub use self::continuity::Witness;
 use self::sequencer::Sequencer;
 use crate::directory_locks::{DirectoryLock, DirectoryLocks};
 use crate::exchange::LinkId;
-use crate::timing::GRANTED_LEASE_DURATION;
 
 /// Bounds the requests that wait for the store's reply.
 const MAX_PENDING_REPLY_COUNT: usize = 1 << 16;
@@ -28,8 +30,7 @@ pub struct ReplicaShardConfig {
     pub directory_locks: DirectoryLocks,
     pub random_seed: u64,
     /// The last value of [`ReplicaAction::RecordWitness`], unless the host has rebooted since.
-    pub witness: Option<Position>,
-    pub process_started_at: Instant,
+    pub witness: Witness,
 }
 
 #[derive(Debug)]
@@ -45,7 +46,9 @@ pub enum ReplicaAction {
     Disk(DiskRequest),
     /// Before the next action, store this outside the data directory, in memory that survives a
     /// process crash and not a reboot.
-    RecordWitness(Option<Position>),
+    RecordWitness(Witness),
+    /// Report this to the manager. An error means that the store did not open.
+    PublishSummary(Result<StoreSummary, StoreError>),
 }
 
 /// The link that most recently sent an acceptable `Open`.
@@ -72,7 +75,7 @@ enum Lifecycle {
 }
 
 /// Keep one for each store until the process exits or the volume is deleted, even without a link:
-/// it remembers the leases that it has granted.
+/// it remembers that the store has not restarted.
 pub struct ReplicaShard {
     config: ReplicaShardConfig,
     store: Option<Store>,
@@ -85,12 +88,14 @@ pub struct ReplicaShard {
     available_bytes: Option<u64>,
     /// Valid while the store is recovered. The store's own fence lags while a `SetFence` is queued.
     accepted_fence: Fence,
+    /// The epoch of the fence before that one.
+    previous_epoch: Epoch,
     session: Option<Session>,
     recipients: foldhash::HashMap<Tag, Recipient>,
     last_tag: Tag,
-    continuity: Continuity,
-    lease_expiry: Option<Instant>,
-    foreign_lease_expiry: Option<Instant>,
+    continuity: ContinuityTracker,
+    /// Since the store last opened or was reset, a controller has confirmed that it is complete.
+    is_confirmed: bool,
     lifecycle: Lifecycle,
     actions: VecDeque<ReplicaAction>,
 }
@@ -98,6 +103,8 @@ pub struct ReplicaShard {
 impl ReplicaShard {
     pub fn new(config: ReplicaShardConfig) -> Self {
         Self {
+            continuity: ContinuityTracker::new(config.witness),
+            is_confirmed: false,
             config,
             store: None,
             is_recovered: false,
@@ -106,12 +113,11 @@ impl ReplicaShard {
             clone_locks: BTreeMap::new(),
             available_bytes: None,
             accepted_fence: Fence::default(),
+            previous_epoch: Epoch::default(),
             session: None,
             recipients: Default::default(),
             last_tag: Tag(0),
-            continuity: Continuity::Unproven,
-            lease_expiry: None,
-            foreign_lease_expiry: None,
+
             lifecycle: Lifecycle::Running,
             actions: VecDeque::new(),
         }
@@ -192,6 +198,9 @@ impl ReplicaShard {
 
     pub fn poll_action(&mut self, now: Instant) -> Option<ReplicaAction> {
         loop {
+            if let Some(witness) = self.continuity.poll_witness() {
+                return Some(ReplicaAction::RecordWitness(witness));
+            }
             if let Some(action) = self.actions.pop_front() {
                 return Some(action);
             }
@@ -202,7 +211,7 @@ impl ReplicaShard {
             }
             match store.poll_event()? {
                 StoreEvent::Opened => self.finish_recovery(now),
-                StoreEvent::Response(response) => self.forward_response(now, response),
+                StoreEvent::Response(response) => self.forward_response(response),
                 StoreEvent::Failed(error) => self.fail_store(error),
             }
         }
@@ -226,17 +235,15 @@ impl ReplicaShard {
             Request::Open(_) | Request::Store(StoreRequest::SetFence(_)) => {
                 return refuse("the fence cannot change on an open link");
             }
-            Request::Ping { requests_lease } => {
-                if requests_lease {
-                    self.lease_expiry = Some(now + GRANTED_LEASE_DURATION);
-                }
-                self.send_response(Response::Pong);
-            }
-            Request::ReleaseLease => self.lease_expiry = None,
+            Request::Ping => self.send_response(Response::Pong),
             Request::Confirm => {
-                self.continuity = Continuity::Uninterrupted;
-                let position = self.get_store().get_progress().held;
-                self.advance_witness(position);
+                self.is_confirmed = true;
+                self.continuity.handle_confirmation();
+                self.advance_witness();
+            }
+            Request::Store(request @ StoreRequest::SetRecordCopy(_)) => {
+                self.get_store().handle_request(now, request);
+                self.publish_summary();
             }
             Request::Store(StoreRequest::Mutate { first_sequence, mutations }) => {
                 if let (Some(session), Some(store)) = (&mut self.session, &mut self.store) {
@@ -263,6 +270,7 @@ impl ReplicaShard {
             Request::Store(mut request) => {
                 if let (StoreRequest::Reset(state), Some(session)) = (&request, &mut self.session) {
                     session.sequencer.continue_after(state.position.sequence);
+                    self.is_confirmed = false;
                 }
                 if let Some(tag) = request.get_tag_mut() {
                     *tag = self.register_recipient(Recipient::Controller { link, tag: *tag });
@@ -273,17 +281,17 @@ impl ReplicaShard {
         Ok(())
     }
 
-    fn forward_response(&mut self, now: Instant, mut response: StoreResponse) {
+    fn forward_response(&mut self, mut response: StoreResponse) {
         let current_link = self.session.as_ref().map(|session| session.link);
         if let StoreResponse::Reply { tag, .. } = &response {
             self.clone_locks.remove(tag);
         }
         match &mut response {
-            StoreResponse::Progress(progress) => {
+            StoreResponse::Progress(_) => {
                 if !self.session.as_ref().is_some_and(|session| session.is_open) {
                     return;
                 }
-                self.advance_witness(progress.held);
+                self.advance_witness();
             }
             StoreResponse::Reply { tag, .. } => match self.recipients.remove(tag) {
                 Some(Recipient::Controller { link, tag: link_tag })
@@ -292,7 +300,7 @@ impl ReplicaShard {
                     *tag = link_tag;
                 }
                 Some(Recipient::Open { link }) if Some(link) == current_link => {
-                    return self.finish_open(now);
+                    return self.finish_open();
                 }
                 Some(Recipient::Stop) => return self.close_store(),
                 _ => return,
@@ -304,8 +312,10 @@ impl ReplicaShard {
     fn fail_store(&mut self, error: StoreError) {
         let ShardKey { volume, shard } = self.config.key;
         tracing::warn!(%volume, %shard, %error, "store failed");
-        self.continuity = Continuity::Unproven;
-        self.record_witness(None);
+        self.continuity.handle_failure();
+        if !self.is_recovered {
+            self.actions.push_back(ReplicaAction::PublishSummary(Err(error.clone())));
+        }
         self.close_store();
         if let Some(Session { link, fence, .. }) = self.session {
             self.refuse_link(link, fence.epoch, Refusal::Store(error));
@@ -314,7 +324,7 @@ impl ReplicaShard {
 
     fn close_store(&mut self) {
         self.store = None;
-        self.is_recovered = false;
+        (self.is_recovered, self.is_confirmed) = (false, false);
         self.recipients.clear();
         self.unlock_abandoned_clones();
         if self.lifecycle == Lifecycle::Stopping {
@@ -339,23 +349,18 @@ impl ReplicaShard {
         self.get_store().handle_request(now, StoreRequest::SyncAll { tag });
     }
 
-    /// The epoch is that of the fence, so that an image from before a fence is unproven too.
-    fn build_witness(&mut self, held: Position) -> Position {
-        Position { epoch: self.get_store().get_fence().epoch, ..held }
+    fn advance_witness(&mut self) {
+        let (progress, fence) = (self.get_store().get_progress(), self.get_store().get_fence());
+        let durable = self.is_confirmed.then_some(progress.durable);
+        self.continuity.record_progress(fence.epoch, progress.held, durable);
     }
 
-    /// An unproven store keeps no witness, so that a further restart cannot make it look proven.
-    fn advance_witness(&mut self, position: Position) {
-        if self.continuity != Continuity::Unproven {
-            let witness = self.build_witness(position);
-            self.record_witness(Some(witness));
-        }
-    }
-
-    fn record_witness(&mut self, witness: Option<Position>) {
-        if std::mem::replace(&mut self.config.witness, witness) != witness {
-            self.actions.push_back(ReplicaAction::RecordWitness(witness));
-        }
+    fn publish_summary(&mut self) {
+        let summary = StoreSummary {
+            fence_epoch: self.accepted_fence.epoch,
+            record_copy: self.get_store().get_record_copy(),
+        };
+        self.actions.push_back(ReplicaAction::PublishSummary(Ok(summary)));
     }
 
     fn send_response(&mut self, message: Response) {

@@ -1,17 +1,18 @@
 //! Answers an `Open`: checks the fence, recovers the store, persists the fence, and reports the
-//! store's continuity and the leases of earlier epochs.
+//! store's continuity .
 
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Continuity, Epoch, Fence, OpenRequest, OpenedShard, Refusal, Response, StoreError, StoreRequest,
+    Epoch, Fence, OpenRequest, OpenedShard, RecordStamp, Refusal, Response, StoreError,
+    StoreRequest,
 };
 use pipevol_store::{Store, StoreOptions};
 
 use super::sequencer::Sequencer;
 use super::{Recipient, ReplicaAction, ReplicaShard, Session};
 use crate::exchange::LinkId;
-use crate::timing::GRANTED_LEASE_DURATION;
+use crate::lineage::get_rank;
 
 impl ReplicaShard {
     pub(super) fn start_session(
@@ -80,19 +81,10 @@ impl ReplicaShard {
     pub(super) fn finish_recovery(&mut self, now: Instant) {
         self.is_recovered = true;
         let held = self.get_store().get_progress().held;
-        let recovered = self.build_witness(held);
-        if self.config.witness.is_some_and(|witness| recovered >= witness) {
-            self.continuity = Continuity::ProcessCrash;
-        } else {
-            self.record_witness(None);
-        }
         let stored_fence = self.get_store().get_fence();
-        self.accepted_fence = stored_fence;
-        if stored_fence != Fence::default() {
-            // The previous process may have granted a lease just before it ended.
-            let expiry = self.config.process_started_at + GRANTED_LEASE_DURATION;
-            self.foreign_lease_expiry = self.foreign_lease_expiry.max(Some(expiry));
-        }
+        self.continuity.handle_recovery(stored_fence.epoch, held);
+        (self.accepted_fence, self.previous_epoch) = (stored_fence, stored_fence.epoch);
+        self.publish_summary();
         if let Some(Session { link, fence, .. }) = self.session {
             match check_fence(stored_fence, fence) {
                 Ok(()) => self.persist_fence(now, link, fence),
@@ -102,27 +94,32 @@ impl ReplicaShard {
     }
 
     fn persist_fence(&mut self, now: Instant, link: LinkId, fence: Fence) {
-        if std::mem::replace(&mut self.accepted_fence, fence) != fence {
-            self.foreign_lease_expiry = self.foreign_lease_expiry.max(self.lease_expiry.take());
+        if self.accepted_fence != fence {
+            self.previous_epoch = std::mem::replace(&mut self.accepted_fence, fence).epoch;
             self.get_store().handle_request(now, StoreRequest::SetFence(fence));
+            self.publish_summary();
         }
         self.request_sync(now, Recipient::Open { link });
     }
 
-    pub(super) fn finish_open(&mut self, now: Instant) {
+    pub(super) fn finish_open(&mut self) {
         let state = self.get_store().get_state();
-        let foreign_lease =
-            self.foreign_lease_expiry.map(|expiry| expiry - now).unwrap_or_default();
+        let record_copy = self.get_store().get_record_copy().decode().unwrap_or_default();
         if let Some(session) = &mut self.session {
             session.is_open = true;
             session.sequencer.continue_after(state.position.sequence);
         }
-        self.advance_witness(state.position);
+        self.advance_witness();
+        let progress = self.get_store().get_progress();
         let opened = OpenedShard {
+            continuity: self.continuity.get_continuity(get_rank(&state)),
             state,
-            continuity: self.continuity,
-            foreign_lease_ms: foreign_lease.as_micros().div_ceil(1000) as u32,
-            space: self.get_store().get_progress().space,
+            space: progress.space,
+            damage_count: progress.damage_count,
+            known_stamps: [
+                RecordStamp::from(self.previous_epoch),
+                record_copy.membership.get_stamp(),
+            ],
         };
         self.send_response(Response::Opened(Box::new(opened)));
     }

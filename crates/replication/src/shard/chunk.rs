@@ -1,42 +1,44 @@
 //! Makes a few block ranges identical across replicas while writes continue.
 //!
 //! Each round scans the ranges on the replicas at one point of the sequence, and copies the
-//! versions that differ from one source to one target. A version that a live mutation has changed
+//! versions that differ to one target. A version that a live mutation has changed
 //! since the scan is skipped, because the mutation reaches both. The chunk ends only when a scan
 //! finds nothing to copy, so every copy is verified. Identical ranges then stay identical.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Catalog, Generation, Mutation, ScanEntry, StoreReply, StoreRequest,
-    VersionKey,
+    BlockIndex, BlockRange, Catalog, Content, Generation, Mutation, ScanEntry, Sequence,
+    StoreReply, StoreRequest, VersionKey,
 };
 
-use super::comparison::{Differences, find_damage, find_differences};
+use super::comparison::{Correction, Differences, Scan, find_correction, find_damage};
 use super::copy::{Copying, send_repair};
 use super::jobs::JobId;
 use super::log::get_range;
-use super::replica_set::{QueryKey, QueryOutcome, ReplicaSet};
+use super::replica_set::{QueryKey, QueryOutcome, QueryOwner, ReplicaSet};
 use crate::exchange::{CheckSummary, LinkId};
 
-/// Enough to repair each member from each other member.
+/// Enough for every correction of each replica.
 const MAX_REPAIR_ROUND_COUNT: usize = 20;
 const MAX_LISTED_MISMATCH_COUNT: usize = 16;
-/// A version is unreadable after this many failed rounds for each member.
-const READ_ATTEMPTS_PER_MEMBER: usize = 3;
+/// A version is unreadable after this many failed rounds.
+const READ_ATTEMPT_COUNT: usize = 3;
 /// A rebuild retries unreadable versions for this long before it marks them lost on the target.
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
 const UNREADABLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Mode {
-    /// Copy from the members to this target.
-    Rebuild(LinkId),
+    /// Copy from the members to `target`. See [`crate::lineage::find_exact_prefix`].
+    Rebuild { target: LinkId, exact_prefix: Option<Sequence> },
     /// Compare the stored bytes of the members.
     Verify,
     /// As `Verify`, and replace damaged copies.
     Repair,
+    /// As `Repair`, and include this target, whose copy is complete.
+    RepairWithTarget(LinkId),
 }
 
 /// What a chunk shares with the other chunks of its traversal.
@@ -56,13 +58,7 @@ pub(super) struct Context<'a> {
 pub(super) struct Findings {
     pub summary: CheckSummary,
     pub first_unreadable_at: Option<Instant>,
-}
-
-/// The indexes are those of the scans of one round.
-struct CopyPlan {
-    source_index: usize,
-    target_index: usize,
-    differences: Differences,
+    pub has_lost_range: bool,
 }
 
 struct LiveMutation {
@@ -86,12 +82,12 @@ pub(super) struct Chunk {
     pub excess_ranges: Vec<BlockRange>,
     state: State,
     scan_count: usize,
-    /// The rounds in which the source could not read some version.
+    /// A rebuild scans only one member until that one lacks something.
+    scans_all_members: bool,
+    /// The rounds in which no source could read some version.
     unreadable_round_count: usize,
-    /// The sources of those rounds.
-    failed_sources: BTreeSet<LinkId>,
     /// Versions that no member could read, and that the target now marks as lost.
-    lost_versions: BTreeSet<VersionKey>,
+    lost_versions: BTreeMap<VersionKey, Option<Content>>,
     unrepaired_count: u64,
 }
 
@@ -104,8 +100,8 @@ impl Chunk {
             state: State::Waiting { until: now },
             scan_count: 0,
             unreadable_round_count: 0,
-            failed_sources: BTreeSet::new(),
-            lost_versions: BTreeSet::new(),
+            scans_all_members: false,
+            lost_versions: BTreeMap::new(),
             unrepaired_count: 0,
         }
     }
@@ -169,9 +165,12 @@ impl Chunk {
     fn start_scan(&mut self, context: &mut Context) {
         let Some(mut links) = context.replicas.list_member_links() else { return };
         let (mut limit, mut verifies_data) = (context.scan_entry_count.div_ceil(8), true);
-        if let Mode::Rebuild(target) = self.mode {
-            links = vec![links[self.unreadable_round_count % links.len()], target];
+        if let Mode::Rebuild { .. } = self.mode {
+            links.truncate(if self.scans_all_members { links.len() } else { 1 });
             (limit, verifies_data) = (context.scan_entry_count, false);
+        }
+        if let Mode::Rebuild { target, .. } | Mode::RepairWithTarget(target) = self.mode {
+            links.push(target);
         }
         if self.is_delimited() {
             // Copies and live writes add versions, and should seldom split the chunk again.
@@ -184,20 +183,18 @@ impl Chunk {
     }
 
     /// Cuts the chunk and the scans to the part that every reply covers.
-    fn delimit_scans(&mut self, replies: Vec<StoreReply>) -> Option<Vec<Vec<ScanEntry>>> {
+    fn delimit_scans(&mut self, replies: Vec<StoreReply>) -> Option<Vec<Scan>> {
         let (mut scans, mut common_end) = (Vec::new(), BlockIndex::MAX);
         for reply in replies {
             match reply {
-                StoreReply::Entries { entries, end } if end > self.first_block() => {
-                    scans.push(entries);
+                StoreReply::Entries { entries, lost_ranges, end } if end > self.first_block() => {
+                    scans.push(Scan { entries, lost_ranges });
                     common_end = common_end.min(end);
                 }
                 _ => return None,
             }
         }
-        for scan in &mut scans {
-            scan.truncate(scan.partition_point(|entry| entry.key.block < common_end));
-        }
+        scans.iter_mut().for_each(|scan| scan.truncate(common_end));
         let excess = self.ranges.iter().filter(|range| range.end > common_end);
         self.excess_ranges.extend(excess.map(|range| range.start.max(common_end)..range.end));
         self.ranges.retain_mut(|range| {
@@ -220,35 +217,77 @@ impl Chunk {
         };
         self.scan_count += 1;
         let plan = match self.mode {
-            Mode::Rebuild(target) => self.plan_rebuild(context, target, &scans),
-            Mode::Verify | Mode::Repair => {
-                self.plan_repair(context, &mut findings.summary, links, &scans)
+            Mode::Rebuild { target, exact_prefix } => {
+                self.stamp_target(context, target);
+                let is_lost = |entry: &ScanEntry| entry.content == Content::Lost;
+                let has_lost_range = !scans[0].lost_ranges.is_empty();
+                findings.has_lost_range |= has_lost_range;
+                if (has_lost_range || scans[0].entries.iter().any(is_lost))
+                    && !std::mem::replace(&mut self.scans_all_members, true)
+                {
+                    return State::Waiting { until: context.now };
+                }
+                self.plan_rebuild(context, &scans, exact_prefix)
+                    .map(|correction| (target, correction))
             }
+            _ => self.plan_repair(context, &mut findings.summary, links, &scans),
         };
-        let Some(CopyPlan { source_index, target_index, mut differences }) = plan else {
-            return State::Finished;
-        };
-        live_mutations.iter().for_each(|live| live.exclude_from(&mut differences));
-        let copying = Copying::new(links[source_index], links[target_index], differences);
-        self.advance_copy(context, findings, copying)
+        match plan {
+            None => State::Finished,
+            Some((target, Correction::SetLostRanges { ranges, is_lost })) => {
+                tracing::debug!("repair changes a lost range");
+                for range in ranges {
+                    let build_request = |tag| StoreRequest::SetLostRange { tag, range, is_lost };
+                    let query = context.replicas.send_query(
+                        context.now,
+                        target,
+                        QueryOwner::Job(context.job),
+                        build_request,
+                    );
+                    context.replicas.queries.remove(query);
+                }
+                State::Waiting { until: context.now }
+            }
+            Some((target, Correction::CopyVersions(mut differences))) => {
+                live_mutations.iter().for_each(|live| live.exclude_from(&mut differences));
+                let members = context.replicas.list_member_links().unwrap_or_default();
+                let unscanned = members.iter().filter(|link| !links.contains(link));
+                let sources = links.iter().chain(unscanned).copied().filter(|link| *link != target);
+                self.advance_copy(
+                    context,
+                    findings,
+                    Copying::new(sources.collect(), target, differences),
+                )
+            }
+        }
     }
 
-    fn plan_rebuild(
-        &self,
-        context: &mut Context,
-        target: LinkId,
-        scans: &[Vec<ScanEntry>],
-    ) -> Option<CopyPlan> {
+    fn stamp_target(&self, context: &mut Context, target: LinkId) {
         if self.scan_count == 1 {
             // Equal ranges are stamped too: a block that changed and changed back still differs
             // on a third replica that left in between, and this target may become its source.
             let query = send_repair(context, target, self.ranges.clone(), Vec::new());
             context.replicas.queries.remove(query);
         }
-        let mut differences = find_differences(scans, context.catalog);
-        differences.retain(|key, _| !self.lost_versions.contains(key));
-        let plan = CopyPlan { source_index: 0, target_index: 1, differences };
-        (!plan.differences.is_empty()).then_some(plan)
+    }
+
+    fn plan_rebuild(
+        &self,
+        context: &Context,
+        scans: &[Scan],
+        exact_prefix: Option<Sequence>,
+    ) -> Option<Correction> {
+        let (target, sources) = scans.split_last()?;
+        let mut expected = Scan::merge(sources);
+        if let Some(exact_prefix) = exact_prefix.filter(|_| !expected.lost_ranges.is_empty()) {
+            expected.inherit_versions(target, exact_prefix);
+        }
+        for entry in &mut expected.entries {
+            if self.lost_versions.get(&entry.key) == Some(&Some(entry.content)) {
+                entry.content = Content::Lost;
+            }
+        }
+        find_correction(&expected, target, context.catalog)
     }
 
     fn plan_repair(
@@ -256,18 +295,19 @@ impl Chunk {
         context: &mut Context,
         summary: &mut CheckSummary,
         links: &[LinkId],
-        scans: &[Vec<ScanEntry>],
-    ) -> Option<CopyPlan> {
+        scans: &[Scan],
+    ) -> Option<(LinkId, Correction)> {
         let damage = find_damage(scans);
-        let mismatch_count = damage.mismatches.len() as u64;
+        let mismatch_count = damage.mismatch_blocks.len() as u64;
         if self.scan_count == 1 {
             let replica_count = summary.min_replica_count.unwrap_or(usize::MAX).min(links.len());
             summary.min_replica_count = Some(replica_count);
             summary.version_count += damage.version_count;
-            summary.mismatch_blocks.extend(damage.mismatches.iter().map(|key| key.block));
+            summary.mismatch_blocks.extend(damage.mismatch_blocks);
             summary.mismatch_blocks.truncate(MAX_LISTED_MISMATCH_COUNT);
             for (link, scan) in links.iter().zip(scans) {
-                let corrupt_count = scan.iter().filter(|entry| entry.is_corrupt).count() as u64;
+                let corrupt_count = (scan.entries.iter().filter(|entry| entry.is_corrupt).count()
+                    + scan.lost_ranges.len()) as u64;
                 context.replicas.update_statistics(*link, |statistics| {
                     statistics.checksum_error_count += corrupt_count;
                 });
@@ -276,9 +316,17 @@ impl Chunk {
         summary.mismatch_count += mismatch_count.saturating_sub(self.unrepaired_count);
         summary.repaired_count += self.unrepaired_count.saturating_sub(mismatch_count);
         self.unrepaired_count = mismatch_count;
-        let may_repair = self.mode == Mode::Repair && self.scan_count <= MAX_REPAIR_ROUND_COUNT;
-        let (source_index, target_index) = damage.repair_pair.filter(|_| may_repair)?;
-        Some(CopyPlan { source_index, target_index, differences: damage.repairs })
+        summary.has_failed_repair |= damage.has_divergence;
+        if mismatch_count == 0 || damage.has_divergence {
+            return None;
+        }
+        let expected = Scan::merge(scans);
+        let plan = (links.iter().zip(scans)).find_map(|(link, scan)| {
+            Some((*link, find_correction(&expected, scan, context.catalog)?))
+        })?;
+        let may_repair = self.mode != Mode::Verify && self.scan_count <= MAX_REPAIR_ROUND_COUNT;
+        summary.has_failed_repair |= !may_repair;
+        may_repair.then_some(plan)
     }
 
     fn advance_copy(
@@ -287,35 +335,38 @@ impl Chunk {
         findings: &mut Findings,
         mut copying: Copying,
     ) -> State {
-        let min_round_count = READ_ATTEMPTS_PER_MEMBER * context.replicas.iter_required().count();
         let is_timed_out = findings
             .first_unreadable_at
             .is_some_and(|since| since + UNREADABLE_TIMEOUT <= context.now);
         // A member that has just joined or reconnected may have an intact copy.
         let has_tried_all = context.replicas.iter_required().all(|peer| {
             let link = peer.get_open_link();
-            link.is_some_and(|link| {
-                link.id == copying.source || self.failed_sources.contains(&link.id)
-            })
+            link.is_some_and(|link| copying.sources.contains(&link.id))
         });
         let is_exhausted = is_timed_out && has_tried_all;
-        let marks_lost = is_exhausted && self.unreadable_round_count >= min_round_count;
-        copying.advance_transfers(context, marks_lost.then_some(&mut self.lost_versions));
+        let marks_lost = is_exhausted && self.unreadable_round_count >= READ_ATTEMPT_COUNT;
+        copying.advance_transfers(context, marks_lost);
+        if marks_lost {
+            tracing::debug!("rebuild marks unreadable versions as lost");
+            let unreadable =
+                copying.differences.iter().filter(|(key, _)| copying.unreadable_keys.contains(key));
+            self.lost_versions.extend(unreadable);
+        }
         if !copying.is_finished() {
             return State::Copying(copying);
         }
 
         let mut until = context.now;
-        if copying.has_unreadable && matches!(self.mode, Mode::Rebuild(_)) {
+        if !copying.unreadable_keys.is_empty() && matches!(self.mode, Mode::Rebuild { .. }) {
             tracing::debug!("rebuild source could not read a version");
             self.unreadable_round_count += 1;
-            self.failed_sources.retain(|link| context.replicas.find_by_link(*link).is_some());
-            self.failed_sources.insert(copying.source);
-            if self.unreadable_round_count >= min_round_count && !is_exhausted {
+
+            if self.unreadable_round_count >= READ_ATTEMPT_COUNT && !is_exhausted {
                 findings.first_unreadable_at.get_or_insert(context.now);
                 until += UNREADABLE_RETRY_INTERVAL;
             }
-        } else if self.unreadable_round_count >= min_round_count && self.lost_versions.is_empty() {
+        } else if self.unreadable_round_count >= READ_ATTEMPT_COUNT && self.lost_versions.is_empty()
+        {
             findings.first_unreadable_at = None;
         }
         State::Waiting { until }
@@ -339,7 +390,7 @@ impl LiveMutation {
 
 #[cfg(test)]
 mod tests {
-    use pipevol_protocol::{CatalogChange, Content, SnapshotId};
+    use pipevol_protocol::{CatalogChange, SnapshotId};
 
     use super::*;
 
@@ -348,7 +399,7 @@ mod tests {
         let key = VersionKey { block: 0, generation: Generation(0) };
         let mut chunk = Chunk::new(Instant::now(), Mode::Repair, vec![0..1, 2..3]);
         let differences = Differences::from([(key, Some(Content::Data(Default::default())))]);
-        chunk.state = State::Copying(Copying::new(LinkId(1), LinkId(2), differences));
+        chunk.state = State::Copying(Copying::new(vec![LinkId(1)], LinkId(2), differences));
         let deletion = Mutation::ChangeCatalog(CatalogChange::DeleteSnapshot(SnapshotId(1)));
         chunk.observe_mutation(&deletion, Generation(1));
         assert!(matches!(chunk.state, State::Copying(copying) if copying.differences.is_empty()));

@@ -4,14 +4,13 @@ use std::time::Instant;
 
 use pipevol_protocol::{
     BLOCK_LIMIT, CatalogChange, DiskId, IntentAction, Mutation, Position, Request, Sequence,
-    SetVersion, ShardState, StoreRequest,
+    ShardState, StoreRequest,
 };
 
 use super::ShardController;
-use super::jobs::Broadcast;
+use super::broadcast::Broadcast;
 use super::peer::{Peer, Role};
 use crate::exchange::{Command, Report, ShardCommand};
-use crate::lineage::plan_rebuild;
 
 impl ShardController {
     pub fn handle_command(&mut self, now: Instant, command: ShardCommand) {
@@ -36,7 +35,19 @@ impl ShardController {
             Command::Serve { scrub_start, shard_count } => {
                 self.start_serving(now, scrub_start, shard_count);
             }
-            Command::SetMembers(members, version) => self.set_members(now, &members, version),
+            Command::SetMembers(members) => self.set_members(now, &members),
+            Command::Configure(policy) => {
+                self.replicas.outbox.policy = policy;
+                // Their exports are checked again.
+                self.requeue_merges(0..BLOCK_LIMIT);
+            }
+            Command::SetRecordCopy(copy) => {
+                let peers = self.replicas.peers.iter().filter(|peer| peer.role >= Role::Target);
+                for link in peers.filter_map(Peer::get_open_link) {
+                    self.replicas.outbox.send_record_copy(link.id, &copy);
+                }
+                self.record_copy = copy;
+            }
             Command::Discard(disk) => self.discard_store(disk),
             Command::Rebuild(disk) => {
                 if let Some(index) = self.replicas.find_by_disk(disk) {
@@ -49,8 +60,8 @@ impl ShardController {
             Command::CompleteIntent(id) => {
                 self.unsynced_cut = Some(self.change_catalog(CatalogChange::CompleteIntent(id)));
             }
-            Command::Verify(id) => self.jobs.start_verify(now, id),
-            Command::CancelVerify(id) => self.cancel_verify(id),
+            Command::StartCheck(check) => self.jobs.start_check(now, check),
+            Command::CancelCheck(check) => self.cancel_check(check),
             Command::QueryUsage(id) => self.jobs.start_broadcast(Broadcast::Usage(id)),
             Command::Stop => {
                 self.is_stopping = true;
@@ -86,7 +97,7 @@ impl ShardController {
         }
     }
 
-    fn set_members(&mut self, now: Instant, members: &[DiskId], version: SetVersion) {
+    fn set_members(&mut self, now: Instant, members: &[DiskId]) {
         for peer in self.replicas.peers.iter_mut().filter(|peer| members.contains(&peer.disk)) {
             assert!(peer.role >= Role::Joining, "a replica joined before it was flushed");
             peer.role = Role::Member;
@@ -94,25 +105,14 @@ impl ShardController {
                 suspicion.reported_at = None;
             }
         }
-        // This includes the members that are about to be removed, which may still be reachable.
-        self.record_set_version(version);
+        // A departing member may be one of only two that have synced a released mutation.
+        self.durability.require_sync(self.durability.released().sequence);
         self.remove_peers(|peer| peer.role == Role::Member && !members.contains(&peer.disk));
         let member_count =
             self.replicas.peers.iter().filter(|peer| peer.role == Role::Member).count();
         assert_eq!(member_count, members.len(), "the shard dropped a member of the healthy set");
         self.has_link_change = true;
         self.report_status(now);
-    }
-
-    fn record_set_version(&mut self, version: SetVersion) {
-        if std::mem::replace(&mut self.lineage.set_version, version) == version {
-            return;
-        }
-        let members = self.replicas.peers.iter().filter(|peer| peer.role == Role::Member);
-        for link in members.filter_map(Peer::get_open_link) {
-            let request = StoreRequest::SetLineage(self.lineage.clone());
-            self.replicas.outbox.send_store_request(link.id, request);
-        }
     }
 
     fn discard_store(&mut self, disk: DiskId) {
@@ -122,30 +122,13 @@ impl ShardController {
         }
     }
 
-    fn start_rebuild(&mut self, now: Instant, index: usize) {
-        let Some(state) = self.replicas.peers[index].opened_state.take() else { return };
-        if state.catalog.head > self.catalog.head {
-            tracing::debug!("rebuild target is in a later generation than the volume");
-            self.change_catalog(CatalogChange::AdvanceHead(state.catalog.head));
-        }
-        self.start_copy(now, index, &state);
-    }
-
-    pub(super) fn start_copy(&mut self, now: Instant, index: usize, target_state: &ShardState) {
-        let state = self.get_state();
-        let plan = plan_rebuild(&state, target_state);
-        self.reset_peer(index, Role::Target, ShardState { lineage: plan.clone(), ..state });
-        if let Some(link) = &self.replicas.peers[index].link {
-            self.jobs.start_rebuild(now, link.id, plan);
-        }
-    }
-
     pub(super) fn reset_peer(&mut self, index: usize, role: Role, state: ShardState) {
         let peer = &mut self.replicas.peers[index];
         (peer.role, peer.opened_state) = (role, None);
         if let Some(link) = &mut peer.link {
             link.sent = state.position.sequence;
             self.replicas.outbox.send_store_request(link.id, StoreRequest::Reset(Box::new(state)));
+            self.replicas.outbox.send_record_copy(link.id, &self.record_copy);
         }
     }
 
@@ -168,16 +151,11 @@ impl ShardController {
         }
     }
 
-    fn change_catalog(&mut self, change: CatalogChange) -> Sequence {
+    pub(super) fn change_catalog(&mut self, change: CatalogChange) -> Sequence {
         self.sequence_mutation(Mutation::ChangeCatalog(change).into())
     }
 
     fn sequence_cut(&mut self, change: CatalogChange) {
-        if matches!(change, CatalogChange::Revert(_)) {
-            // The volume is detached, so no client waits for these writes.
-            self.requeue_merges(0..BLOCK_LIMIT);
-            self.queued_changes.clear();
-        }
         let cut = Some(self.change_catalog(change));
         (self.unreleased_cut, self.unsynced_cut) = (cut, cut);
         self.replicas.outbox.send_report(Report::CutSequenced);

@@ -1,10 +1,11 @@
-//! Copies the versions that one scan found to differ from one source to one target.
+//! Copies the versions that one scan found to differ to one target, each from any source that has it
+//! intact.
 
-use std::collections::BTreeSet;
-use std::ops::Bound;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeInclusive};
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockRange, BlockRun, Content, StoreReply, StoreRequest, VersionKey,
+    BLOCK_SIZE, BlockData, BlockRange, BlockRun, Content, StoreReply, StoreRequest, VersionKey,
 };
 
 use super::chunk::Context;
@@ -13,33 +14,34 @@ use super::reads::split_runs;
 use super::replica_set::{QueryKey, QueryOutcome, QueryOwner};
 use crate::exchange::LinkId;
 
+/// The differences that one repair request carries.
+struct Batch {
+    keys: RangeInclusive<VersionKey>,
+    intact_data: BTreeMap<VersionKey, BlockData>,
+    /// The sources that have been asked.
+    source_count: usize,
+}
+
 enum Transfer {
-    /// `data_keys` are the keys from `first` to `last` that need data.
-    Reading {
-        query: QueryKey,
-        first: VersionKey,
-        last: VersionKey,
-        data_keys: Vec<VersionKey>,
-    },
-    Writing {
-        query: QueryKey,
-    },
+    Reading { query: QueryKey, keys: Vec<VersionKey>, batch: Batch },
+    Writing { query: QueryKey },
 }
 
 pub(super) struct Copying {
-    pub source: LinkId,
+    pub sources: Vec<LinkId>,
     target: LinkId,
     pub differences: Differences,
     /// The differences after this bound are in no transfer yet.
     cursor: Bound<VersionKey>,
     transfers: Vec<Transfer>,
-    pub has_unreadable: bool,
+    /// Every source has answered without an intact copy of these.
+    pub unreadable_keys: BTreeSet<VersionKey>,
 }
 
 impl Copying {
-    pub fn new(source: LinkId, target: LinkId, differences: Differences) -> Self {
-        let (cursor, transfers) = (Bound::Unbounded, Vec::new());
-        Self { source, target, differences, cursor, transfers, has_unreadable: false }
+    pub fn new(sources: Vec<LinkId>, target: LinkId, differences: Differences) -> Self {
+        let (transfers, unreadable_keys) = Default::default();
+        Self { sources, target, differences, cursor: Bound::Unbounded, transfers, unreadable_keys }
     }
 
     /// Valid after [`Self::advance_transfers`].
@@ -47,113 +49,100 @@ impl Copying {
         self.transfers.is_empty()
     }
 
-    pub fn advance_transfers(
-        &mut self,
-        context: &mut Context,
-        mut lost_versions: Option<&mut BTreeSet<VersionKey>>,
-    ) {
+    /// With `marks_lost`, an unreadable version is marked as lost. Otherwise its block is skipped.
+    pub fn advance_transfers(&mut self, context: &mut Context, marks_lost: bool) {
         for transfer in std::mem::take(&mut self.transfers) {
             let (Transfer::Reading { query, .. } | Transfer::Writing { query }) = transfer;
             match (context.replicas.poll_queries(&[query]), transfer) {
                 (QueryOutcome::Pending, transfer) => self.transfers.push(transfer),
-                (
-                    QueryOutcome::Answered(replies),
-                    Transfer::Reading { first, last, data_keys, .. },
-                ) => {
+                (QueryOutcome::Answered(replies), Transfer::Reading { keys, mut batch, .. }) => {
                     let [StoreReply::Blocks(runs)] = &replies[..] else { continue };
-                    let blocks: Vec<_> = data_keys.into_iter().zip(split_runs(runs)).collect();
-                    self.write_versions(
-                        context,
-                        first,
-                        last,
-                        &blocks,
-                        lost_versions.as_deref_mut(),
-                    );
+                    for (key, run) in keys.into_iter().zip(split_runs(runs)) {
+                        if let BlockRun::Data(data) = run
+                            && self.differences.get(&key)
+                                == Some(&Some(Content::Data(data.checksums[0])))
+                            && data.is_intact()
+                        {
+                            batch.intact_data.insert(key, data);
+                        }
+                    }
+                    self.advance_batch(context, batch, marks_lost);
                 }
                 // The next scan finds what an interrupted transfer has left.
                 _ => {}
             }
         }
-        while self.transfers.len() < context.concurrency && self.start_transfer(context) {}
-    }
-
-    /// Returns false if no transfer can start.
-    fn start_transfer(&mut self, context: &mut Context) -> bool {
-        if [self.source, self.target]
-            .iter()
-            .any(|link| context.replicas.find_by_link(*link).is_none())
+        while self.transfers.len() < context.concurrency
+            && let Some(batch) = self.take_batch(context)
         {
-            return false;
+            self.advance_batch(context, batch, marks_lost);
         }
-        let mut remaining = self.differences.range((self.cursor, Bound::Unbounded)).peekable();
-        let Some(&(&first, _)) = remaining.peek() else { return false };
-        let (mut last, mut data_keys) = (first, Vec::new());
-        for (index, (key, content)) in remaining.enumerate() {
-            // The versions of a block change in one repair, so a crash leaves the block whole.
-            if index >= context.copy_version_count && key.block != last.block {
-                break;
-            }
-            last = *key;
-            data_keys.extend(matches!(content, Some(Content::Data(_))).then_some(*key));
-        }
-        self.cursor = Bound::Excluded(last);
-        if data_keys.is_empty() {
-            self.write_versions(context, first, last, &[], None);
-        } else {
-            let (owner, keys) = (QueryOwner::Job(context.job), data_keys.clone());
-            let query = context.replicas.send_query(context.now, self.source, owner, |tag| {
-                StoreRequest::ReadVersions { tag, keys }
-            });
-            self.transfers.push(Transfer::Reading { query, first, last, data_keys });
-        }
-        true
     }
 
-    /// Sends the target the remaining differences from `first` to `last`. A version that is not
-    /// intact in `blocks` is marked as lost if `lost_versions` is given; otherwise its block is skipped.
-    fn write_versions(
-        &mut self,
-        context: &mut Context,
-        first: VersionKey,
-        last: VersionKey,
-        blocks: &[(VersionKey, BlockRun)],
-        mut lost_versions: Option<&mut BTreeSet<VersionKey>>,
-    ) {
-        let (mut versions, mut skipped_blocks, mut copied_bytes) = (Vec::new(), Vec::new(), 0);
-        for (key, content) in self.differences.range(first..=last) {
-            let block =
-                blocks.binary_search_by_key(key, |block| block.0).map(|index| &blocks[index].1);
-            let run = match (content, block, &mut lost_versions) {
-                (None, ..) => BlockRun::Absent(1),
-                (Some(Content::Zero), ..) => BlockRun::Zero(1),
-                (Some(Content::Lost), ..) => BlockRun::Lost(1),
-                (Some(Content::Data(checksum)), Ok(BlockRun::Data(data)), _)
-                    if data.checksums[0] == *checksum && data.is_intact() =>
-                {
-                    copied_bytes += BLOCK_SIZE as u64;
-                    BlockRun::Data(data.clone())
-                }
-                (Some(Content::Data(_)), _, Some(lost_versions)) => {
-                    tracing::debug!("rebuild marked an unreadable version as lost");
-                    lost_versions.insert(*key);
-                    BlockRun::Lost(1)
-                }
-                (Some(Content::Data(_)), _, None) => {
-                    skipped_blocks.push(key.block);
-                    continue;
-                }
-            };
-            versions.push((*key, run));
+    fn take_batch(&mut self, context: &Context) -> Option<Batch> {
+        for link in self.sources.iter().chain([&self.target]) {
+            context.replicas.find_by_link(*link)?;
         }
-        self.has_unreadable |= !skipped_blocks.is_empty();
-        versions.retain(|(key, _)| !skipped_blocks.contains(&key.block));
+        let mut remaining =
+            self.differences.range((self.cursor, Bound::Unbounded)).map(|(key, _)| *key);
+        let first = remaining.next()?;
+        let last = remaining.by_ref().take(context.copy_version_count - 1).last().unwrap_or(first);
+        // The versions of a block change in one repair, so a crash leaves the block whole.
+        let last = remaining.take_while(|key| key.block == last.block).last().unwrap_or(last);
+        self.cursor = Bound::Excluded(last);
+        Some(Batch { keys: first..=last, intact_data: BTreeMap::new(), source_count: 0 })
+    }
+
+    /// Asks the next source for the data that `batch` still lacks, or else sends it to the target.
+    fn advance_batch(&mut self, context: &mut Context, mut batch: Batch, marks_lost: bool) {
+        let missing = self.differences.range(batch.keys.clone()).filter(|(key, content)| {
+            matches!(content, Some(Content::Data(_))) && !batch.intact_data.contains_key(key)
+        });
+        let keys = Vec::from_iter(missing.map(|(key, _)| *key));
+        let transfer = match self.sources.get(batch.source_count) {
+            Some(&source) if !keys.is_empty() => {
+                batch.source_count += 1;
+                let owner = QueryOwner::Job(context.job);
+                let query = context.replicas.send_query(context.now, source, owner, |tag| {
+                    StoreRequest::ReadVersions { tag, keys: keys.clone() }
+                });
+                Transfer::Reading { query, keys, batch }
+            }
+            _ => {
+                self.unreadable_keys.extend(&keys);
+                let skipped_keys = if marks_lost { &[] } else { &keys[..] };
+                Transfer::Writing { query: self.write_batch(context, batch, skipped_keys) }
+            }
+        };
+        let (Transfer::Reading { query, .. } | Transfer::Writing { query }) = transfer;
+        if context.replicas.queries.contains_key(query) {
+            self.transfers.push(transfer);
+        }
+    }
+
+    fn write_batch(
+        &self,
+        context: &mut Context,
+        mut batch: Batch,
+        skipped_keys: &[VersionKey],
+    ) -> QueryKey {
+        let copied_bytes = (batch.intact_data.len() * BLOCK_SIZE) as u64;
         context
             .replicas
             .update_statistics(self.target, |statistics| statistics.copied_bytes += copied_bytes);
-        let query = send_repair(context, self.target, Vec::new(), versions);
-        if context.replicas.queries.contains_key(query) {
-            self.transfers.push(Transfer::Writing { query });
-        }
+        let is_sent =
+            |key: &VersionKey| skipped_keys.iter().all(|skipped| skipped.block != key.block);
+        let differences = self.differences.range(batch.keys).filter(|(key, _)| is_sent(key));
+        let versions = differences.map(|(key, content)| {
+            let run = match (content, batch.intact_data.remove(key)) {
+                (_, Some(data)) => BlockRun::Data(data),
+                (None, _) => BlockRun::Absent(1),
+                (Some(Content::Zero), _) => BlockRun::Zero(1),
+                (Some(Content::Lost | Content::Data(_)), _) => BlockRun::Lost(1),
+            };
+            (*key, run)
+        });
+        send_repair(context, self.target, Vec::new(), versions.collect())
     }
 }
 

@@ -1,4 +1,4 @@
-//! Pings, leases and failure detection for the replicas of one shard.
+//! Pings and failure detection for the replicas of one shard.
 //!
 //! The shard drops a failed replica by itself only while that replica cannot be in the healthy
 //! set. Otherwise it keeps requiring the replica, redials it, and reports it until the volume
@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    Continuity, OpenedShard, Progress, ReplicaStatistics, Request, StoreRequest,
+    Continuity, OpenedShard, Progress, Refusal, ReplicaStatistics, Request, StoreError,
 };
 
 use super::peer::{Peer, Ping, Role, Suspicion};
@@ -15,9 +15,8 @@ use super::{Phase, ShardController};
 use crate::exchange::{AttemptStep, Failure, OpenedSummary, PeerStatus, Report, ShardStatus};
 use crate::lineage::get_rank;
 use crate::timing::{
-    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, DEAD_TIMEOUT, GRANTED_LEASE_DURATION,
-    IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, LEASE_DURATION, MAX_REDIAL_INTERVAL,
-    MIN_REDIAL_INTERVAL, SLOW_TIMEOUT, STATUS_INTERVAL,
+    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, DEAD_TIMEOUT, IDLE_EVICTION_DELAY,
+    IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT, STATUS_INTERVAL,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -31,11 +30,10 @@ impl ShardController {
         index: usize,
         opened: OpenedShard,
     ) -> Result<(), Failure> {
-        let OpenedShard { state, continuity, foreign_lease_ms, space } = opened;
+        let OpenedShard { state, continuity, space, damage_count, known_stamps } = opened;
         let (position, rank) = (state.position, get_rank(&state));
-        let progress = Progress { held: position, durable: position, space };
-        let (is_complete, set_version) =
-            (state.lineage.rebuild.is_none(), state.lineage.set_version);
+        let progress = Progress { held: position, durable: position, space, damage_count };
+        let is_complete = state.lineage.rebuild.is_none();
         let peer = &mut self.replicas.peers[index];
         let Some(link) = &mut peer.link else { return Ok(()) };
         link.is_open = true;
@@ -45,16 +43,15 @@ impl ShardController {
             self.record_progress(now, index, progress);
             let summary = OpenedSummary {
                 rank,
-                set_version,
+                known_stamps,
                 is_complete,
                 is_full: space.is_full,
                 used_bytes: space.used_bytes,
                 lacks_durable_writes: rank < self.durability.durable(),
+                lacks_released_writes: rank < self.durability.released(),
                 continuity,
-                foreign_lease: Duration::from_millis(foreign_lease_ms.into())
-                    .min(GRANTED_LEASE_DURATION),
             };
-            self.report_step(index, AttemptStep::Opened(summary));
+            self.report_step(index, AttemptStep::Opened(Some(summary)));
             return Ok(());
         }
 
@@ -62,7 +59,7 @@ impl ShardController {
         let is_current = is_complete && position.epoch == self.replicas.outbox.fence.epoch;
         // An unproven store may be an image from before another owner fenced it. Evicting it and
         // taking over both need a commit, which reveals that owner.
-        if continuity == Continuity::Unproven
+        if continuity <= Continuity::Unproven
             || !is_current
             || !resumable.contains(&position.sequence)
         {
@@ -72,12 +69,9 @@ impl ShardController {
         tracing::debug!("member resumed after a reconnect");
         link.sent = position.sequence;
         self.replicas.outbox.send_request(link.id, Request::Confirm);
-        if set_version != self.lineage.set_version {
-            let request = StoreRequest::SetLineage(self.lineage.clone());
-            self.replicas.outbox.send_store_request(link.id, request);
-        }
+        self.replicas.outbox.send_record_copy(link.id, &self.record_copy);
         (peer.suspicion, peer.redial_interval) = (None, MIN_REDIAL_INTERVAL);
-        peer.record_progress(now, progress);
+        self.record_progress(now, index, progress);
         self.has_link_change = true;
         self.report_status(now);
         Ok(())
@@ -88,9 +82,7 @@ impl ShardController {
         let link = peer.link.as_mut().ok_or(Failure::InvalidResponse)?;
         let ping = link.pending_ping.take().ok_or(Failure::InvalidResponse)?;
         let previous_ping_at = std::mem::replace(&mut link.answered_ping_at, ping.sent_at);
-        if ping.requests_lease {
-            peer.lease_requested_at = Some(ping.sent_at);
-        }
+        peer.confirmed_round = ping.round;
         // One more responsive member may be what an eviction needs.
         let suspicions = self.replicas.peers.iter_mut().filter_map(|peer| peer.suspicion.as_mut());
         for suspicion in suspicions.filter(|suspicion| previous_ping_at < suspicion.since) {
@@ -101,7 +93,16 @@ impl ShardController {
 
     pub(super) fn fail_link(&mut self, now: Instant, index: usize, failure: Failure) {
         if !self.is_retained(&self.replicas.peers[index]) {
-            self.report_step(index, AttemptStep::Failed(failure));
+            let is_opening = self.phase == Phase::Suspended
+                && self.replicas.peers[index].get_open_link().is_none();
+            let step = match failure {
+                // The replica's other shards may still be sources.
+                Failure::Refused(Refusal::Store(StoreError::Damaged(_))) if is_opening => {
+                    AttemptStep::Opened(None)
+                }
+                failure => AttemptStep::Failed(failure),
+            };
+            self.report_step(index, step);
             if self.phase == Phase::Reconciling {
                 // Finishing without this member would record a position that it never had.
                 (self.phase, self.jobs) = (Phase::Suspended, Default::default());
@@ -189,6 +190,7 @@ impl ShardController {
             durable: self.durability.durable(),
             snapshots: self.catalog.snapshots.iter().map(|(id, _)| *id).collect(),
             completed_intent: self.catalog.completed_intent,
+            scrub_cursor: self.jobs.scrub_cursor,
             peers: peers.collect(),
         };
         if status != self.reported_status {
@@ -208,13 +210,11 @@ impl ShardController {
         self.phase >= Phase::Reconciled && peer.role >= Role::Joining
     }
 
-    fn needs_lease(&self) -> bool {
-        !self.reads.is_empty() || self.durability.has_waiting_flush()
-    }
-
     fn has_waiting_request(&self) -> bool {
         self.log.entry_count() > 0
-            || self.needs_lease()
+            || !self.reads.is_empty()
+            || self.durability.has_waiter()
+            || self.write_fence.has_waiting_change()
             || !self.queued_changes.is_empty()
             || self.durability.has_pending_sync()
     }
@@ -222,18 +222,19 @@ impl ShardController {
     /// Whether `peer` has left a request unanswered for `margin` beyond its timeout.
     fn is_unresponsive(&self, now: Instant, peer: &Peer, margin: Duration) -> bool {
         let Some(link) = &peer.link else { return false };
-        let waits = [
-            (!link.is_open).then_some(link.dialed_at),
-            (!link.unheld_frames.is_empty()).then_some(link.write_progress_at),
-            (link.sync_requested > peer.durable).then_some(link.sync_progress_at),
-            link.pending_ping.map(|ping| ping.sent_at),
-        ];
+        let is_overdue = |deadline: Instant| deadline + margin <= now;
+        let is_dead =
+            |since: Option<Instant>| since.is_some_and(|since| is_overdue(since + DEAD_TIMEOUT));
         let queries = self.replicas.queries.values();
-        let unanswered = queries.filter(|query| query.link == link.id && query.reply.is_none());
-        let deadlines = waits.into_iter().flatten().map(|since| since + DEAD_TIMEOUT);
-        deadlines
-            .chain(unanswered.map(|query| query.deadline))
-            .any(|deadline| deadline + margin <= now)
+        let mut unanswered = queries.filter(|query| query.link == link.id && query.reply.is_none());
+        let has_overdue_io =
+            is_dead((!link.unheld_frames.is_empty()).then_some(link.write_progress_at))
+                || is_dead((link.sync_requested > peer.durable).then_some(link.sync_progress_at))
+                || unanswered.any(|query| is_overdue(query.deadline));
+        // A full store holds its changes until it has space, and still serves reads.
+        is_dead((!link.is_open).then_some(link.dialed_at))
+            || is_dead(link.pending_ping.map(|ping| ping.sent_at))
+            || (has_overdue_io && !peer.is_full)
     }
 
     fn diagnose_peer(&self, now: Instant, peer: &Peer) -> Option<Failure> {
@@ -256,21 +257,20 @@ impl ShardController {
 
     fn send_pings(&mut self, now: Instant, is_active: bool, suspected_at: Option<Instant>) {
         let interval = if is_active { ACTIVE_PING_INTERVAL } else { IDLE_PING_INTERVAL };
-        let needs_lease = self.phase == Phase::Serving
-            && (self.needs_lease() || is_recent(self.last_lease_use_at, now, LEASE_DURATION));
+        let latest_round = self.replicas.rounds.latest();
         for peer in &mut self.replicas.peers {
-            let requests_lease = needs_lease && peer.is_required();
+            let needs_confirmation = peer.is_required() && peer.confirmed_round < latest_round;
             let link = peer.link.as_mut();
             let Some(link) = link.filter(|link| link.is_open && link.pending_ping.is_none()) else {
                 continue;
             };
             if link.answered_ping_at + interval <= now
                 || Some(link.answered_ping_at) < suspected_at
-                || (requests_lease && !is_recent(peer.lease_requested_at, now, LEASE_DURATION / 2))
+                || needs_confirmation
             {
-                link.pending_ping = Some(Ping { sent_at: now, requests_lease });
-                let ping = Request::Ping { requests_lease };
-                self.replicas.outbox.send_request(link.id, ping);
+                link.pending_ping =
+                    Some(Ping { sent_at: now, round: self.replicas.rounds.close_round() });
+                self.replicas.outbox.send_request(link.id, Request::Ping);
             }
         }
     }

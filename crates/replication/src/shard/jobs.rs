@@ -2,18 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{
-    BLOCK_LIMIT, BlockIndex, BlockRange, Generation, Lineage, Mutation, SnapshotId, StoreReply,
-    StoreRequest, VolumeId, define_counter,
-};
+use pipevol_protocol::{BLOCK_LIMIT, BlockIndex, BlockRange, Generation, Mutation, define_counter};
 
+use super::broadcast::Broadcast;
 use super::chunk::{Context, Mode};
 use super::health::is_recent;
-use super::peer::Role;
-use super::replica_set::{QueryKey, QueryOutcome};
+use super::replica_set::QueryKey;
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
-use crate::exchange::{AttemptStep, LinkId, Report};
+use crate::exchange::{Check, LinkId, Report};
 
 /// Background work runs one small step at a time for this long after a client request.
 const CLIENT_ACTIVITY_PERIOD: Duration = Duration::from_millis(100);
@@ -26,22 +23,16 @@ const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
 
 define_counter! { JobId(u64); }
 
-/// One query to each of some replicas, repeated until all of them answer.
-#[derive(Clone, Copy)]
-pub(super) enum Broadcast {
-    SyncReconciled,
-    SyncRebuilt(LinkId),
-    SyncPromoted(LinkId),
-    Clone { snapshot: SnapshotId, volume: VolumeId },
-    Usage(u64),
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
+pub(super) enum Purpose {
     Rebuild(LinkId),
-    Verify(u64),
+    /// Reads the data that a rebuild has left in place on this target.
+    CheckTarget(LinkId),
+    Check(Check),
     ReadRepair,
-    Scrub { chunk_interval: Duration },
+    Scrub {
+        chunk_interval: Duration,
+    },
     UrgentScrub,
 }
 
@@ -58,7 +49,10 @@ impl Job {
     /// The link whose loss cancels the job.
     fn get_target(&self) -> Option<LinkId> {
         match self {
-            Self::Traversal { purpose: Purpose::Rebuild(link), .. }
+            Self::Traversal {
+                purpose: Purpose::Rebuild(link) | Purpose::CheckTarget(link),
+                ..
+            }
             | Self::Broadcast {
                 broadcast: Broadcast::SyncRebuilt(link) | Broadcast::SyncPromoted(link),
                 ..
@@ -76,6 +70,7 @@ pub(super) struct JobTable {
     wake_time: Option<Instant>,
     /// Damage has been found since the last urgent scrub started.
     needs_urgent_scrub: bool,
+    pub scrub_cursor: BlockIndex,
 }
 
 impl JobTable {
@@ -106,13 +101,20 @@ impl JobTable {
         self.insert(Job::Broadcast { broadcast, queries: None });
     }
 
-    pub fn start_rebuild(&mut self, now: Instant, target: LinkId, plan: Lineage) {
-        self.start_traversal(Purpose::Rebuild(target), Traversal::for_rebuild(now, target, plan));
+    pub fn start_check(&mut self, now: Instant, check: Check) {
+        let (mode, chunk_interval) = match check {
+            Check::Verify(_) => (Mode::Verify, Duration::ZERO),
+            Check::BeforeErasure(_) => (Mode::Repair, URGENT_SCRUB_INTERVAL),
+        };
+        self.start_traversal(
+            Purpose::Check(check),
+            Traversal::new(now, mode, 0..BLOCK_LIMIT, chunk_interval),
+        );
     }
 
-    pub fn start_verify(&mut self, now: Instant, id: u64) {
-        let traversal = Traversal::new(now, Mode::Verify, 0..BLOCK_LIMIT, Duration::ZERO);
-        self.start_traversal(Purpose::Verify(id), traversal);
+    pub fn request_urgent_scrub(&mut self) {
+        self.needs_urgent_scrub = true;
+        self.wake();
     }
 
     pub fn start_scrub(
@@ -121,6 +123,7 @@ impl JobTable {
         first_block: BlockIndex,
         chunk_interval: Duration,
     ) {
+        self.scrub_cursor = first_block;
         let traversal =
             Traversal::new(start, Mode::Repair, first_block..BLOCK_LIMIT, chunk_interval);
         self.start_traversal(Purpose::Scrub { chunk_interval }, traversal);
@@ -151,7 +154,7 @@ impl JobTable {
         jobs.any(|job| matches!(job, Job::Broadcast { broadcast: Broadcast::Clone { .. }, .. }))
     }
 
-    fn start_traversal(&mut self, purpose: Purpose, traversal: Traversal) {
+    pub fn start_traversal(&mut self, purpose: Purpose, traversal: Traversal) {
         self.insert(Job::Traversal { purpose, traversal: Box::new(traversal) });
     }
 
@@ -163,9 +166,10 @@ impl JobTable {
 }
 
 impl ShardController {
-    pub(super) fn cancel_verify(&mut self, id: u64) {
+    pub(super) fn cancel_check(&mut self, check: Check) {
         let jobs = &mut self.jobs.jobs;
-        let index = jobs.iter().position(|(_, job)| job.get_purpose() == Some(Purpose::Verify(id)));
+        let index =
+            jobs.iter().position(|(_, job)| job.get_purpose() == Some(Purpose::Check(check)));
         if let Some((job, _)) = index.and_then(|index| jobs.remove(index)) {
             tracing::debug!("verification is cancelled");
             self.replicas.cancel_queries(job);
@@ -187,7 +191,12 @@ impl ShardController {
                     }
                     // A store holds a repair, and every later request, until its clone has ended.
                     Job::Traversal {
-                        purpose: Purpose::ReadRepair | Purpose::Scrub { .. } | Purpose::UrgentScrub,
+                        purpose:
+                            Purpose::ReadRepair
+                            | Purpose::Check(Check::BeforeErasure(_))
+                            | Purpose::CheckTarget(_)
+                            | Purpose::Scrub { .. }
+                            | Purpose::UrgentScrub,
                         ..
                     } if self.jobs.is_cloning() => false,
                     Job::Traversal { purpose, traversal } => {
@@ -200,66 +209,8 @@ impl ShardController {
                     self.jobs.jobs.push_back((id, job));
                 }
             }
-            self.jobs.start_urgent_scrub_if_needed(now);
-        }
-    }
-
-    /// Returns whether the job has ended.
-    fn advance_broadcast(
-        &mut self,
-        now: Instant,
-        id: JobId,
-        broadcast: Broadcast,
-        target: Option<LinkId>,
-        queries: &mut Option<Vec<QueryKey>>,
-    ) -> bool {
-        match queries.as_ref().map(|keys| self.replicas.poll_queries(keys)) {
-            Some(QueryOutcome::Pending) => return false,
-            Some(QueryOutcome::Answered(mut replies)) => {
-                self.finish_broadcast(now, broadcast, replies.pop());
-                return true;
-            }
-            Some(QueryOutcome::Interrupted) | None => {}
-        }
-        let links = target.map(|link| vec![link]).or_else(|| self.replicas.list_member_links());
-        *queries = links.map(|mut links| {
-            if let Broadcast::Usage(_) = broadcast {
-                links.truncate(1);
-            }
-            self.replicas.broadcast_query(now, &links, id, |tag| match broadcast {
-                Broadcast::Clone { snapshot, volume } => {
-                    StoreRequest::Clone { tag, snapshot, volume }
-                }
-                Broadcast::Usage(_) => StoreRequest::GetUsage { tag },
-                _ => StoreRequest::SyncAll { tag },
-            })
-        });
-        false
-    }
-
-    fn finish_broadcast(&mut self, now: Instant, broadcast: Broadcast, reply: Option<StoreReply>) {
-        match broadcast {
-            Broadcast::SyncReconciled => self.finish_reconciliation(now),
-            Broadcast::SyncRebuilt(link) => {
-                if let Some(index) = self.replicas.find_by_link(link) {
-                    self.report_status(now);
-                    self.report_step(index, AttemptStep::Rebuilt);
-                }
-            }
-            Broadcast::SyncPromoted(link) => {
-                if let Some(index) = self.replicas.find_by_link(link) {
-                    self.replicas.peers[index].role = Role::Joining;
-                    self.report_step(index, AttemptStep::Promoted);
-                }
-            }
-            Broadcast::Clone { .. } => {
-                self.jobs.wake();
-                self.replicas.outbox.send_report(Report::IntentDurable);
-            }
-            Broadcast::Usage(id) => {
-                let snapshots =
-                    if let Some(StoreReply::Usage(usage)) = reply { usage } else { Vec::new() };
-                self.replicas.outbox.send_report(Report::Usage { id, snapshots });
+            if self.phase == Phase::Serving {
+                self.jobs.start_urgent_scrub_if_needed(now);
             }
         }
     }
@@ -287,9 +238,23 @@ impl ShardController {
         let wake_time = traversal.get_wake_time(now).filter(|_| !is_finished);
         self.jobs.wake_time = self.jobs.wake_time.into_iter().chain(wake_time).min();
 
+        match purpose {
+            Purpose::CheckTarget(target) => return self.advance_target_check(target, traversal),
+            Purpose::Scrub { .. } => self.jobs.scrub_cursor = traversal.get_cursor(),
+            Purpose::UrgentScrub if is_finished && !self.jobs.needs_urgent_scrub => {
+                self.replicas
+                    .list_member_links()
+                    .into_iter()
+                    .flatten()
+                    .for_each(|link| self.replicas.clear_damage(link));
+            }
+            _ => {}
+        }
         let summary = &mut traversal.findings.summary;
         match purpose {
-            Purpose::Rebuild(target) if is_finished => self.finish_copy(target),
+            Purpose::Rebuild(target) if is_finished => {
+                self.finish_copy(now, target, traversal.findings.has_lost_range)
+            }
             Purpose::Rebuild(_)
                 if self.phase == Phase::Reconciling
                     && traversal.findings.first_unreadable_at.is_some() =>
@@ -297,11 +262,11 @@ impl ShardController {
                 let sources = self.replicas.iter_required().map(|peer| peer.disk).collect();
                 self.replicas.outbox.send_report(Report::SourcesUnreadable(sources));
             }
-            Purpose::Verify(id) if is_finished => {
-                self.jobs.needs_urgent_scrub |= summary.mismatch_count > 0;
+            Purpose::Check(check) if is_finished => {
+                self.jobs.needs_urgent_scrub |= summary.has_failed_repair;
                 self.replicas
                     .outbox
-                    .send_report(Report::Verified { id, summary: std::mem::take(summary) });
+                    .send_report(Report::Checked { check, summary: std::mem::take(summary) });
             }
             // A scrub pass takes days, so it reports damage as it goes.
             _ if summary.mismatch_count > 0
@@ -320,17 +285,5 @@ impl ShardController {
             self.jobs.start_scrub(now + SCRUB_PASS_INTERVAL, 0, chunk_interval);
         }
         is_finished
-    }
-
-    fn finish_copy(&mut self, target: LinkId) {
-        self.replicas
-            .outbox
-            .send_store_request(target, StoreRequest::SetLineage(self.lineage.clone()));
-        if self.phase == Phase::Serving {
-            self.jobs.start_broadcast(Broadcast::SyncRebuilt(target));
-        } else if let Some(index) = self.replicas.find_by_link(target) {
-            self.replicas.peers[index].role = Role::Member;
-            self.sync_if_reconciled();
-        }
     }
 }

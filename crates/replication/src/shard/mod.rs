@@ -3,21 +3,25 @@
 //! Inputs only record what happened. `poll_action` then advances the whole shard once, so that a
 //! batch of requests leaves as a few frames, and one acknowledgement completes many writes.
 
+mod broadcast;
 mod chunk;
 mod commands;
 mod comparison;
+mod confirmation;
 mod copy;
 mod durability;
 mod health;
 mod jobs;
-mod lease;
+
 mod log;
 mod outbox;
 mod peer;
 mod reads;
+mod rebuild;
 mod replica_set;
 mod takeover;
 mod traversal;
+mod write_fence;
 mod writes;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,25 +29,32 @@ use std::time::{Duration, Instant};
 
 pub use outbox::ShardAction;
 use pipevol_protocol::{
-    BlockIndex, Catalog, Frame, Lineage, OperationError, Position, Progress, Response, Sequence,
-    ShardKey, StoreReply, StoreResponse, Tag,
+    BlockIndex, Catalog, DiskId, EncodedRecordCopy, Frame, Lineage, OperationError, Position,
+    Progress, Response, Sequence, ShardKey, StoreReply, StoreResponse, Tag,
 };
 use slotmap::KeyData;
 
+use self::confirmation::Round;
 use self::durability::Durability;
 use self::jobs::JobTable;
-use self::lease::Lease;
 use self::log::{LogEntry, MutationLog};
+use self::peer::Role;
 use self::reads::{FinishedRead, ReadTable, Reader};
+use self::rebuild::TargetCheck;
 use self::replica_set::{QueryKey, QueryOwner, ReplicaSet};
-use self::writes::{PendingMerge, QueuedChange};
-use crate::exchange::{Failure, LinkId, ShardOperation, ShardOutput, ShardRequest, ShardStatus};
+use self::write_fence::{QueuedChange, WriteFence};
+use self::writes::PendingMerge;
+use crate::exchange::{
+    ClientMessage, Failure, LinkId, ShardOperation, ShardOutput, ShardRequest, ShardStatus,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ShardLimits {
     /// The most mutations, and the most data blocks, between sequencing and commit.
     pub max_mutation_count: usize,
     pub max_block_count: u64,
+    /// The most acknowledged blocks that wait for two members to sync them.
+    pub max_retained_block_count: u64,
     /// A frame of mutations ends once it has this many blocks.
     pub frame_block_count: u64,
     /// A rebuild fails when its target lags this many blocks behind the live writes.
@@ -61,6 +72,7 @@ impl Default for ShardLimits {
         Self {
             max_mutation_count: 4096,
             max_block_count: 8192,
+            max_retained_block_count: 16384,
             frame_block_count: 32,
             max_target_lag_block_count: 16384,
             scan_entry_count: 2048,
@@ -86,21 +98,29 @@ pub struct ShardController {
     /// As of the last sequenced mutation.
     catalog: Catalog,
     lineage: Lineage,
+    record_copy: EncodedRecordCopy,
     queued_changes: VecDeque<QueuedChange>,
+    write_fence: WriteFence,
     merges: BTreeMap<BlockIndex, PendingMerge>,
     log: MutationLog,
     /// Mutations of an ended epoch, which the next one sequences first.
     replayed_entries: VecDeque<LogEntry>,
+    /// The end of those mutations. Some were acknowledged, so reads and flushes must include them.
+    replay_end: Sequence,
+    /// See [`crate::exchange::Report::Reconciled`].
+    has_lost_writes: bool,
     durability: Durability,
     reads: ReadTable,
     jobs: JobTable,
+    /// They outlive their links, so that an interrupted check continues.
+    target_checks: BTreeMap<DiskId, TargetCheck>,
     /// No later mutation is acknowledged until every shard has sequenced this catalog change.
     unreleased_cut: Option<Sequence>,
     /// The catalog change of the current intent, until it is durable.
     unsynced_cut: Option<Sequence>,
     is_stopping: bool,
     last_request_at: Option<Instant>,
-    last_lease_use_at: Option<Instant>,
+
     next_check_at: Option<Instant>,
     next_status_at: Option<Instant>,
     reported_status: ShardStatus,
@@ -116,18 +136,23 @@ impl ShardController {
             replicas: ReplicaSet::new(key),
             catalog: Catalog::default(),
             lineage: Lineage::default(),
+            record_copy: EncodedRecordCopy::default(),
             queued_changes: VecDeque::new(),
+            write_fence: WriteFence::default(),
             merges: BTreeMap::new(),
             log: MutationLog::default(),
             replayed_entries: VecDeque::new(),
-            durability: Durability::default(),
+            replay_end: Sequence(0),
+            has_lost_writes: false,
+            durability: Durability::new(limits.max_retained_block_count),
             reads: ReadTable::default(),
             jobs: JobTable::default(),
+            target_checks: BTreeMap::new(),
             unreleased_cut: None,
             unsynced_cut: None,
             is_stopping: false,
             last_request_at: None,
-            last_lease_use_at: None,
+
             next_check_at: None,
             next_status_at: None,
             reported_status: ShardStatus::default(),
@@ -137,20 +162,30 @@ impl ShardController {
     }
 
     pub fn handle_request(&mut self, now: Instant, request: ShardRequest) {
-        let ShardRequest { requester, operation } = request;
         (self.has_input, self.last_request_at) = (true, Some(now));
+        let (requester, operation) = match request.0 {
+            ClientMessage::Part(requester, operation) => (requester, operation),
+            ClientMessage::ProveOpen(client, proof) => {
+                let released = self.write_fence.handle_proof(client, proof);
+                return self.requeue_changes(released);
+            }
+        };
         match operation {
-            ShardOperation::Change { change, is_durable } => {
-                self.queued_changes.push_back(QueuedChange { requester, change, is_durable });
+            ShardOperation::Change { change, is_durable, proof } => {
+                self.queued_changes.push_back(QueuedChange {
+                    requester,
+                    change,
+                    is_durable,
+                    proof,
+                });
             }
             ShardOperation::Read { kind, view, range } => {
-                self.last_lease_use_at = Some(now);
-                self.reads.insert(Reader::Client(requester), kind, view, range);
+                let reader = Reader::Client(requester, self.replicas.rounds.join_round());
+                self.reads.insert(reader, kind, view, range);
             }
-            ShardOperation::ClearFlushError(loss) => self.durability.clear_flush_error(loss),
             ShardOperation::Flush => {
-                self.last_lease_use_at = Some(now);
-                self.durability.add_flush(self.log.committed_sequence(), requester);
+                let through = self.log.committed_sequence().max(self.replay_end);
+                self.durability.add_waiter(through, requester, self.replicas.rounds.join_round());
             }
         }
     }
@@ -189,8 +224,8 @@ impl ShardController {
         self.reads.hedge_late_reads(now, &mut self.replicas);
         self.jobs.handle_timeout(now);
         if self.next_check_at.take_if(|check_at| *check_at <= now).is_some() {
-            self.queued_changes.retain(|queued| now < queued.requester.deadline);
-            self.merges.values_mut().for_each(|merge| merge.drop_expired(now));
+            self.retain_changes(|queued| now < queued.requester.deadline);
+            self.replicas.outbox.drop_expired(now);
             self.reads.drop_expired(now);
             self.durability.drop_expired(now);
             self.check_peers(now);
@@ -207,7 +242,6 @@ impl ShardController {
             .min()
     }
 
-    /// `now` decides whether the lease is valid, so read the clock after receiving the responses.
     pub fn poll_action(&mut self, now: Instant) -> Option<ShardAction> {
         while std::mem::take(&mut self.has_input) {
             self.advance(now);
@@ -221,13 +255,15 @@ impl ShardController {
             self.jobs.wake();
         }
         if self.phase == Phase::Serving {
-            let lease = self.replicas.get_lease(now);
-            self.commit_mutations(lease);
-            self.finish_reads(now, lease);
+            let confirmed = self.replicas.get_confirmed_round();
+            self.commit_mutations(confirmed);
+            self.finish_reads(now, confirmed);
             self.admit_changes(now);
             self.transmit_mutations(now);
             self.replicas.request_syncs(now, self.durability.sync_target());
-            self.reads.dispatch_reads(now, &mut self.replicas, &self.log);
+            if self.log.committed_sequence() >= self.replay_end {
+                self.reads.dispatch_reads(now, &mut self.replicas, &self.log);
+            }
             self.report_synced_commands(now);
         }
         self.advance_jobs(now);
@@ -244,7 +280,11 @@ impl ShardController {
                 *position = Position::default();
             }
         }
-        self.replicas.peers[index].record_progress(now, progress);
+        let peer = &mut self.replicas.peers[index];
+        if progress.damage_count > peer.damage_count && peer.role >= Role::Promoting {
+            self.jobs.request_urgent_scrub();
+        }
+        peer.record_progress(now, progress);
     }
 
     fn handle_query_reply(
@@ -274,10 +314,10 @@ impl ShardController {
         Ok(())
     }
 
-    fn finish_reads(&mut self, now: Instant, lease: Lease) {
+    fn finish_reads(&mut self, now: Instant, confirmed: Round) {
         for _ in 0..self.reads.answered_count() {
-            match self.reads.poll_answered(self.log.committed_sequence(), lease) {
-                Some(FinishedRead { reader: Reader::Client(requester), result, .. }) => {
+            match self.reads.poll_answered(self.log.committed_sequence(), confirmed) {
+                Some(FinishedRead { reader: Reader::Client(requester, _), result, .. }) => {
                     self.replicas.outbox.send_reply(requester, result);
                 }
                 Some(FinishedRead { reader: Reader::Merge, range, result }) => {

@@ -2,10 +2,15 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Instant;
 
-use pipevol_protocol::{DiskId, Fence, Frame, OperationError, Request, StoreRequest};
+use pipevol_protocol::{
+    DiskId, EncodedRecordCopy, Fence, Frame, OperationError, Request, StoreRequest,
+};
 
-use crate::exchange::{LinkId, Report, Requester, ShardOutput, ShardReply, ShardReport};
+use crate::exchange::{
+    ClientPolicy, LinkId, Report, Requester, ShardOutput, ShardReply, ShardReport,
+};
 
 #[derive(Debug)]
 pub enum ShardAction {
@@ -32,6 +37,10 @@ pub enum ShardAction {
 pub(super) struct Outbox {
     pub fence: Fence,
     pub actions: VecDeque<ShardAction>,
+    pub policy: ClientPolicy,
+    /// The writes and flushes that have finished on too few members.
+    withheld: Vec<Requester>,
+    has_enough_members: bool,
 }
 
 impl Outbox {
@@ -44,12 +53,45 @@ impl Outbox {
         self.send_request(link, Request::Store(request));
     }
 
+    pub fn send_record_copy(&mut self, link: LinkId, copy: &EncodedRecordCopy) {
+        self.send_store_request(link, StoreRequest::SetRecordCopy(copy.clone()));
+    }
+
     pub fn send_reply(
         &mut self,
         requester: Requester,
         result: Result<ShardOutput, OperationError>,
     ) {
+        let result =
+            if self.is_revoked(&requester) { Err(OperationError::Revoked) } else { result };
         self.actions.push_back(ShardAction::Reply(requester.into_reply(result)));
+    }
+
+    pub fn is_revoked(&self, requester: &Requester) -> bool {
+        requester.export.is_some_and(|export| export < self.policy.min_export)
+    }
+
+    /// Reports the success of a write or flush, once enough members have it.
+    pub fn acknowledge(&mut self, requester: Requester) {
+        if self.has_enough_members {
+            self.send_reply(requester, Ok(ShardOutput::Done));
+        } else {
+            self.withheld.push(requester);
+        }
+    }
+
+    /// A new member has every committed mutation on stable storage.
+    pub fn set_member_count(&mut self, member_count: usize) {
+        self.has_enough_members = member_count >= self.policy.min_member_count;
+        if self.has_enough_members {
+            std::mem::take(&mut self.withheld)
+                .into_iter()
+                .for_each(|requester| self.acknowledge(requester));
+        }
+    }
+
+    pub fn drop_expired(&mut self, now: Instant) {
+        self.withheld.retain(|requester| now < requester.deadline);
     }
 
     pub fn send_report(&mut self, report: Report) {

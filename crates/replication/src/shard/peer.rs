@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{BlockIndex, DiskId, Progress, ReplicaLatencies, Sequence, ShardState};
 
+use super::confirmation::Round;
 use crate::exchange::{AttemptId, Failure, LinkId};
 use crate::timing::MIN_REDIAL_INTERVAL;
 
@@ -16,7 +17,7 @@ pub(super) enum Role {
     Candidate,
     /// Receives mutations during its rebuild, and counts for nothing.
     Target,
-    /// Required for acknowledgements and leases, and not yet flushed.
+    /// Required for acknowledgements and reads, and not yet flushed.
     Promoting,
     /// Its join may have been committed, so only the volume controller can drop it.
     Joining,
@@ -37,9 +38,9 @@ pub(super) struct Peer {
     pub is_full: bool,
     pub used_bytes: u64,
     pub latencies: ReplicaLatencies,
-    /// When the latest granted request was sent. A lease outlives its link, because the replica
-    /// honours it by time alone.
-    pub lease_requested_at: Option<Instant>,
+    /// The round of the latest answered ping.
+    pub confirmed_round: Round,
+    pub damage_count: u64,
     pub rebuild_cursor: BlockIndex,
     pub suspicion: Option<Suspicion>,
     pub redial_at: Instant,
@@ -82,7 +83,7 @@ pub(super) struct LinkState {
 #[derive(Clone, Copy)]
 pub(super) struct Ping {
     pub sent_at: Instant,
-    pub requests_lease: bool,
+    pub round: Round,
 }
 
 impl LinkState {
@@ -122,7 +123,8 @@ impl Peer {
             is_full: false,
             used_bytes: 0,
             latencies: ReplicaLatencies::default(),
-            lease_requested_at: None,
+            confirmed_round: Round(0),
+            damage_count: 0,
             rebuild_cursor: 0,
             suspicion: None,
             redial_at: now,
@@ -130,7 +132,7 @@ impl Peer {
         }
     }
 
-    /// Whether writes, flushes and leases need this replica.
+    /// Whether writes, flushes and reads need this replica.
     pub fn is_required(&self) -> bool {
         self.role >= Role::Promoting
     }
@@ -155,6 +157,7 @@ impl Peer {
         }
         (self.held, self.durable) = (progress.held.sequence, progress.durable.sequence);
         (self.is_full, self.used_bytes) = (progress.space.is_full, progress.space.used_bytes);
+        self.damage_count = progress.damage_count;
         link.lag.take_if(|(sequence, _)| *sequence <= self.held);
         if let Some((_, sent_at)) = link.timed_write.take_if(|(last, _)| *last <= self.held) {
             self.latencies.write.record_sample(now - sent_at);

@@ -1,4 +1,4 @@
-//! The read path of a shard: choice of replica, hedging, checksum verification and the lease check.
+//! The read path of a shard: choice of replica, hedging, checksum verification and confirmation.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -10,7 +10,7 @@ use pipevol_protocol::{
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 
-use super::lease::Lease;
+use super::confirmation::Round;
 use super::log::MutationLog;
 use super::peer::Peer;
 use super::replica_set::{QueryOwner, ReplicaSet};
@@ -25,8 +25,8 @@ const BATCH_BLOCK_COUNT: u64 = 32;
 slotmap::new_key_type! { pub(super) struct ReadKey; }
 
 pub(super) enum Reader {
-    Client(Requester),
-    /// A partial write. It needs no lease, because the resulting write is fenced.
+    Client(Requester, Round),
+    /// A partial write. It needs no confirmation, because the resulting write is fenced.
     Merge,
 }
 
@@ -43,8 +43,6 @@ struct Read {
     damaged_links: Vec<LinkId>,
     intact_blocks: Vec<Option<Bytes>>,
     result: Option<Result<ShardOutput, OperationError>>,
-    /// See [`Lease::permits_reply`].
-    waiting_since: Option<Instant>,
 }
 
 pub(super) struct FinishedRead {
@@ -58,7 +56,7 @@ pub(super) struct ReadTable {
     reads: SlotMap<ReadKey, Read>,
     unsent: Vec<ReadKey>,
     hedge_timers: VecDeque<(Instant, ReadKey)>,
-    /// Reads with a result, which wait for their barrier or for the lease.
+    /// Reads with a result, which wait for their barrier or for their round.
     answered: VecDeque<ReadKey>,
     mean_latency: Duration,
 }
@@ -89,7 +87,6 @@ impl ReadTable {
             damaged_links: Vec::new(),
             intact_blocks: Vec::new(),
             result: None,
-            waiting_since: None,
         };
         let key = self.reads.insert(read);
         self.unsent.push(key);
@@ -102,7 +99,7 @@ impl ReadTable {
 
     pub fn drop_expired(&mut self, now: Instant) {
         self.reads.retain(|_, read| match read.reader {
-            Reader::Client(requester) => now < requester.deadline,
+            Reader::Client(requester, _) => now < requester.deadline,
             Reader::Merge => true,
         });
         self.unsent.retain(|key| self.reads.contains_key(*key));
@@ -209,12 +206,12 @@ impl ReadTable {
 
     /// Examines the oldest answered read: returns it if its result may be revealed, and otherwise
     /// moves it to the back.
-    pub fn poll_answered(&mut self, committed: Sequence, lease: Lease) -> Option<FinishedRead> {
+    pub fn poll_answered(&mut self, committed: Sequence, confirmed: Round) -> Option<FinishedRead> {
         let key = self.answered.pop_front()?;
         let read = self.reads.get_mut(key)?;
-        let is_permitted =
-            matches!(read.reader, Reader::Merge) || lease.permits_reply(&mut read.waiting_since);
-        if read.barrier > committed || !is_permitted {
+        if read.barrier > committed
+            || matches!(read.reader, Reader::Client(_, round) if round > confirmed)
+        {
             self.answered.push_back(key);
             return None;
         }

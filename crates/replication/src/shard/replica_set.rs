@@ -8,9 +8,10 @@ use pipevol_protocol::{
     Tag,
 };
 use slotmap::{Key, SlotMap};
+use smallvec::SmallVec;
 
+use super::confirmation::{Round, RoundCounter};
 use super::jobs::JobId;
-use super::lease::Lease;
 use super::log::{MutationLog, count_data_blocks};
 use super::outbox::{Outbox, ShardAction};
 use super::peer::{LinkState, Peer, Role};
@@ -47,7 +48,8 @@ pub(super) enum QueryOutcome {
 }
 
 pub(super) struct ReplicaSet {
-    key: ShardKey,
+    pub key: ShardKey,
+    pub rounds: RoundCounter,
     pub peers: Vec<Peer>,
     pub queries: SlotMap<QueryKey, Query>,
     /// Counters that outlive a peer's eviction.
@@ -58,8 +60,8 @@ pub(super) struct ReplicaSet {
 
 impl ReplicaSet {
     pub fn new(key: ShardKey) -> Self {
-        let (peers, queries, statistics, outbox, last_link) = Default::default();
-        Self { key, peers, queries, statistics, outbox, last_link }
+        let (rounds, peers, queries, statistics, outbox, last_link) = Default::default();
+        Self { key, rounds, peers, queries, statistics, outbox, last_link }
     }
 
     pub fn find_by_disk(&self, disk: DiskId) -> Option<usize> {
@@ -80,19 +82,40 @@ impl ReplicaSet {
         }
     }
 
+    /// Tells the replica that the damage that it has reported is repaired as far as possible.
+    pub fn clear_damage(&mut self, link: LinkId) {
+        let damage_count =
+            self.find_by_link(link).map_or(0, |index| self.peers[index].damage_count);
+        if damage_count > 0 {
+            self.outbox.send_store_request(link, StoreRequest::ClearDamage { damage_count });
+        }
+    }
+
     pub fn iter_required(&self) -> impl Iterator<Item = &Peer> {
         self.peers.iter().filter(|peer| peer.is_required())
     }
 
+    pub fn iter_members(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| peer.role == Role::Member)
+    }
+
     /// The links of all members, or `None` while one of them is disconnected.
     pub fn list_member_links(&self) -> Option<Vec<LinkId>> {
-        let members = self.peers.iter().filter(|peer| peer.role == Role::Member);
-        let links: Option<Vec<_>> = members.map(|peer| Some(peer.get_open_link()?.id)).collect();
+        let links: Option<Vec<_>> =
+            self.iter_members().map(|peer| Some(peer.get_open_link()?.id)).collect();
         links.filter(|links| !links.is_empty())
     }
 
-    pub fn get_lease(&self, now: Instant) -> Lease {
-        Lease::new(now, self.iter_required().map(|peer| peer.lease_requested_at).min().flatten())
+    pub fn get_confirmed_round(&self) -> Round {
+        self.iter_required().map(|peer| peer.confirmed_round).min().unwrap_or_default()
+    }
+
+    /// The highest sequence that two members, or the only one, have on stable storage.
+    pub fn get_redundant_sequence(&self) -> Sequence {
+        let mut sequences: SmallVec<[_; 8]> =
+            self.iter_members().map(|peer| peer.durable).collect();
+        sequences.sort_unstable();
+        sequences.get(sequences.len().saturating_sub(2)).copied().unwrap_or_default()
     }
 
     pub fn dial_peer(&mut self, now: Instant, index: usize, discards_damaged: bool) {

@@ -2,11 +2,12 @@
 
 use std::time::Instant;
 
-use pipevol_protocol::{BLOCK_LIMIT, BlockIndex, CatalogChange, Mutation, Request};
+use pipevol_protocol::{BLOCK_LIMIT, BlockIndex, CatalogChange, Mutation, Request, Sequence};
 
-use super::jobs::{Broadcast, JobTable};
+use super::broadcast::Broadcast;
+use super::jobs::JobTable;
 use super::log::MutationLog;
-use super::peer::{Peer, Role};
+use super::peer::Role;
 use super::{Phase, ShardController};
 use crate::exchange::{ReconcilePlan, Report};
 use crate::lineage::{derive_lineage, get_rank, iter_incomplete_snapshots};
@@ -14,24 +15,19 @@ use crate::lineage::{derive_lineage, get_rank, iter_incomplete_snapshots};
 impl ShardController {
     pub(super) fn suspend(&mut self) {
         self.phase = Phase::Suspended;
-        for link in self.replicas.peers.iter().filter_map(Peer::get_open_link) {
-            self.replicas.outbox.send_request(link.id, Request::ReleaseLease);
-        }
+
         self.remove_peers(|_| true);
         self.jobs = JobTable::default();
         self.requeue_merges(0..BLOCK_LIMIT);
         self.reads.requeue_all();
         (self.unreleased_cut, self.unsynced_cut) = (None, None);
         self.reported_status = Default::default();
-        // The next epoch executes an interrupted intent again, so its catalog change is dropped.
-        let entries = std::mem::take(&mut self.log).into_entries().into_iter();
-        self.replayed_entries
-            .extend(entries.filter(|entry| !matches!(entry.mutation, Mutation::ChangeCatalog(_))));
+        self.replay_end = Sequence(0);
+        self.replayed_entries.extend(std::mem::take(&mut self.log).into_entries());
     }
 
     pub(super) fn start_reconciliation(&mut self, now: Instant, plan: &ReconcilePlan) {
-        let ReconcilePlan { members, set_version, excluded_sources, watermark, completed_intent } =
-            plan;
+        let ReconcilePlan { members, excluded_sources, watermark, completed_intent } = plan;
         self.remove_peers(|peer| !members.contains(&peer.disk));
         let peers = self.replicas.peers.iter();
         let states: Vec<_> = peers.clone().filter_map(|peer| peer.opened_state.clone()).collect();
@@ -42,15 +38,15 @@ impl ShardController {
         // A missing member has been reported, and the takeover starts again.
         let Some(source) = source.filter(|_| states.len() == members.len()) else { return };
 
-        let lost = self.durability.take_lost(get_rank(source), &mut self.replicas.outbox);
-        lost.into_iter()
-            .rev()
-            .for_each(|mutation| self.replayed_entries.push_front(mutation.into()));
+        self.has_lost_writes |= get_rank(source) < self.durability.released();
+        for mutation in self.durability.take_missing(get_rank(source)).into_iter().rev() {
+            tracing::debug!("takeover restores an acknowledged mutation that every member lost");
+            self.replayed_entries.push_front(mutation.into());
+        }
         let highest_sequence = states.iter().map(|state| state.position.sequence).max();
         let start = highest_sequence.unwrap_or_default().successor();
         self.log = MutationLog::starting_after(start);
-        (self.catalog, self.lineage) =
-            (source.catalog.clone(), derive_lineage(source, *set_version));
+        (self.catalog, self.lineage) = (source.catalog.clone(), derive_lineage(source));
         // A source at the watermark had every snapshot up to `completed_intent` when it was last
         // complete. Old metadata knows of no later one.
         for snapshot in iter_incomplete_snapshots(source) {
@@ -97,9 +93,9 @@ impl ShardController {
             self.replicas.outbox.send_request(link, Request::Confirm);
         }
         self.report_status(now);
-        let replayed = self.replayed_entries.iter();
-        let marks = replayed.filter(|entry| matches!(entry.mutation, Mutation::MarkLost(_)));
-        self.replicas.outbox.send_report(Report::Reconciled { lost_write_count: marks.count() });
+        self.replicas
+            .outbox
+            .send_report(Report::Reconciled { has_lost_writes: self.has_lost_writes });
     }
 
     pub(super) fn start_serving(
@@ -108,14 +104,20 @@ impl ShardController {
         scrub_start: BlockIndex,
         shard_count: u16,
     ) {
-        self.phase = Phase::Serving;
-        // Flushes that arrived during the takeover name sequences of no epoch.
-        self.durability.start_epoch(self.get_state().position);
+        (self.phase, self.has_lost_writes) = (Phase::Serving, false);
+        self.write_fence.start_serving(now);
         while let Some(entry) = self.replayed_entries.pop_front() {
-            tracing::debug!("new epoch repeats or marks a mutation of the previous one");
-            self.sequence_mutation(entry);
+            // An interrupted intent is executed again, so its catalog change is dropped.
+            if !matches!(entry.mutation, Mutation::ChangeCatalog(_)) {
+                tracing::debug!("new epoch repeats a mutation of the previous one");
+                self.sequence_mutation(entry);
+            }
         }
-        self.durability.defer_flushes(self.log.last_sequence());
+        self.replay_end = self.log.last_sequence();
+        self.durability.defer_waiters(self.replay_end);
+        if self.replicas.iter_members().any(|peer| peer.damage_count > 0) {
+            self.jobs.request_urgent_scrub();
+        }
         self.jobs.start_scrub(now, scrub_start, self.limits.scrub_interval * shard_count.into());
     }
 }
@@ -135,14 +137,16 @@ mod tests {
         let mut shard = ShardController::new(key, Default::default());
         let build_frame = |message| Frame { epoch: Epoch(0), message };
         for &disk in &members {
-            let (attempt, discards_damaged, state, foreign_lease_ms, space) = Default::default();
+            let (attempt, discards_damaged, state, damage_count, space, known_stamps) =
+                Default::default();
             let (address, continuity) = (([127, 0, 0, 1], 1).into(), Continuity::Unproven);
             shard.handle_command(
                 now,
                 ShardCommand(Command::Open { disk, address, attempt, discards_damaged }),
             );
-            let opened =
-                Response::Opened(OpenedShard { state, continuity, foreign_lease_ms, space }.into());
+            let opened = Response::Opened(
+                OpenedShard { state, continuity, space, damage_count, known_stamps }.into(),
+            );
             shard.handle_response(now, LinkId(disk.0 as u64), build_frame(opened));
         }
         shard.start_reconciliation(now, &ReconcilePlan { members, ..Default::default() });

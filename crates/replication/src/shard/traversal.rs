@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BLOCK_LIMIT, BlockIndex, BlockRange, Lineage, StoreReply, StoreRequest, append_range,
+    BLOCK_LIMIT, BlockIndex, BlockRange, Lineage, Sequence, StoreReply, StoreRequest, append_range,
 };
 
 use super::chunk::{Chunk, Context, Findings, Mode};
@@ -48,9 +48,17 @@ impl Traversal {
         }
     }
 
-    pub fn for_rebuild(now: Instant, target: LinkId, plan: Lineage) -> Self {
+    pub fn for_rebuild(
+        now: Instant,
+        target: LinkId,
+        plan: Lineage,
+        exact_prefix: Option<Sequence>,
+    ) -> Self {
         let listing = Some(ChangeListing { target, plan, next_block: 0, queries: None });
-        Self { listing, ..Self::new(now, Mode::Rebuild(target), 0..0, Duration::ZERO) }
+        Self {
+            listing,
+            ..Self::new(now, Mode::Rebuild { target, exact_prefix }, 0..0, Duration::ZERO)
+        }
     }
 
     /// Every block below the cursor is done.

@@ -8,17 +8,11 @@ use pipevol_protocol::{
 };
 
 use super::ShardController;
-use super::lease::Lease;
+use super::confirmation::Round;
 use super::log::{LogEntry, get_range};
 use super::reads::{ReadKey, Reader};
-use crate::exchange::{Change, ClientId, ReadKind, Requester, ShardOutput, get_zeros};
-
-/// A change that has no sequence yet.
-pub(super) struct QueuedChange {
-    pub requester: Requester,
-    pub change: Change,
-    pub is_durable: bool,
-}
+use super::write_fence::{QueuedChange, Verdict};
+use crate::exchange::{Change, ClientId, ReadKind, ShardOutput, get_zeros};
 
 /// Partial writes that wait for the current contents of their block.
 pub(super) struct PendingMerge {
@@ -26,19 +20,22 @@ pub(super) struct PendingMerge {
     changes: Vec<QueuedChange>,
 }
 
-impl PendingMerge {
-    pub fn drop_expired(&mut self, now: Instant) {
-        self.changes.retain(|queued| now < queued.requester.deadline);
-    }
-}
-
 impl ShardController {
-    /// Drops the unsequenced changes of a closed connection, which could otherwise take effect
-    /// after a later revert.
+    /// Drops the unsequenced changes of a router that no longer exists.
     pub fn handle_client_closed(&mut self, client: ClientId) {
-        let is_kept = |queued: &QueuedChange| queued.requester.client != client;
+        self.has_input = true;
+        self.retain_changes(|queued| queued.requester.client != client);
+    }
+
+    pub(super) fn retain_changes(&mut self, is_kept: impl Fn(&QueuedChange) -> bool + Copy) {
         self.queued_changes.retain(is_kept);
         self.merges.values_mut().for_each(|merge| merge.changes.retain(is_kept));
+        let released = self.write_fence.retain_changes(is_kept);
+        self.requeue_changes(released);
+    }
+
+    pub(super) fn requeue_changes(&mut self, changes: Vec<QueuedChange>) {
+        changes.into_iter().rev().for_each(|queued| self.queued_changes.push_front(queued));
     }
 
     /// Sequences queued changes, as far as the limits and the replicas' space allow.
@@ -52,10 +49,14 @@ impl ShardController {
             if now >= queued.requester.deadline {
                 continue;
             }
+            if self.replicas.outbox.is_revoked(&queued.requester) {
+                self.replicas.outbox.send_reply(queued.requester, Err(OperationError::Revoked));
+                continue;
+            }
             if is_full && !matches!(queued.change, Change::Whole(Mutation::Trim(_))) {
                 let peers = self.replicas.peers.iter();
                 if peers.filter(|peer| peer.get_member_link().is_some() && !peer.is_full).count()
-                    >= 2
+                    >= self.replicas.outbox.policy.min_member_count.max(2)
                 {
                     // The full replica is about to be evicted.
                     return self.queued_changes.push_front(queued);
@@ -64,12 +65,30 @@ impl ShardController {
                 self.replicas.outbox.send_reply(queued.requester, Err(OperationError::NoSpace));
                 continue;
             }
-            match queued.change {
+            self.admit_change(now, queued);
+        }
+    }
+
+    fn admit_change(&mut self, now: Instant, queued: QueuedChange) {
+        match self.write_fence.check_change(now, queued) {
+            Verdict::Admitted(queued) => match queued.change {
                 Change::Whole(mutation) => {
                     let (requester, is_durable) = (Some(queued.requester), queued.is_durable);
                     self.sequence_mutation(LogEntry { mutation, requester, is_durable });
                 }
                 Change::Partial { block, .. } => self.start_merge(block, queued),
+            },
+            Verdict::NeedsProof(requester) => {
+                let output =
+                    ShardOutput::ProofNeeded { shard: self.replicas.key.shard, since: now };
+                self.replicas.outbox.send_reply(requester, Ok(output));
+            }
+            Verdict::Deferred => {}
+            Verdict::Superseded(requester, remainder) => {
+                remainder
+                    .into_iter()
+                    .for_each(|mutation| _ = self.sequence_mutation(mutation.into()));
+                self.replicas.outbox.send_reply(requester, Err(OperationError::Revoked));
             }
         }
     }
@@ -90,25 +109,27 @@ impl ShardController {
     }
 
     /// Acknowledges the mutations that every required replica holds, and the finished flushes.
-    pub(super) fn commit_mutations(&mut self, lease: Lease) {
+    pub(super) fn commit_mutations(&mut self, confirmed: Round) {
+        let member_count = self.replicas.iter_members().count();
+        self.replicas.outbox.set_member_count(member_count);
         let held = self.replicas.iter_required().map(|peer| peer.held).min().unwrap_or_default();
         let limit = self.unreleased_cut.map_or(held, |cut| held.min(cut));
         while let Some(entry) = self.log.commit_next(limit) {
             let sequence = self.log.committed_sequence();
-            self.durability.record_commit(sequence, &entry.mutation);
+            self.durability.retain_mutation(sequence, entry.mutation);
             match entry.requester {
                 Some(requester) if entry.is_durable => {
-                    self.durability.add_fua_write(sequence, requester);
+                    self.durability.add_waiter(sequence, requester, Round(0));
                 }
-                Some(requester) => {
-                    self.replicas.outbox.send_reply(requester, Ok(ShardOutput::Done))
-                }
+                Some(requester) => self.replicas.outbox.acknowledge(requester),
                 None => {}
             }
         }
         let durable = self.replicas.iter_required().map(|peer| peer.durable).min();
-        let durable = durable.unwrap_or_default().min(self.log.committed_sequence());
-        self.durability.complete_waiters(durable, lease, &mut self.replicas.outbox);
+        let committed = self.log.committed_sequence();
+        self.durability.release_mutations(self.replicas.get_redundant_sequence().min(committed));
+        let durable = durable.unwrap_or_default().min(committed);
+        self.durability.complete_waiters(durable, confirmed, &mut self.replicas.outbox);
     }
 
     fn start_merge(&mut self, block: BlockIndex, queued: QueuedChange) {
@@ -149,7 +170,7 @@ impl ShardController {
         mut contents: Result<Bytes, OperationError>,
         changes: impl IntoIterator<Item = QueuedChange>,
     ) {
-        for QueuedChange { requester, change, is_durable } in changes {
+        for QueuedChange { requester, change, is_durable, .. } in changes {
             let Change::Partial { block, offset, bytes } = change else { continue };
             match &mut contents {
                 Ok(contents) => {
@@ -171,14 +192,10 @@ impl ShardController {
 
     /// Cancels the merge reads in `range`, and returns their changes to the admission queue.
     pub(super) fn requeue_merges(&mut self, range: BlockRange) {
-        for (_, merge) in self.merges.extract_if(range, |_, _| true) {
+        for (_, merge) in Vec::from_iter(self.merges.extract_if(range, |_, _| true)) {
             tracing::debug!("partial write lost the read of its block");
             self.reads.cancel(merge.read);
-            merge
-                .changes
-                .into_iter()
-                .rev()
-                .for_each(|queued| self.queued_changes.push_front(queued));
+            self.requeue_changes(merge.changes);
         }
     }
 }

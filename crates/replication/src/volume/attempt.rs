@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{DiskId, Refusal, ReplicaSpec, ShardIndex, VolumeEventKind};
+use pipevol_protocol::{DiskId, RecordStamp, Refusal, ReplicaSpec, ShardIndex, VolumeEventKind};
 
-use super::{Phase, VolumeController};
+use super::context::VolumeContext;
 use crate::exchange::{AttemptId, AttemptStep, Command, Failure, OpenedSummary};
-use crate::timing::{MAX_REDIAL_INTERVAL, compute_retry_delay};
+use crate::timing::compute_retry_delay;
 
 /// Each `-ing` stage ends when every shard has reported.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,11 +24,15 @@ pub(super) struct Attempt {
     pub stage: Stage,
     pub stage_started_at: Instant,
     report_count: u16,
-    pub summaries: Vec<(ShardIndex, OpenedSummary)>,
-    pub foreign_lease_expiry: Instant,
+    /// For each shard. A store is absent until it has opened, and if it is damaged.
+    pub stores: Vec<Option<OpenedSummary>>,
 }
 
 impl Attempt {
+    pub fn has_damaged_store(&self) -> bool {
+        self.stores.iter().any(Option::is_none)
+    }
+
     pub fn enter_stage(&mut self, now: Instant, stage: Stage) {
         (self.stage, self.stage_started_at, self.report_count) = (stage, now, 0);
     }
@@ -42,21 +46,22 @@ pub(super) struct ReplicaTracker {
     pub retry_at: Option<Instant>,
     /// Evictions that followed soon after a join.
     pub flap_count: u32,
-    /// Evictions for an unreadable index since the store was last discarded.
-    pub index_failure_count: u32,
+    /// A commit that the replica knew of and the membership did not. Its data may be the only copy
+    /// of another history, so it is not rebuilt.
+    pub unrecorded_stamp: Option<RecordStamp>,
     pub joined_at: Option<Instant>,
 }
 
-impl VolumeController {
-    pub(super) fn get_tracker(&mut self, disk: DiskId) -> &mut ReplicaTracker {
+impl VolumeContext {
+    pub fn get_tracker(&mut self, disk: DiskId) -> &mut ReplicaTracker {
         self.trackers.entry(disk).or_default()
     }
 
-    pub(super) fn get_attempt(&self, disk: DiskId) -> Option<&Attempt> {
+    pub fn get_attempt(&self, disk: DiskId) -> Option<&Attempt> {
         self.trackers.get(&disk)?.attempt.as_ref()
     }
 
-    pub(super) fn open_replica_if_due(
+    pub fn open_replica_if_due(
         &mut self,
         now: Instant,
         replica: &ReplicaSpec,
@@ -74,47 +79,49 @@ impl VolumeController {
             stage: Stage::Opening,
             stage_started_at: now,
             report_count: 0,
-            summaries: Vec::new(),
-            foreign_lease_expiry: now,
+            stores: vec![None; self.spec.shard_count.into()],
         });
         self.broadcast_command(Command::Open { disk, address, attempt, discards_damaged });
     }
 
     /// Ends the backoff and any connection attempt of a replica whose address has changed.
-    pub(super) fn redial_replica(&mut self, disk: DiskId) {
+    pub fn redial_replica(&mut self, disk: DiskId) {
         if self.get_attempt(disk).is_some_and(|attempt| attempt.stage == Stage::Opening) {
             self.cancel_attempt(disk);
         }
-        let is_fencing = matches!(self.phase, Phase::Fencing { .. });
+
         let tracker = self.get_tracker(disk);
         (tracker.retry_at, tracker.failure_count) = (None, 0);
         // A salvage waits for an answer from the new address.
-        tracker.last_failure.take_if(|_| is_fencing);
+        tracker.last_failure = None;
     }
 
-    pub(super) fn cancel_attempt(&mut self, disk: DiskId) {
+    pub fn cancel_attempt(&mut self, disk: DiskId) {
         if self.get_tracker(disk).attempt.take().is_some() {
             self.broadcast_command(Command::Close(disk));
         }
     }
 
-    pub(super) fn handle_attempt_step(
+    /// Returns whether the attempt has failed.
+    pub fn handle_attempt_step(
         &mut self,
         now: Instant,
         shard: ShardIndex,
         disk: DiskId,
         id: AttemptId,
         step: AttemptStep,
-    ) {
+    ) -> bool {
         let attempt = self.trackers.get_mut(&disk).and_then(|tracker| tracker.attempt.as_mut());
-        let Some(attempt) = attempt.filter(|attempt| attempt.id == id) else { return };
+        let Some(attempt) = attempt.filter(|attempt| attempt.id == id) else { return false };
+        let mut known_stamps = Vec::new();
         let next_stage = match step {
-            AttemptStep::Failed(failure) => return self.fail_attempt(now, disk, failure),
-            AttemptStep::Opened(summary) => {
-                attempt.foreign_lease_expiry =
-                    attempt.foreign_lease_expiry.max(now + summary.foreign_lease);
-                attempt.summaries.push((shard, summary));
-                attempt.summaries.sort_by_key(|(shard, _)| *shard);
+            AttemptStep::Failed(failure) => {
+                self.fail_attempt(now, disk, failure);
+                return true;
+            }
+            AttemptStep::Opened(store) => {
+                attempt.stores[usize::from(shard.0)] = store;
+                known_stamps.extend(store.iter().flat_map(|store| store.known_stamps));
                 Stage::Opened
             }
             AttemptStep::Rebuilt => Stage::Rebuilt,
@@ -124,9 +131,19 @@ impl VolumeController {
         if attempt.report_count == self.spec.shard_count {
             attempt.enter_stage(now, next_stage);
         }
+        known_stamps.into_iter().for_each(|stamp| self.check_stamp(disk, stamp));
+        false
     }
 
-    pub(super) fn fail_attempt(&mut self, now: Instant, disk: DiskId, failure: Failure) {
+    fn check_stamp(&mut self, disk: DiskId, stamp: RecordStamp) {
+        if !self.committer.membership.supersedes(stamp) {
+            tracing::debug!("replica knows of a commit that the membership lacks");
+            let tracker = self.get_tracker(disk);
+            tracker.unrecorded_stamp = tracker.unrecorded_stamp.max(Some(stamp));
+        }
+    }
+
+    pub fn fail_attempt(&mut self, now: Instant, disk: DiskId, failure: Failure) {
         let was_rebuilding =
             self.get_attempt(disk).is_some_and(|attempt| attempt.stage >= Stage::Rebuilding);
         self.cancel_attempt(disk);
@@ -146,10 +163,8 @@ impl VolumeController {
             );
             self.emit_event(VolumeEventKind::RebuildFailed, message);
         }
-        match (failure, &self.phase) {
-            (Failure::Refused(Refusal::Fenced(epoch)), _) => self.handle_higher_fence(now, epoch),
-            (_, Phase::Reconciling(_)) => self.restart_takeover(now + MAX_REDIAL_INTERVAL / 4),
-            _ => {}
+        if let Failure::Refused(Refusal::Fenced(epoch)) = failure {
+            self.check_stamp(disk, epoch.into());
         }
     }
 }

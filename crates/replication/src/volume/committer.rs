@@ -25,7 +25,7 @@ struct Proposal {
     /// Absent while the request is in flight.
     send_at: Option<Instant>,
     failure_count: u32,
-    is_refused: bool,
+    is_recovering: bool,
     proposed_set: Vec<DiskId>,
 }
 
@@ -35,11 +35,12 @@ pub(super) struct Committer {
     /// The latest record known to be committed.
     pub membership: Membership,
     proposal: Option<Proposal>,
+    pub last_proposal_at: Instant,
 }
 
 impl Committer {
-    pub fn new(volume: VolumeId, owner: OwnerId, membership: Membership) -> Self {
-        Self { volume, owner, membership, proposal: None }
+    pub fn new(volume: VolumeId, owner: OwnerId, membership: Membership, now: Instant) -> Self {
+        Self { volume, owner, membership, proposal: None, last_proposal_at: now }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -64,21 +65,21 @@ impl Committer {
         assert!(self.is_idle(), "the previous proposal is not settled");
         let mut membership = self.membership.clone();
         update(&mut membership);
+        self.last_proposal_at = now;
         let proposed_set = membership.healthy_set.clone();
         let request = self.build_request(membership);
         self.proposal = Some(Proposal {
             request,
             send_at: Some(now),
             failure_count: 0,
-            is_refused: false,
+            is_recovering: false,
             proposed_set,
         });
     }
 
-    /// The healthy set of a proposal that a manager with old metadata has refused.
-    pub fn get_refused_set_mut(&mut self) -> Option<&mut Vec<DiskId>> {
-        let proposal = self.proposal.as_mut().filter(|proposal| proposal.is_refused)?;
-        Some(&mut proposal.request.membership.healthy_set)
+    /// Whether the commit waits for the manager to recover the record.
+    pub fn is_recovering(&self) -> bool {
+        self.proposal.as_ref().is_some_and(|proposal| proposal.is_recovering)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -88,11 +89,7 @@ impl Committer {
     pub fn poll_request(&mut self, now: Instant) -> Option<CommitRequest> {
         let proposal = self.proposal.as_mut()?;
         proposal.send_at.take_if(|send_at| *send_at <= now)?;
-        let mut request = proposal.request.clone();
-        if request.membership.healthy_set != self.membership.healthy_set {
-            request.membership.set_version = request.membership.set_version.successor();
-        }
-        Some(request)
+        Some(proposal.request.clone())
     }
 
     pub fn handle_result(
@@ -102,7 +99,11 @@ impl Committer {
     ) -> Option<Settlement> {
         let mut proposal = self.proposal.take()?;
         let is_owner = self.membership.owner == self.owner;
+        proposal.is_recovering = result == Some(CommitOutcome::Recovering);
         match result {
+            Some(CommitOutcome::Recovering) => {
+                tracing::debug!("commit waits for the recovery of the record")
+            }
             None => tracing::debug!("commit outcome is unknown"),
             Some(CommitOutcome::NotAssigned) => return Some(Settlement::NotAssigned),
             Some(CommitOutcome::Current(stored)) => {
@@ -112,15 +113,8 @@ impl Committer {
                 } else if is_owner && stored == self.membership {
                     tracing::debug!("manager refused a proposal");
                     proposal.request = self.build_request(stored);
-                } else if is_owner
-                    && (stored.owner == self.owner || stored.epoch < self.membership.epoch)
-                {
+                } else if is_owner && !stored.supersedes(self.membership.get_stamp()) {
                     tracing::debug!("metadata store has an old membership");
-                    let request = &mut proposal.request;
-                    proposal.is_refused = request.expected_revision == stored.revision;
-                    request.expected_revision = stored.revision;
-                    request.membership.revision =
-                        request.membership.revision.max(stored.revision.successor());
                 } else {
                     tracing::debug!("commit conflicts with another owner");
                     self.membership = stored;
@@ -135,8 +129,8 @@ impl Committer {
     }
 
     fn build_request(&self, mut membership: Membership) -> CommitRequest {
-        let expected_revision = self.membership.revision;
-        membership.revision = membership.revision.max(expected_revision).successor();
-        CommitRequest { volume: self.volume, expected_revision, membership }
+        let expected = self.membership.get_stamp();
+        membership.revision = expected.revision.successor();
+        CommitRequest { volume: self.volume, expected, membership }
     }
 }

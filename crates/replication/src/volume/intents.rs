@@ -19,20 +19,22 @@ pub(super) struct RunningIntent {
 impl VolumeController {
     pub(super) fn advance_intent(&mut self, now: Instant) {
         debug_assert!(matches!(self.phase, Phase::Serving));
-        let mut attempts = self.trackers.values().filter_map(|tracker| tracker.attempt.as_ref());
+        let mut attempts =
+            self.context.trackers.values().filter_map(|tracker| tracker.attempt.as_ref());
         let is_joining = attempts.any(|attempt| attempt.stage >= Stage::Promoting);
-        match (&mut self.intent, self.spec.intent) {
+        match (&mut self.intent, self.context.spec.intent) {
             (None, Some(intent))
-                if intent.id > self.committer.membership.completed_intent && !is_joining =>
+                if intent.id > self.context.committer.membership.completed_intent
+                    && !is_joining =>
             {
                 self.start_intent(now, intent);
             }
-            (Some(intent), _) if intent.durable_count == self.spec.shard_count => {
+            (Some(intent), _) if intent.durable_count == self.context.spec.shard_count => {
                 let id = intent.id;
                 if std::mem::take(&mut intent.needs_record) {
                     intent.durable_count = 0;
-                    self.broadcast_command(Command::CompleteIntent(id));
-                } else if self.committer.is_idle() {
+                    self.context.broadcast_command(Command::CompleteIntent(id));
+                } else if self.context.committer.is_idle() {
                     self.propose_change(now, |membership| membership.completed_intent = id);
                 }
             }
@@ -41,7 +43,7 @@ impl VolumeController {
     }
 
     fn start_intent(&mut self, now: Instant, Intent { id, action }: Intent) {
-        match find_refusal_reason(&self.shard_statuses, action) {
+        match find_refusal_reason(&self.context.shard_statuses, action) {
             None => {
                 self.intent = Some(RunningIntent {
                     id,
@@ -49,10 +51,10 @@ impl VolumeController {
                     sequenced_count: 0,
                     durable_count: 0,
                 });
-                self.broadcast_command(Command::ExecuteIntent(action));
+                self.context.broadcast_command(Command::ExecuteIntent(action));
             }
-            Some(reason) if self.committer.is_idle() => {
-                tracing::warn!(volume = %self.spec.id, ?action, reason, "refused an intent");
+            Some(reason) if self.context.committer.is_idle() => {
+                tracing::warn!(volume = %self.context.spec.id, ?action, reason, "refused an intent");
                 self.propose_change(now, |membership| {
                     (membership.completed_intent, membership.failed_intent) = (id, id);
                 });
@@ -62,11 +64,14 @@ impl VolumeController {
     }
 
     pub(super) fn get_last_intent_id(&self) -> IntentId {
-        self.intent.as_ref().map_or(self.committer.membership.completed_intent, |intent| intent.id)
+        self.intent
+            .as_ref()
+            .map_or(self.context.committer.membership.completed_intent, |intent| intent.id)
     }
 
     pub(super) fn clear_completed_intent(&mut self) {
-        self.intent.take_if(|intent| intent.id <= self.committer.membership.completed_intent);
+        self.intent
+            .take_if(|intent| intent.id <= self.context.committer.membership.completed_intent);
     }
 }
 

@@ -5,6 +5,8 @@
 
 mod attempt;
 mod committer;
+mod context;
+mod erasure_guard;
 mod healthy_set;
 mod intents;
 mod queries;
@@ -12,23 +14,23 @@ mod selection;
 mod status;
 mod takeover;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    CommitOutcome, CommitRequest, DiskId, Epoch, Membership, OwnerId, Position, ReplicaSpec,
-    SetVersion, ShardIndex, SnapshotId, VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
+    CatalogChange, CommitOutcome, CommitRequest, EncodedRecordCopy, ExportId, IntentAction,
+    Membership, OwnerId, RecordCopy, RecordStamp, ReplicaSpec, ShardIndex, SnapshotId,
+    VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
 };
 pub use queries::VerifyError;
 
-use self::attempt::ReplicaTracker;
 use self::committer::{Committer, Settlement};
+use self::context::VolumeContext;
+use self::erasure_guard::ErasureGuard;
 use self::intents::RunningIntent;
 use self::queries::Aggregates;
-use self::selection::SelectionError;
-use self::takeover::Reconciliation;
-use crate::exchange::{AttemptId, Command, Report, ShardCommand, ShardReport, ShardStatus};
-use crate::striping::{BLOCK_BYTES, Striping};
+use self::takeover::Takeover;
+use crate::exchange::{Check, ClientPolicy, Command, Report, ShardCommand, ShardReport};
 use crate::timing::MIN_REDIAL_INTERVAL;
 
 /// How long a stopping controller waits for its last sync and its last commit.
@@ -57,166 +59,158 @@ pub enum VolumeAction {
 }
 
 enum Phase {
-    Acquiring { start_at: Instant },
-    Fencing { started_at: Instant, error: Option<SelectionError> },
-    Reconciling(Reconciliation),
+    TakingOver(Box<Takeover>),
     Serving,
     Stopping { deadline: Instant, report_count: u16 },
     Stopped,
 }
 
 pub struct VolumeController {
-    spec: VolumeSpec,
+    context: VolumeContext,
     phase: Phase,
-    committer: Committer,
-    last_proposal_at: Instant,
-    /// The manager's copy of the membership is delayed or was restored. A commit brings it up to date.
-    may_have_old_record: bool,
-    /// The shards hold state that is valid only while no other owner has intervened.
-    has_served: bool,
-    /// A salvage has selected its members, so it continues even if a new leader does not know of it.
-    is_salvaging: bool,
-    has_full_member: bool,
-    /// The highest epoch that a replica has seen and the metadata store has not.
-    unexplained_fence: Option<Epoch>,
-    /// A stored version below this one shows that the metadata store was rolled back.
-    known_set_version: SetVersion,
-    /// For each shard, the members that the current takeover failed to copy from.
-    unreadable_sources: BTreeMap<ShardIndex, Vec<DiskId>>,
-    /// Committed with the next epoch, so that a rollback stays detected if this process restarts.
-    uncommitted_watermarks: Option<Vec<Position>>,
-    trackers: BTreeMap<DiskId, ReplicaTracker>,
-    last_attempt: AttemptId,
-    shard_statuses: Vec<ShardStatus>,
+    /// What the shards were last sent.
+    policy: ClientPolicy,
+    record_copy: RecordCopy,
+    erasure_guard: ErasureGuard,
     intent: Option<RunningIntent>,
     verifications: Aggregates<VerifyReport>,
     usage_queries: Aggregates<BTreeMap<SnapshotId, u64>>,
     damage_event_times: BTreeMap<VolumeEventKind, Instant>,
     has_reported_outage: bool,
-    wake_time: Option<Instant>,
-    actions: VecDeque<VolumeAction>,
+    has_full_member: bool,
 }
 
 impl VolumeController {
-    /// `owner` must be random. `membership` may be out of date. `known_set_version` is one that this
-    /// node has seen committed, possibly before it restarted.
+    /// `owner` must be random. `membership` may be out of date. `known_stamp` is the latest commit
+    /// that this node has seen, possibly before it restarted.
     pub fn new(
         owner: OwnerId,
         spec: VolumeSpec,
         membership: Membership,
-        known_set_version: SetVersion,
+        known_stamp: RecordStamp,
         now: Instant,
     ) -> Self {
+        let committer = Committer::new(spec.id, owner, membership, now);
         let mut controller = Self {
-            phase: Phase::Acquiring { start_at: now },
-            committer: Committer::new(spec.id, owner, membership),
-            last_proposal_at: now,
-            may_have_old_record: false,
-            has_served: false,
-            is_salvaging: false,
-            has_full_member: false,
-            unexplained_fence: None,
-            known_set_version,
-            unreadable_sources: BTreeMap::new(),
-            uncommitted_watermarks: None,
-            trackers: BTreeMap::new(),
-            last_attempt: AttemptId(0),
-            shard_statuses: vec![ShardStatus::default(); spec.shard_count.into()],
+            context: VolumeContext::new(spec, committer, known_stamp),
+            phase: Phase::TakingOver(Takeover::new(now, None).into()),
+            policy: ClientPolicy::default(),
+            record_copy: RecordCopy::default(),
+            erasure_guard: ErasureGuard::default(),
             intent: None,
             verifications: BTreeMap::new(),
             usage_queries: BTreeMap::new(),
             damage_event_times: BTreeMap::new(),
             has_reported_outage: false,
-            wake_time: None,
-            actions: VecDeque::new(),
-            spec,
+            has_full_member: false,
         };
         controller.advance(now);
         controller
     }
 
-    pub fn handle_spec(&mut self, now: Instant, mut spec: VolumeSpec) {
+    pub fn handle_spec(&mut self, now: Instant, spec: VolumeSpec) {
         for &ReplicaSpec { disk, address, .. } in &spec.replicas {
-            if self.find_replica(disk).is_some_and(|old| old.address != address) {
-                self.broadcast_command(Command::SetAddress { disk, address });
-                self.redial_replica(disk);
+            if self.context.find_replica(disk).is_some_and(|old| old.address != address) {
+                self.context.broadcast_command(Command::SetAddress { disk, address });
+                self.context.redial_replica(disk);
             }
         }
-        if spec.salvage_count > self.spec.salvage_count
-            && matches!(self.phase, Phase::Fencing { .. })
+        if spec.salvage_count > self.context.spec.salvage_count
+            && let Phase::TakingOver(takeover) = &mut self.phase
         {
-            // The operator may have started replicas since their last attempts failed.
-            self.restart_takeover(now);
+            takeover.handle_salvage_request(now, &mut self.context);
         }
-        if self.is_salvaging {
-            spec.salvage_count = spec.salvage_count.max(self.spec.salvage_count);
-        }
-        self.spec = spec;
+        self.context.spec = spec;
         self.advance(now);
     }
 
     /// Compares the manager's copy of the membership, which may be delayed, with this one.
     pub fn handle_recorded_membership(&mut self, now: Instant, recorded: &Membership) {
-        let own = &self.committer.membership;
-        self.may_have_old_record = recorded.revision < own.revision || recorded.is_restored;
-        if self.has_served && recorded.owner != own.owner && recorded.epoch > own.epoch {
-            self.relinquish_volume();
+        let own = &self.context.committer.membership;
+        let is_newer = recorded.get_stamp() > own.get_stamp()
+            && recorded.supersedes(own.get_stamp())
+            && recorded.owner != self.context.committer.owner;
+        let is_awaited =
+            self.context.find_unrecorded_stamp().is_some() && self.context.committer.is_idle();
+        match (self.has_served(), &mut self.phase) {
+            (true, _) if is_newer => self.relinquish_volume(),
+            (false, Phase::TakingOver(takeover)) if is_newer && is_awaited => {
+                self.context.committer.membership = recorded.clone();
+                takeover.restart(&mut self.context, now);
+            }
+            _ => {}
         }
         self.advance(now);
     }
 
     /// `None` means that the request failed or timed out, so its effect is unknown.
     pub fn handle_commit_result(&mut self, now: Instant, result: Option<CommitOutcome>) {
-        match self.committer.handle_result(now, result) {
-            None => self.remove_unplaced_members(),
-            Some(_) if matches!(self.phase, Phase::Stopped) => {}
-            Some(Settlement::Advanced { previous }) => {
-                self.clear_completed_intent();
-                self.apply_membership(now, &previous);
-                if self.committer.membership.epoch > previous.epoch {
-                    self.begin_epoch(now);
+        match (self.context.committer.handle_result(now, result), &mut self.phase) {
+            (None, _) | (_, Phase::Stopped) => {}
+            (Some(Settlement::Advanced { previous }), phase) => {
+                if let Phase::TakingOver(takeover) = phase
+                    && self.context.committer.membership.epoch > previous.epoch
+                {
+                    takeover.handle_new_epoch(now, &mut self.context);
                 }
+                self.clear_completed_intent();
+                // A member that is about to be removed may still be reachable, and learns of its removal.
+                self.configure_shards();
+                self.apply_membership(now, &previous);
             }
-            Some(Settlement::Conflict) if !self.has_served => {
-                self.unexplained_fence.take_if(|fence| *fence <= self.committer.membership.epoch);
-                self.restart_takeover(now + MIN_REDIAL_INTERVAL);
+            (Some(Settlement::Conflict), Phase::TakingOver(takeover)) if !takeover.has_served() => {
+                takeover.restart(&mut self.context, now + MIN_REDIAL_INTERVAL)
             }
-            Some(Settlement::Conflict | Settlement::NotAssigned) => self.relinquish_volume(),
+            (Some(Settlement::Conflict | Settlement::NotAssigned), _) => self.relinquish_volume(),
         }
         self.advance(now);
     }
 
     pub fn handle_report(&mut self, now: Instant, shard: ShardIndex, report: ShardReport) {
-        if report.epoch != self.committer.membership.epoch {
+        if report.epoch != self.context.committer.membership.epoch {
             return;
         }
-        let shard_count = self.spec.shard_count;
+        let shard_count = self.context.spec.shard_count;
         match (*report.report, &mut self.phase, &mut self.intent) {
-            (_, Phase::Acquiring { .. } | Phase::Stopped, _) => {}
-            (Report::Status(status), ..) => self.shard_statuses[usize::from(shard.0)] = status,
+            (_, Phase::Stopped, _) => {}
+            (_, Phase::TakingOver(takeover), _) if !takeover.has_epoch() => {}
+            (Report::Status(status), ..) => {
+                self.context.shard_statuses[usize::from(shard.0)] = status
+            }
             (Report::Stopped, Phase::Stopping { report_count, .. }, _) => *report_count += 1,
             (_, Phase::Stopping { .. }, _) => {}
-            (Report::Attempt { disk, attempt, step }, ..) => {
-                self.handle_attempt_step(now, shard, disk, attempt, step);
+            (Report::Attempt { disk, attempt, step }, phase, _) => {
+                if self.context.handle_attempt_step(now, shard, disk, attempt, step)
+                    && let Phase::TakingOver(takeover) = phase
+                {
+                    takeover.handle_failed_attempt(now, &mut self.context);
+                }
             }
             (Report::MemberFailed { disk, failure, responsive }, Phase::Serving, _) => {
                 self.handle_member_failure(now, disk, failure, &responsive);
             }
-            (Report::Reconciled { lost_write_count }, Phase::Reconciling(reconciliation), _) => {
-                reconciliation.report_count += 1;
-                reconciliation.lost_write_count += lost_write_count;
+            (Report::Reconciled { has_lost_writes }, Phase::TakingOver(takeover), _) => {
+                takeover.handle_reconciled_shard(&self.context, has_lost_writes)
             }
-            (Report::SourcesUnreadable(sources), Phase::Reconciling(_), _) => {
-                self.handle_unreadable_sources(now, shard, sources);
+            (Report::SourcesUnreadable(sources), Phase::TakingOver(takeover), _) => {
+                takeover.handle_unreadable_sources(now, &mut self.context, shard, sources)
             }
             (Report::CutSequenced, _, Some(intent)) => {
                 intent.sequenced_count += 1;
                 if intent.sequenced_count == shard_count {
-                    self.broadcast_command(Command::ReleaseCut);
+                    self.context.broadcast_command(Command::ReleaseCut);
                 }
             }
             (Report::IntentDurable, _, Some(intent)) => intent.durable_count += 1,
-            (Report::Verified { id, summary }, ..) => self.handle_verified(shard, id, summary),
+            (Report::Checked { check: Check::BeforeErasure(id), summary }, ..) => {
+                self.erasure_guard.handle_result(now, id, &summary, shard_count);
+                if summary.mismatch_count > 0 {
+                    self.handle_damage(now, shard, &summary);
+                }
+            }
+            (Report::Checked { check: Check::Verify(id), summary }, ..) => {
+                self.handle_verified(shard, id, summary)
+            }
             (Report::Usage { id, snapshots }, ..) => self.handle_usage(id, snapshots),
             (Report::DamageFound(summary), ..) => self.handle_damage(now, shard, &summary),
             _ => {}
@@ -224,11 +218,11 @@ impl VolumeController {
         self.advance(now);
     }
 
-    /// Syncs, records the watermarks and releases the leases, as far as that is quickly possible.
+    /// Syncs and records the watermarks, as far as that is quickly possible.
     pub fn stop(&mut self, now: Instant) {
         match self.phase {
             Phase::Serving => {
-                self.broadcast_command(Command::Stop);
+                self.context.broadcast_command(Command::Stop);
                 self.phase = Phase::Stopping { deadline: now + STOP_TIMEOUT, report_count: 0 };
             }
             Phase::Stopping { .. } => {}
@@ -242,23 +236,27 @@ impl VolumeController {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.wake_time
+        self.context.wake_time
     }
 
     pub fn poll_action(&mut self) -> Option<VolumeAction> {
-        self.actions.pop_front()
+        self.context.actions.pop_front()
+    }
+
+    /// What this controller knows of the record, for a manager with old metadata.
+    pub fn get_record_copy(&self) -> &RecordCopy {
+        &self.record_copy
     }
 
     fn advance(&mut self, now: Instant) {
-        self.wake_time = None;
+        self.context.wake_time = None;
+        self.configure_shards();
         match self.phase {
-            Phase::Acquiring { start_at } => {
-                if self.committer.is_idle() && self.check_deadline(now, start_at) {
-                    self.acquire_epoch(now);
+            Phase::TakingOver(ref mut takeover) => {
+                if takeover.advance(now, &mut self.context) {
+                    self.start_serving();
                 }
             }
-            Phase::Fencing { started_at, .. } => self.advance_fencing(now, started_at),
-            Phase::Reconciling(_) => self.advance_reconciliation(now),
             Phase::Stopping { deadline, report_count } => {
                 self.advance_stop(now, deadline, report_count)
             }
@@ -273,18 +271,73 @@ impl VolumeController {
             _ => {}
         }
         self.report_outage();
-        self.actions.extend(self.committer.poll_request(now).map(VolumeAction::Commit));
-        if let Some(retry_at) = self.committer.poll_timeout() {
-            self.check_deadline(now, retry_at);
+        self.context
+            .actions
+            .extend(self.context.committer.poll_request(now).map(VolumeAction::Commit));
+        if let Some(retry_at) = self.context.committer.poll_timeout() {
+            self.context.check_deadline(now, retry_at);
         }
     }
 
-    /// Returns whether `deadline` has passed, and otherwise sets a timer for it.
-    fn check_deadline(&mut self, now: Instant, deadline: Instant) -> bool {
-        if now < deadline {
-            self.wake_time = Some(self.wake_time.map_or(deadline, |time| time.min(deadline)));
+    fn has_served(&self) -> bool {
+        !matches!(&self.phase, Phase::TakingOver(takeover) if !takeover.has_served())
+    }
+
+    /// No client may write after a revert that its export preceded, or beside the export's successor.
+    fn configure_shards(&mut self) {
+        let (spec, membership) = (&self.context.spec, &self.context.committer.membership);
+        let revert = spec.intent.filter(|intent| {
+            matches!(intent.action, IntentAction::ChangeCatalog(CatalogChange::Revert(_)))
+        });
+        let bounds = [
+            spec.head_export,
+            revert.map(|intent| ExportId(intent.id.0)),
+            Some(membership.min_export),
+        ];
+        let policy = ClientPolicy {
+            min_export: bounds.into_iter().flatten().fold(self.policy.min_export, Ord::max),
+            min_member_count: spec.min_replica_count.into(),
+        };
+        if (membership, &spec.description)
+            != (&self.record_copy.membership, &self.record_copy.description)
+        {
+            self.record_copy = RecordCopy {
+                membership: membership.clone(),
+                description: spec.description.clone(),
+            };
+            self.context.broadcast_command(Command::SetRecordCopy(EncodedRecordCopy::new(
+                &self.record_copy,
+            )));
         }
-        deadline <= now
+        if std::mem::replace(&mut self.policy, policy) != policy {
+            self.context.broadcast_command(Command::Configure(policy));
+        }
+    }
+
+    fn start_serving(&mut self) {
+        self.phase = Phase::Serving;
+        for disk in self.context.committer.membership.healthy_set.clone() {
+            let tracker = self.context.get_tracker(disk);
+            (tracker.attempt, tracker.last_failure) = (None, None);
+        }
+        for (index, shard) in self.context.get_striping().iter_shards().enumerate() {
+            let scrub_start =
+                self.context.committer.membership.scrub_cursors.get(index).copied().unwrap_or(0);
+            self.context.shard_statuses[index].scrub_cursor = scrub_start;
+            self.context.send_command(
+                shard,
+                Command::Serve { scrub_start, shard_count: self.context.spec.shard_count },
+            );
+        }
+    }
+
+    fn take_over_again(&mut self, now: Instant) {
+        tracing::debug!("controller takes over from itself");
+        let mut takeover = Takeover::new(now, Some(self.context.list_watermarks()));
+        self.erasure_guard.end_operation(&mut self.context);
+        takeover.restart(&mut self.context, now);
+        self.fail_queries("its controller is restarting; try again");
+        (self.phase, self.intent) = (Phase::TakingOver(takeover.into()), None);
     }
 
     fn report_outage(&mut self) {
@@ -293,85 +346,48 @@ impl VolumeController {
         if let Some(reason) = outage {
             self.fail_queries(&reason);
             if !was_reported {
-                self.emit_event(VolumeEventKind::VolumeUnavailable, reason);
+                self.context.emit_event(VolumeEventKind::VolumeUnavailable, reason);
             }
         }
     }
 
     fn advance_stop(&mut self, now: Instant, deadline: Instant, report_count: u16) {
-        let is_synced = report_count == self.spec.shard_count && self.committer.is_idle();
-        if is_synced && self.committer.membership.watermarks != self.list_watermarks() {
+        let is_synced =
+            report_count == self.context.spec.shard_count && self.context.committer.is_idle();
+        if is_synced && self.get_progress_commit_interval().is_some() {
             self.propose_change(now, |_| {});
         }
-        let is_done = is_synced && self.committer.is_idle();
-        if is_done || self.committer.is_failing() || self.check_deadline(now, deadline) {
+        let is_done = is_synced && self.context.committer.is_idle();
+        if is_done
+            || self.context.committer.is_failing()
+            || self.context.check_deadline(now, deadline)
+        {
             self.finish_stop();
         }
     }
 
     fn relinquish_volume(&mut self) {
-        if self.has_served && !matches!(self.phase, Phase::Stopping { .. } | Phase::Stopped) {
+        if self.has_served() && !matches!(self.phase, Phase::Stopping { .. } | Phase::Stopped) {
             let message = "this controller has stopped serving, because the volume was deleted or attached elsewhere";
-            self.emit_event(VolumeEventKind::OwnershipLost, message.to_owned());
+            self.context.emit_event(VolumeEventKind::OwnershipLost, message.to_owned());
         }
         self.finish_stop();
     }
 
     fn finish_stop(&mut self) {
         if !matches!(self.phase, Phase::Stopped) {
-            self.suspend_shards();
+            self.context.broadcast_command(Command::Suspend);
             self.phase = Phase::Stopped;
-            self.actions.push_back(VolumeAction::Stopped);
+            self.context.actions.push_back(VolumeAction::Stopped);
         }
     }
 
-    fn suspend_shards(&mut self) {
-        self.broadcast_command(Command::Suspend);
-        self.fail_queries("its controller is restarting; try again");
-        self.intent = None;
-        self.shard_statuses.fill(ShardStatus::default());
-        for tracker in self.trackers.values_mut() {
-            (tracker.attempt, tracker.last_failure, tracker.retry_at) = (None, None, None);
-        }
-    }
-
-    /// Proposes `update` together with the current watermarks.
+    /// Proposes `update` together with the current watermarks and scrub cursors.
     fn propose_change(&mut self, now: Instant, update: impl FnOnce(&mut Membership)) {
-        let watermarks = self.list_watermarks();
-        (self.last_proposal_at, self.may_have_old_record) = (now, false);
-        self.committer.propose(now, |membership| {
-            (membership.watermarks, membership.is_restored) = (watermarks, false);
+        let progress = (self.context.list_watermarks(), self.context.list_scrub_cursors());
+        self.context.committer.propose(now, |membership| {
+            (membership.watermarks, membership.scrub_cursors) = progress;
             update(membership);
         });
-    }
-
-    fn list_watermarks(&self) -> Vec<Position> {
-        self.shard_statuses.iter().map(|status| status.durable).collect()
-    }
-
-    fn find_replica(&self, disk: DiskId) -> Option<&ReplicaSpec> {
-        self.spec.replicas.iter().find(|replica| replica.disk == disk)
-    }
-
-    fn get_striping(&self) -> Striping {
-        Striping { shard_count: self.spec.shard_count }
-    }
-
-    fn count_shard_blocks(&self, shard: ShardIndex) -> u64 {
-        self.get_striping().to_shard_offset(shard, self.spec.size_bytes) / BLOCK_BYTES
-    }
-
-    fn send_command(&mut self, shard: ShardIndex, command: Command) {
-        self.actions.push_back(VolumeAction::Command { shard, command: ShardCommand(command) });
-    }
-
-    fn broadcast_command(&mut self, command: Command) {
-        self.get_striping()
-            .iter_shards()
-            .for_each(|shard| self.send_command(shard, command.clone()));
-    }
-
-    fn emit_event(&mut self, kind: VolumeEventKind, message: String) {
-        self.actions.push_back(VolumeAction::Event(VolumeEvent { kind, message }));
     }
 }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use pipevol_protocol::{ShardIndex, SnapshotId, VerifyReport, VolumeEventKind};
 
 use super::{VolumeAction, VolumeController};
-use crate::exchange::{CheckSummary, Command};
+use crate::exchange::{Check, CheckSummary, Command};
 use crate::striping::BLOCK_BYTES;
 
 const DAMAGE_EVENT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
@@ -66,28 +66,29 @@ impl VolumeController {
         self.usage_queries.retain(|id, query| query.is_started || is_retained(*id));
         for (id, _) in Vec::from_iter(self.verifications.extract_if(.., |id, _| !is_retained(*id)))
         {
-            self.broadcast_command(Command::CancelVerify(id));
+            self.context.broadcast_command(Command::CancelCheck(Check::Verify(id)));
         }
     }
 
     pub(super) fn start_queued_queries(&mut self) {
-        let verifications = take_unstarted(&mut self.verifications).map(Command::Verify);
+        let verifications =
+            take_unstarted(&mut self.verifications).map(Check::Verify).map(Command::StartCheck);
         // A usage query reads the whole index, so they run one at a time.
         let free_count = usize::from(self.usage_queries.values().all(|query| !query.is_started));
         let usage_queries =
             take_unstarted(&mut self.usage_queries).take(free_count).map(Command::QueryUsage);
         for command in verifications.chain(usage_queries).collect::<Vec<_>>() {
-            self.broadcast_command(command);
+            self.context.broadcast_command(command);
         }
     }
 
     pub(super) fn fail_queries(&mut self, reason: &str) {
         for id in std::mem::take(&mut self.verifications).into_keys() {
             let result = Err(VerifyError { reason: reason.to_owned() });
-            self.actions.push_back(VolumeAction::Verified { id, result });
+            self.context.actions.push_back(VolumeAction::Verified { id, result });
         }
         for id in std::mem::take(&mut self.usage_queries).into_keys() {
-            self.actions.push_back(VolumeAction::Usage { id, snapshots: Vec::new() });
+            self.context.actions.push_back(VolumeAction::Usage { id, snapshots: Vec::new() });
         }
     }
 
@@ -101,9 +102,9 @@ impl VolumeController {
             report.mismatch_offsets.extend(offsets);
         };
         if let Some(report) =
-            update_aggregate(&mut self.verifications, id, self.spec.shard_count, update)
+            update_aggregate(&mut self.verifications, id, self.context.spec.shard_count, update)
         {
-            self.actions.push_back(VolumeAction::Verified { id, result: Ok(report) });
+            self.context.actions.push_back(VolumeAction::Verified { id, result: Ok(report) });
         }
     }
 
@@ -112,9 +113,10 @@ impl VolumeController {
             snapshots.into_iter().for_each(|(id, bytes)| *totals.entry(id).or_default() += bytes);
         };
         if let Some(totals) =
-            update_aggregate(&mut self.usage_queries, id, self.spec.shard_count, update)
+            update_aggregate(&mut self.usage_queries, id, self.context.spec.shard_count, update)
         {
-            self.actions
+            self.context
+                .actions
                 .push_back(VolumeAction::Usage { id, snapshots: totals.into_iter().collect() });
         }
     }
@@ -148,14 +150,14 @@ impl VolumeController {
             let message = format!(
                 "repaired {repaired_count} of {mismatch_count} damaged blocks from offset {offset}; {advice}"
             );
-            self.emit_event(kind, message);
+            self.context.emit_event(kind, message);
         }
     }
 
     fn list_mismatch_offsets(&self, shard: ShardIndex, summary: &CheckSummary) -> Vec<u64> {
         let blocks = summary.mismatch_blocks.iter();
         blocks
-            .map(|block| self.get_striping().to_volume_offset(shard, block * BLOCK_BYTES))
+            .map(|block| self.context.get_striping().to_volume_offset(shard, block * BLOCK_BYTES))
             .collect()
     }
 }

@@ -1,117 +1,139 @@
-//! Decides which replicas a takeover starts from.
+//! Decides which replicas a takeover starts from. Each shard may have another source.
 
-use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
-use pipevol_protocol::{Continuity, DiskId, Epoch, Position, SetVersion};
+use pipevol_protocol::{Continuity, DiskId, Epoch, Position};
 
 use crate::exchange::OpenedSummary;
-
-pub(super) enum Observation {
-    Unreached,
-    /// The disk is lost or the store is damaged.
-    Empty,
-    /// Fenced. One summary for each shard.
-    Opened(Vec<OpenedSummary>),
-}
 
 pub(super) struct ObservedReplica {
     pub disk: DiskId,
     pub is_member: bool,
-    pub is_orphan: bool,
-    pub observation: Observation,
+    /// Absent if the replica has not answered. A store is absent if it is damaged or its disk is lost.
+    pub stores: Option<Vec<Option<OpenedSummary>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum SelectionError {
     /// These members may hold acknowledged writes that the reached ones lack.
     Unreached(Vec<DiskId>),
-    /// Every member is empty or older than the watermark.
+    /// In some shard, every member is empty, damaged or rolled back.
     NoCurrentMember,
-    /// This replica is ahead of every member, and the metadata does not list it.
-    NewerOrphan(DiskId),
 }
 
-fn iter_opened(
+#[derive(Clone, Copy)]
+struct Candidate {
+    disk: DiskId,
+    is_member: bool,
+    store: OpenedSummary,
+}
+
+impl Candidate {
+    /// Orders the members by the evidence that no acknowledged write would be lost with them.
+    fn get_assurance(&self) -> (bool, bool) {
+        (!self.store.lacks_released_writes, self.store.continuity >= Continuity::ProcessCrash)
+    }
+}
+
+fn iter_candidates(
     replicas: &[ObservedReplica],
-) -> impl Iterator<Item = (&ObservedReplica, &[OpenedSummary])> {
-    replicas.iter().filter_map(|replica| match &replica.observation {
-        Observation::Opened(shards) => Some((replica, &shards[..])),
-        _ => None,
+    shard_index: usize,
+) -> impl Iterator<Item = Candidate> + Clone {
+    replicas.iter().filter_map(move |&ObservedReplica { disk, is_member, ref stores }| {
+        Some(Candidate { disk, is_member, store: stores.as_ref()?[shard_index]? })
     })
 }
 
-/// Returns a healthy set in which, for each shard, some replica has every flushed write.
+fn find_best(candidates: impl Iterator<Item = Candidate>) -> Option<Candidate> {
+    candidates
+        .max_by_key(|candidate| (candidate.store.rank, candidate.get_assurance(), candidate.disk))
+}
+
+/// Returns a healthy set in which, for each shard, some replica has every flushed write. With
+/// `has_served`, the controller knows how far each shard was flushed, so any replica can prove that.
 pub(super) fn select_healthy_set(
     replicas: &[ObservedReplica],
     watermarks: &[Position],
-) -> Result<Vec<DiskId>, SelectionError> {
-    let is_current = |shards: &[OpenedSummary]| {
-        shards.iter().all(|shard| !shard.lacks_durable_writes)
-            && shards.iter().zip(watermarks).all(|(shard, watermark)| shard.rank >= *watermark)
+    shard_count: usize,
+    has_served: bool,
+) -> Result<BTreeSet<DiskId>, SelectionError> {
+    let iter_current = |index: usize, is_member: bool| {
+        iter_candidates(replicas, index)
+            .filter(move |Candidate { store, .. }| {
+                !store.lacks_durable_writes
+                    && store.continuity != Continuity::RolledBack
+                    && watermarks.get(index).is_none_or(|watermark| store.rank >= *watermark)
+            })
+            .filter(move |candidate| candidate.is_member == is_member)
     };
-    let (members, others): (Vec<_>, Vec<_>) = iter_opened(replicas)
-        .filter(|(_, shards)| is_current(shards))
-        .partition(|(replica, _)| replica.is_member);
-
-    let count_members = |least: Continuity| {
-        let is_proven = |shard: &OpenedSummary| shard.continuity >= least;
-        members.iter().filter(|(_, shards)| shards.iter().all(is_proven)).count()
-    };
-    // No write is acknowledged before the first takeover commits its watermarks.
-    let may_omit_members = count_members(Continuity::Uninterrupted) >= 1
-        || count_members(Continuity::ProcessCrash) >= 2
-        || (watermarks.iter().all(|watermark| watermark.epoch == Epoch(0)) && !members.is_empty());
-    let unreached: Vec<_> = replicas
-        .iter()
-        .filter(|replica| {
-            replica.is_member && matches!(replica.observation, Observation::Unreached)
-        })
-        .map(|replica| replica.disk)
-        .collect();
+    let may_omit_members = (0..shard_count).all(|index| {
+        let count_members = |least| {
+            iter_current(index, true).filter(|member| member.store.continuity >= least).count()
+        };
+        // No write is acknowledged before the first takeover commits its watermarks.
+        let is_unwritten = watermarks.iter().all(|watermark| watermark.epoch == Epoch(0));
+        count_members(if is_unwritten { Continuity::Unproven } else { Continuity::Uninterrupted })
+            >= 1
+            || count_members(Continuity::ProcessCrash) >= 2
+    });
+    let unreached = replicas.iter().filter(|replica| replica.is_member && replica.stores.is_none());
+    let unreached = Vec::from_iter(unreached.map(|replica| replica.disk));
     if !unreached.is_empty() && !may_omit_members {
         return Err(SelectionError::Unreached(unreached));
     }
-    if members.is_empty() {
-        return Err(SelectionError::NoCurrentMember);
-    }
-
-    // A complete replica that is ahead of every member, and behind in no shard, has a longer prefix
-    // of the same log. That happens when the members lost power after its eviction, or when the
-    // metadata is old.
-    let (orphans, others): (Vec<_>, Vec<_>) =
-        others.into_iter().partition(|(replica, _)| replica.is_orphan);
-    let ahead = others.iter().filter(|(_, shards)| is_ahead(shards, &members));
-    let selected = Vec::from_iter(members.iter().chain(ahead).copied());
-    match orphans.iter().find(|(_, shards)| is_ahead(shards, &selected)) {
-        Some((orphan, _)) => Err(SelectionError::NewerOrphan(orphan.disk)),
-        None => Ok(selected.iter().map(|(replica, _)| replica.disk).collect()),
-    }
-}
-
-fn is_ahead(shards: &[OpenedSummary], others: &[(&ObservedReplica, &[OpenedSummary])]) -> bool {
-    let mut orderings = shards.iter().enumerate().map(|(index, shard)| {
-        Some(shard.rank).cmp(&others.iter().map(|other| other.1[index].rank).max())
-    });
-    shards.iter().all(|shard| shard.is_complete)
-        && orderings.clone().all(Ordering::is_ge)
-        && orderings.any(Ordering::is_gt)
-}
-
-pub(super) fn find_latest_set_version(replicas: &[ObservedReplica]) -> SetVersion {
-    let stores = iter_opened(replicas).flat_map(|(_, shards)| shards);
-    stores.map(|store| store.set_version).max().unwrap_or_default()
-}
-
-/// The most recent opened replica of each shard, whatever it lacks. It is empty if some shard has
-/// only empty stores, from which the volume would serve zeros and erase the absent replicas.
-pub(super) fn select_salvage_set(replicas: &[ObservedReplica], shard_count: usize) -> Vec<DiskId> {
-    let find_best = |index: usize| {
-        let ranks =
-            iter_opened(replicas).map(|(replica, shards)| (shards[index].rank, replica.disk));
-        ranks.max().filter(|(rank, _)| *rank > Position::default()).map(|(_, disk)| disk)
+    let is_selected = |replica: &&ObservedReplica| {
+        let mut stores = (0..shard_count).map(|index| {
+            let own =
+                iter_current(index, replica.is_member).find(|own| own.disk == replica.disk)?;
+            Some((own.store, find_best(iter_current(index, true))?.store.rank))
+        });
+        // After the members have lost power, an evicted replica can have a longer prefix of their log.
+        let is_prefix = |(own, best): (OpenedSummary, Position)| {
+            own.is_complete && own.rank.epoch == best.epoch && own.rank >= best
+        };
+        match replica.is_member {
+            true => stores.all(|store| store.is_some()),
+            false => {
+                stores.clone().all(|store| store.is_some_and(is_prefix))
+                    && stores.flatten().any(|(own, best)| own.rank > best)
+            }
+        }
     };
-    let mut disks = (0..shard_count).map(find_best).collect::<Option<Vec<_>>>().unwrap_or_default();
-    disks.sort_unstable();
-    disks.dedup();
-    disks
+    let whole =
+        BTreeSet::from_iter(replicas.iter().filter(is_selected).map(|replica| replica.disk));
+    let mut selected = whole.clone();
+    // Any other replica delays the takeover by a copy of the shards that it lacks, so it is selected
+    // only if a shard needs it.
+    for index in 0..shard_count {
+        let members = iter_current(index, true);
+        let best = find_best(members.clone())
+            .or_else(|| find_best(iter_current(index, false)).filter(|_| has_served));
+        let best = best.ok_or(SelectionError::NoCurrentMember)?;
+        let is_sufficient = |member: Candidate| {
+            member.store.rank == best.store.rank
+                || members.clone().all(|other| member.get_assurance() >= other.get_assurance())
+        };
+        if !members.clone().filter(|member| whole.contains(&member.disk)).any(is_sufficient) {
+            tracing::debug!("takeover selects a replica for only some of its shards");
+            selected.insert(best.disk);
+        }
+    }
+    Ok(selected)
+}
+
+/// The most recent opened replicas of each shard, whatever they lack. It is absent if some shard has
+/// only empty stores, from which the volume would serve zeros and erase the absent replicas.
+pub(super) fn select_salvage_set(
+    replicas: &[ObservedReplica],
+    shard_count: usize,
+) -> Option<BTreeSet<DiskId>> {
+    let mut selected = BTreeSet::new();
+    for candidates in (0..shard_count).map(|index| iter_candidates(replicas, index)) {
+        let best =
+            find_best(candidates.clone()).filter(|best| best.store.rank > Position::default())?;
+        selected.extend(
+            candidates.filter(|other| other.store.rank == best.store.rank).map(|other| other.disk),
+        );
+    }
+    Some(selected)
 }

@@ -14,6 +14,9 @@ use crate::exchange::{Failure, PeerStatus};
 
 const SALVAGE_ADVICE: &str = "`pipevol volume salvage` continues from the best reachable copy that has data, and may lose writes";
 
+const RECOVERY_ADVICE: &str =
+    "the metadata is older than the volume; start every node, and see `pipevol metadata recover`";
+
 pub(super) fn describe_full_disk(node: &str) -> String {
     format!("the disk on {node} is full, so writes fail; free space, trim, or delete snapshots")
 }
@@ -36,11 +39,12 @@ impl VolumeController {
         };
         let replicas =
             self.iter_placed_replicas().map(|replica| self.get_replica_status(replica.disk));
-        let snapshots = self.shard_statuses.iter().flat_map(|status| &status.snapshots);
+        let snapshots = self.context.shard_statuses.iter().flat_map(|status| &status.snapshots);
         VolumeStatus {
             state,
             reason,
-            revision: self.committer.membership.revision,
+            revision: self.context.committer.membership.revision,
+            unrecorded_stamp: self.context.find_unrecorded_stamp(),
             replicas: replicas.collect(),
             snapshots: BTreeSet::from_iter(snapshots.copied()).into_iter().collect(),
             last_intent: self.get_last_intent_id(),
@@ -48,12 +52,16 @@ impl VolumeController {
     }
 
     fn iter_placed_replicas(&self) -> impl Iterator<Item = &ReplicaSpec> {
-        self.spec.replicas.iter().filter(|replica| replica.directive != ReplicaDirective::Orphan)
+        self.context
+            .spec
+            .replicas
+            .iter()
+            .filter(|replica| replica.directive != ReplicaDirective::Orphan)
     }
 
     /// Why requests stall until something outside this controller changes.
     pub(super) fn describe_outage(&self) -> Option<String> {
-        let members = &self.committer.membership.healthy_set;
+        let members = &self.context.committer.membership.healthy_set;
         let is_dead = |disk: &DiskId| {
             !matches!(self.find_failure(*disk), None | Some(Failure::Slow | Failure::Full))
         };
@@ -65,33 +73,34 @@ impl VolumeController {
             )
         };
         let needs_manager = match &self.phase {
-            Phase::Fencing { error: Some(SelectionError::Unreached(disks)), .. } => {
-                return Some(describe_wait(disks));
+            Phase::TakingOver(_) if self.context.find_unrecorded_stamp().is_some() => {
+                return Some(RECOVERY_ADVICE.to_owned());
             }
-            Phase::Fencing { error: Some(SelectionError::NoCurrentMember), .. } => {
-                let nodes = self.join_node_names(members);
-                return Some(format!(
-                    "the data on {nodes} is missing, damaged or old; restore the original disk. Otherwise {SALVAGE_ADVICE}"
-                ));
-            }
-            Phase::Fencing { error: Some(SelectionError::NewerOrphan(disk)), .. } => {
-                let node = self.get_node_name(*disk);
-                return Some(format!(
-                    "the metadata is old, and does not list the newer replica on {node}; `pipevol volume salvage` continues from it, and `pipevol node delete-orphans {node}` discards it"
-                ));
-            }
+            Phase::TakingOver(takeover) => match takeover.get_error() {
+                Some(SelectionError::Unreached(disks)) => return Some(describe_wait(disks)),
+                Some(SelectionError::NoCurrentMember) => {
+                    let nodes = self.context.join_node_names(members);
+                    return Some(format!(
+                        "the data on {nodes} is missing, damaged or old; mount or restore the original disks. If they are gone for good, {SALVAGE_ADVICE}"
+                    ));
+                }
+                None => true,
+            },
             Phase::Serving if members.iter().all(is_dead) => return Some(describe_wait(members)),
             Phase::Serving => members.iter().any(is_dead),
             Phase::Stopping { .. } | Phase::Stopped => false,
-            _ => true,
         };
-        (needs_manager && self.committer.is_failing())
-            .then(|| "the controller cannot commit the healthy set; check the managers".to_owned())
+        let reason = if self.context.committer.is_recovering() {
+            RECOVERY_ADVICE
+        } else {
+            "the controller cannot commit the healthy set; check the managers"
+        };
+        (needs_manager && self.context.committer.is_failing()).then(|| reason.to_owned())
     }
 
     fn describe_degradation(&self) -> Option<String> {
-        let members = &self.committer.membership.healthy_set;
-        let is_short = members.len() < self.spec.replica_count.into();
+        let members = &self.context.committer.membership.healthy_set;
+        let is_short = members.len() < self.context.spec.replica_count.into();
         let replicas = self.iter_placed_replicas();
         let causes: Vec<_> = replicas
             .filter_map(|replica| {
@@ -108,14 +117,17 @@ impl VolumeController {
         let summary = format!(
             "{} of {} replicas are in the healthy set",
             members.len(),
-            self.spec.replica_count
+            self.context.spec.replica_count
         );
         (is_short || !causes.is_empty()).then(|| [&[summary], &causes[..]].concat().join("; "))
     }
 
     fn describe_stale_replica(&self, replica: &ReplicaSpec) -> String {
         let node = &replica.node;
-        match (self.get_attempt(replica.disk).map(|attempt| attempt.stage), replica.directive) {
+        match (
+            self.context.get_attempt(replica.disk).map(|attempt| attempt.stage),
+            replica.directive,
+        ) {
             (Some(stage), _) if stage >= Stage::Rebuilding => format!("{node} is rebuilding"),
             (Some(Stage::Opened), ReplicaDirective::Active) => {
                 format!("{node} has failed repeatedly, and is rebuilt once it stays connected")
@@ -134,9 +146,14 @@ impl VolumeController {
     }
 
     fn describe_failure(&self, disk: DiskId) -> String {
-        let failure =
-            self.find_failure(disk).or_else(|| self.trackers.get(&disk)?.last_failure.as_ref());
-        format!("{} ({})", self.get_node_name(disk), failure.unwrap_or(&Failure::Disconnected))
+        let failure = self
+            .find_failure(disk)
+            .or_else(|| self.context.trackers.get(&disk)?.last_failure.as_ref());
+        format!(
+            "{} ({})",
+            self.context.get_node_name(disk),
+            failure.unwrap_or(&Failure::Disconnected)
+        )
     }
 
     /// A current failure of a member, in any shard.
@@ -144,17 +161,8 @@ impl VolumeController {
         self.iter_peer_statuses(disk).find_map(|(_, peer)| peer.failure.as_ref())
     }
 
-    pub(super) fn get_node_name(&self, disk: DiskId) -> String {
-        self.find_replica(disk)
-            .map_or_else(|| format!("disk {disk}"), |replica| replica.node.clone())
-    }
-
-    pub(super) fn join_node_names(&self, disks: &[DiskId]) -> String {
-        disks.iter().map(|disk| self.get_node_name(*disk)).collect::<Vec<_>>().join(", ")
-    }
-
     fn iter_peer_statuses(&self, disk: DiskId) -> impl Iterator<Item = (ShardIndex, &PeerStatus)> {
-        let statuses = self.get_striping().iter_shards().zip(&self.shard_statuses);
+        let statuses = self.context.get_striping().iter_shards().zip(&self.context.shard_statuses);
         statuses.filter_map(move |(shard, status)| {
             Some((shard, status.peers.iter().find(|peer| peer.disk == disk)?))
         })
@@ -170,13 +178,13 @@ impl VolumeController {
             statistics.checksum_error_count += peer.statistics.checksum_error_count;
             statistics.latencies =
                 statistics.latencies.combine_with(peer.statistics.latencies, u64::saturating_add);
-            rebuilt_block_count += peer.rebuild_cursor.min(self.count_shard_blocks(shard));
+            rebuilt_block_count += peer.rebuild_cursor.min(self.context.count_shard_blocks(shard));
         }
-        let (state, rebuild_percent) = match self.get_attempt(disk) {
-            _ if self.committer.is_member(disk) => (ReplicaState::Healthy, None),
+        let (state, rebuild_percent) = match self.context.get_attempt(disk) {
+            _ if self.context.committer.is_member(disk) => (ReplicaState::Healthy, None),
             Some(attempt) if attempt.stage >= Stage::Rebuilding => {
                 let percent = rebuilt_block_count * crate::striping::BLOCK_BYTES * 100
-                    / self.spec.size_bytes.max(1);
+                    / self.context.spec.size_bytes.max(1);
                 (ReplicaState::Rebuilding, Some(percent.min(99) as u8))
             }
             _ => (ReplicaState::Stale, None),

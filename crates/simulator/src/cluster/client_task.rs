@@ -59,7 +59,15 @@ impl ClientTask {
         let size_bytes = export.snapshot_size_bytes.unwrap_or(spec.size_bytes);
         let (io_timeout, shard_count) =
             (Duration::from_millis(spec.io_timeout_ms), spec.shard_count);
-        let config = RouterConfig { client: id, view, size_bytes, shard_count, io_timeout };
+        let config = RouterConfig {
+            client: id,
+            export: pipevol_protocol::ExportId(export.id),
+            open_at: context.environment.read_clock(node),
+            view,
+            size_bytes,
+            shard_count,
+            io_timeout,
+        };
         context.client_change_count += 1;
         Self {
             export_id: export.id,
@@ -123,6 +131,7 @@ impl ClientTask {
                 message => unreachable!("a router received {message:?}"),
             }
         }
+        self.router.handle_open_proof(now);
         self.router.handle_timeout(now);
         let owner = self.info.owner;
         let send_request = |context: &mut Context, (shard, request)| {
@@ -133,9 +142,6 @@ impl ClientTask {
             match action {
                 RouterAction::Submit { shard, request } => send_request(context, (shard, request)),
                 RouterAction::Complete { context: id, result } => {
-                    self.router
-                        .confirm_replies()
-                        .for_each(|request| send_request(context, request));
                     self.complete_operation(context, now, id, result)?;
                 }
             }

@@ -19,7 +19,7 @@ use pipevol_api::ManagerPolicy;
 use pipevol_checker::{OperationId, Request};
 use pipevol_manager::rules::{Manager, Records};
 use pipevol_protocol::{
-    Membership, Operation, SetVersion, VolumeEventKind, VolumeId, VolumeStatus,
+    Membership, Operation, RecordStamp, VolumeEventKind, VolumeId, VolumeStatus,
 };
 use pipevol_replication::ShardLimits;
 use pipevol_store::StoreTuning;
@@ -85,7 +85,7 @@ struct Context {
     checkers: Checkers,
     listeners: BTreeMap<SocketAddr, NodeId>,
     /// What each controller node keeps on its disk.
-    known_set_versions: BTreeMap<(NodeId, VolumeId), SetVersion>,
+    known_stamps: BTreeMap<(NodeId, VolumeId), RecordStamp>,
     commit_faults: CommitFaults,
     completions: Vec<Completion>,
     volume_events: Vec<VolumeEventKind>,
@@ -141,7 +141,7 @@ impl Cluster {
             environment,
             checkers,
             listeners: replicas.values().map(|replica| (replica.address, replica.node)).collect(),
-            known_set_versions: BTreeMap::new(),
+            known_stamps: BTreeMap::new(),
             commit_faults: CommitFaults::default(),
             completions: Vec::new(),
             volume_events: Vec::new(),

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Instant;
 
 use pipevol_api::{DiskReport, NodeReport, ReplicaDeletion};
-use pipevol_protocol::{DiskId, Frame, Position, Refusal, Request, Response, ShardKey, VolumeId};
+use pipevol_protocol::{DiskId, Frame, Refusal, Request, Response, ShardKey, VolumeId};
 use pipevol_replication::{
-    DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig,
+    DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
 };
 use pipevol_store::IndexCache;
 use rand::Rng;
@@ -24,13 +23,13 @@ pub(super) struct ReplicaNode {
     pub address: SocketAddr,
     pub disk: VirtualDisk,
     /// Memory that survives a process crash and not a reboot.
-    pub witnesses: BTreeMap<(DiskId, ShardKey), Option<Position>>,
+    pub witnesses: BTreeMap<(DiskId, ShardKey), Witness>,
     pub process: Option<ReplicaProcess>,
 }
 
 pub(super) struct ReplicaProcess {
     agent: Agent,
-    started_at: Instant,
+
     cache: IndexCache,
     directory_locks: DirectoryLocks,
     shards: BTreeMap<ShardKey, ReplicaShard>,
@@ -46,7 +45,7 @@ impl ReplicaNode {
     pub fn start_process(&mut self, context: &mut Context) {
         self.process = Some(ReplicaProcess {
             agent: Agent::start(&mut context.environment, self.node, self.address),
-            started_at: context.environment.read_clock(self.node),
+
             cache: IndexCache::new(context.config.index_cache_bytes),
             directory_locks: DirectoryLocks::default(),
             shards: BTreeMap::new(),
@@ -146,8 +145,7 @@ impl ReplicaNode {
                 cache: process.cache.clone(),
                 directory_locks: process.directory_locks.clone(),
                 random_seed: context.environment.random.random(),
-                witness: self.witnesses.get(&(request.disk, key)).copied().flatten(),
-                process_started_at: process.started_at,
+                witness: self.witnesses.get(&(request.disk, key)).copied().unwrap_or_default(),
             })
         });
         let link = LinkId(context.environment.allocate_id());
@@ -182,6 +180,7 @@ impl ReplicaNode {
                     }
                 }
                 ReplicaAction::Disk(request) => self.disk.start_request(environment, key, request),
+                ReplicaAction::PublishSummary(_) => {}
                 ReplicaAction::RecordWitness(witness) => {
                     self.witnesses.insert((disk, key), witness);
                 }

@@ -55,17 +55,10 @@ impl VolumeTask {
         let shards = (0..spec.shard_count).map(ShardIndex).map(|shard| {
             (shard, ShardTask::new(node, owner, ShardKey { volume: spec.id, shard }, limits))
         });
-        let set_version =
-            context.known_set_versions.get(&(node, spec.id)).copied().unwrap_or_default();
+        let stamp = context.known_stamps.get(&(node, spec.id)).copied().unwrap_or_default();
         let mut task = Self {
             volume: spec.id,
-            controller: VolumeController::new(
-                owner,
-                spec.clone(),
-                membership.clone(),
-                set_version,
-                now,
-            ),
+            controller: VolumeController::new(owner, spec.clone(), membership.clone(), stamp, now),
             clients: BTreeMap::new(),
             has_urgent_report: false,
             node,
@@ -96,9 +89,8 @@ impl VolumeTask {
     ) {
         let now = context.environment.read_clock(self.node);
         if let Some(assignment) = assignment.filter(|_| !self.is_stopping) {
-            let set_version =
-                context.known_set_versions.entry((self.node, self.volume)).or_default();
-            *set_version = assignment.membership.set_version.max(*set_version);
+            let stamp = context.known_stamps.entry((self.node, self.volume)).or_default();
+            *stamp = assignment.membership.get_stamp().max(*stamp);
             self.retain_exports(context, &assignment.exports);
             self.open_exports(context, assignment);
             self.controller.handle_spec(now, assignment.spec.clone());

@@ -347,7 +347,7 @@ fn short_listings_together_cover_every_block() {
                     blocks.extend(ranges.into_iter().flatten());
                     end
                 }
-                Some(StoreReply::Entries { entries, end }) => {
+                Some(StoreReply::Entries { entries, end, .. }) => {
                     blocks.extend(entries.iter().map(|entry| entry.key.block));
                     end
                 }

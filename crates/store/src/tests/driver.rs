@@ -180,7 +180,7 @@ impl Driver {
         while !range.is_empty() {
             let (ranges, limit) = (vec![range.clone()], MAX_LIST_LENGTH);
             let request = StoreRequest::Scan { tag: TAG, ranges, limit, verifies_data: true };
-            let Some(StoreReply::Entries { entries, end }) = self.send_request(request)? else {
+            let Some(StoreReply::Entries { entries, end, .. }) = self.send_request(request)? else {
                 panic!("the scan was not answered");
             };
             all.extend(entries);

@@ -136,7 +136,7 @@ impl Model {
         let last = entries.get(limit as usize - 1);
         let end = last.map_or(ranges[ranges.len() - 1].end, |entry| entry.key.block + 1);
         entries.retain(|entry| entry.key.block < end);
-        StoreReply::Entries { entries, end }
+        StoreReply::Entries { entries, lost_ranges: Vec::new(), end }
     }
 
     fn measure_usage(&self, snapshot: SnapshotId) -> u64 {

@@ -56,7 +56,7 @@ impl Workload {
             18..20 if is_rare => {
                 self.earlier_catalogs.push(catalog.clone());
                 let catalog = self.earlier_catalogs.choose(&mut self.random).unwrap().clone();
-                let position = Position { epoch: position.epoch.successor(), sequence: recent };
+                let position = Position { epoch: position.epoch.successor(0), sequence: recent };
                 StoreRequest::Reset(Box::new(ShardState {
                     position,
                     catalog,

@@ -78,7 +78,7 @@ impl Fleet {
                 membership.revision = membership.revision.successor();
                 let request = CommitRequest {
                     volume: volume.spec.id,
-                    expected_revision: volume.membership.revision,
+                    expected: volume.membership.get_stamp(),
                     membership,
                 };
                 if let Ok(CommitOutcome::Current(stored)) =
@@ -100,7 +100,7 @@ impl Fleet {
     fn advance_membership(&mut self, node: &mut FakeNode, volume: &VolumeAssignment) -> Membership {
         let (spec, mut membership) = (&volume.spec, volume.membership.clone());
         if !node.report.volumes.contains_key(&spec.id) {
-            membership.epoch = membership.epoch.successor();
+            membership.epoch = membership.epoch.successor(0);
         }
         let is_usable = |replica: &&ReplicaSpec| {
             replica.directive != ReplicaDirective::Lost
@@ -183,6 +183,7 @@ impl Fleet {
         });
         VolumeReport {
             status: VolumeStatus {
+                unrecorded_stamp: None,
                 last_intent: Default::default(),
                 snapshots: Vec::new(),
                 state,

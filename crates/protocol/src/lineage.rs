@@ -2,13 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockIndex, Epoch, Generation, OwnerId, Position, SetVersion};
+use crate::{BlockIndex, EncodedRecordCopy, Epoch, Generation, OwnerId, Position, SetVersion};
 
 /// The highest epoch that a replica has accepted, and the only owner that may use it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fence {
     pub epoch: Epoch,
     pub owner: OwnerId,
+}
+
+/// What a node reports about a store, so that the manager can detect old metadata and recover.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoreSummary {
+    pub fence_epoch: Epoch,
+    pub record_copy: EncodedRecordCopy,
 }
 
 /// Describes which mutations a store's contents derive from.

@@ -1,0 +1,174 @@
+//! The part of a volume's record that its controller changes by compare-and-swap, and the copy of the
+//! record that each store keeps.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockIndex, DiskId, Epoch, ExportId, IntentId, OwnerId, Position, Revision, Sequence,
+    SetVersion, VolumeDescription, VolumeId,
+};
+
+/// Bounds [`Membership::history`].
+pub const MAX_HISTORY_LENGTH: usize = 32;
+
+/// Names one committed [`Membership`] in any history of its volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordStamp {
+    pub epoch: Epoch,
+    pub revision: Revision,
+}
+
+impl From<Epoch> for RecordStamp {
+    /// What a fence proves: that some membership of this epoch was committed.
+    fn from(epoch: Epoch) -> Self {
+        Self { epoch, revision: Revision(0) }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub revision: Revision,
+    pub epoch: Epoch,
+    pub owner: OwnerId,
+    /// The last stamp of each recent epoch before this one, oldest first.
+    #[serde(default)]
+    pub history: Vec<RecordStamp>,
+    /// Never empty.
+    pub healthy_set: Vec<DiskId>,
+    #[serde(default)]
+    pub set_version: SetVersion,
+    /// For each shard, a position that every member has had on stable storage. Empty until the
+    /// first takeover of a new volume completes.
+    pub watermarks: Vec<Position>,
+    pub eviction_count: u64,
+    pub completed_intent: IntentId,
+    /// The latest intent that was completed without effect: a shard lacks its snapshot, or has no
+    /// room for another.
+    #[serde(default)]
+    pub failed_intent: IntentId,
+    pub salvage_count: u64,
+    /// Exports of the head with a lower id fail every request: one of their acknowledged writes is lost.
+    #[serde(default)]
+    pub min_export: ExportId,
+    /// For each shard, the block at which the scrub continues.
+    #[serde(default)]
+    pub scrub_cursors: Vec<BlockIndex>,
+    /// The record was restored or found to be old, so any replica may have the latest writes.
+    #[serde(default)]
+    pub is_restored: bool,
+}
+
+impl Membership {
+    pub fn for_new_volume(healthy_set: Vec<DiskId>) -> Self {
+        Self { healthy_set, ..Self::default() }
+    }
+
+    /// The watermarks exclude an empty store from being the source of a clone's first takeover.
+    /// `epoch` is the source's, which the clone's epochs continue.
+    pub fn for_clone(healthy_set: Vec<DiskId>, shard_count: u16, epoch: Epoch) -> Self {
+        let watermark = Position { epoch: Epoch(0), sequence: Sequence(1) };
+        let watermarks = vec![watermark; shard_count.into()];
+        Self { epoch, healthy_set, watermarks, ..Self::default() }
+    }
+
+    pub fn get_stamp(&self) -> RecordStamp {
+        RecordStamp { epoch: self.epoch, revision: self.revision }
+    }
+
+    /// Whether this membership is, or derives from, the one that `stamp` names. If the metadata
+    /// store's membership does not, the metadata is old. An epoch before the history is superseded.
+    pub fn supersedes(&self, stamp: RecordStamp) -> bool {
+        let first_epoch = self.history.first().map_or(self.epoch, |first| first.epoch);
+        let mut ends = self.history.iter().copied().chain([self.get_stamp()]);
+        stamp.epoch < first_epoch
+            || ends.any(|end| end.epoch == stamp.epoch && end.revision >= stamp.revision)
+    }
+
+    pub fn begin_epoch(&mut self, epoch: Epoch, owner: OwnerId) {
+        self.history.push(self.get_stamp());
+        self.history.drain(..self.history.len().saturating_sub(MAX_HISTORY_LENGTH));
+        (self.epoch, self.owner) = (epoch, owner);
+    }
+}
+
+/// Compare-and-swap on a volume's membership. It is safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitRequest {
+    pub volume: VolumeId,
+    pub expected: RecordStamp,
+    /// Its revision is above that of `expected`.
+    pub membership: Membership,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CommitOutcome {
+    /// The stored membership after the compare-and-swap, whether or not it swapped.
+    Current(Membership),
+    /// The volume does not exist or is assigned to another controller node. Nothing was swapped.
+    NotAssigned,
+    /// The volume is in recovery mode, which does not allow this commit yet. Nothing was swapped.
+    Recovering,
+}
+
+/// What a store knows of its volume's record. It is written only after the commit that it describes,
+/// and is enough to create the record again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordCopy {
+    pub membership: Membership,
+    pub description: VolumeDescription,
+}
+
+/// A [`RecordCopy`] as JSON, so that it can gain a field without a new frame or store format. It is
+/// empty in a store that has received none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedRecordCopy(pub Bytes);
+
+impl EncodedRecordCopy {
+    pub const MAX_BYTES: usize = 1 << 20;
+
+    pub fn new(copy: &RecordCopy) -> Self {
+        Self(serde_json::to_vec(copy).expect("a record copy has a JSON encoding").into())
+    }
+
+    pub fn decode(&self) -> Option<RecordCopy> {
+        serde_json::from_slice(&self.0).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take_over(membership: &mut Membership, random_id: u32) {
+        membership.begin_epoch(membership.epoch.successor(random_id), OwnerId(1));
+        membership.revision = membership.revision.successor();
+    }
+
+    #[test]
+    fn restored_record_never_catches_up_with_another_history() {
+        let mut original = Membership::default();
+        take_over(&mut original, 5);
+        let mut restored = original.clone();
+        original.revision = original.revision.successor();
+        let eviction = original.get_stamp();
+        take_over(&mut original, 6);
+        for _ in 0..10 {
+            take_over(&mut restored, 7);
+            assert!(!restored.supersedes(eviction));
+            assert!(!restored.supersedes(original.epoch.into()));
+        }
+        assert!(original.supersedes(eviction) && original.supersedes(original.get_stamp()));
+    }
+
+    #[test]
+    fn history_is_bounded_and_supersedes_what_it_has_dropped() {
+        let mut membership = Membership::default();
+        take_over(&mut membership, 9);
+        let first = membership.get_stamp();
+        (0..100).for_each(|_| take_over(&mut membership, 1));
+        assert_eq!(membership.history.len(), MAX_HISTORY_LENGTH);
+        assert!(membership.supersedes(first));
+    }
+}

@@ -1,0 +1,66 @@
+//! Decides whether a store still holds what it has acknowledged, from positions that are kept outside
+//! its data directory.
+
+use pipevol_protocol::{Continuity, Epoch, Position};
+
+/// Survives a crash of the process and a change of the data directory, but not a reboot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Witness {
+    /// The last acknowledged sequence, with the epoch of the fence, so that an image from before a
+    /// fence is unproven too. An unproven store has none, so a further restart cannot prove it.
+    pub held: Option<Position>,
+    /// The store has had every mutation up to here on stable storage.
+    pub durable: Position,
+}
+
+pub(super) struct ContinuityTracker {
+    continuity: Continuity,
+    witness: Witness,
+    recorded: Witness,
+}
+
+impl ContinuityTracker {
+    pub fn new(witness: Witness) -> Self {
+        Self { continuity: Continuity::Unproven, witness, recorded: witness }
+    }
+
+    /// `rank` is the position through which the store has every mutation.
+    pub fn get_continuity(&self, rank: Position) -> Continuity {
+        if rank < self.witness.durable { Continuity::RolledBack } else { self.continuity }
+    }
+
+    pub fn handle_recovery(&mut self, fence_epoch: Epoch, held: Position) {
+        let recovered = Position { epoch: fence_epoch, ..held };
+        self.witness.held.take_if(|witness| recovered < *witness);
+        if self.witness.held.is_some() {
+            self.continuity = Continuity::ProcessCrash;
+        }
+    }
+
+    pub fn handle_confirmation(&mut self) {
+        self.continuity = Continuity::Uninterrupted;
+    }
+
+    pub fn handle_failure(&mut self) {
+        (self.continuity, self.witness.held) = (Continuity::Unproven, None);
+    }
+
+    /// `durable` is absent during a rebuild, when the position says nothing about the contents.
+    pub fn record_progress(
+        &mut self,
+        fence_epoch: Epoch,
+        held: Position,
+        durable: Option<Position>,
+    ) {
+        if self.continuity != Continuity::Unproven {
+            self.witness.held = Some(Position { epoch: fence_epoch, ..held });
+        }
+        self.witness.durable = self.witness.durable.max(durable.unwrap_or_default());
+    }
+
+    /// Returns the witness if it has changed since the last call.
+    pub fn poll_witness(&mut self) -> Option<Witness> {
+        (std::mem::replace(&mut self.recorded, self.witness) != self.witness)
+            .then_some(self.witness)
+    }
+}

@@ -1,0 +1,108 @@
+//! The steps of one rebuild in a shard: copy what differs, then check what the target has kept.
+//!
+//! Reading all of a large target would make each short outage as slow as a full copy. The check
+//! therefore reads a sample, and everything once there is any sign of damage.
+
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::{
+    BLOCK_LIMIT, BlockIndex, CatalogChange, Position, ShardState, StoreRequest,
+};
+
+use super::broadcast::Broadcast;
+use super::chunk::Mode;
+use super::jobs::Purpose;
+use super::peer::Role;
+use super::traversal::Traversal;
+use super::{Phase, ShardController};
+use crate::exchange::{LinkId, Report};
+use crate::lineage::{find_exact_prefix, get_rank, plan_rebuild};
+
+/// The sample has as many versions as this many index scans: 16 MiB by default.
+const SAMPLE_SCAN_COUNT: u64 = 2;
+
+pub(super) struct TargetCheck {
+    cursor: BlockIndex,
+    /// Absent once damage is known.
+    remaining_version_count: Option<u64>,
+}
+
+impl ShardController {
+    pub(super) fn start_rebuild(&mut self, now: Instant, index: usize) {
+        let Some(state) = self.replicas.peers[index].opened_state.take() else { return };
+        if state.catalog.head > self.catalog.head {
+            tracing::debug!("rebuild target is in a later generation than the volume");
+            self.change_catalog(CatalogChange::AdvanceHead(state.catalog.head));
+        }
+        let scan_count =
+            if get_rank(&state) == Position::default() { 0 } else { SAMPLE_SCAN_COUNT };
+        let remaining_version_count = Some(scan_count * u64::from(self.limits.scan_entry_count));
+        let check = TargetCheck { cursor: 0, remaining_version_count };
+        self.target_checks.entry(self.replicas.peers[index].disk).or_insert(check);
+        self.start_copy(now, index, &state);
+    }
+
+    pub(super) fn start_copy(&mut self, now: Instant, index: usize, target_state: &ShardState) {
+        let state = self.get_state();
+        let plan = plan_rebuild(&state, target_state);
+        self.reset_peer(index, Role::Target, ShardState { lineage: plan.clone(), ..state });
+        if let Some(link) = &self.replicas.peers[index].link {
+            let exact_prefix = find_exact_prefix(&plan, target_state);
+            let traversal = Traversal::for_rebuild(now, link.id, plan, exact_prefix);
+            self.jobs.start_traversal(Purpose::Rebuild(link.id), traversal);
+        }
+    }
+
+    /// With `has_lost_range`, the target may have data that the members have lost.
+    pub(super) fn finish_copy(&mut self, now: Instant, target: LinkId, has_lost_range: bool) {
+        let Some(index) = self.replicas.find_by_link(target) else { return };
+        self.replicas
+            .outbox
+            .send_store_request(target, StoreRequest::SetLineage(self.lineage.clone()));
+        let peer = &mut self.replicas.peers[index];
+        if self.phase != Phase::Serving {
+            peer.role = Role::Member;
+            if has_lost_range {
+                self.jobs.request_urgent_scrub();
+            }
+            return self.sync_if_reconciled();
+        }
+        let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
+        if has_lost_range {
+            check.remaining_version_count = None;
+        }
+        let (mode, range) = (Mode::RepairWithTarget(target), check.cursor..BLOCK_LIMIT);
+        self.jobs.start_traversal(
+            Purpose::CheckTarget(target),
+            Traversal::new(now, mode, range, Duration::ZERO),
+        );
+    }
+
+    /// Returns whether the check has ended.
+    pub(super) fn advance_target_check(
+        &mut self,
+        target: LinkId,
+        traversal: &mut Traversal,
+    ) -> bool {
+        let Some(index) = self.replicas.find_by_link(target) else { return true };
+        let peer = &self.replicas.peers[index];
+        let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
+        check.cursor = traversal.get_cursor();
+        let summary = &mut traversal.findings.summary;
+        let version_count = std::mem::take(&mut summary.version_count);
+        let is_intact = summary.mismatch_count == 0 && peer.damage_count == 0;
+        check.remaining_version_count = (check.remaining_version_count.filter(|_| is_intact))
+            .map(|count| count.saturating_sub(version_count));
+        if check.cursor < BLOCK_LIMIT && check.remaining_version_count != Some(0) {
+            return false;
+        }
+        self.target_checks.remove(&peer.disk);
+        if summary.mismatch_count > 0 {
+            tracing::debug!("rebuild found damage outside the ranges that it copied");
+            self.replicas.outbox.send_report(Report::DamageFound(std::mem::take(summary)));
+        }
+        self.replicas.clear_damage(target);
+        self.jobs.start_broadcast(Broadcast::SyncRebuilt(target));
+        true
+    }
+}

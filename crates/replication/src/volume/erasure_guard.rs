@@ -1,0 +1,88 @@
+//! Lets a copy be erased only after a member that stays was read, or written in full, during the same
+//! operation. Otherwise undetected damage there could make the departing copy the only intact one.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::DiskId;
+
+use super::context::VolumeContext;
+use crate::exchange::{Check, CheckSummary, Command};
+
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+struct RunningCheck {
+    /// The replicas that have been members since it started.
+    members: BTreeSet<DiskId>,
+    report_count: u16,
+}
+
+#[derive(Default)]
+pub(super) struct ErasureGuard {
+    checked_members: BTreeSet<DiskId>,
+    running: Option<RunningCheck>,
+    last_check_id: u64,
+    retry_at: Option<Instant>,
+}
+
+impl ErasureGuard {
+    /// Whether one of the `remaining` members has been checked. If not, this starts a check.
+    pub fn permits_erasure(
+        &mut self,
+        now: Instant,
+        context: &mut VolumeContext,
+        remaining: &[DiskId],
+    ) -> bool {
+        let is_checked = remaining.iter().any(|disk| self.checked_members.contains(disk));
+        if !is_checked
+            && self.running.is_none()
+            && context.check_deadline(now, self.retry_at.unwrap_or(now))
+        {
+            tracing::debug!("members are checked before a copy is erased");
+            let members = context.committer.membership.healthy_set.iter().copied().collect();
+            self.running = Some(RunningCheck { members, report_count: 0 });
+            self.last_check_id += 1;
+            context
+                .broadcast_command(Command::StartCheck(Check::BeforeErasure(self.last_check_id)));
+        }
+        is_checked
+    }
+
+    pub fn handle_result(
+        &mut self,
+        now: Instant,
+        id: u64,
+        summary: &CheckSummary,
+        shard_count: u16,
+    ) {
+        let Some(check) = self.running.as_mut().filter(|_| id == self.last_check_id) else {
+            return;
+        };
+        check.report_count += 1;
+        if summary.has_failed_repair {
+            check.members.clear();
+            self.retry_at = Some(now + RETRY_DELAY);
+        }
+        if let Some(check) = self.running.take_if(|check| check.report_count == shard_count) {
+            self.checked_members.extend(check.members);
+        }
+    }
+
+    pub fn record_full_copy(&mut self, member: DiskId) {
+        self.checked_members.insert(member);
+    }
+
+    pub fn forget_member(&mut self, member: DiskId) {
+        self.checked_members.remove(&member);
+        self.running.iter_mut().for_each(|check| _ = check.members.remove(&member));
+    }
+
+    /// No copy is about to be erased, so a later erasure needs a new check.
+    pub fn end_operation(&mut self, context: &mut VolumeContext) {
+        self.checked_members.clear();
+        if self.running.take().is_some() {
+            context
+                .broadcast_command(Command::CancelCheck(Check::BeforeErasure(self.last_check_id)));
+        }
+    }
+}

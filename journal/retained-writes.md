@@ -1,0 +1,19 @@
+# Keeping unflushed writes in the controller
+
+## Problem
+
+When every member lost power, the controller marked the blocks of the lost writes as unreadable. That destroyed
+their flushed versions to report the loss of unflushed ones, and only one flush saw the error.
+
+## Decision
+
+The controller keeps each acknowledged mutation until two members, or the only one, have synced it. Waiting for
+all three would let one stalled disk fill the buffer. A shard requests a sync at 16 MiB and stops admission at
+64 MiB. A takeover sends again what its source lacks, and holds reads until that is committed.
+
+I considered sending every kept mutation again, which needs no comparison of positions. But a crash in the
+middle would then put an older write over a newer one that the source already had.
+
+If the two members that synced a write are both lost, the takeover commits a minimum export id. The same number
+now revokes the clients of a reverted volume, which only the daemon had done, by draining them. A salvage does
+not revoke the export, because the operator has accepted the loss and release 0.1.0 kept it serving.
