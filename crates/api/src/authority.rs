@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use pipevol_protocol::{Epoch, VolumeId};
+use pipevol_protocol::{Epoch, ExportId, VolumeId};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType, SigningKey, date_time_ymd,
@@ -34,7 +34,7 @@ pub enum Subject {
     /// A client of one attachment of one volume or snapshot.
     ExportClient {
         volume: VolumeId,
-        export_id: u64,
+        export_id: ExportId,
     },
 }
 
@@ -54,7 +54,10 @@ impl Subject {
             NodeIdentity::parse(identity).map(Self::Node)
         } else if let Some(export) = uri.strip_prefix(EXPORT_URI_PREFIX) {
             let (volume, id) = export.split_once(':')?;
-            Some(Self::ExportClient { volume: volume.parse().ok()?, export_id: id.parse().ok()? })
+            Some(Self::ExportClient {
+                volume: volume.parse().ok()?,
+                export_id: ExportId(id.parse().ok()?),
+            })
         } else {
             (uri == OPERATOR_URI).then_some(Self::Operator)
         }

@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pipevol_protocol::{
-    ClusterId, CommitOutcome, DiskId, Membership, SnapshotId, VerifyReport, View, VolumeId,
-    VolumeSpec, VolumeStatus,
+    ClusterId, CommitOutcome, DiskId, ExportId, Membership, SnapshotId, VerifyReport, View,
+    VolumeId, VolumeSpec, VolumeStatus,
 };
 use serde::{Deserialize, Serialize};
 
@@ -102,8 +102,7 @@ pub struct VolumeReport {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExportReport {
-    /// See [`ExportSpec::id`].
-    pub id: u64,
+    pub id: ExportId,
     pub state: ExportState,
 }
 
@@ -197,7 +196,7 @@ pub struct VolumeAssignment {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExportSpec {
     /// New for each attachment of the volume. The other fields never change under one id.
-    pub id: u64,
+    pub id: ExportId,
     /// The NBD export name: `VOLUME` or `VOLUME@SNAPSHOT`.
     pub name: String,
     /// A snapshot is read-only.
@@ -210,6 +209,9 @@ pub struct ExportSpec {
     /// A client needs a certificate for this export.
     #[serde(default)]
     pub requires_tls: bool,
+    /// An NBD export serves one connection at a time, and each handshake fences its predecessor.
+    #[serde(default)]
+    pub is_single_connection: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

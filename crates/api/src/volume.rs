@@ -29,6 +29,8 @@ pub struct CreateVolumeRequest {
     /// Rounded up to a multiple of 4 KiB.
     pub size_bytes: u64,
     pub replica_count: Option<u8>,
+    /// Writes wait while fewer replicas are healthy. The default is 1.
+    pub min_replica_count: Option<u8>,
     /// The default depends on the core counts of the chosen nodes.
     pub shard_count: Option<u16>,
     pub io_timeout_ms: Option<u64>,
@@ -42,6 +44,8 @@ pub struct UpdateVolumeRequest {
     /// Rounded up to a multiple of 4 KiB. A volume cannot shrink.
     pub size_bytes: Option<u64>,
     pub replica_count: Option<u8>,
+    /// Writes wait while fewer replicas are healthy.
+    pub min_replica_count: Option<u8>,
     pub io_timeout_ms: Option<u64>,
     pub max_iops: Option<u64>,
     /// Bytes per second.
@@ -77,6 +81,9 @@ pub struct AttachRequest {
     pub listen: Option<SocketAddr>,
     /// Requires TLS and a client certificate for this export. An address other than loopback needs it.
     pub tls: bool,
+    /// Limits an NBD export to one connection, whose handshake fences the writes of its predecessor. It
+    /// is needed behind a proxy. An existing export keeps this limit until it is detached.
+    pub single_connection: bool,
     /// Takes the volume from another controller node, or replaces an export that differs.
     pub force: bool,
 }
@@ -118,6 +125,8 @@ pub struct VolumeInfo {
     /// Host space that the largest replica occupies.
     pub used_bytes: u64,
     pub replica_count: u8,
+    /// Writes wait while fewer replicas are healthy.
+    pub min_replica_count: u8,
     pub shard_count: u16,
     pub snapshot_count: usize,
     pub io_timeout_ms: u64,

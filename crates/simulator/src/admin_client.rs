@@ -74,7 +74,7 @@ impl AdminRequest {
                     replica_count: Some(config.replica_count),
                     shard_count: Some(config.shard_count),
                     io_timeout_ms: Some(config.io_timeout.as_millis() as u64),
-                    failure_domain: None,
+                    ..Default::default()
                 };
                 Operation::CreateVolume { id, request }
             }
@@ -86,8 +86,11 @@ impl AdminRequest {
             }
             Self::Node(node, action) => Operation::Node { node: node.to_string(), action },
         };
-        let command =
-            Command { request_id: Some(id.to_string()), actor: "admin".into(), operation };
+        let command = Command {
+            request_id: Some(format!("{id} {operation}")),
+            actor: "admin".into(),
+            operation,
+        };
         manager.handle_command(now, &command)?;
         manager.get_outcome(now, &command.operation).map(|_| None)
     }
@@ -95,7 +98,7 @@ impl AdminRequest {
 
 #[derive(Clone, Copy)]
 struct Attempt {
-    /// Unique among equal requests, so it also serves as the request id.
+    /// Unique among equal requests, so the request id derives from it.
     started_at: Time,
     snapshot_creation: Option<OperationId>,
 }

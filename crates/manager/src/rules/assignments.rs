@@ -6,7 +6,7 @@ use pipevol_api::{
     ApiError, Assignments, AssignmentsVersion, ErrorCode, NodeIdentity, NodeRole, VolumeAssignment,
 };
 use pipevol_protocol::{
-    CommitOutcome, CommitRequest, ExportId, Membership, ReplicaSpec, View, VolumeId, VolumeSpec,
+    CommitOutcome, CommitRequest, Membership, ReplicaSpec, View, VolumeId, VolumeSpec,
 };
 
 use super::Manager;
@@ -126,8 +126,8 @@ impl Manager {
             io_timeout_ms: record.io_timeout_ms,
             replica_count: record.replica_count,
             replicas: replicas.collect(),
-            min_replica_count: 1,
-            head_export: record.find_export(View::Head).map(|export| ExportId(export.spec.id)),
+            min_replica_count: record.min_replica_count,
+            head_export: record.find_export(View::Head).map(|export| export.spec.id),
             description: Default::default(),
             has_report_timeout_elapsed: self.has_report_timeout_elapsed(),
             intent: record.intents.front().copied(),

@@ -5,7 +5,7 @@ use std::time::Instant;
 use pipevol_api::{
     ApiError, AttachRequest, Attachment, ErrorCode, ExportSpec, ExportState, Frontend, Subject,
 };
-use pipevol_protocol::{View, VolumeId};
+use pipevol_protocol::{ExportId, View, VolumeId};
 
 use super::records::{ExportRecord, VolumeRecord};
 use super::state::Volume;
@@ -25,7 +25,7 @@ impl ExportRecord {
 }
 
 impl Volume {
-    fn get_export_state(&self, id: u64) -> Option<&ExportState> {
+    fn get_export_state(&self, id: ExportId) -> Option<&ExportState> {
         Some(
             &self.observation.as_ref()?.report.exports.iter().find(|export| export.id == id)?.state,
         )
@@ -49,11 +49,15 @@ impl Manager {
         let is_moving = controller != record.controller;
         let existing = record.find_export(view).map(|export| &export.spec);
         let spec = build_export_spec(record, view, request, is_moving)?;
-        if existing == Some(&spec) && !is_moving {
+        let is_same = existing == Some(&spec) && !is_moving;
+        if is_same && !(view == View::Head && record.has_failed_export()) {
             return Ok(());
         }
-        if !request.force && (existing.is_some() || (is_moving && !record.exports.is_empty())) {
-            let difference = if is_moving { "" } else { " with another frontend or address" };
+        if !request.force
+            && !is_same
+            && (existing.is_some() || (is_moving && !record.exports.is_empty()))
+        {
+            let difference = if is_moving { "" } else { " with other options" };
             return Err(ErrorCode::FailedPrecondition.with_message(format!(
                 "{} is attached on node {}{difference}; detach it first, or pass --force to \
                  disconnect its clients",
@@ -72,7 +76,7 @@ impl Manager {
         }
         self.get_volume_mut(id).export_failure = None;
         self.update_volume(id, |record| {
-            let spec = ExportSpec { id: record.allocate_id(), ..spec };
+            let spec = ExportSpec { id: ExportId(record.allocate_id()), ..spec };
             record.exports.retain(|export| export.spec.view != view);
             record.exports.push(ExportRecord { spec, uri: None });
         });
@@ -160,6 +164,13 @@ fn build_export_spec(
     if requires_tls && listen.is_none() {
         return Err(ErrorCode::InvalidArgument.with_message("an export with TLS needs --listen"));
     }
+    let is_single_connection = request.single_connection
+        || existing.is_some_and(|spec| spec.is_single_connection && spec.frontend == frontend);
+    if is_single_connection && frontend != Frontend::Nbd {
+        return Err(
+            ErrorCode::InvalidArgument.with_message("--single-connection needs the nbd frontend")
+        );
+    }
     if let Some(address) = listen {
         if !requires_tls && !address.ip().is_loopback() {
             return Err(ErrorCode::InvalidArgument.with_message(format!(
@@ -176,12 +187,13 @@ fn build_export_spec(
     let snapshot = record.snapshots.iter().find(|snapshot| view == View::Snapshot(snapshot.id));
     let suffix = snapshot.map(|snapshot| format!("@{}", snapshot.name)).unwrap_or_default();
     Ok(ExportSpec {
-        id: existing.map_or(0, |spec| spec.id),
+        id: existing.map_or(ExportId(0), |spec| spec.id),
         name: format!("{}{suffix}", record.name),
         view,
         snapshot_size_bytes: snapshot.map(|snapshot| record.get_snapshot_size(snapshot)),
         frontend,
         listen,
         requires_tls,
+        is_single_connection,
     })
 }

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{
     ApiError, AttachRequest, Attachment, CreateVolumeRequest, DrainProgress, ErrorCode, Event,
-    EventKind, FaultSettings, NodeInfo, SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
+    EventKind, FaultSettings, NodeInfo, REQUEST_ID_HEADER, SnapshotInfo, UpdateVolumeRequest,
+    VolumeInfo,
 };
 use pipevol_protocol::VolumeId;
 use serde::Serialize;
@@ -131,12 +132,12 @@ impl Manager {
     /// Accepts a command, or changes nothing. After [`ErrorCode::Pending`], try again later.
     pub fn handle_command(&mut self, now: Instant, command: &Command) -> Result<(), ApiError> {
         let message = command.operation.to_string();
-        if command
-            .request_id
-            .as_ref()
-            .is_some_and(|id| self.event_log.contains_request(id, &message))
-        {
-            return Ok(());
+        match command.request_id.as_ref().and_then(|id| self.event_log.find_request(id)) {
+            Some(executed) if *executed == message => return Ok(()),
+            Some(executed) => {
+                return Err(ErrorCode::InvalidArgument.with_message(format!("the {REQUEST_ID_HEADER} was used for another request ({executed}); use a new one")));
+            }
+            None => {}
         }
         self.write_queue.start_group();
         self.execute_operation(now, &command.operation).map_err(|error| match error.code {

@@ -126,7 +126,9 @@ impl Manager {
     }
 
     fn get_volume_state(&self, volume: &Volume) -> VolumeState {
-        if self.is_healthy(volume) {
+        if volume.record.has_failed_export() {
+            VolumeState::Unavailable
+        } else if self.is_healthy(volume) {
             VolumeState::Healthy
         } else if volume.is_available() {
             VolumeState::Degraded
@@ -164,6 +166,13 @@ impl Manager {
         let Some(status) = volume.get_status() else {
             return format!("its controller is starting on node {controller}");
         };
+        if record.has_failed_export() && volume.is_available() {
+            return format!(
+                "every replica lost unflushed writes, so its export fails every request; the flushed \
+                 data is intact, so stop its client, run `pipevol volume attach {name}`, and start the \
+                 client as after a power loss"
+            );
+        }
         let mut reasons = vec![status.reason.clone().unwrap_or_else(|| {
             format!("fewer than {} replicas are healthy", record.replica_count)
         })];
@@ -204,6 +213,7 @@ impl Manager {
             id: record.id,
             used_bytes: statuses.map(|status| status.statistics.used_bytes).max().unwrap_or(0),
             replica_count: record.replica_count,
+            min_replica_count: record.min_replica_count,
             shard_count: record.shard_count,
             snapshot_count: record.snapshots.len(),
             io_timeout_ms: record.io_timeout_ms,

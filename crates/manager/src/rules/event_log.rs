@@ -1,6 +1,6 @@
 //! The bounded, persistent history of the cluster.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use pipevol_api::{Event, EventKind, EventQuery, MAX_PAGE_LENGTH, get_variant_name};
@@ -16,9 +16,9 @@ pub(super) struct EventLog {
     events: BTreeMap<u64, Event>,
     audit_ids: VecDeque<u64>,
     other_ids: VecDeque<u64>,
-    /// The request id and message of each audit event. An audit event is stored atomically with
+    /// The message of each audit event, by request id. An audit event is stored atomically with
     /// its request's effect, so any later leader recognizes a repeated request.
-    executed_requests: BTreeSet<(String, String)>,
+    executed_requests: BTreeMap<String, String>,
     counts: Vec<(EventKind, u64)>,
 }
 
@@ -36,13 +36,13 @@ impl EventLog {
         self.events.last_key_value().map_or(1, |(id, _)| id + 1)
     }
 
-    pub fn contains_request(&self, request_id: &str, message: &str) -> bool {
-        self.executed_requests.contains(&(request_id.into(), message.into()))
+    pub fn find_request(&self, request_id: &str) -> Option<&String> {
+        self.executed_requests.get(request_id)
     }
 
     pub fn insert_event(&mut self, event: Event) {
         if let Some(request_id) = &event.request_id {
-            self.executed_requests.insert((request_id.clone(), event.message.clone()));
+            self.executed_requests.insert(request_id.clone(), event.message.clone());
         }
         self.get_ids_mut(event.kind).push_back(event.id);
         self.events.insert(event.id, event);
@@ -55,7 +55,7 @@ impl EventLog {
         {
             write_queue.delete_record(&oldest);
             if let Some(request_id) = oldest.request_id {
-                self.executed_requests.remove(&(request_id, oldest.message));
+                self.executed_requests.remove(&request_id);
             }
         }
         let Event { volume, node, actor, message, .. } = &event;

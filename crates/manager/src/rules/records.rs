@@ -87,6 +87,8 @@ pub(super) struct VolumeRecord {
     pub size_bytes: u64,
     pub shard_count: u16,
     pub replica_count: u8,
+    #[serde(default = "get_default_min_replica_count")]
+    pub min_replica_count: u8,
     pub io_timeout_ms: u64,
     pub failure_domain: FailureDomain,
     pub limits: VolumeLimits,
@@ -112,6 +114,10 @@ pub(super) struct VolumeRecord {
     pub intents: VecDeque<Intent>,
     /// Intents, snapshots and exports share one sequence of ids.
     pub last_id: u64,
+}
+
+fn get_default_min_replica_count() -> u8 {
+    1
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -167,6 +173,12 @@ impl VolumeRecord {
 
     pub fn find_export(&self, view: View) -> Option<&ExportRecord> {
         self.exports.iter().find(|export| export.spec.view == view)
+    }
+
+    /// Whether the head's export fails every request. See [`Membership::min_export`].
+    pub fn has_failed_export(&self) -> bool {
+        self.find_export(View::Head)
+            .is_some_and(|export| export.spec.id < self.membership.min_export)
     }
 
     pub fn is_pending(&self, change: CatalogChange) -> bool {

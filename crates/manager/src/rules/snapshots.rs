@@ -319,6 +319,7 @@ impl Manager {
             size_bytes: source.get_snapshot_size(snapshot),
             shard_count: source.shard_count,
             replica_count: source.replica_count,
+            min_replica_count: source.min_replica_count,
             io_timeout_ms: source.io_timeout_ms,
             failure_domain: source.failure_domain,
             limits: source.limits,

@@ -27,11 +27,15 @@ impl Manager {
         self.validate_new_volume(id, &request.name)?;
         validate_settings(Some(request.size_bytes), request.replica_count, request.io_timeout_ms)?;
         validate_range("shard count", request.shard_count, 1..=MAX_SHARD_COUNT.into())?;
+        let replica_count = request.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT);
+        let min_replica_count = request.min_replica_count.unwrap_or(1);
+        validate_min_replica_count(min_replica_count, replica_count)?;
         let mut record = VolumeRecord {
             id,
             name: request.name.clone(),
             size_bytes: round_size(request.size_bytes),
-            replica_count: request.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT),
+            replica_count,
+            min_replica_count,
             io_timeout_ms: request.io_timeout_ms.unwrap_or(DEFAULT_IO_TIMEOUT_MS),
             failure_domain: request.failure_domain.unwrap_or_default(),
             controller: self.choose_controller()?,
@@ -159,12 +163,15 @@ impl Manager {
             )));
         }
         let replica_count = request.replica_count.unwrap_or(record.replica_count);
+        let min_replica_count = request.min_replica_count.unwrap_or(record.min_replica_count);
+        validate_min_replica_count(min_replica_count, replica_count)?;
         if replica_count > record.replica_count {
             let proposed = VolumeRecord { replica_count, ..record.clone() };
             self.choose_disks(&proposed, &self.select_retained_disks(&proposed), replica_count)?;
         }
         self.reconfigure_volume(now, id, |record| {
             (record.size_bytes, record.replica_count) = (size_bytes, replica_count);
+            record.min_replica_count = min_replica_count;
             record.io_timeout_ms = request.io_timeout_ms.unwrap_or(record.io_timeout_ms);
             update_limit(&mut record.limits.max_iops, request.max_iops);
             update_limit(&mut record.limits.max_bandwidth_bytes, request.max_bandwidth_bytes);
@@ -242,6 +249,11 @@ fn validate_settings(
     validate_range("size in bytes", size_bytes, 1..=MAX_VOLUME_BYTES)?;
     validate_range("replica count", replica_count, 1..=MAX_REPLICA_COUNT.into())?;
     validate_range("I/O timeout in milliseconds", io_timeout_ms, IO_TIMEOUT_RANGE_MS)
+}
+
+fn validate_min_replica_count(min_replica_count: u8, replica_count: u8) -> Result<(), ApiError> {
+    let parameter = "minimum replica count (--min-replicas), which the replica count limits,";
+    validate_range(parameter, Some(min_replica_count), 1..=replica_count.into())
 }
 
 fn validate_range(

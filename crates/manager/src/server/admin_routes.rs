@@ -7,21 +7,17 @@ use axum::{Json, Router};
 use pipevol_api::*;
 use pipevol_protocol::VolumeId;
 use schemars::JsonSchema;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use super::Server;
 use super::credential_routes::create_join_token;
 use super::openapi::DocumentedRouter;
-use super::request::{ErrorResponse, Input, Operator, PathNames, Reply};
+use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
 use crate::leader_record::LEADER_KEY;
 use crate::rules::{
     Command, Manager, NodeAction, Operation, Outcome, Page, SnapshotAction, VolumeAction,
 };
-
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-struct NoInput {}
 
 /// The arguments of a request that stores nothing.
 struct Read<'a, I> {
@@ -257,7 +253,7 @@ async fn execute_command(operator: Operator, operation: Operation) -> Reply<Outc
     Ok(Json(outcome))
 }
 
-async fn create_backup(operator: Operator) -> Reply<MetadataBackup> {
+async fn create_backup(operator: Operator, _: Input<NoInput>) -> Reply<MetadataBackup> {
     let snapshot = operator.server.store.load_snapshot().await;
     let mut records =
         snapshot.map_err(|error| ErrorCode::Unavailable.with_message(error.to_string()))?.records;

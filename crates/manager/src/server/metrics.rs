@@ -14,7 +14,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use super::request::{ErrorResponse, Operator};
+use super::request::{ErrorResponse, Input, NoInput, Operator};
 use crate::rules::{Manager, Page};
 use crate::term::{StoreProgress, Term};
 
@@ -36,7 +36,10 @@ struct ClusterMetrics {
     statistics: Vec<VolumeStatistics>,
 }
 
-pub async fn get_metrics(operator: Operator) -> Result<impl IntoResponse, ErrorResponse> {
+pub async fn get_metrics(
+    operator: Operator,
+    _: Input<NoInput>,
+) -> Result<impl IntoResponse, ErrorResponse> {
     let metrics = match operator.server.get_term() {
         Ok(term) => ClusterMetrics {
             progress: Some(term.get_progress()),

@@ -176,21 +176,29 @@ impl FromRequestParts<Arc<Server>> for JoinCall {
     }
 }
 
+#[derive(Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NoInput {}
+
 /// The query string of a GET request, or the JSON body of any other. An empty body means `{}`.
+/// The other of the two must have no parameter.
 pub struct Input<T>(pub T);
 
 impl<T: DeserializeOwned> FromRequest<Arc<Server>> for Input<T> {
     type Rejection = ErrorResponse;
 
     async fn from_request(request: Request, _: &Arc<Server>) -> Result<Self, ErrorResponse> {
-        if request.method() == Method::GET {
-            return Ok(Self(Query::try_from_uri(request.uri()).map_err(create_invalid_error)?.0));
-        }
+        let (is_get, uri) = (request.method() == Method::GET, request.uri().clone());
         let body = axum::body::to_bytes(request.into_body(), MAX_BODY_BYTES).await;
         let body = body.map_err(|error| {
             create_invalid_error(format!("{error}; a body may have {MAX_BODY_BYTES} bytes"))
         })?;
         let text = if body.is_empty() { b"{}" } else { &body[..] };
+        if is_get {
+            serde_json::from_slice::<NoInput>(text).map_err(create_invalid_error)?;
+            return Ok(Self(Query::try_from_uri(&uri).map_err(create_invalid_error)?.0));
+        }
+        let Query(NoInput {}) = Query::try_from_uri(&uri).map_err(create_invalid_error)?;
         serde_json::from_slice(text).map(Self).map_err(create_invalid_error)
     }
 }

@@ -32,7 +32,7 @@ pub enum DataPathEvent {
 
 struct ClientHandle {
     mailbox: Mailbox<ClientInput>,
-    export_id: u64,
+    export_id: ExportId,
     counters: SharedCounters,
     is_draining: bool,
     _permit: OwnedSemaphorePermit,
@@ -111,7 +111,7 @@ impl DataPath {
         let (client, counters) = (self.last_client, SharedCounters::default());
         let config = PipelineConfig {
             client,
-            export: ExportId(export.id),
+            export: export.id,
             open_at: Instant::now(),
             view: export.view,
             snapshot_size_bytes: export.snapshot_size_bytes,

@@ -140,6 +140,9 @@ pub struct CreateArguments {
     /// Number of copies
     #[arg(long, value_name = "N", default_value_t = DEFAULT_REPLICA_COUNT)]
     replicas: u8,
+    /// Writes wait while fewer copies than this are healthy [default: 1]
+    #[arg(long, value_name = "N")]
+    min_replicas: Option<u8>,
     /// Number of shards, each of which can use a core [default: from the nodes' core counts]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
@@ -164,6 +167,10 @@ pub struct ExportArguments {
     /// a loopback address
     #[arg(long, value_name = "DIR", requires = "listen")]
     tls_dir: Option<PathBuf>,
+    /// Serve one NBD connection at a time, each of which fences its predecessor; use this behind a
+    /// proxy
+    #[arg(long)]
+    single_connection: bool,
 }
 
 impl ExportArguments {
@@ -175,6 +182,7 @@ impl ExportArguments {
             frontend: self.frontend,
             listen: self.listen,
             tls: self.tls_dir.is_some(),
+            single_connection: self.single_connection,
             ..AttachRequest::default()
         })
     }
@@ -201,6 +209,9 @@ pub struct Settings {
     /// Number of copies
     #[arg(long, value_name = "N")]
     replicas: Option<u8>,
+    /// Writes wait while fewer copies than this are healthy
+    #[arg(long, value_name = "N")]
+    min_replicas: Option<u8>,
     /// Requests per second; 0 removes the limit
     #[arg(long, value_name = "N")]
     max_iops: Option<u64>,
@@ -267,6 +278,7 @@ async fn create_volume(
         name: name.clone(),
         size_bytes: arguments.size,
         replica_count: Some(arguments.replicas),
+        min_replica_count: arguments.min_replicas,
         shard_count: arguments.shards,
         io_timeout_ms: arguments.io_timeout,
         failure_domain: arguments.failure_domain,
@@ -300,6 +312,7 @@ async fn update_settings(
     let request = UpdateVolumeRequest {
         size_bytes: None,
         replica_count: settings.replicas,
+        min_replica_count: settings.min_replicas,
         io_timeout_ms: settings.io_timeout,
         max_iops: settings.max_iops,
         max_bandwidth_bytes: settings.max_bandwidth,

@@ -34,6 +34,7 @@ pub fn print_volume(volume: &VolumeInfo) {
         ("URI", volume.uri.clone().unwrap_or_else(|| "none (detached)".into())),
         ("Controller", volume.controller.clone()),
         ("Replicas", format!("{}, one per {failure_domain}", format_replica_counts(volume))),
+        ("Min replicas", volume.min_replica_count.to_string()),
         ("Evictions", volume.eviction_count.to_string()),
         ("Snapshots", volume.snapshot_count.to_string()),
         ("Shards", volume.shard_count.to_string()),

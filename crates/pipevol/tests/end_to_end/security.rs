@@ -25,7 +25,10 @@ fn api_over_tls_needs_a_current_operator_certificate_and_a_token() {
     let foreign =
         IssuedCredential { ca_certificate: operator.ca_certificate.clone(), ..foreign.unwrap() };
     let node = NodeIdentity { role: NodeRole::Controller, name: "controller-1".into(), serial: 1 };
-    let tenant = Subject::ExportClient { volume: Default::default(), export_id: 1 };
+    let tenant = Subject::ExportClient {
+        volume: Default::default(),
+        export_id: pipevol_protocol::ExportId(1),
+    };
     // Validity has a resolution of one second.
     std::thread::sleep(Duration::from_secs(2));
     let managers = vec![format!("https://{}", config.node.listen)];

@@ -114,11 +114,15 @@ impl VolumeController {
                 }
             })
             .collect();
-        let summary = format!(
+        let mut summary = format!(
             "{} of {} replicas are in the healthy set",
             members.len(),
             self.context.spec.replica_count
         );
+        let min_replica_count = self.context.spec.min_replica_count;
+        if members.len() < min_replica_count.into() {
+            summary += &format!(", so writes wait until {min_replica_count} are (--min-replicas)");
+        }
         (is_short || !causes.is_empty()).then(|| [&[summary], &causes[..]].concat().join("; "))
     }
 

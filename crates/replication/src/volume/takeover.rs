@@ -101,7 +101,7 @@ impl Takeover {
             *report_count += 1;
         }
         // With a salvage, the operator has accepted the loss.
-if has_lost_writes && self.salvage_count.is_none() {
+        if has_lost_writes && self.salvage_count.is_none() {
             let min_export = context.spec.head_export.map(ExportId::successor);
             self.min_export = self.min_export.max(Some(min_export.unwrap_or_default()));
         }

@@ -40,7 +40,7 @@ struct PendingOperation {
 }
 
 pub(super) struct ClientTask {
-    pub export_id: u64,
+    pub export_id: pipevol_protocol::ExportId,
     info: ClientInfo,
     io_timeout: Duration,
     router: RequestRouter<OperationId>,
@@ -61,7 +61,7 @@ impl ClientTask {
             (Duration::from_millis(spec.io_timeout_ms), spec.shard_count);
         let config = RouterConfig {
             client: id,
-            export: pipevol_protocol::ExportId(export.id),
+            export: export.id,
             open_at: context.environment.read_clock(node),
             view,
             size_bytes,

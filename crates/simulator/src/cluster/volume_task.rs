@@ -8,7 +8,7 @@ use pipevol_api::{
     VolumeReport,
 };
 use pipevol_protocol::{
-    CommitRequest, OwnerId, ShardIndex, ShardKey, VolumeEvent, VolumeEventKind, VolumeId,
+    CommitRequest, ExportId, OwnerId, ShardIndex, ShardKey, VolumeEvent, VolumeEventKind, VolumeId,
 };
 use pipevol_replication::{ClientId, VolumeAction, VolumeController};
 use rand::Rng;
@@ -36,7 +36,7 @@ pub(super) struct VolumeTask {
     node: NodeId,
     owner: OwnerId,
     shards: BTreeMap<ShardIndex, ShardTask>,
-    export_ids: Vec<u64>,
+    export_ids: Vec<ExportId>,
     pending_commit: Option<PendingCommit>,
     /// `None` while the query runs.
     query_results: BTreeMap<u64, Option<QueryResult>>,
