@@ -22,11 +22,7 @@ fn build_state() -> ShardState {
     for change in [CatalogChange::CreateSnapshot, CatalogChange::Revert] {
         state.catalog.apply_change(change(SnapshotId(1)), Sequence(2));
     }
-    state.lineage = Lineage {
-        epoch_ends: vec![state.position],
-        rebuild: Some(Default::default()),
-        ..Default::default()
-    };
+    state.lineage = Lineage { epoch_ends: vec![state.position], rebuild: Some(Default::default()) };
     state
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockIndex, EncodedRecordCopy, Epoch, Generation, OwnerId, Position, SetVersion};
+use crate::{BlockIndex, EncodedRecordCopy, Epoch, Generation, OwnerId, Position};
 
 /// The highest epoch that a replica has accepted, and the only owner that may use it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +26,6 @@ pub struct Lineage {
     /// Present from the start of a rebuild to its end. The store's own position then says nothing
     /// about its contents.
     pub rebuild: Option<RebuildMarker>,
-    /// The latest version that the store was told of. A lower one in the metadata proves a rollback.
-    pub set_version: SetVersion,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,4 +38,6 @@ pub struct RebuildMarker {
     pub earlier_cursors: Vec<(BlockIndex, Position)>,
     /// The snapshots from this generation on lack the blocks that are not copied yet.
     pub first_incomplete_generation: Generation,
+    /// The store may hold mutations that are not in the volume's history.
+    pub has_diverged: bool,
 }

@@ -66,8 +66,10 @@ pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage 
         cursor: 0,
         earlier_cursors,
         first_incomplete_generation,
+        has_diverged: find_shared(target.position) != Some(target.position)
+            || target.lineage.rebuild.as_ref().is_some_and(|marker| marker.has_diverged),
     };
-    Lineage { epoch_ends, rebuild: Some(marker), ..Lineage::default() }
+    Lineage { epoch_ends, rebuild: Some(marker) }
 }
 
 /// The sequence through which `target` equals the source of `plan`, if it has nothing beyond that.

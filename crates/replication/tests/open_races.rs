@@ -1,4 +1,4 @@
-//! An `Open` that races a `Clone` into its directory, or a newer link.
+//! An `Open` that races a `Clone` into its directory, a newer link or an inspection.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -7,7 +7,7 @@ use pipevol_protocol::*;
 use pipevol_replication::{
     DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig,
 };
-use pipevol_store::disk::{DiskError, DiskRequest};
+use pipevol_store::disk::{DiskError, DiskRequest, FileId};
 use pipevol_store::memory_disk::MemoryDisk;
 use pipevol_store::{IndexCache, StoreTuning};
 
@@ -21,6 +21,7 @@ struct Replica {
     now: Instant,
     disk_requests: VecDeque<DiskRequest>,
     responses: Vec<Response>,
+    summaries: Vec<Result<StoreSummary, StoreError>>,
 }
 
 impl Replica {
@@ -35,7 +36,14 @@ impl Replica {
             random_seed: 0,
             witness: Default::default(),
         });
-        Self { shard, key, now, disk_requests: VecDeque::new(), responses: Vec::new() }
+        Self {
+            shard,
+            key,
+            now,
+            disk_requests: VecDeque::new(),
+            responses: Vec::new(),
+            summaries: Vec::new(),
+        }
     }
 
     fn send_request(&mut self, message: Request) {
@@ -49,6 +57,11 @@ impl Replica {
         self.send_request(Request::Open(request));
     }
 
+    fn start_inspection(&mut self) {
+        self.shard.inspect_store(self.now);
+        self.collect_actions();
+    }
+
     fn send_clone(&mut self) {
         let request = StoreRequest::Clone { tag: Tag(1), snapshot: SNAPSHOT, volume: CLONE };
         self.send_request(Request::Store(request));
@@ -60,6 +73,7 @@ impl Replica {
             match self.shard.poll_action(self.now) {
                 Some(ReplicaAction::Disk(request)) => self.disk_requests.push_back(request),
                 Some(ReplicaAction::Send { frame, .. }) => self.responses.push(frame.message),
+                Some(ReplicaAction::PublishSummary(summary)) => self.summaries.push(summary),
                 Some(_) => {}
                 None if !self.disk_requests.is_empty() => return,
                 None => {
@@ -137,4 +151,51 @@ fn delayed_open_does_not_displace_a_newer_link() {
     assert!(matches!(replica.finish_request(&mut disk), Some(Response::Refused(_))));
     replica.send_request(Request::Ping);
     assert_eq!(replica.finish_request(&mut disk), Some(Response::Pong));
+}
+
+/// Inspects `volume` in a new process, and checks that no file changes.
+fn inspect_store(volume: VolumeId, disk: &mut MemoryDisk) -> Result<StoreSummary, StoreError> {
+    let mut replica = Replica::new(volume, &DirectoryLocks::default());
+    let key = replica.key;
+    let read_contents = |disk: &MemoryDisk| {
+        let files = disk.list_files(key).into_iter().map(|info| disk.read_file(key, info.file));
+        (disk.list_directories(), Vec::from_iter(files))
+    };
+    let expected = read_contents(disk);
+    replica.start_inspection();
+    replica.finish_request(disk);
+    assert_eq!((read_contents(disk), replica.summaries.len()), (expected, 1));
+    replica.summaries.remove(0)
+}
+
+#[test]
+fn inspection_reports_an_absent_an_intact_and_a_damaged_store() {
+    let (mut source, _, mut disk) = create_replicas();
+    assert_eq!(inspect_store(CLONE, &mut disk), Ok(StoreSummary::default()));
+    let record_copy = EncodedRecordCopy::new(&RecordCopy::default());
+    source.send_request(Request::Store(StoreRequest::SetRecordCopy(record_copy.clone())));
+    let expected = Ok(StoreSummary { fence_epoch: Epoch(1), record_copy });
+    // The copy is first in the log, and then in the manifest.
+    disk.execute_request(source.key.shard, source.disk_requests[0].clone()).unwrap();
+    assert_eq!(inspect_store(SOURCE, &mut disk), expected);
+    source.send_clone();
+    source.finish_request(&mut disk);
+    assert_eq!(inspect_store(SOURCE, &mut disk), expected);
+    assert_eq!(inspect_store(CLONE, &mut disk), Ok(StoreSummary::default()));
+    disk.delete_file(source.key, FileId::from_file_name("0.manifest").unwrap());
+    assert!(matches!(inspect_store(SOURCE, &mut disk), Err(StoreError::Damaged(_))));
+}
+
+#[test]
+fn stalled_inspection_affects_neither_a_clone_nor_an_open() {
+    let (mut source, mut clone, mut disk) = create_replicas();
+    clone.start_inspection();
+    let stalled = clone.disk_requests.pop_front().unwrap();
+    source.send_clone();
+    source.finish_request(&mut disk);
+    clone.send_open();
+    clone.disk_requests.push_front(stalled);
+    let Some(Response::Opened(opened)) = clone.finish_request(&mut disk) else { panic!() };
+    assert_eq!(opened.state.position.sequence, Sequence(1));
+    assert_eq!(clone.summaries.pop().unwrap().unwrap().fence_epoch, Epoch(1));
 }

@@ -94,7 +94,7 @@ fn is_admissible(context: &Context, queued: &Queued) -> Result<bool> {
     if context.slots.borrow().is_exhausted() {
         return Err(StoreError::Io("the store has no segment numbers left".to_owned()));
     }
-    let awaits_clone = may_change_snapshot && context.backlog.borrow().clone_count > 0;
+    let awaits_clone = may_change_snapshot && context.maintenance.borrow().clone_count > 0;
     Ok(!awaits_clone && get_memtable_level(context) < MemtableLevel::Full)
 }
 
@@ -108,7 +108,7 @@ fn prefetch_writes(context: &Context, mutations: &[Mutation]) {
             Mutation::Write { first_block, .. } => Some(*first_block as Block),
             _ => None,
         });
-    context.tables.borrow().active.borrow().prefetch_blocks(blocks);
+    context.contents.borrow().active.borrow().prefetch_blocks(blocks);
 }
 
 /// Executes mutations until their admission needs another check. Returns the estimated time.
@@ -126,7 +126,7 @@ fn execute_mutations(context: &Context, mutations: &mut std::vec::IntoIter<Mutat
                 locations: write_run(context, BlockRun::Lost(clamp_range(&range).len() as u32)),
             },
             Mutation::Trim(range) => LogOperation::Trim(clamp_range(&range)),
-            Mutation::ChangeCatalog(change) => LogOperation::ChangeCatalog(change),
+            Mutation::ChangeCatalog(change) => LogOperation::ChangeCatalog(change.into()),
         });
         if cost_ns >= MUTATION_GROUP_NS || is_catalog_change(mutations.as_slice().first()) {
             break;
@@ -149,9 +149,12 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
     match request {
         StoreRequest::Mutate { .. } => unreachable!("mutations are queued separately"),
         StoreRequest::Discard => unreachable!("a discard is not queued"),
-        StoreRequest::SetRecordCopy(_)
-        | StoreRequest::SetLostRange { .. }
-        | StoreRequest::ClearDamage { .. } => {}
+        StoreRequest::SetRecordCopy(copy) => {
+            if copy != context.contents.borrow().metadata.record_copy {
+                cost_ns += context.execute_operation(&LogOperation::SetRecordCopy(copy.0));
+            }
+        }
+        StoreRequest::SetLostRange { .. } | StoreRequest::ClearDamage { .. } => {}
         StoreRequest::Sync { through } => context.log.borrow_mut().request_sync(through),
         StoreRequest::SyncAll { tag } => {
             let batch = context.log.borrow_mut().request_full_sync();
@@ -165,7 +168,7 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
                 && let Some(location) = find_cached_location(context, view, range.start as Block)
             {
                 // Like a cut, this reference keeps the slot from being reused.
-                let index = context.tables.borrow().index.clone();
+                let index = context.contents.borrow().index.clone();
                 reply_later!(tag, context = context.clone(), {
                     let runs = read_blocks(&context, &[location]).await;
                     drop(index);
@@ -203,17 +206,18 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
             });
         }
         StoreRequest::Reset(state) => {
-            cost_ns += context.execute_operation(&LogOperation::Reset(state))
+            cost_ns += context.execute_operation(&LogOperation::Reset(Box::new((*state).into())))
         }
         StoreRequest::SetLineage(lineage) => {
-            cost_ns += context.execute_operation(&LogOperation::SetLineage(Box::new(lineage)));
+            cost_ns +=
+                context.execute_operation(&LogOperation::SetLineage(Box::new(lineage.into())));
         }
         StoreRequest::SetFence(fence) => {
-            cost_ns += context.execute_operation(&LogOperation::SetFence(Box::new(fence)));
+            cost_ns += context.execute_operation(&LogOperation::SetFence(Box::new(fence.into())));
         }
         StoreRequest::Clone { tag, snapshot, volume } => {
-            let state = derive_clone_state(&context.tables.borrow().label.state, snapshot);
-            context.backlog.borrow_mut().clone_count += 1;
+            let state = derive_clone_state(&context.contents.borrow().metadata.state, snapshot);
+            context.maintenance.borrow_mut().clone_count += 1;
             reply_later!(tag, context = context.clone(), {
                 create_clone(&context, volume, state).await.map(|()| StoreReply::Done)
             });

@@ -14,9 +14,9 @@ use crate::disk::{DiskOperation, FileId, FileKind};
 use crate::index::{Index, Partition};
 use crate::log::record::LogPosition;
 use crate::log::sync::wait_until_held;
-use crate::manifest::{Label, get_manifest_file, write_manifest};
+use crate::manifest::{Manifest, StoreMetadata, get_manifest_file, write_manifest};
 use crate::slot::build_file_id;
-use crate::superblock::{SUPERBLOCK_FILE, Status, Superblock, clear_directory};
+use crate::superblock::{SUPERBLOCK_FILE, StoreStatus, Superblock, clear_directory};
 
 /// Returns `None` if `snapshot` does not exist. The clone keeps the source's epoch, because a
 /// snapshot has one content within an epoch, and a salvage can give it another in the next.
@@ -55,7 +55,7 @@ pub async fn create_clone(
             directory.execute_all("sync", [sync], AbsentFile::Ignore).await?;
         }
     }
-    context.backlog.borrow_mut().clone_count -= 1;
+    context.maintenance.borrow_mut().clone_count -= 1;
     context.set_running(Job::Maintenance, false);
     Ok(())
 }
@@ -65,11 +65,11 @@ async fn populate_directory(
     directory: Directory<'_>,
     state: ShardState,
 ) -> Result<Superblock> {
-    if context.tables.borrow().frozen.is_some() {
+    if context.contents.borrow().frozen.is_some() {
         run_checkpoint(context).await?;
     }
     run_checkpoint(context).await?;
-    let source = context.tables.borrow().index.clone();
+    let source = context.contents.borrow().index.clone();
     let files = mark_files_shared(context);
     let last_batch = context.log.borrow().appended.batch;
     wait_until_held(context, last_batch).await;
@@ -83,17 +83,19 @@ async fn populate_directory(
         .collect();
     let (segments, used_pages) = (source.segments.clone(), source.used_pages.clone());
     // Every epoch of the clone must rank above the position that it starts from.
-    let label = Label {
+    let metadata = StoreMetadata {
         record_copy: Default::default(),
         fence: Fence { epoch: state.position.epoch, ..Fence::default() },
         state,
     };
+    let index = Index { partitions, segments, used_pages };
     let manifest =
-        write_manifest(directory, 0, &label, &Index { partitions, segments, used_pages }).await?;
+        write_manifest(directory, 0, &Manifest { metadata, damage: Default::default(), index })
+            .await?;
     // The manifest's name is new, so this syncs the directory, with the links.
     directory.sync_files(&[get_manifest_file(0)]).await?;
     Ok(Superblock {
-        status: Status::Complete,
+        status: StoreStatus::Complete,
         manifest: Some(manifest),
         log_number: 0,
         log_checksum: Checksum::compute(&directory.volume.0.to_le_bytes()),

@@ -8,7 +8,6 @@ use std::ops::Range;
 use pipevol_protocol::ShardState;
 
 use crate::Result;
-use crate::disk::FileInfo;
 use crate::envelope::Structure;
 use crate::index::entry::Entry;
 use crate::index::object::ObjectRef;
@@ -16,7 +15,6 @@ use crate::index::page::MAX_PAGE_ENTRIES;
 use crate::index::run::{Descriptor, PageRef, Run};
 use crate::index::{BLOCK_LIMIT, Block, Index, SegmentUsage};
 use crate::log::record::LogOperation;
-use crate::manifest::get_manifest_file;
 use crate::slot::{MAX_FILE_COUNT, MAX_FILE_SLOTS};
 use crate::space::bitmap::Bitmap;
 use crate::superblock::Superblock;
@@ -24,6 +22,8 @@ use crate::validation::check_catalog;
 
 /// No store reaches this sequence or log number, and none overflows from it.
 const MAX_COUNTER: u64 = 3 << 62;
+/// About four times the manifest of the largest store.
+const MAX_MANIFEST_BYTES: u64 = 64 << 20;
 /// A base and two deltas.
 const MAX_RUN_COUNT: usize = 3;
 /// A merge squares the entry count of a run.
@@ -33,13 +33,10 @@ fn require(structure: Structure, is_valid: bool, defect: &str) -> Result<()> {
     is_valid.then_some(()).ok_or_else(|| structure.build_damage_error(&format!("has {defect}")))
 }
 
-/// `files` is the listing of the store's directory.
-pub fn check_superblock(superblock: &Superblock, files: &[FileInfo]) -> Result<()> {
+pub fn check_superblock(superblock: &Superblock) -> Result<()> {
     require(Structure::Superblock, superblock.log_number < MAX_COUNTER, "an invalid log number")?;
-    let info = files.iter().find(|info| info.file == get_manifest_file(superblock.log_number));
-    let file_bytes = info.map_or(0, |info| info.size_bytes);
-    let fits = superblock.manifest.is_none_or(|manifest| manifest.size_bytes <= file_bytes);
-    require(Structure::Manifest, fits, "a missing or truncated file")
+    let manifest_bytes = superblock.manifest.map_or(0, |manifest| manifest.size_bytes);
+    require(Structure::Superblock, manifest_bytes <= MAX_MANIFEST_BYTES, "an invalid manifest size")
 }
 
 pub fn check_state(structure: Structure, state: &ShardState) -> Result<()> {
@@ -82,7 +79,9 @@ pub fn check_operation(operation: &LogOperation) -> Result<()> {
             ranges.iter().all(is_valid_range)
                 && entries.iter().all(|entry| entry.block < BLOCK_LIMIT)
         }
-        LogOperation::Reset(state) => return check_state(Structure::LogRecord, state),
+        LogOperation::Reset(state) => {
+            return check_state(Structure::LogRecord, &(**state).clone().into());
+        }
         _ => true,
     };
     require(Structure::LogRecord, has_valid_blocks, "an invalid block range")?;

@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use pipevol_protocol::{ShardKey, SpaceReport};
 
 use crate::cache::{CacheClient, IndexCache};
+use crate::contents::StoreContents;
 use crate::directory::Directory;
 use crate::disk::FileId;
 use crate::log::record::{LogOperation, get_log_file};
 use crate::log::writer::LogWriter;
-use crate::maintenance::Backlog;
+use crate::maintenance::PendingMaintenance;
 use crate::scheduler::Scheduler;
 use crate::slot::SLOT_BYTES;
 use crate::space::monitor::{Pressure, SpaceMonitor};
@@ -18,7 +19,6 @@ use crate::space::pages::PageAllocator;
 use crate::space::policy::SpacePolicy;
 use crate::space::slots::SlotAllocator;
 use crate::superblock::SuperblockWriter;
-use crate::tables::Tables;
 use crate::tuning::StoreTuning;
 
 /// The sizes of the superblock, manifest and log files.
@@ -59,13 +59,13 @@ pub struct Context {
     pub tuning: StoreTuning,
     pub cache: CacheClient,
     pub scheduler: Scheduler,
-    pub tables: RefCell<Tables>,
+    pub contents: RefCell<StoreContents>,
     pub log: RefCell<LogWriter>,
     pub slots: RefCell<SlotAllocator>,
     pub pages: RefCell<PageAllocator>,
     pub superblock: RefCell<SuperblockWriter>,
     pub space: RefCell<SpaceMonitor>,
-    pub backlog: RefCell<Backlog>,
+    pub maintenance: RefCell<PendingMaintenance>,
     pub metadata_files: RefCell<MetadataFiles>,
     running_jobs: [Cell<bool>; 3],
     durable_names: RefCell<BTreeSet<FileId>>,
@@ -78,14 +78,14 @@ impl Context {
             key,
             tuning,
             scheduler: Scheduler::default(),
-            tables: RefCell::new(Tables::new(Default::default(), Default::default(), &cache)),
+            contents: RefCell::new(StoreContents::new(Default::default(), &cache)),
             cache,
             log: RefCell::default(),
             slots: RefCell::default(),
             pages: RefCell::default(),
             superblock: RefCell::default(),
             space: RefCell::default(),
-            backlog: RefCell::default(),
+            maintenance: RefCell::default(),
             metadata_files: RefCell::default(),
             running_jobs: Default::default(),
             durable_names: RefCell::default(),
@@ -110,8 +110,8 @@ impl Context {
 
     /// Applies `operation` and adds it to the open batch. Returns the estimated time that it took.
     pub fn execute_operation(&self, operation: &LogOperation) -> usize {
-        let cost_ns = self.tables.borrow_mut().apply_operation(operation, &self.tuning);
-        let position = self.tables.borrow().label.state.position;
+        let cost_ns = self.contents.borrow_mut().apply_operation(operation, &self.tuning);
+        let position = self.contents.borrow().metadata.state.position;
         let is_batch_full = self.log.borrow_mut().append_operation(operation, position);
         let switches_log = matches!(operation, LogOperation::SwitchLog);
         if is_batch_full || switches_log {
@@ -131,7 +131,7 @@ impl Context {
     /// The log must be at the start of the next file.
     pub fn freeze_memtable(&self) {
         let log = self.log.borrow();
-        self.tables.borrow_mut().freeze_memtable(
+        self.contents.borrow_mut().freeze_memtable(
             log.appended.log.number,
             log.checksum,
             &self.cache,

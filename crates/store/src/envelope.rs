@@ -8,8 +8,10 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::Result;
+use crate::stored::version2;
 
-const FORMAT_VERSION: u32 = 2;
+/// The version that is written. A store can hold structures of every version that is read.
+pub const FORMAT_VERSION: u32 = 3;
 pub const HEADER_BYTES: usize = size_of::<Header>();
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<U64>();
 
@@ -29,6 +31,12 @@ struct Header {
     magic: [u8; 4],
     version: U32,
     payload_bytes: U32,
+}
+
+pub struct OpenedEnvelope<'a> {
+    pub payload: &'a [u8],
+    pub checksum: Checksum,
+    pub version: u32,
 }
 
 impl Structure {
@@ -67,8 +75,8 @@ impl Structure {
             .then(|| header.payload_bytes.get() as usize + OVERHEAD_BYTES)
     }
 
-    /// Verifies the envelope that starts `bytes`, and returns its payload and its checksum.
-    pub fn open_envelope(self, bytes: &[u8]) -> Result<(&[u8], Checksum)> {
+    /// Verifies the envelope that starts `bytes`.
+    pub fn open_envelope(self, bytes: &[u8]) -> Result<OpenedEnvelope<'_>> {
         let (covered, stored) = self
             .parse_length(bytes)
             .and_then(|length| U64::read_from_suffix(bytes.get(..length)?).ok())
@@ -79,10 +87,10 @@ impl Structure {
             let problem = format!("of format version {version} fails its checksum");
             return Err(self.build_damage_error(&problem));
         }
-        if version != FORMAT_VERSION {
+        if !(version2::VERSION..=FORMAT_VERSION).contains(&version) {
             return Err(StoreError::UnknownFormat(version));
         }
-        Ok((payload, checksum))
+        Ok(OpenedEnvelope { payload, checksum, version })
     }
 
     /// Decodes one value from the start of `payload`, and advances `payload` past it.

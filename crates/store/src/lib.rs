@@ -1,19 +1,21 @@
 //! On-disk layout of one replica shard, without I/O. `docs/format.md` describes the files.
 //!
 //! A write passes through `store`, `validation`, `admission` (which takes slots from
-//! `space::slots`), `tables` and `log::writer`. Later, `checkpoint` moves it into the `index`.
+//! `space::slots`), `contents` and `log::writer`. Later, `checkpoint` moves it into the `index`.
 
 mod admission;
 mod cache;
 mod checkpoint;
 mod clone;
 mod consistency;
+mod contents;
 mod context;
 mod data;
 mod directory;
 pub mod disk;
 mod envelope;
 mod index;
+mod inspection;
 mod listing;
 mod log;
 mod maintenance;
@@ -26,8 +28,8 @@ mod scheduler;
 mod slot;
 mod space;
 mod store;
+mod stored;
 mod superblock;
-mod tables;
 mod tasks;
 #[cfg(test)]
 mod tests;
@@ -36,6 +38,7 @@ mod tuning;
 mod validation;
 
 pub use cache::IndexCache;
+pub use inspection::{Inspection, InspectionStep};
 pub use store::{Store, StoreEvent, StoreOptions};
 pub use tuning::{FreeSpaceStrategy, StoreTuning};
 

@@ -16,8 +16,8 @@ const STALL_FACTOR: u64 = 8;
 
 /// Maintenance that is waiting for the next round.
 #[derive(Default)]
-pub struct Backlog {
-    pub needs_review: bool,
+pub struct PendingMaintenance {
+    pub needs_space_check: bool,
     /// No request has changed the store for the idle delay.
     pub is_idle: bool,
     /// This idle period has had no compaction yet.
@@ -30,7 +30,7 @@ pub struct Backlog {
     release_slot_count: u64,
 }
 
-impl Backlog {
+impl PendingMaintenance {
     /// Cancels the release of spare slots, which the new writes would allocate again.
     pub fn end_idle_period(&mut self) {
         if std::mem::take(&mut self.is_idle) {
@@ -48,10 +48,10 @@ pub enum MemtableLevel {
 }
 
 pub fn get_memtable_level(context: &Context) -> MemtableLevel {
-    let (tables, tuning) = (context.tables.borrow(), &context.tuning);
-    let active = tables.active.borrow();
+    let (contents, tuning) = (context.contents.borrow(), &context.tuning);
+    let active = contents.active.borrow();
     let frozen_bytes =
-        tables.frozen.as_ref().map_or(0, |frozen| frozen.memtable.borrow().get_memory_bytes());
+        contents.frozen.as_ref().map_or(0, |frozen| frozen.memtable.borrow().get_memory_bytes());
     let active_bytes = active.get_memory_bytes();
     let limit_bytes = context.cache.get_memtable_limit_bytes(active_bytes + frozen_bytes);
     let log_bytes = context.log.borrow().appended.log.offset;
@@ -74,54 +74,57 @@ pub fn get_memtable_level(context: &Context) -> MemtableLevel {
 fn get_entry_limit(context: &Context) -> u64 {
     let divisor = if context.get_pressure() == Pressure::Normal { 8 } else { 64 };
     let tuning = &context.tuning;
-    (context.tables.borrow().indexed_blocks / divisor)
+    (context.contents.borrow().indexed_blocks / divisor)
         .clamp(tuning.min_memtable_entries, tuning.max_memtable_entries)
 }
 
 pub fn needs_round(context: &Context) -> bool {
-    let backlog = context.backlog.borrow();
-    backlog.clone_count == 0
-        && (backlog.needs_review || backlog.release_slot_count > 0 || needs_checkpoint(context))
+    let maintenance = context.maintenance.borrow();
+    maintenance.clone_count == 0
+        && (maintenance.needs_space_check
+            || maintenance.release_slot_count > 0
+            || needs_checkpoint(context))
 }
 
 fn needs_checkpoint(context: &Context) -> bool {
-    context.backlog.borrow().needs_sweep
-        || context.tables.borrow().frozen.is_some()
+    context.maintenance.borrow().needs_sweep
+        || context.contents.borrow().frozen.is_some()
         || get_memtable_level(context) >= MemtableLevel::NeedsCheckpoint
 }
 
 /// A full store gets no writes, so it has no use for spare space either.
 fn is_store_idle(context: &Context) -> bool {
-    context.backlog.borrow().is_idle || context.get_pressure() == Pressure::Full
+    context.maintenance.borrow().is_idle || context.get_pressure() == Pressure::Full
 }
 
 pub async fn run_round(context: &Context) -> Result<()> {
-    let needs_review = std::mem::take(&mut context.backlog.borrow_mut().needs_review);
+    let needs_space_check = std::mem::take(&mut context.maintenance.borrow_mut().needs_space_check);
     let is_idle = is_store_idle(context);
-    if needs_review && is_idle {
+    if needs_space_check && is_idle {
         remove_inactive_files(context).await?;
     }
-    if needs_checkpoint(context) || (needs_review && exceeds_checkpoint_threshold(context, is_idle))
+    if needs_checkpoint(context)
+        || (needs_space_check && exceeds_checkpoint_threshold(context, is_idle))
     {
         run_checkpoint_with_sweep(context).await?;
     }
-    if needs_review {
-        review_space(context, is_idle).await?;
+    if needs_space_check {
+        check_space(context, is_idle).await?;
     }
     release_next_segment(context).await
 }
 
 /// A checkpoint costs a few pages for each partition that it touches, however few the entries.
 fn exceeds_checkpoint_threshold(context: &Context, is_idle: bool) -> bool {
-    let (tables, tuning) = (context.tables.borrow(), &context.tuning);
-    let active = tables.active.borrow();
+    let (contents, tuning) = (context.contents.borrow(), &context.tuning);
+    let active = contents.active.borrow();
     let log_file = get_log_file(context.log.borrow().appended.log.number);
     let log_file_bytes = context.metadata_files.borrow().get_size_bytes(log_file);
     let (min_trimmed_blocks, min_entries) = match is_idle {
-        true => (0, tables.indexed_blocks / 256),
+        true => (0, contents.indexed_blocks / 256),
         false => (
-            tables.indexed_blocks / 1024,
-            get_entry_limit(context) / 8 + tables.indexed_blocks / 64,
+            contents.indexed_blocks / 1024,
+            get_entry_limit(context) / 8 + contents.indexed_blocks / 64,
         ),
     };
     active.sweep.is_some()
@@ -133,33 +136,33 @@ fn exceeds_checkpoint_threshold(context: &Context, is_idle: bool) -> bool {
 async fn run_checkpoint_with_sweep(context: &Context) -> Result<()> {
     let needed_count = 2 * get_entry_limit(context);
     // An idle store needs no room, and each evacuation could cause the next idle checkpoint.
-    if !context.backlog.borrow().is_idle {
+    if !context.maintenance.borrow().is_idle {
         let victims =
             context.evaluate_space_policy(|policy| policy.list_compaction_victims(needed_count));
         start_evacuation(context, &victims);
     }
-    let was_sweeping = context.backlog.borrow().needs_sweep;
+    let was_sweeping = context.maintenance.borrow().needs_sweep;
     run_checkpoint(context).await?;
-    let backlog = &mut *context.backlog.borrow_mut();
-    if was_sweeping && !backlog.needs_sweep {
-        let could_copy = !std::mem::take(&mut backlog.has_skipped_relocation);
+    let maintenance = &mut *context.maintenance.borrow_mut();
+    if was_sweeping && !maintenance.needs_sweep {
+        let could_copy = !std::mem::take(&mut maintenance.has_skipped_relocation);
         for segment in &mut context.slots.borrow_mut().segments {
             // No sweep moves a used slot that no entry refers to.
             let was_evacuated = std::mem::take(&mut segment.is_evacuating) && could_copy;
             segment.has_failed_evacuation |= was_evacuated && segment.committed.used_count > 0;
         }
-        backlog.needs_review = true;
+        maintenance.needs_space_check = true;
     }
     Ok(())
 }
 
 /// Makes the next checkpoints merge every partition. Returns false if a sweep is unfinished.
 fn start_sweep(context: &Context) -> bool {
-    let (tables, mut backlog) = (context.tables.borrow(), context.backlog.borrow_mut());
-    let can_start = !backlog.needs_sweep && tables.frozen.is_none();
+    let (contents, mut maintenance) = (context.contents.borrow(), context.maintenance.borrow_mut());
+    let can_start = !maintenance.needs_sweep && contents.frozen.is_none();
     if can_start {
-        tables.active.borrow_mut().sweep = Some(SweepScope::All);
-        backlog.needs_sweep = true;
+        contents.active.borrow_mut().sweep = Some(SweepScope::All);
+        maintenance.needs_sweep = true;
     }
     can_start
 }
@@ -173,7 +176,7 @@ fn start_evacuation(context: &Context, victims: &[usize]) {
     }
 }
 
-async fn review_space(context: &Context, is_idle: bool) -> Result<()> {
+async fn check_space(context: &Context, is_idle: bool) -> Result<()> {
     // Sizes are estimates and other links may be gone, so ask the host before acting on them.
     let has_work = context.evaluate_space_policy(|policy| {
         policy.count_excess_slots(is_idle) > 0 || !policy.list_shared_victims().is_empty()
@@ -191,7 +194,7 @@ async fn review_space(context: &Context, is_idle: bool) -> Result<()> {
     release_index_pages(context, is_idle || has_excess_pages).await?;
 
     let mut victims = context.evaluate_space_policy(|policy| policy.list_shared_victims());
-    if std::mem::take(&mut context.backlog.borrow_mut().may_compact) {
+    if std::mem::take(&mut context.maintenance.borrow_mut().may_compact) {
         victims.extend(context.evaluate_space_policy(|policy| policy.list_idle_victims()));
     }
     start_evacuation(context, &victims);
@@ -200,23 +203,23 @@ async fn review_space(context: &Context, is_idle: bool) -> Result<()> {
     }
     let is_idle = is_idle && is_store_idle(context);
     let excess_count = context.evaluate_space_policy(|policy| policy.count_excess_slots(is_idle));
-    context.backlog.borrow_mut().release_slot_count = excess_count;
+    context.maintenance.borrow_mut().release_slot_count = excess_count;
     Ok(())
 }
 
 /// Releases one segment in each round, so that a long release does not hold back checkpoints.
 async fn release_next_segment(context: &Context) -> Result<()> {
-    if context.backlog.borrow().release_slot_count == 0 {
+    if context.maintenance.borrow().release_slot_count == 0 {
         return Ok(());
     }
     match context.evaluate_space_policy(|policy| policy.select_release()) {
         Some(number) => {
             let released_count = release_segment(context, number).await?.into();
-            let slot_count = &mut context.backlog.borrow_mut().release_slot_count;
+            let slot_count = &mut context.maintenance.borrow_mut().release_slot_count;
             *slot_count = slot_count.saturating_sub(released_count);
         }
         None => {
-            context.backlog.borrow_mut().release_slot_count = 0;
+            context.maintenance.borrow_mut().release_slot_count = 0;
             context.slots.borrow_mut().deleted_count = 0;
         }
     }
@@ -225,7 +228,7 @@ async fn release_next_segment(context: &Context) -> Result<()> {
 
 /// Removes the log and the manifest that the next checkpoint would overwrite.
 async fn remove_inactive_files(context: &Context) -> Result<()> {
-    if context.tables.borrow().frozen.is_some() {
+    if context.contents.borrow().frozen.is_some() {
         return Ok(());
     }
     let next_number = context.log.borrow().appended.log.number + 1;

@@ -1,5 +1,6 @@
 //! The manifest: the state of a store at a checkpoint. Two files alternate to hold it.
 
+use bytes::Bytes;
 use pipevol_protocol::{Checksum, EncodedRecordCopy, Fence, ShardState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -8,26 +9,43 @@ use crate::Result;
 use crate::consistency::{check_index, check_state};
 use crate::directory::Directory;
 use crate::disk::{FileId, FileKind};
-use crate::envelope::{Structure, append_value, start_envelope};
+use crate::envelope::{OpenedEnvelope, Structure, append_value, start_envelope};
 use crate::index::Index;
+use crate::index::lost::DamageRecord;
 use crate::scheduler::Scheduler;
+use crate::stored::{StoredChecksum, StoredFence, StoredState, version2};
 
 const ITEM_COST_NS: usize = 500;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestRef {
     pub size_bytes: u64,
+    #[serde(with = "StoredChecksum")]
     checksum: Checksum,
 }
 
-/// Everything that a store persists apart from its blocks.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Label {
+/// The replication state that a store persists.
+#[derive(Clone, Debug, Default)]
+pub struct StoreMetadata {
     pub state: ShardState,
     pub fence: Fence,
-    /// Format 2 has no field for it.
-    #[serde(skip)]
     pub record_copy: EncodedRecordCopy,
+}
+
+/// The part of a manifest before the index.
+#[derive(Serialize, Deserialize)]
+pub struct ManifestHeader {
+    pub state: StoredState,
+    pub fence: StoredFence,
+    pub record_copy: Bytes,
+    pub damage: DamageRecord,
+}
+
+#[derive(Default)]
+pub struct Manifest {
+    pub metadata: StoreMetadata,
+    pub damage: DamageRecord,
+    pub index: Index,
 }
 
 /// The file of the manifest that precedes log `log_number`.
@@ -39,11 +57,16 @@ pub fn get_manifest_file(log_number: u64) -> FileId {
 pub async fn write_manifest(
     directory: Directory<'_>,
     log_number: u64,
-    label: &Label,
-    index: &Index,
+    Manifest { metadata, damage, index }: &Manifest,
 ) -> Result<ManifestRef> {
     let mut buffer = start_envelope(1024 + index.estimate_memory_bytes() as usize);
-    append_value(&mut buffer, label);
+    let header = ManifestHeader {
+        state: metadata.state.clone().into(),
+        fence: metadata.fence.into(),
+        record_copy: metadata.record_copy.0.clone(),
+        damage: damage.clone(),
+    };
+    append_value(&mut buffer, &header);
     append_items(directory.scheduler, &mut buffer, &index.partitions).await;
     append_items(directory.scheduler, &mut buffer, &index.segments).await;
     append_items(directory.scheduler, &mut buffer, &index.used_pages).await;
@@ -57,22 +80,37 @@ pub async fn read_manifest(
     directory: Directory<'_>,
     log_number: u64,
     manifest: ManifestRef,
-) -> Result<(Label, Index)> {
+) -> Result<Manifest> {
     let file = get_manifest_file(log_number);
     let bytes = directory.read_file(file, 0, manifest.size_bytes as usize).await?;
-    let (mut payload, checksum) = Structure::Manifest.open_envelope(&bytes)?;
+    let OpenedEnvelope { mut payload, checksum, version } =
+        Structure::Manifest.open_envelope(&bytes)?;
     if checksum != manifest.checksum {
         return Err(Structure::Manifest.build_damage_error("is not the committed one"));
     }
-    let label: Label = Structure::Manifest.take_value(&mut payload)?;
-    check_state(Structure::Manifest, &label.state)?;
+    let structure = Structure::Manifest;
+    let (header, partitions) = if version == version2::VERSION {
+        let header: version2::ManifestHeader = structure.take_value(&mut payload)?;
+        let partitions: Vec<version2::Partition> =
+            take_items(directory.scheduler, &mut payload).await?;
+        (header.into(), partitions.into_iter().map(Into::into).collect())
+    } else {
+        (structure.take_value(&mut payload)?, take_items(directory.scheduler, &mut payload).await?)
+    };
+    let ManifestHeader { state, fence, record_copy, damage } = header;
+    let metadata = StoreMetadata {
+        state: state.into(),
+        fence: fence.into(),
+        record_copy: EncodedRecordCopy(record_copy),
+    };
+    check_state(structure, &metadata.state)?;
     let index = Index {
-        partitions: take_items(directory.scheduler, &mut payload).await?,
+        partitions,
         segments: take_items(directory.scheduler, &mut payload).await?,
         used_pages: take_items(directory.scheduler, &mut payload).await?,
     };
     check_index(&index)?;
-    Ok((label, index))
+    Ok(Manifest { metadata, damage, index })
 }
 
 /// Encodes a list in slices, because a 4 TiB store has tens of thousands of items.

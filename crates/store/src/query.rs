@@ -42,13 +42,13 @@ pub struct Cut {
 
 impl Cut {
     pub fn new(context: &Rc<Context>) -> Self {
-        let (tables, log) = (context.tables.borrow(), context.log.borrow());
+        let (contents, log) = (context.contents.borrow(), context.log.borrow());
         Self {
             context: context.clone(),
-            index: tables.index.clone(),
-            memtables: tables.iter_memtables().map(MemtableCut::new).collect(),
-            visibility: tables.visibility.clone(),
-            batch: log.appended.batch,
+            index: contents.index.clone(),
+            memtables: contents.iter_memtables().map(MemtableCut::new).collect(),
+            visibility: contents.visibility.clone(),
+            batch: log.last_change,
             unheld_stamp: log.get_unheld_stamp(),
         }
     }

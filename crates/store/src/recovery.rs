@@ -6,6 +6,7 @@ use pipevol_protocol::{Checksum, StoreError};
 use crate::Result;
 use crate::checkpoint::free_unused_space;
 use crate::consistency::check_superblock;
+use crate::contents::StoreContents;
 use crate::context::Context;
 use crate::disk::FileKind;
 use crate::log::record::LogOperation;
@@ -14,8 +15,7 @@ use crate::log::sync::sync_all_batches;
 use crate::manifest::read_manifest;
 use crate::slot::build_file_id;
 use crate::space::release::observe_files;
-use crate::superblock::{SUPERBLOCK_FILE, Status, Superblock, clear_directory};
-use crate::tables::Tables;
+use crate::superblock::{SUPERBLOCK_FILE, StoreStatus, Superblock, clear_directory};
 
 /// Returns once the recovered state is durable.
 pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: u64) -> Result<()> {
@@ -23,7 +23,7 @@ pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: 
     let recovered = async {
         let superblock = Superblock::read_from(context.directory(), context.key, &files).await?;
         if let Some(superblock) = &superblock {
-            check_superblock(superblock, &files)?;
+            check_superblock(superblock)?;
             observe_files(context, &files).await;
             load_state(context, superblock).await?;
         }
@@ -43,7 +43,7 @@ pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: 
     context.superblock.borrow_mut().current = recovered.unwrap_or_else(|| {
         let log_checksum = Checksum(random_seed);
         context.log.borrow_mut().checksum = log_checksum;
-        Superblock { status: Status::Complete, log_checksum, ..Superblock::default() }
+        Superblock { status: StoreStatus::Complete, log_checksum, ..Superblock::default() }
     });
     context.metadata_files.borrow_mut().extend_file(SUPERBLOCK_FILE, 1);
     context.execute_operation(&LogOperation::Open);
@@ -53,13 +53,12 @@ pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: 
 }
 
 async fn load_state(context: &Context, superblock: &Superblock) -> Result<()> {
-    if superblock.status == Status::Damaged {
+    if superblock.status == StoreStatus::Damaged {
         return Err(StoreError::Damaged("an index object failed verification earlier".to_owned()));
     }
     if let Some(manifest) = superblock.manifest {
-        let (label, index) =
-            read_manifest(context.directory(), superblock.log_number, manifest).await?;
-        context.tables.replace(Tables::new(label, index, &context.cache));
+        let manifest = read_manifest(context.directory(), superblock.log_number, manifest).await?;
+        context.contents.replace(StoreContents::new(manifest, &context.cache));
         free_unused_space(context);
     }
     let truncated =
@@ -72,11 +71,11 @@ async fn load_state(context: &Context, superblock: &Superblock) -> Result<()> {
 }
 
 fn forget_state(context: &Context) {
-    context.tables.replace(Tables::new(Default::default(), Default::default(), &context.cache));
+    context.contents.replace(StoreContents::new(Default::default(), &context.cache));
     context.log.take();
     context.slots.take();
     context.pages.take();
-    context.backlog.take();
+    context.maintenance.take();
     context.metadata_files.take();
     free_unused_space(context);
 }

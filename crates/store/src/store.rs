@@ -15,11 +15,11 @@ use crate::directory::build_io_error;
 use crate::disk::{DiskRequest, DiskRequestId, DiskResult};
 use crate::log::sync::sync_held_batches;
 use crate::maintenance::{needs_round, run_round};
-use crate::manifest::Label;
+use crate::manifest::StoreMetadata;
 use crate::pacing::Pacer;
 use crate::recovery::open_store;
 use crate::space::slots::prefetch_segment;
-use crate::superblock::{Status, save_superblock};
+use crate::superblock::{StoreStatus, save_superblock};
 use crate::tasks::{Outcome, Tasks};
 use crate::timers::Timers;
 use crate::validation::accept_request;
@@ -65,7 +65,7 @@ pub struct Store {
     phase: Phase,
     admission: Admission,
     /// The state after every request so far, admitted or not.
-    accepted: Label,
+    accepted: StoreMetadata,
     timers: Timers,
     pacer: Pacer,
     events: VecDeque<StoreEvent>,
@@ -89,7 +89,7 @@ impl Store {
             tasks: Tasks::default(),
             phase: Phase::Recovering,
             admission: Admission::default(),
-            accepted: Label::default(),
+            accepted: StoreMetadata::default(),
             timers: Timers::default(),
             pacer: Pacer::default(),
             events: VecDeque::new(),
@@ -110,7 +110,7 @@ impl Store {
         }
         let result = match self.phase {
             Phase::Open if matches!(request, StoreRequest::Discard) => {
-                self.record_failure(Status::Incomplete, StoreError::Discarded);
+                self.record_failure(StoreStatus::Incomplete, StoreError::Discarded);
                 Ok(())
             }
             Phase::Open => accept_request(&mut self.accepted, &request, self.context.key.volume)
@@ -250,7 +250,7 @@ impl Store {
         match result {
             Ok(Outcome::Opened) => {
                 self.phase = Phase::Open;
-                self.accepted = self.context.tables.borrow().label.clone();
+                self.accepted = self.context.contents.borrow().metadata.clone();
                 self.timers.record_change(now, &self.context);
                 self.events.push_back(StoreEvent::Opened);
             }
@@ -262,7 +262,7 @@ impl Store {
             Err(StoreError::Damaged(_)) if self.phase == Phase::RecordingFailure => {}
             Err(error @ StoreError::Damaged(_)) if self.phase == Phase::Open => {
                 tracing::debug!("store found damage after it had opened");
-                self.record_failure(Status::Damaged, error);
+                self.record_failure(StoreStatus::Damaged, error);
             }
             Err(error) => self.fail(error),
         }
@@ -278,7 +278,7 @@ impl Store {
         }
         let growth_slots = context.slots.borrow().growth_count;
         if context.space.borrow_mut().update_pressure(growth_slots, &context.tuning) {
-            context.backlog.borrow_mut().needs_review = true;
+            context.maintenance.borrow_mut().needs_space_check = true;
         }
         if !context.is_running(Job::Prefetch)
             && context.slots.borrow_mut().poll_selection_due(&context.tuning)
@@ -304,7 +304,7 @@ impl Store {
 
     /// Fails the store once `status` is durable. Recovery reads no index page, so only this record
     /// makes the next open report damage to one.
-    fn record_failure(&mut self, status: Status, error: StoreError) {
+    fn record_failure(&mut self, status: StoreStatus, error: StoreError) {
         self.phase = Phase::RecordingFailure;
         let context = self.context.clone();
         context.superblock.borrow_mut().current.status = status;

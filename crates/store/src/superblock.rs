@@ -11,13 +11,14 @@ use crate::disk::{FileId, FileInfo, FileKind};
 use crate::envelope::{Structure, append_value, start_envelope};
 use crate::log::record::LogPosition;
 use crate::manifest::ManifestRef;
+use crate::stored::{StoredChecksum, StoredKey};
 
 pub const SUPERBLOCK_FILE: FileId = FileId { kind: FileKind::Manifest, number: 0 };
 /// A disk writes one sector atomically.
 const SECTOR_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Status {
+pub enum StoreStatus {
     /// The directory holds the remains of an unfinished clone or discard, and no store.
     #[default]
     Incomplete,
@@ -28,11 +29,12 @@ pub enum Status {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Superblock {
-    pub status: Status,
+    pub status: StoreStatus,
     /// `None` until the first checkpoint.
     pub manifest: Option<ManifestRef>,
     /// The log that follows the manifest, and the checksum that its first record refers to.
     pub log_number: u64,
+    #[serde(with = "StoredChecksum")]
     pub log_checksum: Checksum,
     /// The records below this position, and their data, are on stable storage.
     pub durable_marker: LogPosition,
@@ -48,24 +50,32 @@ impl Superblock {
         if files.is_empty() {
             return Ok(None);
         }
+        let has_other_files = files.iter().any(|info| info.file != SUPERBLOCK_FILE);
+        Self::read_sector(directory, key, has_other_files).await
+    }
+
+    pub async fn read_sector(
+        directory: Directory<'_>,
+        key: ShardKey,
+        has_other_files: bool,
+    ) -> Result<Option<Self>> {
         let bytes = directory.read_file(SUPERBLOCK_FILE, 0, SECTOR_BYTES).await?;
         // The superblock is durable before any other file is created.
-        let is_only_file = files.iter().all(|info| info.file == SUPERBLOCK_FILE);
-        if is_only_file && bytes.iter().all(|byte| *byte == 0) {
+        if !has_other_files && bytes.iter().all(|byte| *byte == 0) {
             return Ok(None);
         }
         let structure = Structure::Superblock;
-        let (mut payload, _) = structure.open_envelope(&bytes)?;
-        let (stored_key, superblock): (ShardKey, Self) = structure.take_value(&mut payload)?;
-        if stored_key != key {
-            return Err(structure.build_damage_error(&format!("belongs to {stored_key:?}")));
+        let mut payload = structure.open_envelope(&bytes)?.payload;
+        let (stored_key, superblock): (StoredKey, Self) = structure.take_value(&mut payload)?;
+        if stored_key != key.into() {
+            return Err(structure.build_damage_error(&format!("belongs to {stored_key}")));
         }
-        Ok((superblock.status != Status::Incomplete).then_some(superblock))
+        Ok((superblock.status != StoreStatus::Incomplete).then_some(superblock))
     }
 
     pub async fn write_durably(self, directory: Directory<'_>, key: ShardKey) -> Result<()> {
         let mut buffer = start_envelope(SECTOR_BYTES);
-        append_value(&mut buffer, &(key, self));
+        append_value(&mut buffer, &(StoredKey::from(key), self));
         Structure::Superblock.seal_envelope(&mut buffer);
         buffer.resize(SECTOR_BYTES, 0);
         directory.write_file(SUPERBLOCK_FILE, buffer).await?;

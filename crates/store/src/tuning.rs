@@ -50,7 +50,7 @@ pub struct StoreTuning {
     pub(crate) sync_blocks: u64,
     pub(crate) sync_delay: Duration,
     /// How often a busy store looks for space to release.
-    pub(crate) review_interval: Duration,
+    pub(crate) space_check_interval: Duration,
     pub(crate) idle_delay: Duration,
 }
 
@@ -76,7 +76,7 @@ impl Default for StoreTuning {
             slice_ns: 80_000,
             sync_blocks: 8192,
             sync_delay: Duration::from_secs(1),
-            review_interval: Duration::from_secs(2),
+            space_check_interval: Duration::from_secs(2),
             idle_delay: Duration::from_secs(8),
         }
     }
@@ -105,7 +105,7 @@ impl StoreTuning {
             slice_ns: 20_000,
             sync_blocks: 48,
             sync_delay: Duration::from_millis(200),
-            review_interval: Duration::from_millis(400),
+            space_check_interval: Duration::from_millis(400),
             idle_delay: Duration::from_secs(1),
         }
     }

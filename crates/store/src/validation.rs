@@ -3,14 +3,14 @@
 use std::ops::Range;
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, BlockIndex, BlockRange, BlockRun, Catalog, MAX_FRAME_BLOCKS,
-    MAX_LIST_LENGTH, MAX_SNAPSHOT_COUNT, MAX_TRANSFER_BLOCKS, Mutation, StoreError, StoreRequest,
-    VolumeId,
+    BLOCK_SIZE, BlockData, BlockIndex, BlockRange, BlockRun, Catalog, EncodedRecordCopy,
+    MAX_FRAME_BLOCKS, MAX_LIST_LENGTH, MAX_SNAPSHOT_COUNT, MAX_TRANSFER_BLOCKS, Mutation,
+    StoreError, StoreRequest, VolumeId,
 };
 
 use crate::Result;
 use crate::index::{BLOCK_LIMIT, Block};
-use crate::manifest::Label;
+use crate::manifest::StoreMetadata;
 
 /// Bounds the lists in a request that the protocol bounds only by the size of a frame.
 const MAX_ITEM_COUNT: usize = 4 * MAX_LIST_LENGTH as usize;
@@ -29,9 +29,13 @@ macro_rules! require {
     };
 }
 
-/// Checks `request`, and advances `label` past it. `volume` is the store's own.
-pub fn accept_request(label: &mut Label, request: &StoreRequest, volume: VolumeId) -> Result<()> {
-    let state = &mut label.state;
+/// Checks `request`, and advances `metadata` past it. `volume` is the store's own.
+pub fn accept_request(
+    metadata: &mut StoreMetadata,
+    request: &StoreRequest,
+    volume: VolumeId,
+) -> Result<()> {
+    let state = &mut metadata.state;
     match request {
         StoreRequest::Mutate { first_sequence, mutations } => {
             let expected = state.position.sequence.successor();
@@ -97,11 +101,18 @@ pub fn accept_request(label: &mut Label, request: &StoreRequest, volume: VolumeI
             *state = (**replacement).clone();
         }
         StoreRequest::SetLineage(lineage) => state.lineage = lineage.clone(),
-        StoreRequest::SetRecordCopy(copy) => label.record_copy = copy.clone(),
+        StoreRequest::SetRecordCopy(copy) => {
+            let (size_bytes, max_bytes) = (copy.0.len(), EncodedRecordCopy::MAX_BYTES);
+            require!(
+                size_bytes <= max_bytes,
+                "a record copy of {size_bytes} bytes exceeds the limit of {max_bytes}"
+            );
+            metadata.record_copy = copy.clone();
+        }
         StoreRequest::SetLostRange { .. } => {
             return Err(StoreError::InvalidRequest("format 2 has no lost ranges".to_owned()));
         }
-        StoreRequest::SetFence(fence) => label.fence = *fence,
+        StoreRequest::SetFence(fence) => metadata.fence = *fence,
         StoreRequest::Clone { volume: target, .. } => {
             require!(*target != volume, "volume {volume} cannot be its own clone");
         }

@@ -1,6 +1,7 @@
 //! The replica side of one shard: fencing, ordering and continuity in front of a store.
 
 mod continuity;
+mod inspector;
 mod opening;
 mod sequencer;
 
@@ -16,6 +17,7 @@ use pipevol_store::{IndexCache, Store, StoreEvent, StoreTuning};
 
 use self::continuity::ContinuityTracker;
 pub use self::continuity::Witness;
+use self::inspector::Inspector;
 use self::sequencer::Sequencer;
 use crate::directory_locks::{DirectoryLock, DirectoryLocks};
 use crate::exchange::LinkId;
@@ -80,6 +82,7 @@ pub struct ReplicaShard {
     config: ReplicaShardConfig,
     store: Option<Store>,
     is_recovered: bool,
+    inspector: Inspector,
     /// A failed store is opened again only once these have completed.
     disk_request_count: usize,
     directory_lock: Option<DirectoryLock>,
@@ -108,6 +111,7 @@ impl ReplicaShard {
             config,
             store: None,
             is_recovered: false,
+            inspector: Inspector::default(),
             disk_request_count: 0,
             directory_lock: None,
             clone_locks: BTreeMap::new(),
@@ -117,7 +121,6 @@ impl ReplicaShard {
             session: None,
             recipients: Default::default(),
             last_tag: Tag(0),
-
             lifecycle: Lifecycle::Running,
             actions: VecDeque::new(),
         }
@@ -145,11 +148,24 @@ impl ReplicaShard {
         }
     }
 
+    /// Leads to a [`ReplicaAction::PublishSummary`], unless the shard stops first. It changes nothing
+    /// on the disk. A directory without a store has the default summary.
+    pub fn inspect_store(&mut self, _now: Instant) {
+        if self.is_recovered {
+            self.publish_summary();
+        } else if self.store.is_none() && self.lifecycle == Lifecycle::Running {
+            self.actions.extend(self.inspector.start_inspection(self.config.key));
+        }
+    }
+
     pub fn handle_link_closed(&mut self, link: LinkId) {
         self.session.take_if(|session| session.link == link);
     }
 
     pub fn handle_disk_completion(&mut self, now: Instant, id: DiskRequestId, result: DiskResult) {
+        if Inspector::is_own_request(id) {
+            return self.actions.extend(self.inspector.handle_disk_completion(id, result));
+        }
         self.disk_request_count -= 1;
         if let Some(store) = &mut self.store {
             store.handle_disk_completion(now, id, result);
@@ -174,6 +190,7 @@ impl ReplicaShard {
             self.actions.push_back(ReplicaAction::Close { link });
         }
         self.lifecycle = Lifecycle::Stopping;
+        self.inspector.cancel_inspection();
         if self.is_recovered {
             self.request_sync(now, Recipient::Stop);
         } else {
@@ -183,7 +200,9 @@ impl ReplicaShard {
 
     /// Whether [`Self::stop`] has finished and no disk request is outstanding.
     pub fn is_stopped(&self) -> bool {
-        self.lifecycle == Lifecycle::Stopped && self.disk_request_count == 0
+        self.lifecycle == Lifecycle::Stopped
+            && self.disk_request_count == 0
+            && !self.inspector.has_pending_request()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -241,9 +260,11 @@ impl ReplicaShard {
                 self.continuity.handle_confirmation();
                 self.advance_witness();
             }
-            Request::Store(request @ StoreRequest::SetRecordCopy(_)) => {
-                self.get_store().handle_request(now, request);
-                self.publish_summary();
+            Request::Store(StoreRequest::SetRecordCopy(copy)) => {
+                if copy != self.get_store().get_record_copy() {
+                    self.get_store().handle_request(now, StoreRequest::SetRecordCopy(copy));
+                    self.publish_summary();
+                }
             }
             Request::Store(StoreRequest::Mutate { first_sequence, mutations }) => {
                 if let (Some(session), Some(store)) = (&mut self.session, &mut self.store) {

@@ -1,5 +1,5 @@
 //! Answers an `Open`: checks the fence, recovers the store, persists the fence, and reports the
-//! store's continuity .
+//! store's continuity.
 
 use std::time::Instant;
 
@@ -71,6 +71,8 @@ impl ReplicaShard {
             discards_damaged,
             random_seed: self.config.random_seed,
         };
+        // Recovery publishes the summary.
+        self.inspector.cancel_inspection();
         self.store = Some(Store::open(options, now));
         if let Some(available_bytes) = self.available_bytes {
             self.set_available_bytes(now, available_bytes);

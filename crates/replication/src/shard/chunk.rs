@@ -55,7 +55,7 @@ pub(super) struct Context<'a> {
 
 /// What the chunks of a traversal have found.
 #[derive(Default)]
-pub(super) struct Findings {
+pub(super) struct ChunkResults {
     pub summary: CheckSummary,
     pub first_unreadable_at: Option<Instant>,
     pub has_lost_range: bool,
@@ -143,18 +143,18 @@ impl Chunk {
     }
 
     /// Every sequenced mutation must have been transmitted.
-    pub fn advance(&mut self, context: &mut Context, findings: &mut Findings) {
+    pub fn advance(&mut self, context: &mut Context, results: &mut ChunkResults) {
         self.state = match std::mem::replace(&mut self.state, State::Finished) {
             State::Scanning { links, queries, live_mutations } => {
                 match context.replicas.poll_queries(&queries) {
                     QueryOutcome::Pending => State::Scanning { links, queries, live_mutations },
                     QueryOutcome::Interrupted => State::Waiting { until: context.now },
                     QueryOutcome::Answered(replies) => {
-                        self.compare_scans(context, findings, &links, replies, &live_mutations)
+                        self.compare_scans(context, results, &links, replies, &live_mutations)
                     }
                 }
             }
-            State::Copying(copying) => self.advance_copy(context, findings, copying),
+            State::Copying(copying) => self.advance_copy(context, results, copying),
             state => state,
         };
         if self.get_wake_time().is_some_and(|until| until <= context.now) {
@@ -207,7 +207,7 @@ impl Chunk {
     fn compare_scans(
         &mut self,
         context: &mut Context,
-        findings: &mut Findings,
+        results: &mut ChunkResults,
         links: &[LinkId],
         replies: Vec<StoreReply>,
         live_mutations: &[LiveMutation],
@@ -221,7 +221,7 @@ impl Chunk {
                 self.stamp_target(context, target);
                 let is_lost = |entry: &ScanEntry| entry.content == Content::Lost;
                 let has_lost_range = !scans[0].lost_ranges.is_empty();
-                findings.has_lost_range |= has_lost_range;
+                results.has_lost_range |= has_lost_range;
                 if (has_lost_range || scans[0].entries.iter().any(is_lost))
                     && !std::mem::replace(&mut self.scans_all_members, true)
                 {
@@ -230,7 +230,7 @@ impl Chunk {
                 self.plan_rebuild(context, &scans, exact_prefix)
                     .map(|correction| (target, correction))
             }
-            _ => self.plan_repair(context, &mut findings.summary, links, &scans),
+            _ => self.plan_repair(context, &mut results.summary, links, &scans),
         };
         match plan {
             None => State::Finished,
@@ -255,7 +255,7 @@ impl Chunk {
                 let sources = links.iter().chain(unscanned).copied().filter(|link| *link != target);
                 self.advance_copy(
                     context,
-                    findings,
+                    results,
                     Copying::new(sources.collect(), target, differences),
                 )
             }
@@ -332,10 +332,10 @@ impl Chunk {
     fn advance_copy(
         &mut self,
         context: &mut Context,
-        findings: &mut Findings,
+        results: &mut ChunkResults,
         mut copying: Copying,
     ) -> State {
-        let is_timed_out = findings
+        let is_timed_out = results
             .first_unreadable_at
             .is_some_and(|since| since + UNREADABLE_TIMEOUT <= context.now);
         // A member that has just joined or reconnected may have an intact copy.
@@ -362,12 +362,12 @@ impl Chunk {
             self.unreadable_round_count += 1;
 
             if self.unreadable_round_count >= READ_ATTEMPT_COUNT && !is_exhausted {
-                findings.first_unreadable_at.get_or_insert(context.now);
+                results.first_unreadable_at.get_or_insert(context.now);
                 until += UNREADABLE_RETRY_INTERVAL;
             }
         } else if self.unreadable_round_count >= READ_ATTEMPT_COUNT && self.lost_versions.is_empty()
         {
-            findings.first_unreadable_at = None;
+            results.first_unreadable_at = None;
         }
         State::Waiting { until }
     }

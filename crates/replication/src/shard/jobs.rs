@@ -250,14 +250,14 @@ impl ShardController {
             }
             _ => {}
         }
-        let summary = &mut traversal.findings.summary;
+        let summary = &mut traversal.results.summary;
         match purpose {
             Purpose::Rebuild(target) if is_finished => {
-                self.finish_copy(now, target, traversal.findings.has_lost_range)
+                self.finish_copy(now, target, traversal.results.has_lost_range)
             }
             Purpose::Rebuild(_)
                 if self.phase == Phase::Reconciling
-                    && traversal.findings.first_unreadable_at.is_some() =>
+                    && traversal.results.first_unreadable_at.is_some() =>
             {
                 let sources = self.replicas.iter_required().map(|peer| peer.disk).collect();
                 self.replicas.outbox.send_report(Report::SourcesUnreadable(sources));

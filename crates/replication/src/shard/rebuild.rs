@@ -88,7 +88,7 @@ impl ShardController {
         let peer = &self.replicas.peers[index];
         let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
         check.cursor = traversal.get_cursor();
-        let summary = &mut traversal.findings.summary;
+        let summary = &mut traversal.results.summary;
         let version_count = std::mem::take(&mut summary.version_count);
         let is_intact = summary.mismatch_count == 0 && peer.damage_count == 0;
         check.remaining_version_count = (check.remaining_version_count.filter(|_| is_intact))

@@ -7,7 +7,7 @@ use pipevol_protocol::{
     BLOCK_LIMIT, BlockIndex, BlockRange, Lineage, Sequence, StoreReply, StoreRequest, append_range,
 };
 
-use super::chunk::{Chunk, Context, Findings, Mode};
+use super::chunk::{Chunk, ChunkResults, Context, Mode};
 use super::replica_set::{QueryKey, QueryOutcome};
 use crate::exchange::LinkId;
 use crate::lineage::find_rebuild_base;
@@ -31,7 +31,7 @@ pub(super) struct Traversal {
     pub chunks: Vec<Chunk>,
     chunk_interval: Duration,
     next_chunk_at: Instant,
-    pub findings: Findings,
+    pub results: ChunkResults,
 }
 
 impl Traversal {
@@ -44,7 +44,7 @@ impl Traversal {
             chunks: Vec::new(),
             chunk_interval,
             next_chunk_at: start + chunk_interval,
-            findings: Findings::default(),
+            results: ChunkResults::default(),
         }
     }
 
@@ -78,7 +78,7 @@ impl Traversal {
     pub fn advance(&mut self, context: &mut Context) {
         let mut new_ranges = Vec::new();
         for chunk in &mut self.chunks {
-            chunk.advance(context, &mut self.findings);
+            chunk.advance(context, &mut self.results);
             new_ranges.append(&mut chunk.excess_ranges);
         }
         self.chunks.retain(|chunk| !chunk.is_finished());
@@ -98,7 +98,7 @@ impl Traversal {
             let range_count = self.pending_ranges.len().min(MAX_CHUNK_RANGE_COUNT);
             let ranges = self.pending_ranges.drain(..range_count).collect();
             let mut chunk = Chunk::new(context.now, self.mode, ranges);
-            chunk.advance(context, &mut self.findings);
+            chunk.advance(context, &mut self.results);
             self.chunks.push(chunk);
             self.next_chunk_at = context.now + self.chunk_interval;
         }

@@ -147,7 +147,6 @@ fn find_difference(
         || first.state.catalog != second.state.catalog
         || first.state.lineage.epoch_ends != second.state.lineage.epoch_ends
         || first.state.lineage.rebuild != second.state.lineage.rebuild
-        || (is_quiet && first.state.lineage.set_version != second.state.lineage.set_version)
     {
         return Some(format!("{:?} and {:?}", first.state, second.state));
     }

@@ -10,17 +10,17 @@ use std::rc::Rc;
 
 use self::usage::UsageDraft;
 use crate::Result;
+use crate::contents::FrozenState;
 use crate::context::{Context, Job};
 use crate::index::memtable::MemtableCut;
 use crate::index::visibility::Visibility;
 use crate::index::{Index, Partition};
 use crate::log::record::LogOperation;
 use crate::log::sync::{sync_all_batches, wait_until_held};
-use crate::manifest::{get_manifest_file, write_manifest};
+use crate::manifest::{Manifest, get_manifest_file, write_manifest};
 use crate::scheduler::join_all;
 use crate::slot::SLOT_BYTES;
 use crate::superblock::save_superblock;
-use crate::tables::FrozenState;
 
 /// Merging several partitions at once hides the latency of the disk.
 const CONCURRENT_MERGES: usize = 8;
@@ -37,10 +37,10 @@ struct Checkpoint<'a> {
 
 /// Freezes the active memtable, unless recovery left a frozen one, and commits it.
 pub async fn run_checkpoint(context: &Context) -> Result<()> {
-    if context.tables.borrow().frozen.is_none() {
+    if context.contents.borrow().frozen.is_none() {
         context.execute_operation(&LogOperation::SwitchLog);
     }
-    let frozen = context.tables.borrow().frozen.clone().expect("the memtable was just frozen");
+    let frozen = context.contents.borrow().frozen.clone().expect("the memtable was just frozen");
     let log_sync = sync_all_batches(context);
     // An evacuation must not copy a slot whose write is still in flight.
     let last_batch = context.log.borrow().appended.batch;
@@ -48,7 +48,9 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
     let index = build_index(context, &frozen).await?;
 
     let (directory, log_number) = (context.directory(), frozen.next_log_number);
-    let manifest = write_manifest(directory, log_number, &frozen.label, &index).await?;
+    let next =
+        Manifest { metadata: frozen.metadata.clone(), damage: (*frozen.damage).clone(), index };
+    let manifest = write_manifest(directory, log_number, &next).await?;
     let mut files = context.pages.borrow().list_written_files();
     files.push(get_manifest_file(log_number));
     context
@@ -65,7 +67,7 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
     save_superblock(context).await?;
 
     drop(frozen);
-    let previous = context.tables.borrow_mut().replace_index(index);
+    let previous = context.contents.borrow_mut().replace_index(next.index);
     let has_no_reader = || Rc::strong_count(&previous) == 1 && !context.is_running(Job::Prefetch);
     context.scheduler.wait_until(has_no_reader).await;
     free_unused_space(context);
@@ -74,7 +76,7 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
 
 /// Lets the allocators reuse whatever the current index does not refer to.
 pub fn free_unused_space(context: &Context) {
-    let index = &context.tables.borrow().index;
+    let index = &context.contents.borrow().index;
     let (slots, pages) = (&mut *context.slots.borrow_mut(), &mut *context.pages.borrow_mut());
     for (number, usage) in index.segments.iter().enumerate() {
         slots.commit_usage(number, usage);
@@ -82,11 +84,11 @@ pub fn free_unused_space(context: &Context) {
     slots.delta_count = index.count_delta_entries();
     pages.commit_usage(&index.used_pages);
     context.space.borrow_mut().index_bytes = pages.count_used_pages() * SLOT_BYTES;
-    context.backlog.borrow_mut().needs_sweep = index.needs_sweep();
+    context.maintenance.borrow_mut().needs_sweep = index.needs_sweep();
 }
 
 async fn build_index(context: &Context, frozen: &FrozenState) -> Result<Index> {
-    let previous = context.tables.borrow().index.clone();
+    let previous = context.contents.borrow().index.clone();
     let checkpoint = Checkpoint {
         context,
         memtable: MemtableCut::new(&frozen.memtable),

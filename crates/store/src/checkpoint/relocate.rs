@@ -21,7 +21,7 @@ impl Checkpoint<'_> {
         let slots = entries.iter_mut().map(|entry| &mut entry.location.slot);
         for chunk in slots.filter(is_evacuating).collect::<Vec<_>>().chunks_mut(CHUNK_BLOCKS) {
             if self.context.get_pressure() == Pressure::Full {
-                self.context.backlog.borrow_mut().has_skipped_relocation = true;
+                self.context.maintenance.borrow_mut().has_skipped_relocation = true;
                 break;
             }
             self.copy_blocks(chunk).await?;

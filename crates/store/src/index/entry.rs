@@ -5,10 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use super::Block;
 use crate::slot::Slot;
+use crate::stored::{StoredChecksum, StoredGeneration};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
     pub slot: Slot,
+    #[serde(with = "StoredChecksum")]
     pub checksum: Checksum,
 }
 
@@ -22,6 +24,7 @@ impl Location {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub block: Block,
+    #[serde(with = "StoredGeneration")]
     pub generation: Generation,
     pub location: Location,
 }

@@ -36,18 +36,18 @@ impl VersionSearch<'_> {
 /// The location of `block` in `view`. Returns `None` if an index object is not cached, or if the
 /// block has a change that is not held, a range change or a removed version.
 pub fn find_cached_location(context: &Context, view: View, block: Block) -> Option<Location> {
-    let tables = context.tables.borrow();
-    let catalog = &tables.visibility.catalog;
+    let contents = context.contents.borrow();
+    let catalog = &contents.visibility.catalog;
     let mut search =
         VersionSearch { catalog, generation: catalog.get_generation(view)?, visible: None };
     let unheld_stamp = context.log.borrow().get_unheld_stamp();
-    for memtable in tables.iter_memtables().rev() {
+    for memtable in contents.iter_memtables().rev() {
         let stamp = memtable.borrow().visit_versions(block, |entry| search.add_version(entry))?;
         if unheld_stamp.is_some_and(|unheld| stamp >= unheld) {
             return None;
         }
     }
-    for run in tables.index.find_partition(block).runs.iter().rev() {
+    for run in contents.index.find_partition(block).runs.iter().rev() {
         if search.is_complete() {
             break;
         }

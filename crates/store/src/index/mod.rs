@@ -8,6 +8,7 @@ mod arena;
 mod block_map;
 pub mod entry;
 pub mod lookup;
+pub mod lost;
 pub mod memtable;
 pub mod object;
 pub mod overlay;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use self::object::ObjectRef;
 use self::run::Run;
 use crate::space::bitmap::Bitmap;
+use crate::stored::StoredSequence;
 
 /// A validated block index.
 pub type Block = u32;
@@ -57,6 +59,7 @@ pub struct Partition {
     /// The base, then the deltas from oldest to newest.
     pub runs: Vec<Run>,
     /// Stamps all of `range`. It is the highest stamp of the runs when they last became empty.
+    #[serde(with = "StoredSequence")]
     pub floor_stamp: Sequence,
     /// A sweep has yet to merge this partition.
     pub needs_sweep: bool,

@@ -12,14 +12,16 @@ use crate::consistency::check_descriptor;
 use crate::context::Context;
 use crate::directory::{AbsentFile, await_all};
 use crate::disk::FileKind;
-use crate::envelope::{HEADER_BYTES, Structure};
+use crate::envelope::{HEADER_BYTES, OpenedEnvelope, Structure};
 use crate::scheduler::Completion;
 use crate::slot::{Slot, WriteBatch, read_slots};
+use crate::stored::StoredChecksum;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ObjectRef {
     pub pages: SmallVec<[Slot; 4]>,
     /// The envelope's checksum, which tells the object from an earlier one in the same pages.
+    #[serde(with = "StoredChecksum")]
     pub checksum: Checksum,
 }
 
@@ -74,7 +76,7 @@ async fn load_objects(
             buffer.extend_from_slice(&page.unwrap_or_default());
         }
         let buffer = Bytes::from(buffer);
-        let (payload, checksum) = structure.open_envelope(&buffer)?;
+        let OpenedEnvelope { payload, checksum, .. } = structure.open_envelope(&buffer)?;
         if checksum != object.checksum {
             return Err(structure.build_damage_error("is not the one that the index refers to"));
         }

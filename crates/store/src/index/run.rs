@@ -14,6 +14,7 @@ use super::{BLOCK_LIMIT, Block, StampedRange, find_partition_point};
 use crate::Result;
 use crate::envelope::{Structure, start_envelope};
 use crate::slot::Slot;
+use crate::stored::StoredSequence;
 
 /// A range of at most this many blocks is looked up in a delta's filter, block by block.
 const MAX_FILTERED_BLOCKS: usize = 16;
@@ -21,11 +22,14 @@ const MAX_FILTERED_BLOCKS: usize = 16;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     pub descriptor: ObjectRef,
+    /// Contains every entry, and so bounds what is lost with the descriptor.
+    pub blocks: Range<Block>,
     pub entry_count: u64,
     /// In a delta: the trimmed blocks, whose slots only a merge with the base releases.
     pub zero_count: u64,
     /// In a base: whether a block may have several versions.
     pub is_multi_version: bool,
+    #[serde(with = "StoredSequence")]
     pub highest_stamp: Sequence,
 }
 
@@ -84,8 +88,10 @@ impl<'a> Descriptor<'a> {
         buffer.extend_from_slice(self.pages.as_bytes());
         buffer.extend_from_slice(self.filter.as_bytes());
         let highest_stamp = self.pages.iter().map(|page| page.stamp.get()).max();
+        let start = self.pages.first().map_or(0, |page| page.first_block.get());
         Run {
             descriptor: writer.add_object(Structure::RunDescriptor, buffer),
+            blocks: start..self.pages.last().map_or(0, |page| page.last_block.get() + 1),
             entry_count: self.pages.iter().map(|page| u64::from(page.entry_count.get())).sum(),
             zero_count: 0,
             is_multi_version: false,

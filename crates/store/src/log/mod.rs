@@ -1,5 +1,6 @@
 //! The metadata log: one record for each batch of requests, written beside the batch's data.
 
+pub mod reader;
 pub mod record;
 pub mod replay;
 pub mod sync;

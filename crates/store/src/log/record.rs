@@ -5,13 +5,14 @@
 
 use std::ops::Range;
 
-use pipevol_protocol::{CatalogChange, Fence, Lineage, ShardState};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::disk::{FileId, FileKind};
 use crate::index::Block;
 use crate::index::entry::{Entry, Location};
+use crate::stored::{StoredCatalogChange, StoredFence, StoredLineage, StoredState};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPosition {
@@ -41,14 +42,14 @@ pub enum LogOperation {
         locations: Locations,
     },
     Trim(Range<Block>),
-    ChangeCatalog(CatalogChange),
+    ChangeCatalog(StoredCatalogChange),
     Repair {
         ranges: Vec<Range<Block>>,
         entries: Vec<Entry>,
     },
-    Reset(Box<ShardState>),
-    SetLineage(Box<Lineage>),
-    SetFence(Box<Fence>),
+    Reset(Box<StoredState>),
+    SetLineage(Box<StoredLineage>),
+    SetFence(Box<StoredFence>),
     /// The first record after each recovery, durable before the store opens. It differs from any
     /// torn record that it overwrites, so the records behind that one can never join the chain.
     Open,
@@ -56,6 +57,7 @@ pub enum LogOperation {
     Padding,
     /// The last operation of a log. It freezes the memtable for a checkpoint.
     SwitchLog,
+    SetRecordCopy(Bytes),
 }
 
 impl LogOperation {

@@ -57,6 +57,9 @@ pub struct LogWriter {
     pub durable: BatchEnd,
     /// The last batch that changed the catalog or replaced the position.
     barrier: BatchNumber,
+    /// The last batch that changed what a query returns.
+    pub last_change: BatchNumber,
+    last_repair: BatchNumber,
     /// The batches that a sync must cover. A later target must not delay an earlier one.
     sync_targets: BTreeSet<BatchNumber>,
     /// The files with completed writes that no sync has covered.
@@ -80,14 +83,20 @@ impl LogWriter {
     pub fn append_operation(&mut self, operation: &LogOperation, position: Position) -> bool {
         if self.record.is_empty() {
             self.record.resize(HEADER_BYTES, 0);
-            append_value(&mut self.record, &self.checksum);
+            self.record.extend(self.checksum.0.to_le_bytes());
             self.appended.batch = self.appended.batch.successor();
         }
         append_value(&mut self.record, operation);
         self.appended.position = position;
         self.operation_count += 1;
-        if matches!(operation, LogOperation::Reset(_) | LogOperation::ChangeCatalog(_)) {
-            self.barrier = self.appended.batch;
+        let batch = self.appended.batch;
+        match operation {
+            LogOperation::Write { .. } | LogOperation::Trim(_) => self.last_change = batch,
+            LogOperation::Repair { .. } => (self.last_change, self.last_repair) = (batch, batch),
+            LogOperation::Reset(_) | LogOperation::ChangeCatalog(_) => {
+                (self.last_change, self.barrier) = (batch, batch)
+            }
+            _ => {}
         }
         self.record.len() >= RECORD_BYTES
     }
@@ -150,10 +159,15 @@ impl LogWriter {
 
     /// Changes with a lower stamp are held. `None` means that all changes are.
     pub fn get_unheld_stamp(&self) -> Option<Sequence> {
-        // A repair is stamped with the sequence of the mutation before it.
-        let stamp =
-            if self.barrier <= self.held.batch { self.held.position.sequence } else { Sequence(0) };
-        (self.held.batch < self.appended.batch).then_some(stamp)
+        let BatchEnd { batch, position, .. } = self.held;
+        if self.barrier > batch {
+            Some(Sequence(0))
+        } else if self.last_repair > batch {
+            // A repair is stamped with the sequence of the mutation before it.
+            Some(position.sequence)
+        } else {
+            (self.last_change > batch).then(|| position.sequence.successor())
+        }
     }
 
     /// Asks for a sync of everything so far. Returns the batch that it covers.

@@ -67,6 +67,7 @@ fn find_model(driver: &mut Driver, models: &[Model]) -> Option<usize> {
     let (entries, store) = (driver.scan_all().unwrap(), &driver.store);
     models.iter().position(|model| {
         (&model.state, model.fence) == (&store.get_state(), store.get_fence())
+            && model.record_copy == store.get_record_copy()
             && model.list_entries(&ALL_BLOCKS).eq(entries.iter().copied())
     })
 }

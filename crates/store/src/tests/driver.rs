@@ -123,6 +123,14 @@ impl Driver {
         true
     }
 
+    /// Completes the latest request, or else fires the timeout. Returns false if the store is idle.
+    pub fn run_step(&mut self) -> bool {
+        self.collect_outputs();
+        let Some(request) = self.pending.pop() else { return self.fire_timeout() };
+        self.complete_request(request);
+        true
+    }
+
     /// Does all the work that needs no time to pass.
     pub fn complete_requests(&mut self) {
         loop {

@@ -1,21 +1,28 @@
 //! Opens a stored copy of a small store, so that a change of the format cannot go unnoticed.
-//! After an intended change, run this test once with `PIPEVOL_WRITE_FIXTURE=1`.
+//! After raising the format version, run this test once with `PIPEVOL_WRITE_FIXTURE=1`.
 
+use std::fmt::Display;
 use std::fs;
-use std::path::Path;
+use std::path::PathBuf;
 
 use pipevol_protocol::CatalogChange::{CompleteIntent, CreateSnapshot, Revert};
 use pipevol_protocol::*;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use super::driver::*;
 use super::model::Model;
 use crate::disk::{DiskOperation, DiskRequest, DiskRequestId, FileId};
-use crate::envelope::Structure;
+use crate::envelope::{FORMAT_VERSION, Structure};
 use crate::memory_disk::MemoryDisk;
 use crate::superblock::SUPERBLOCK_FILE;
-use crate::{Result, StoreTuning};
+use crate::{Result, StoreEvent, StoreOptions, StoreTuning};
 
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/version-2");
+const CLONE_KEY: ShardKey = ShardKey { volume: VolumeId(2), ..KEY };
+
+fn get_fixture_directory(name: impl Display) -> PathBuf {
+    format!("{}/fixtures/version-{name}", env!("CARGO_MANIFEST_DIR")).into()
+}
 
 /// The batches end in a base run, a delta run and the log.
 fn list_batches() -> [Vec<Mutation>; 3] {
@@ -43,53 +50,131 @@ fn write_fixture() {
         driver.wait_until_idle();
         driver.apply_mutations(mutations);
     }
-    fs::remove_dir_all(FIXTURE_DIRECTORY).unwrap();
-    fs::create_dir(FIXTURE_DIRECTORY).unwrap();
+    let directory = get_fixture_directory(FORMAT_VERSION);
+    fs::create_dir(&directory).unwrap();
     for info in driver.disk.list_files(KEY) {
-        let path = Path::new(FIXTURE_DIRECTORY).join(info.file.to_file_name());
+        let path = directory.join(info.file.to_file_name());
         fs::write(path, driver.disk.read_file(KEY, info.file).unwrap()).unwrap();
     }
 }
 
-fn load_fixture(edit: impl Fn(FileId, &mut [u8])) -> MemoryDisk {
-    let writes = fs::read_dir(FIXTURE_DIRECTORY).unwrap().map(|entry| {
+/// An empty file stands for a hard link to the file of `KEY`.
+fn add_fixture(
+    disk: &mut MemoryDisk,
+    name: impl Display,
+    volume: VolumeId,
+    edit: impl Fn(FileId, &mut [u8]),
+) {
+    let creations = fs::read_dir(get_fixture_directory(name)).unwrap().flat_map(|entry| {
         let entry = entry.unwrap();
         let file = FileId::from_file_name(entry.file_name().to_str().unwrap()).unwrap();
         let mut bytes = fs::read(entry.path()).unwrap();
         edit(file, &mut bytes);
-        DiskOperation::Write { file, offset: 0, buffers: [bytes.into()].into() }
+        let creation = match bytes.is_empty() {
+            true => DiskOperation::Link { file, source: KEY.volume },
+            false => DiskOperation::Write { file, offset: 0, buffers: [bytes.into()].into() },
+        };
+        [creation, DiskOperation::Sync { file }, DiskOperation::SyncDirectory]
     });
-    let mut disk = MemoryDisk::default();
-    for operation in [DiskOperation::List].into_iter().chain(writes) {
-        let request = DiskRequest { id: DiskRequestId(0), volume: KEY.volume, operation };
+    for operation in [DiskOperation::List].into_iter().chain(creations) {
+        let request = DiskRequest { id: DiskRequestId(0), volume, operation };
         disk.execute_request(KEY.shard, request).unwrap();
     }
+}
+
+fn load_fixture(name: impl Display, edit: impl Fn(FileId, &mut [u8])) -> MemoryDisk {
+    let mut disk = MemoryDisk::default();
+    add_fixture(&mut disk, name, KEY.volume, edit);
     disk
 }
 
+fn assert_matches_model(driver: &mut Driver, model: &Model) {
+    assert_eq!((&driver.store.get_state(), driver.store.get_fence()), (&model.state, model.fence));
+    assert_eq!(driver.scan_all(), Ok(model.list_entries(&ALL_BLOCKS).collect()));
+}
+
 #[test]
-fn the_fixture_opens_with_its_contents() {
+fn the_fixture_of_each_version_opens_with_its_contents() {
     if std::env::var_os("PIPEVOL_WRITE_FIXTURE").is_some() {
         write_fixture();
     }
     let mut model = Model::default();
     list_batches().iter().flatten().for_each(|mutation| model.apply_mutation(mutation));
-    let mut driver = open_store(load_fixture(|_, _| {})).unwrap();
-    assert_eq!(driver.store.get_state(), model.state);
-    assert_eq!(driver.scan_all(), Ok(model.list_entries(&ALL_BLOCKS).collect()));
+    for version in 2..=FORMAT_VERSION {
+        assert_matches_model(&mut open_store(load_fixture(version, |_, _| {})).unwrap(), &model);
+    }
+}
+
+/// Its manifest has a fence and a lineage of epoch 2, and its log those of epoch 3.
+fn build_source_model() -> Model {
+    let mut model = Model::default();
+    let position = |epoch, sequence| Position { epoch: Epoch(epoch), sequence: Sequence(sequence) };
+    model.state.position = position(2, 2000);
+    let snapshot = Mutation::ChangeCatalog(CreateSnapshot(SnapshotId(1)));
+    for mutation in [build_write(0, 0), build_write(1, 1), snapshot, build_write(1, 2)] {
+        model.apply_mutation(&mutation);
+    }
+    model.state.position = position(3, 3001);
+    model.fence = Fence { epoch: Epoch(3), owner: OwnerId(u128::MAX - 5) };
+    let marker = RebuildMarker {
+        last_complete: position(1, 200),
+        cursor: 500,
+        earlier_cursors: vec![(600, position(1, 250))],
+        first_incomplete_generation: Generation(1),
+        has_diverged: true,
+    };
+    model.state.lineage = Lineage { epoch_ends: vec![position(2, 300)], rebuild: Some(marker) };
+    model
+}
+
+#[test]
+fn version_2_source_and_clone_survive_power_loss_at_each_step_of_their_upgrade() {
+    let mut image = load_fixture("2-source", |_, _| {});
+    add_fixture(&mut image, "2-clone", CLONE_KEY.volume, |_, _| {});
+    let source = build_source_model();
+    let mut clone = source.derive_clone(SnapshotId(1));
+    clone.state.position = Position { epoch: Epoch(2), sequence: Sequence(2003) };
+    clone.fence.epoch = Epoch(2);
+    let get_options = |key| StoreOptions { key, ..build_options(StoreTuning::tiny(), 0) };
+    for step_count in 0.. {
+        let (mut disk, mut is_finished) = (image.clone(), true);
+        for key in [KEY, CLONE_KEY] {
+            let mut driver = Driver::new(disk, get_options(key));
+            is_finished &= !(0..step_count).all(|_| driver.run_step());
+            disk = driver.disk;
+            disk.lose_power(&mut SmallRng::seed_from_u64(step_count));
+            // Release 0.1.0 must refuse a store that may have accepted a request.
+            if driver.events.contains(&StoreEvent::Opened) {
+                let bytes = disk.read_file(key, SUPERBLOCK_FILE).unwrap();
+                assert_eq!(
+                    Structure::Superblock.open_envelope(&bytes).unwrap().version,
+                    FORMAT_VERSION
+                );
+            }
+        }
+        for (key, model) in [(KEY, &source), (CLONE_KEY, &clone)] {
+            assert_matches_model(&mut Driver::open(disk.clone(), get_options(key)).unwrap(), model);
+        }
+        if is_finished {
+            break;
+        }
+    }
 }
 
 #[test]
 fn an_unknown_format_version_is_refused_and_never_discarded() {
-    let disk = load_fixture(|file, bytes| {
+    let disk = load_fixture(FORMAT_VERSION, |file, bytes| {
         if file == SUPERBLOCK_FILE {
             let length = Structure::Superblock.parse_length(bytes).unwrap();
             let (covered, checksum) = bytes[..length].split_at_mut(length - 8);
-            covered[4] = 3;
+            covered[4] += 1;
             checksum.copy_from_slice(&Checksum::compute(covered).0.to_le_bytes());
         }
     });
     let mut options = build_options(StoreTuning::tiny(), 0);
     options.discards_damaged = true;
-    assert_eq!(Driver::open(disk, options).err(), Some(StoreError::UnknownFormat(3)));
+    assert_eq!(
+        Driver::open(disk, options).err(),
+        Some(StoreError::UnknownFormat(FORMAT_VERSION + 1))
+    );
 }

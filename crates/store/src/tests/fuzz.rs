@@ -14,8 +14,9 @@ use super::driver::*;
 use super::model::Model;
 use super::workload::Workload;
 use crate::disk::{DiskOperation, DiskRequest, DiskRequestId, FileId, FileKind};
-use crate::envelope::{HEADER_BYTES, Structure, append_value, start_envelope};
+use crate::envelope::{HEADER_BYTES, OpenedEnvelope, Structure, append_value, start_envelope};
 use crate::memory_disk::MemoryDisk;
+use crate::stored::StoredKey;
 use crate::superblock::Superblock;
 use crate::{FreeSpaceStrategy, Result, StoreTuning};
 
@@ -41,7 +42,8 @@ impl Envelope {
     fn parse_at(file: FileId, bytes: &[u8], offset: usize) -> Option<Self> {
         STRUCTURES.into_iter().find_map(|structure| {
             let range = offset..offset + structure.parse_length(&bytes[offset..])?;
-            let (payload, checksum) = structure.open_envelope(&bytes[offset..]).ok()?;
+            let OpenedEnvelope { payload, checksum, .. } =
+                structure.open_envelope(&bytes[offset..]).ok()?;
             Some(Self { structure, file, range, payload: payload.into(), checksum })
         })
     }
@@ -126,7 +128,7 @@ impl Image {
 }
 
 fn set_manifest_size(superblock_payload: &mut Vec<u8>, size_bytes: usize) {
-    let mut fields: (ShardKey, Superblock) = postcard::from_bytes(superblock_payload).unwrap();
+    let mut fields: (StoredKey, Superblock) = postcard::from_bytes(superblock_payload).unwrap();
     fields.1.manifest.as_mut().unwrap().size_bytes = size_bytes as u64;
     superblock_payload.clear();
     append_value(superblock_payload, &fields);

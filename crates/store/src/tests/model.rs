@@ -10,6 +10,7 @@ use super::driver::list_contents;
 pub struct Model {
     pub state: ShardState,
     pub fence: Fence,
+    pub record_copy: EncodedRecordCopy,
     /// Only the canonical versions.
     pub versions: BTreeMap<VersionKey, Content>,
     /// The latest stamp of each changed block, and of the ends of each changed range.
@@ -60,6 +61,7 @@ impl Model {
             StoreRequest::Reset(state) => self.state = (**state).clone(),
             StoreRequest::SetLineage(lineage) => self.state.lineage = lineage.clone(),
             StoreRequest::SetFence(fence) => self.fence = *fence,
+            StoreRequest::SetRecordCopy(copy) => self.record_copy = copy.clone(),
             _ => return false,
         }
         self.drop_hidden_versions(0..u64::MAX);

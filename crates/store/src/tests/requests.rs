@@ -163,6 +163,9 @@ fn invalid_requests_are_refused_and_change_nothing() {
         StoreRequest::Read { tag: TAG, view: View::Head, range: ALL_BLOCKS },
         StoreRequest::ListChanged { tag: TAG, since: Sequence(0), range: reversed },
         StoreRequest::ReadVersions { tag: TAG, keys: vec![last_key] },
+        StoreRequest::SetRecordCopy(EncodedRecordCopy(
+            vec![0; EncodedRecordCopy::MAX_BYTES + 1].into(),
+        )),
         scan([0..5, 4..9], 1),
         scan([0..4, 5..9], 0),
         scan([0..4, 5..9], u32::MAX),
@@ -207,4 +210,21 @@ fn clones_from_different_epochs_have_different_states() {
         Driver::open(source.disk, source.options).unwrap().store.get_state()
     });
     assert!(earlier.position < later.position, "{earlier:?}, {later:?}");
+}
+
+#[test]
+fn a_record_copy_delays_no_query_and_an_unchanged_one_writes_nothing() {
+    let mut driver = open_empty(StoreTuning::default());
+    driver.apply_mutations([build_write(1, 1)]);
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { .. });
+    let copy = EncodedRecordCopy(vec![7; EncodedRecordCopy::MAX_BYTES].into());
+    for _ in 0..2 {
+        driver.send_request(StoreRequest::SetRecordCopy(copy.clone())).unwrap();
+        assert_eq!(driver.pending.len(), 1);
+    }
+    assert_eq!(driver.read_blocks(1..2), [get_content(1)]);
+    assert_eq!(driver.scan_all().unwrap().len(), 1);
+    driver.is_stalled = |_| false;
+    driver.wait_until_idle();
+    assert_eq!(Driver::open(driver.disk, driver.options).unwrap().store.get_record_copy(), copy);
 }

@@ -69,6 +69,9 @@ impl Workload {
             }),
             21 => StoreRequest::SetFence(Fence { epoch: Epoch(tag.0), owner: OwnerId(1) }),
             22 => StoreRequest::GetUsage { tag },
+            24 => StoreRequest::SetRecordCopy(EncodedRecordCopy(
+                vec![7; tag.0 as usize % 4 * 300].into(),
+            )),
             23 if catalog.get_generation(View::Snapshot(snapshot)).is_some() => {
                 StoreRequest::Clone {
                     tag,

@@ -1,5 +1,5 @@
 //! The logical state of a store, and the effect of each log operation on it. Requests and recovery
-//! both go through [`Tables::apply_operation`].
+//! both go through [`StoreContents::apply_operation`].
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -10,11 +10,12 @@ use pipevol_protocol::{Catalog, Checksum, Generation, Sequence};
 use crate::StoreTuning;
 use crate::cache::{CacheClient, Reservation};
 use crate::index::entry::Entry;
+use crate::index::lost::DamageRecord;
 use crate::index::memtable::{Memtable, SweepScope};
 use crate::index::visibility::Visibility;
 use crate::index::{BLOCK_LIMIT, Block, Index};
 use crate::log::record::LogOperation;
-use crate::manifest::Label;
+use crate::manifest::{Manifest, StoreMetadata};
 use crate::slot::Slot;
 
 const ENTRY_COST_NS: usize = 100;
@@ -24,14 +25,16 @@ const CATALOG_COST_NS: usize = 10_000;
 #[derive(Clone)]
 pub struct FrozenState {
     pub memtable: Rc<RefCell<Memtable>>,
-    pub label: Label,
+    pub metadata: StoreMetadata,
+    pub damage: Rc<DamageRecord>,
     pub visibility: Rc<Visibility>,
     pub next_log_number: u64,
     pub log_checksum: Checksum,
 }
 
-pub struct Tables {
-    pub label: Label,
+pub struct StoreContents {
+    pub metadata: StoreMetadata,
+    pub damage: Rc<DamageRecord>,
     pub visibility: Rc<Visibility>,
     pub index: Rc<Index>,
     /// The slots that `index` refers to.
@@ -41,19 +44,20 @@ pub struct Tables {
     reservation: Reservation,
 }
 
-impl Tables {
-    pub fn new(label: Label, index: Index, cache: &CacheClient) -> Self {
-        let mut tables = Self {
-            visibility: Rc::new(Visibility::new(label.state.catalog.clone())),
-            label,
+impl StoreContents {
+    pub fn new(Manifest { metadata, damage, index }: Manifest, cache: &CacheClient) -> Self {
+        let mut contents = Self {
+            visibility: Rc::new(Visibility::new(metadata.state.catalog.clone())),
+            metadata,
+            damage: Rc::new(damage),
             index: Rc::default(),
             indexed_blocks: 0,
             frozen: None,
             active: Rc::new(RefCell::new(Memtable::new(cache.create_reservation()))),
             reservation: cache.create_reservation(),
         };
-        tables.replace_index(index);
-        tables
+        contents.replace_index(index);
+        contents
     }
 
     /// Installs the result of a checkpoint, and returns the previous index.
@@ -74,7 +78,8 @@ impl Tables {
         let empty = Rc::new(RefCell::new(Memtable::new(cache.create_reservation())));
         self.frozen = Some(FrozenState {
             memtable: std::mem::replace(&mut self.active, empty),
-            label: self.label.clone(),
+            metadata: self.metadata.clone(),
+            damage: self.damage.clone(),
             visibility: self.visibility.clone(),
             next_log_number,
             log_checksum,
@@ -88,7 +93,7 @@ impl Tables {
 
     /// Returns the estimated time that it took.
     pub fn apply_operation(&mut self, operation: &LogOperation, tuning: &StoreTuning) -> usize {
-        let generation = self.label.state.catalog.head;
+        let generation = self.metadata.state.catalog.head;
         let active = self.active.clone();
         let memtable = &mut *active.borrow_mut();
         let (initial_entry_count, mut cost_ns) = (memtable.get_entry_count(), ENTRY_COST_NS);
@@ -112,7 +117,7 @@ impl Tables {
             }
             LogOperation::ChangeCatalog(change) => {
                 let sequence = self.advance_sequence();
-                self.label.state.catalog.apply_change(*change, sequence);
+                self.metadata.state.catalog.apply_change((*change).into(), sequence);
                 self.update_visibility(memtable);
                 cost_ns = CATALOG_COST_NS;
             }
@@ -120,18 +125,21 @@ impl Tables {
                 self.apply_repair(memtable, ranges, entries)
             }
             LogOperation::Reset(state) => {
-                self.label.state = (**state).clone();
+                self.metadata.state = (**state).clone().into();
                 let previous = self.update_visibility(memtable);
                 // Whether a version is collected yet must not be observable. Any that the new
                 // catalog could expose, now or when its head advances, is dropped at this point.
-                if !only_hides_versions(&previous.catalog, &state.catalog) {
+                if !only_hides_versions(&previous.catalog, &self.visibility.catalog) {
                     memtable.prune_range(0..BLOCK_LIMIT, previous);
                     memtable.prune_range(0..BLOCK_LIMIT, self.visibility.clone());
                 }
                 cost_ns = CATALOG_COST_NS;
             }
-            LogOperation::SetLineage(lineage) => self.label.state.lineage = (**lineage).clone(),
-            LogOperation::SetFence(fence) => self.label.fence = **fence,
+            LogOperation::SetLineage(lineage) => {
+                self.metadata.state.lineage = (**lineage).clone().into()
+            }
+            LogOperation::SetFence(fence) => self.metadata.fence = (**fence).into(),
+            LogOperation::SetRecordCopy(bytes) => self.metadata.record_copy.0 = bytes.clone(),
             LogOperation::Open | LogOperation::Padding | LogOperation::SwitchLog => {}
         }
         memtable.update_reservation();
@@ -139,7 +147,8 @@ impl Tables {
     }
 
     fn apply_repair(&self, memtable: &mut Memtable, ranges: &[Range<Block>], entries: &[Entry]) {
-        let (stamp, head) = (self.label.state.position.sequence, self.label.state.catalog.head);
+        let (stamp, head) =
+            (self.metadata.state.position.sequence, self.metadata.state.catalog.head);
         // A removal, or a new ancestor, could make an uncollected version canonical again.
         let blocks = (entries.iter())
             .filter(|entry| entry.generation != head || entry.location.slot == Slot::ABSENT)
@@ -155,7 +164,7 @@ impl Tables {
     }
 
     fn advance_sequence(&mut self) -> Sequence {
-        let sequence = &mut self.label.state.position.sequence;
+        let sequence = &mut self.metadata.state.position.sequence;
         *sequence = sequence.successor();
         *sequence
     }
@@ -163,7 +172,7 @@ impl Tables {
     /// Follows a change of the catalog, and asks for a sweep if a view is gone. Returns the
     /// previous visibility.
     fn update_visibility(&mut self, memtable: &mut Memtable) -> Rc<Visibility> {
-        let catalog = &self.label.state.catalog;
+        let catalog = &self.metadata.state.catalog;
         let previous =
             std::mem::replace(&mut self.visibility, Rc::new(Visibility::new(catalog.clone())));
         for view in previous.catalog.iter_views().filter(|view| !has_snapshot(catalog, *view)) {

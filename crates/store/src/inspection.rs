@@ -1,0 +1,96 @@
+//! Reads the fence and the record copy of a store that is not open.
+
+use std::cell::RefCell;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use pipevol_protocol::{Fence, ShardKey, StoreError, StoreSummary};
+
+use crate::Result;
+use crate::consistency::check_superblock;
+use crate::directory::Directory;
+use crate::disk::{DiskRequest, DiskRequestId, DiskResult};
+use crate::log::reader::LogReader;
+use crate::log::record::{LogOperation, get_log_file};
+use crate::manifest::{StoreMetadata, get_manifest_file, read_manifest};
+use crate::scheduler::Scheduler;
+use crate::superblock::{SUPERBLOCK_FILE, Superblock};
+
+/// Reads the superblock, the manifest and the log, one request at a time. It changes no file and
+/// creates no directory, so it needs no lock and can be dropped at any point.
+pub struct Inspection {
+    scheduler: Rc<Scheduler>,
+    task: Pin<Box<dyn Future<Output = Result<StoreSummary>>>>,
+}
+
+// SAFETY: the only other reference to `scheduler` is in `task`, and no method returns either.
+#[allow(unsafe_code)]
+unsafe impl Send for Inspection {}
+
+pub enum InspectionStep {
+    Request(DiskRequest),
+    Finished(Result<StoreSummary>),
+}
+
+impl Inspection {
+    pub fn new(key: ShardKey) -> Self {
+        let scheduler = Rc::new(Scheduler::default());
+        scheduler.start_slice(usize::MAX);
+        Self { scheduler: scheduler.clone(), task: Box::pin(inspect_directory(scheduler, key)) }
+    }
+
+    /// Call this once at the start and once after each completion, until it returns `Finished`.
+    pub fn advance(&mut self) -> InspectionStep {
+        match self.task.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(result) => InspectionStep::Finished(result),
+            Poll::Pending => InspectionStep::Request(
+                self.scheduler.pop_request().expect("the task waits only for the disk"),
+            ),
+        }
+    }
+
+    pub fn handle_disk_completion(&mut self, id: DiskRequestId, result: DiskResult) {
+        self.scheduler.deliver_result(id, result);
+    }
+}
+
+async fn inspect_directory(scheduler: Rc<Scheduler>, key: ShardKey) -> Result<StoreSummary> {
+    let durable_names = &RefCell::default();
+    let directory = Directory { scheduler: &scheduler, volume: key.volume, durable_names };
+    match read_summary(directory, key).await {
+        // A read of the superblock can be torn while a source writes it for a clone.
+        Err(StoreError::Damaged(_)) => read_summary(directory, key).await,
+        result => result,
+    }
+}
+
+async fn read_summary(directory: Directory<'_>, key: ShardKey) -> Result<StoreSummary> {
+    // A listing would create the directory. Every complete store has a log or a manifest.
+    let mut has_other_files = false;
+    if directory.read_file(SUPERBLOCK_FILE, 0, 1).await?.iter().all(|byte| *byte == 0) {
+        for file in (0..2).flat_map(|number| [get_log_file(number), get_manifest_file(number)]) {
+            has_other_files |= !directory.read_file(file, 0, 1).await?.is_empty();
+        }
+    }
+    let Some(superblock) = Superblock::read_sector(directory, key, has_other_files).await? else {
+        return Ok(StoreSummary::default());
+    };
+    check_superblock(&superblock)?;
+    let StoreMetadata { mut fence, mut record_copy, .. } = match superblock.manifest {
+        Some(manifest) => read_manifest(directory, superblock.log_number, manifest).await?.metadata,
+        None => StoreMetadata::default(),
+    };
+    // Recovery may drop a record that follows torn data, but the commit that it names did happen.
+    let mut reader = LogReader::new(directory, &superblock);
+    while let Some(record) = reader.read_record().await? {
+        for operation in record.operations {
+            match operation {
+                LogOperation::SetFence(stored) => fence = Fence::from(*stored),
+                LogOperation::SetRecordCopy(bytes) => record_copy.0 = bytes,
+                _ => {}
+            }
+        }
+    }
+    Ok(StoreSummary { fence_epoch: fence.epoch, record_copy })
+}

@@ -1,0 +1,61 @@
+//! The disk encodings of the values that the protocol also sends.
+//!
+//! Nothing that a store persists is encoded by a `Serialize` implementation of `pipevol_protocol`,
+//! so the format and the protocol change independently. A change here needs a new format version.
+
+mod state;
+pub mod version2;
+
+use pipevol_protocol::{Checksum, Generation, Sequence, ShardKey};
+use serde::{Deserialize, Serialize};
+
+pub use self::state::{StoredCatalogChange, StoredFence, StoredLineage, StoredState};
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Checksum")]
+pub struct StoredChecksum(#[serde(with = "postcard::fixint::le")] u64);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Generation")]
+pub struct StoredGeneration(u32);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Sequence")]
+pub struct StoredSequence(u64);
+
+/// A random id, as 32 hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+struct StoredId(u128);
+
+impl From<StoredId> for String {
+    fn from(id: StoredId) -> Self {
+        format!("{:032x}", id.0)
+    }
+}
+
+impl TryFrom<String> for StoredId {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(digits: String) -> Result<Self, Self::Error> {
+        u128::from_str_radix(&digits, 16).map(Self)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredKey {
+    volume: StoredId,
+    shard: u16,
+}
+
+impl From<ShardKey> for StoredKey {
+    fn from(ShardKey { volume, shard }: ShardKey) -> Self {
+        Self { volume: StoredId(volume.0), shard: shard.0 }
+    }
+}
+
+impl std::fmt::Display for StoredKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "shard {} of volume {}", self.shard, String::from(self.volume))
+    }
+}
