@@ -1,6 +1,7 @@
 //! A pipelined connection to a block device, independent of its protocol.
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
 use crate::nbd::NbdConnection;
@@ -84,6 +85,11 @@ pub trait Transport<T>: Send {
     fn get_export(&self) -> Export;
 
     fn get_outstanding_count(&self) -> usize;
+
+    /// The socket that carries the commands, if one does.
+    fn get_socket(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
 
     /// Queues `command`, and returns the buffer that the caller must fill with a write's data.
     fn submit_command(&mut self, command: Command, context: T) -> &mut [u8];

@@ -69,8 +69,7 @@ pub(crate) enum ClientMessage {
 
 #[derive(Debug)]
 pub(crate) enum ShardOperation {
-    Change { change: Change, is_durable: bool, proof: OpenProof },
-
+    Change { change: Change, is_durable: bool, proof: OpenProof, sent_before: Instant },
     Read { kind: ReadKind, view: View, range: BlockRange },
     Flush,
 }

@@ -42,7 +42,14 @@ pub enum RouterAction<C> {
     Complete { context: C, result: OperationResult },
 }
 
+/// The earliest and the latest instant after which a held change needs a proof.
+struct ProofRequest {
+    earliest: Instant,
+    latest: Instant,
+}
+
 struct PendingRequest {
+    sent_before: Instant,
     deadline: Instant,
     range: Range<u64>,
     read_kind: Option<ReadKind>,
@@ -56,10 +63,10 @@ pub struct RequestRouter<C> {
     config: RouterConfig,
     striping: Striping,
     requests: SlotMap<RequestKey, (C, PendingRequest)>,
-
     proof: OpenProof,
-    /// For each shard that holds a change, the instant after which it needs a proof.
-    proof_requests: BTreeMap<ShardIndex, Instant>,
+    /// For each shard that holds changes.
+    proof_requests: BTreeMap<ShardIndex, ProofRequest>,
+    input_ended_before: Option<Instant>,
     /// No deadline is earlier.
     next_expiry: Option<Instant>,
     actions: VecDeque<RouterAction<C>>,
@@ -71,9 +78,9 @@ impl<C> RequestRouter<C> {
             config,
             striping: Striping { shard_count: config.shard_count },
             requests: SlotMap::default(),
-
             proof: OpenProof { open_at: config.open_at, is_final: false },
             proof_requests: BTreeMap::new(),
+            input_ended_before: None,
             next_expiry: None,
             actions: VecDeque::new(),
         }
@@ -91,7 +98,7 @@ impl<C> RequestRouter<C> {
     /// While this is set, a write waits for [`Self::handle_open_proof`] with a later instant, because
     /// another connection has written the same bytes since the last proof.
     pub fn get_proof_request(&self) -> Option<Instant> {
-        self.proof_requests.values().max().copied()
+        self.proof_requests.values().map(|request| request.latest).max()
     }
 
     /// The client had not closed the connection at `open_at`. Frequent calls avoid proof requests.
@@ -107,7 +114,14 @@ impl<C> RequestRouter<C> {
         self.answer_proof_requests();
     }
 
-    /// Exactly one `Complete` with `context` follows, within the I/O timeout.
+    /// The client sent all of its remaining requests before `ended_before`. They therefore conflict
+    /// with no write of a connection that is proven open after that.
+    pub fn handle_input_end(&mut self, ended_before: Instant) {
+        self.input_ended_before = Some(ended_before);
+    }
+
+    /// Exactly one `Complete` with `context` follows, within the I/O timeout. The client must have
+    /// sent the operation before `now`.
     pub fn submit(&mut self, now: Instant, context: C, operation: Operation) {
         let request = match self.build_pending_request(now, &operation) {
             Ok(request) => request,
@@ -145,7 +159,10 @@ impl<C> RequestRouter<C> {
 
     pub fn handle_reply(&mut self, reply: ShardReply) {
         if let Ok(ShardOutput::ProofNeeded { shard, since }) = reply.result {
-            self.proof_requests.insert(shard, since);
+            let request = self.proof_requests.entry(shard);
+            let request = request.or_insert(ProofRequest { earliest: since, latest: since });
+            (request.earliest, request.latest) =
+                (request.earliest.min(since), request.latest.max(since));
             return self.answer_proof_requests();
         }
         let Some((_, request)) = self.requests.get_mut(reply.request) else { return };
@@ -184,11 +201,14 @@ impl<C> RequestRouter<C> {
 
     fn answer_proof_requests(&mut self) {
         let (proof, client) = (self.proof, self.config.client);
-        let is_answered = |_: &_, since: &mut Instant| proof.is_final || *since < proof.open_at;
-        for (shard, _) in self.proof_requests.extract_if(.., is_answered) {
-            let request = ShardRequest(ClientMessage::ProveOpen(client, proof));
-            self.actions.push_back(RouterAction::Submit { shard, request });
-        }
+        self.proof_requests.retain(|&shard, pending| {
+            if proof.is_final || pending.earliest < proof.open_at {
+                pending.earliest = proof.open_at;
+                let request = ShardRequest(ClientMessage::ProveOpen(client, proof));
+                self.actions.push_back(RouterAction::Submit { shard, request });
+            }
+            !proof.is_final && proof.open_at <= pending.latest
+        });
     }
 
     fn build_pending_request(
@@ -218,6 +238,7 @@ impl<C> RequestRouter<C> {
             end = end.min(offset + MAX_BLOCK_STATUS_BYTES);
         }
         Ok(PendingRequest {
+            sent_before: self.input_ended_before.map_or(now, |ended_before| ended_before.min(now)),
             deadline: now + self.config.io_timeout,
             range: offset..end,
             read_kind,
@@ -277,10 +298,11 @@ impl<C> RequestRouter<C> {
         change: Change,
         is_durable: bool,
     ) {
+        let (proof, sent_before) = (self.proof, self.requests[key].1.sent_before);
         self.submit_part(
             key,
             shard,
-            ShardOperation::Change { change, is_durable, proof: self.proof },
+            ShardOperation::Change { change, is_durable, proof, sent_before },
         );
     }
 

@@ -1,7 +1,7 @@
 //! The transmission phase. One system call sends all queued requests, and one receives all replies.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use pipevol_frontend::nbd::wire::{self, RequestHeader, SimpleReplyHeader};
@@ -107,6 +107,10 @@ impl<T: Send> Transport<T> for NbdConnection<T> {
 
     fn get_outstanding_count(&self) -> usize {
         self.outstanding.len()
+    }
+
+    fn get_socket(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.socket.as_fd())
     }
 
     fn submit_command(&mut self, command: Command, context: T) -> &mut [u8] {

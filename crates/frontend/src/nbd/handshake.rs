@@ -52,6 +52,7 @@ enum TlsState {
 pub struct Handshake {
     export: Export,
     tls: TlsState,
+    offers_multi_conn: bool,
     client_flags: Option<u32>,
     option_count: usize,
     transmission: Transmission,
@@ -69,6 +70,7 @@ impl Handshake {
         Self {
             export,
             tls: TlsState::Unsupported,
+            offers_multi_conn: true,
             client_flags: None,
             option_count: 0,
             transmission: Transmission::default(),
@@ -78,6 +80,11 @@ impl Handshake {
     /// Selects the specification's FORCEDTLS mode. Call it before the first message.
     pub fn require_tls(&mut self) {
         self.tls = TlsState::Required;
+    }
+
+    /// For an export that serves one connection at a time. Call it before the first message.
+    pub fn disable_multi_conn(&mut self) {
+        self.offers_multi_conn = false;
     }
 
     /// Returns the length of the message that starts `input`, or of its header until that is whole.
@@ -268,7 +275,10 @@ impl Handshake {
     }
 
     fn build_export_info(&self) -> ExportInfo {
-        let mut flags = FLAG_HAS_FLAGS | FLAG_SEND_FLUSH | FLAG_CAN_MULTI_CONN;
+        let mut flags = FLAG_HAS_FLAGS | FLAG_SEND_FLUSH;
+        if self.offers_multi_conn {
+            flags |= FLAG_CAN_MULTI_CONN;
+        }
         flags |= if self.export.is_read_only {
             FLAG_READ_ONLY
         } else {

@@ -44,6 +44,8 @@ pub struct Transmission {
     pub(super) has_allocation_context: bool,
     /// The length of the first extent in the latest block status reply.
     previous_extent_bytes: u64,
+    /// The bytes of the next reply that are already in the output.
+    prefix_length: usize,
 }
 
 impl Transmission {
@@ -62,7 +64,7 @@ impl Transmission {
 
     /// Decodes exactly one message. The data of a write shares the buffer of `message`.
     pub fn decode_message(
-        self,
+        &mut self,
         mut message: Bytes,
         output: &mut impl ReplyWriter,
     ) -> ClientMessage {
@@ -132,6 +134,25 @@ impl Transmission {
         Ok(())
     }
 
+    pub fn get_prefix_length(&self) -> usize {
+        self.prefix_length
+    }
+
+    /// Appends one more byte of the next reply, unless that byte depends on the reply. A request must
+    /// be outstanding.
+    pub fn encode_prefix_byte(&mut self, output: &mut impl ReplyWriter) {
+        let common_prefix = if self.has_structured_replies {
+            [&STRUCTURED_REPLY_MAGIC.to_be_bytes()[..], &REPLY_FLAG_DONE.to_be_bytes()].concat()
+        } else {
+            // Every error value is below 256.
+            [&SIMPLE_REPLY_MAGIC.to_be_bytes()[..], &[0; 3]].concat()
+        };
+        if let Some(&byte) = common_prefix.get(self.prefix_length) {
+            output.append_slice(&[byte]);
+            self.prefix_length += 1;
+        }
+    }
+
     pub fn encode_reply(
         &mut self,
         ReplyContext(request): &ReplyContext,
@@ -146,7 +167,7 @@ impl Transmission {
             }
             Ok(Output::Extents(extents)) => {
                 self.previous_extent_bytes = extents[0].length;
-                encode_extents(request, &extents, output);
+                self.encode_extents(request, &extents, output);
             }
             Err(error) => {
                 self.encode_error(request, map_error(request, error), &error.to_string(), output);
@@ -154,37 +175,96 @@ impl Transmission {
         }
     }
 
-    fn encode_success(self, request: &RequestHeader, output: &mut impl ReplyWriter) {
-        if self.has_structured_replies && request.command == CMD_READ {
-            encode_chunk_header(request, REPLY_TYPE_NONE, 0, output);
+    fn encode_success(&mut self, request: &RequestHeader, output: &mut impl ReplyWriter) {
+        if self.has_structured_replies && (request.command == CMD_READ || self.prefix_length > 0) {
+            self.encode_chunk_header(request, REPLY_TYPE_NONE, 0, output);
         } else {
-            encode_simple_header(request, 0, output);
+            self.encode_simple_header(request, 0, output);
         }
     }
 
-    fn encode_read_header(self, request: &RequestHeader, output: &mut impl ReplyWriter) {
+    fn encode_read_header(&mut self, request: &RequestHeader, output: &mut impl ReplyWriter) {
         if !self.has_structured_replies {
-            return encode_simple_header(request, 0, output);
+            return self.encode_simple_header(request, 0, output);
         }
         let length = size_of_val(&request.offset) + request.length.get() as usize;
-        encode_chunk_header(request, REPLY_TYPE_OFFSET_DATA, length, output);
+        self.encode_chunk_header(request, REPLY_TYPE_OFFSET_DATA, length, output);
         output.append_slice(request.offset.as_bytes());
     }
 
     fn encode_error(
-        self,
+        &mut self,
         request: &RequestHeader,
         error: u32,
         message: &str,
         output: &mut impl ReplyWriter,
     ) {
         if !self.has_structured_replies {
-            return encode_simple_header(request, error, output);
+            return self.encode_simple_header(request, error, output);
         }
         let message_length = (message.len() as u16).to_be_bytes();
         let payload = [&error.to_be_bytes()[..], &message_length, message.as_bytes()].concat();
-        encode_chunk_header(request, REPLY_TYPE_ERROR, payload.len(), output);
+        self.encode_chunk_header(request, REPLY_TYPE_ERROR, payload.len(), output);
         output.append_slice(&payload);
+    }
+
+    fn encode_extents(
+        &mut self,
+        request: &RequestHeader,
+        extents: &[Extent],
+        output: &mut impl ReplyWriter,
+    ) {
+        let extents =
+            if request.flags.get() & CMD_FLAG_REQ_ONE == 0 { extents } else { &extents[..1] };
+        let length =
+            size_of_val(&ALLOCATION_CONTEXT_ID) + extents.len() * size_of::<BlockDescriptor>();
+        self.encode_chunk_header(request, REPLY_TYPE_BLOCK_STATUS, length, output);
+        output.append_slice(&ALLOCATION_CONTEXT_ID.to_be_bytes());
+        for extent in extents {
+            let flags = if extent.is_allocated { 0 } else { STATE_HOLE | STATE_ZERO };
+            // An extent lies within its request, whose length has 32 bits.
+            let length = extent.length as u32;
+            output.append_slice(
+                BlockDescriptor { length: length.into(), flags: flags.into() }.as_bytes(),
+            );
+        }
+    }
+
+    fn encode_simple_header(
+        &mut self,
+        request: &RequestHeader,
+        error: u32,
+        output: &mut impl ReplyWriter,
+    ) {
+        let header = SimpleReplyHeader {
+            magic: SIMPLE_REPLY_MAGIC.into(),
+            error: error.into(),
+            cookie: request.cookie,
+        };
+        self.append_header(header.as_bytes(), output);
+    }
+
+    /// Every structured reply is a single chunk, which also satisfies `CMD_FLAG_DF`.
+    fn encode_chunk_header(
+        &mut self,
+        request: &RequestHeader,
+        reply_type: u16,
+        length: usize,
+        output: &mut impl ReplyWriter,
+    ) {
+        let header = ChunkHeader {
+            magic: STRUCTURED_REPLY_MAGIC.into(),
+            flags: REPLY_FLAG_DONE.into(),
+            reply_type: reply_type.into(),
+            cookie: request.cookie,
+            length: (length as u32).into(),
+        };
+        self.append_header(header.as_bytes(), output);
+    }
+
+    #[inline]
+    fn append_header(&mut self, header: &[u8], output: &mut impl ReplyWriter) {
+        output.append_slice(&header[std::mem::take(&mut self.prefix_length)..]);
     }
 }
 
@@ -197,45 +277,4 @@ fn map_error(request: &RequestHeader, error: OperationError) -> u32 {
         OperationError::NoSpace => ENOSPC,
         OperationError::TimedOut | OperationError::DataLost | OperationError::Revoked => EIO,
     }
-}
-
-fn encode_extents(request: &RequestHeader, extents: &[Extent], output: &mut impl ReplyWriter) {
-    let extents = if request.flags.get() & CMD_FLAG_REQ_ONE == 0 { extents } else { &extents[..1] };
-    let length = size_of_val(&ALLOCATION_CONTEXT_ID) + extents.len() * size_of::<BlockDescriptor>();
-    encode_chunk_header(request, REPLY_TYPE_BLOCK_STATUS, length, output);
-    output.append_slice(&ALLOCATION_CONTEXT_ID.to_be_bytes());
-    for extent in extents {
-        let flags = if extent.is_allocated { 0 } else { STATE_HOLE | STATE_ZERO };
-        // An extent lies within its request, whose length has 32 bits.
-        let length = extent.length as u32;
-        output.append_slice(
-            BlockDescriptor { length: length.into(), flags: flags.into() }.as_bytes(),
-        );
-    }
-}
-
-fn encode_simple_header(request: &RequestHeader, error: u32, output: &mut impl ReplyWriter) {
-    let header = SimpleReplyHeader {
-        magic: SIMPLE_REPLY_MAGIC.into(),
-        error: error.into(),
-        cookie: request.cookie,
-    };
-    output.append_slice(header.as_bytes());
-}
-
-/// Every structured reply is a single chunk, which also satisfies `CMD_FLAG_DF`.
-fn encode_chunk_header(
-    request: &RequestHeader,
-    reply_type: u16,
-    length: usize,
-    output: &mut impl ReplyWriter,
-) {
-    let header = ChunkHeader {
-        magic: STRUCTURED_REPLY_MAGIC.into(),
-        flags: REPLY_FLAG_DONE.into(),
-        reply_type: reply_type.into(),
-        cookie: request.cookie,
-        length: (length as u32).into(),
-    };
-    output.append_slice(header.as_bytes());
 }

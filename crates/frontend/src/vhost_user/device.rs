@@ -67,14 +67,18 @@ impl QueueState {
         }
     }
 
-    fn locate_rings(&self, memory: &GuestMemory) -> Option<RingLayout> {
-        let addresses = self.addresses?;
-        Some(RingLayout {
+    /// Returns the rings and the kick eventfd of a queue that is enabled, completely configured, and
+    /// not running.
+    fn get_start_parameters(&self, memory: &GuestMemory) -> Option<(RingLayout, &File)> {
+        let addresses =
+            self.addresses.filter(|_| self.settings.is_enabled && self.running.is_none())?;
+        let layout = RingLayout {
             size: self.size?,
             descriptor_address: memory.translate_client_address(addresses.descriptor)?,
             available_address: memory.translate_client_address(addresses.available)?,
             used_address: memory.translate_client_address(addresses.used)?,
-        })
+        };
+        Some((layout, self.kick_eventfd.as_ref()?))
     }
 }
 
@@ -313,16 +317,17 @@ impl Device {
         }
     }
 
+    pub fn can_start_queue(&self) -> bool {
+        self.queues.iter().any(|queue| queue.get_start_parameters(&self.memory).is_some())
+    }
+
     /// Starts each queue that is enabled, completely configured, and not running.
     pub fn start_queues(&mut self) -> Result<Vec<StartedQueue>, ProtocolError> {
         let mut started = Vec::new();
         for (index, queue) in self.queues.iter_mut().enumerate() {
-            let (None, true, Some(kick_eventfd)) =
-                (&queue.running, queue.settings.is_enabled, &queue.kick_eventfd)
-            else {
+            let Some((layout, kick_eventfd)) = queue.get_start_parameters(&self.memory) else {
                 continue;
             };
-            let Some(layout) = queue.locate_rings(&self.memory) else { continue };
             let inflight = self.inflight.as_ref().map(|region| region.open_log(index, layout.size));
             let (handle, worker) = share_queue(Queue::new(QueueConfig {
                 memory: self.memory.clone(),

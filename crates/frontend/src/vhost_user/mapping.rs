@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 
 use bytes::BytesMut;
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 use vm_memory::{
     AtomicAccess, ByteValued, Bytes, FileOffset, MmapRegion, VolatileMemory, VolatileSlice,
 };
@@ -86,6 +86,7 @@ impl SharedMemory {
         let region =
             MmapRegion::from_file(FileOffset::new(file, offset - start), mapped_bytes as usize)
                 .map_err(io::Error::other)?;
+        exclude_from_core_dumps(region.as_ptr().cast(), region.size()).map_err(io::Error::from)?;
         mappings.insert(region.as_ptr().addr(), (region.size(), fault.clone()));
         let mapping = Arc::new(Mapping(region));
         Ok(Self { mapping, start: start as usize, length: length as usize })
@@ -194,5 +195,12 @@ fn replace_mapping(address: *mut libc::c_void) -> bool {
     let protection = ProtFlags::READ | ProtFlags::WRITE;
     let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
     // SAFETY: the lock keeps the range mapped, and its contents may change at any time anyway.
-    unsafe { mmap_anonymous(address.with_addr(start), *length, protection, flags) }.is_ok()
+    unsafe { mmap_anonymous(address.with_addr(start), *length, protection, flags) }
+        .and_then(|address| exclude_from_core_dumps(address, *length))
+        .is_ok()
+}
+
+fn exclude_from_core_dumps(address: *mut libc::c_void, length: usize) -> rustix::io::Result<()> {
+    // SAFETY: this advice changes neither the contents nor the protection of any memory.
+    unsafe { madvise(address, length, Advice::LinuxDontDump) }
 }

@@ -71,9 +71,11 @@ impl Queue {
         let mut rings = Rings::new(&memory, layout, features & 1 << VIRTIO_RING_F_EVENT_IDX != 0)?;
         let used_index = rings.get_published_used();
         let recovered_heads = inflight.as_mut().and_then(|log| log.recover_requests(used_index));
-        // After a disconnect, the client does not know how many requests were taken.
+        // After a disconnect, the client does not know how many requests were taken. QEMU
+        // then passes the used index, and cloud-hypervisor the available index.
         rings.set_next_available(match &recovered_heads {
             Some(heads) => used_index.wrapping_add(heads.len() as u16),
+            None if rings.can_resume_at_used_index() => used_index,
             None => config.next_available,
         });
         let address = layout.descriptor_address;
@@ -180,6 +182,11 @@ impl Queue {
             (true, Some(eventfd)) => Ok(signal_eventfd(eventfd)?),
             _ => Ok(()),
         }
+    }
+
+    pub fn has_request(&mut self) -> bool {
+        self.recovered_heads.len() > 0
+            || (self.settings.is_enabled && self.rings.count_available() > 0)
     }
 
     /// Returns true if the caller can wait for the kick eventfd, and false if a request is ready.

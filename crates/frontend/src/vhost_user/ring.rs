@@ -2,6 +2,10 @@
 //!
 //! Each ring is a 16-bit flags field, a 16-bit index, the entries, and a 16-bit event index. Every
 //! access to an index can move a cache line between two cores, so there is one for each batch.
+//!
+//! The used ring's event index equals the used index only if the completed requests are exactly those
+//! before that index in the available ring. It does so whenever no request is outstanding. The field
+//! belongs to the device and outlives the process, so a restarted queue can continue from it.
 
 use std::sync::atomic::{Ordering, fence};
 
@@ -38,6 +42,8 @@ pub(super) struct Rings {
     next_used: u16,
     /// The used index that the guest sees.
     published_used: u16,
+    /// The event index in the used ring.
+    kick_index: u16,
     /// The guest may be notifying for each request.
     expects_kicks: bool,
 }
@@ -57,6 +63,7 @@ impl Rings {
         let next_used = load_field(&used, INDEX_OFFSET);
         Ok(Self {
             available: map_ring(available_address, AVAILABLE_ENTRY_BYTES, align_of::<u16>())?,
+            kick_index: load_field(&used, locate_event_index(&used)),
             used,
             size,
             has_event_index,
@@ -80,13 +87,23 @@ impl Rings {
         self.published_used
     }
 
+    /// Whether the used index is known to be the index of the first incomplete request.
+    pub fn can_resume_at_used_index(&self) -> bool {
+        self.kick_index == self.published_used
+    }
+
+    fn set_kick_index(&mut self, index: u16) {
+        self.kick_index = index;
+        self.used.store_value(locate_event_index(&self.used), index.to_le());
+    }
+
     #[inline]
     fn locate_entry(&self, index: u16, entry_bytes: usize) -> usize {
         ENTRIES_OFFSET + usize::from(index & (self.size - 1)) * entry_bytes
     }
 
     #[inline]
-    fn count_available(&mut self) -> u16 {
+    pub fn count_available(&mut self) -> u16 {
         if self.next_available == self.available_end {
             self.available_end = load_field(&self.available, INDEX_OFFSET);
         }
@@ -120,7 +137,7 @@ impl Rings {
             return false;
         }
         if self.has_event_index {
-            self.used.store_value(locate_event_index(&self.used), self.next_available.to_le());
+            self.set_kick_index(self.next_available);
         } else {
             self.used.store_value(FLAGS_OFFSET, 0_u16);
         }
@@ -140,6 +157,11 @@ impl Rings {
 
     /// Shows the pushed entries to the guest, and returns whether it expects an interrupt for them.
     pub fn publish_used(&mut self) -> bool {
+        if self.next_used == self.next_available {
+            self.set_kick_index(self.next_used);
+        } else if self.next_used == self.kick_index {
+            self.set_kick_index(self.published_used.wrapping_sub(1));
+        }
         self.used.store_value(INDEX_OFFSET, self.next_used.to_le());
         let first = std::mem::replace(&mut self.published_used, self.next_used);
         // Either the guest sees the new index, or this side sees that the guest waits.

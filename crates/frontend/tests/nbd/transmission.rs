@@ -31,7 +31,7 @@ fn execute_request(
     (operation, output)
 }
 
-fn get_immediate_reply(transmission: Transmission, message: Bytes) -> ReplyBuffer {
+fn get_immediate_reply(mut transmission: Transmission, message: Bytes) -> ReplyBuffer {
     let mut output = ReplyBuffer::default();
     assert_eq!(transmission.decode_message(message, &mut output), ClientMessage::Answered);
     output
@@ -46,6 +46,32 @@ fn write_data_shares_the_receive_buffer() {
     };
     assert_eq!(data.as_ptr_range(), message[28..].as_ptr_range());
     assert_eq!(reply.0, b"\x67\x44\x66\x98\0\0\0\0<cookie>");
+}
+
+#[test]
+fn prefix_of_any_length_starts_every_kind_of_reply() {
+    let cases = [
+        (CMD_WRITE, Ok(Output::Done), 0),
+        (CMD_WRITE, Err(OperationError::NoSpace), ENOSPC),
+        (CMD_READ, Err(OperationError::TimedOut), EIO),
+        (99, Ok(Output::Done), EINVAL),
+    ];
+    for (is_structured, max_length) in [(false, 7), (true, 6)] {
+        let mut transmission = negotiate_transmission(is_structured);
+        for byte_count in 0..10 {
+            for (command, result, expected_error) in cases.clone() {
+                let mut output = ReplyBuffer::default();
+                (0..byte_count).for_each(|_| transmission.encode_prefix_byte(&mut output));
+                assert_eq!(output.0.len(), byte_count.min(max_length));
+                if let ClientMessage::Request(context, _) =
+                    transmission.decode_message(encode_request(command, 0, 0, 1), &mut output)
+                {
+                    transmission.encode_reply(&context, result, &mut output);
+                }
+                assert_eq!(output.parse_reply(), (COOKIE, expected_error));
+            }
+        }
+    }
 }
 
 #[test]

@@ -43,12 +43,15 @@ pub type Buffer = (u64, u32, u16);
 
 pub struct Guest {
     pub memory: File,
+    pub kick_eventfd: File,
     pub call_eventfd: File,
     pub error_eventfd: File,
     pub features: u64,
     pub export: Export,
     /// The reply to `GET_INFLIGHT_FD`.
     pub inflight: Option<Message>,
+    /// The ring whose index `SET_VRING_BASE` passes. cloud-hypervisor uses the available ring.
+    pub base_ring: u64,
     next_used: u16,
 }
 
@@ -56,41 +59,63 @@ impl Guest {
     pub fn new(features: u64) -> Self {
         let memory = File::from(memfd_create("guest", MemfdFlags::CLOEXEC).unwrap());
         memory.set_len(2 * REGION_BYTES).unwrap();
-        let [call_eventfd, error_eventfd] = [(); 2].map(|()| create_eventfd());
+        let [kick_eventfd, call_eventfd, error_eventfd] = [(); 3].map(|()| create_eventfd());
         let export = Export { name: "db".into(), size_bytes: 1 << 30, is_read_only: false };
-        Self { memory, call_eventfd, error_eventfd, features, export, inflight: None, next_used: 0 }
+        Self {
+            memory,
+            kick_eventfd,
+            call_eventfd,
+            error_eventfd,
+            features,
+            export,
+            inflight: None,
+            base_ring: USED_RING,
+            next_used: 0,
+        }
     }
 
     /// Sends what QEMU sends to start a device, also after a reconnect.
     pub fn connect(&mut self) -> (Device, Worker) {
         let mut device = Device::new(self.export.clone());
-        send_message(&mut device, SET_FEATURES, &[self.features | 1 << 30], &[]).unwrap();
-        let inflight = self.inflight.get_or_insert_with(|| {
-            let layout = [0, 0, 1 | u64::from(QUEUE_SIZE) << 16];
-            send_message(&mut device, GET_INFLIGHT_FD, &layout, &[]).unwrap().unwrap()
-        });
-        let layout = decode_payload(inflight);
-        send_message(&mut device, SET_INFLIGHT_FD, &layout, &[&inflight.files[0]]).unwrap();
-        let [low, high] = [0, REGION_BYTES].map(describe_region);
-        let table = [&[2], &low[1..], &high[1..]].concat();
-        send_message(&mut device, SET_MEM_TABLE, &table, &[&self.memory, &self.memory]).unwrap();
+        self.configure_device(|message| deliver_message(&mut device, message).unwrap());
         let worker = self.start_queue(&mut device);
         (device, worker)
     }
 
+    /// `send_request` returns the reply.
+    pub fn configure_device(&mut self, mut send_request: impl FnMut(Message) -> Option<Message>) {
+        send_request(build_message(SET_FEATURES, &[self.features | 1 << 30], &[]));
+        let inflight = self.inflight.get_or_insert_with(|| {
+            let layout = [0, 0, 1 | u64::from(QUEUE_SIZE) << 16];
+            send_request(build_message(GET_INFLIGHT_FD, &layout, &[])).unwrap()
+        });
+        let layout = decode_payload(inflight);
+        send_request(build_message(SET_INFLIGHT_FD, &layout, &[&inflight.files[0]]));
+        let [low, high] = [0, REGION_BYTES].map(describe_region);
+        let table = [&[2], &low[1..], &high[1..]].concat();
+        send_request(build_message(SET_MEM_TABLE, &table, &[&self.memory, &self.memory]));
+    }
+
+    pub fn build_queue_messages(&self) -> [Message; 7] {
+        [
+            build_message(SET_VRING_ENABLE, &[1 << 32], &[]),
+            build_message(SET_VRING_NUM, &[u64::from(QUEUE_SIZE) << 32], &[]),
+            build_message(
+                SET_VRING_BASE,
+                &[u64::from(self.read_index(self.base_ring + 2)) << 32],
+                &[],
+            ),
+            build_message(SET_VRING_ADDR, &describe_rings(), &[]),
+            build_message(SET_VRING_KICK, &[0], &[&self.kick_eventfd]),
+            build_message(SET_VRING_CALL, &[0], &[&self.call_eventfd]),
+            build_message(SET_VRING_ERR, &[0], &[&self.error_eventfd]),
+        ]
+    }
+
     pub fn start_queue(&mut self, device: &mut Device) -> Worker {
-        let messages: [(_, &[u64], &[&File]); 7] = [
-            (SET_VRING_ENABLE, &[1 << 32], &[]),
-            (SET_VRING_NUM, &[u64::from(QUEUE_SIZE) << 32], &[]),
-            (SET_VRING_BASE, &[u64::from(self.read_index(USED_RING + 2)) << 32], &[]),
-            (SET_VRING_ADDR, &describe_rings(), &[]),
-            (SET_VRING_KICK, &[0], &[&create_eventfd()]),
-            (SET_VRING_CALL, &[0], &[&self.call_eventfd]),
-            (SET_VRING_ERR, &[0], &[&self.error_eventfd]),
-        ];
         let mut started = Vec::new();
-        for (request, payload, files) in messages {
-            send_message(device, request, payload, files).unwrap();
+        for message in self.build_queue_messages() {
+            deliver_message(device, message).unwrap();
             started.extend(device.start_queues().unwrap());
         }
         assert_eq!(started.len(), 1);

@@ -67,3 +67,26 @@ fn restarted_device_executes_exactly_the_outstanding_requests_in_order() {
 fn restart_check_fails_without_the_inflight_region() {
     assert!(run_restarts(0, false).is_err());
 }
+
+#[test]
+fn queue_without_an_inflight_log_resumes_at_the_used_index_only_after_a_drain() {
+    for features in [0, EVENT_INDEX_FEATURE] {
+        let mut guest = Guest::new(features);
+        guest.base_ring = AVAILABLE_RING;
+        let (_device, worker) = guest.connect();
+        guest.submit_request(0, FLUSH, 0, &[], 0);
+        worker.complete_requests([worker.take_only_request().0], Ok(Output::Done));
+        guest.submit_request(1, READ, 1, &[], 512);
+        guest.inflight = None;
+        let (_device, worker) = guest.connect();
+        assert_eq!(worker.take_only_request().1, Operation::Read { offset: 512, length: 512 });
+
+        // The used index reaches the event index, but points at the completed request.
+        assert!(worker.enable_kicks_if_empty());
+        guest.submit_request(2, FLUSH, 0, &[], 0);
+        worker.complete_requests([worker.take_only_request().0], Ok(Output::Done));
+        guest.inflight = None;
+        let (_device, worker) = guest.connect();
+        assert!(worker.take_requests().unwrap().is_empty());
+    }
+}

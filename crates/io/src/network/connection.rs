@@ -1,6 +1,7 @@
 //! A buffered byte stream on an event loop.
 
 use std::io;
+use std::time::Instant;
 
 use mio::Interest;
 
@@ -31,6 +32,16 @@ impl Connection {
     /// Whether `receive` would make a system call.
     pub fn is_readable(&self) -> bool {
         self.stream.is_readable()
+    }
+
+    pub fn tracks_acknowledgements(&self) -> bool {
+        self.stream.source.tracks_acknowledgements()
+    }
+
+    /// Returns the start of the latest send of which the peer's kernel has acknowledged a byte. The
+    /// peer had not closed its socket then.
+    pub fn find_acknowledged_send(&mut self) -> Option<Instant> {
+        self.stream.source.find_acknowledged_send()
     }
 
     /// Makes at most one bounded read into `input`, and returns its length. The end of the stream

@@ -1,5 +1,6 @@
 //! Sockets on an event loop: byte streams for the frontends, and framed links for replication.
 
+mod acknowledgements;
 mod connection;
 mod handshake;
 mod handshake_set;
@@ -12,6 +13,7 @@ mod tls_record_key;
 mod tls_records;
 mod tls_socket;
 
+pub use acknowledgements::count_unacknowledged_bytes;
 pub use connection::Connection;
 pub use handshake::{AcceptedLink, HandshakeError, LinkTarget};
 pub use handshake_set::HandshakeSet;

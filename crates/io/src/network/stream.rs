@@ -5,12 +5,15 @@
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::BytesMut;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, sockopt};
 use tokio::net::TcpSocket;
 
+use super::acknowledgements::AcknowledgementTracker;
 use super::tls_records::RecordLayer;
 
 /// A connected TCP or Unix socket whose handshake is complete. It can move between threads.
@@ -19,9 +22,10 @@ use super::tls_records::RecordLayer;
 /// the bytes.
 #[derive(Debug)]
 pub struct Stream {
-    socket: OwnedFd,
+    socket: Arc<OwnedFd>,
     /// Absent on a plaintext stream.
     tls: Option<Box<RecordLayer>>,
+    acknowledgements: Option<Box<AcknowledgementTracker>>,
 }
 
 pub(super) struct SocketProgress {
@@ -45,11 +49,33 @@ impl Stream {
         // Detects a peer that disappeared while the connection was idle.
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, std::time::Duration::from_secs(60))?;
-        Ok(Self { socket: socket.into_std()?.into(), tls: None })
+        Ok(Self::new(socket.into_std()?.into()))
     }
 
     pub fn from_unix(socket: tokio::net::UnixStream) -> io::Result<Self> {
-        Ok(Self { socket: socket.into_std()?.into(), tls: None })
+        Ok(Self::new(socket.into_std()?.into()))
+    }
+
+    fn new(socket: OwnedFd) -> Self {
+        Self { socket: socket.into(), tls: None, acknowledgements: None }
+    }
+
+    /// The socket closes when the stream and the result have both been dropped.
+    pub fn share_socket(&self) -> Arc<OwnedFd> {
+        self.socket.clone()
+    }
+
+    /// Enables [`super::Connection::find_acknowledged_send`]. Only for TCP.
+    pub fn with_acknowledgement_tracking(self) -> Self {
+        Self { acknowledgements: Some(Box::default()), ..self }
+    }
+
+    pub(super) fn tracks_acknowledgements(&self) -> bool {
+        self.acknowledgements.is_some()
+    }
+
+    pub(super) fn find_acknowledged_send(&mut self) -> Option<Instant> {
+        self.acknowledgements.as_mut()?.find_acknowledged_send(self.socket.as_fd())
     }
 
     pub(super) fn with_record_layer(self, records: Box<RecordLayer>) -> Self {
@@ -71,10 +97,18 @@ impl Stream {
 
     /// The next call must start with the bytes that this one does not count as sent.
     pub(super) fn send(&mut self, slices: &[IoSlice<'_>]) -> io::Result<SocketProgress> {
-        match &mut self.tls {
-            None => send_slices(self.socket.as_fd(), slices),
-            Some(tls) => tls.send(self.socket.as_fd(), slices),
+        let socket = self.socket.as_fd();
+        let tracking = self.acknowledgements.as_mut().map(|tracker| (tracker, Instant::now()));
+        let progress = match &mut self.tls {
+            None => send_slices(socket, slices)?,
+            Some(tls) => tls.send(socket, slices)?,
+        };
+        if let Some((tracker, started_at)) = tracking {
+            let byte_count =
+                self.tls.as_ref().map_or(progress.byte_count, |tls| tls.last_send_bytes);
+            tracker.record_send(socket, started_at, byte_count as u64);
         }
+        Ok(progress)
     }
 
     pub(super) fn shut_down_output(&mut self) -> io::Result<()> {

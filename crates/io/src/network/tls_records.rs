@@ -58,6 +58,8 @@ pub(super) struct RecordLayer {
     receive_key: RecordKey,
     is_key_update_requested: bool,
     unsent_batch: Option<SealedBatch>,
+    /// The ciphertext that the latest successful `send` passed to the socket.
+    pub last_send_bytes: usize,
     /// The start of a record whose end has not arrived.
     partial_record: Vec<u8>,
     /// Plaintext that did not fit in the receiver's buffer.
@@ -91,6 +93,7 @@ impl RecordLayer {
             receive_key: RecordKey::new(format, secrets.rx)?,
             is_key_update_requested: false,
             unsent_batch: None,
+            last_send_bytes: 0,
             partial_record: Vec::new(),
             surplus: BytesMut::new(),
             is_receive_closed: false,
@@ -106,7 +109,8 @@ impl RecordLayer {
     ) -> io::Result<SocketProgress> {
         let mut batch = self.unsent_batch.take().map_or_else(|| self.seal_batch(slices), Ok)?;
         let unsent = IoSlice::new(&batch.records[batch.sent_bytes..]);
-        batch.sent_bytes += send_slices(socket, &[unsent])?.byte_count;
+        self.last_send_bytes = send_slices(socket, &[unsent])?.byte_count;
+        batch.sent_bytes += self.last_send_bytes;
         if batch.sent_bytes < batch.records.len() {
             self.unsent_batch = Some(batch);
             return Ok(SocketProgress { byte_count: 0, is_exhausted: true });

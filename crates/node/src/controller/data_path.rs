@@ -106,13 +106,13 @@ impl DataPath {
     }
 
     pub fn add_client(&mut self, negotiated: NegotiatedClient) {
-        let NegotiatedClient { export, transport, permit } = negotiated;
+        let NegotiatedClient { export, transport, open_at, permit } = negotiated;
         self.last_client = self.last_client.successor();
         let (client, counters) = (self.last_client, SharedCounters::default());
         let config = PipelineConfig {
             client,
             export: export.id,
-            open_at: Instant::now(),
+            open_at,
             view: export.view,
             snapshot_size_bytes: export.snapshot_size_bytes,
             settings: self.settings.clone(),
@@ -121,17 +121,18 @@ impl DataPath {
         };
         let span = tracing::Span::current();
         let spawned = match transport {
-            ClientTransport::Nbd(stream, transmission) => {
+            ClientTransport::Nbd(stream, transmission, connection) => {
                 self.event_loops.spawn_task(self.volume, |context, mailbox| {
                     let pipeline = Pipeline::new(context, mailbox, config);
-                    NbdTask::new(context, stream, transmission, pipeline, span)
+                    NbdTask::new(context, stream, transmission, connection, open_at, pipeline, span)
                 })
             }
-            ClientTransport::VhostQueue(queue) => {
+            ClientTransport::VhostQueue(queue, connection) => {
                 self.event_loops.spawn_task(self.volume, |context, mailbox| {
                     VhostQueueTask::new(
                         context,
                         queue,
+                        connection,
                         Pipeline::new(context, mailbox, config),
                         span,
                     )

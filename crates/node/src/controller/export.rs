@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pipevol_api::{
     ExportReport, ExportSpec, ExportState, Frontend, TlsCredential, VolumeAssignment,
@@ -17,6 +17,7 @@ use pipevol_protocol::{View, VolumeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Sleep, sleep};
 
+use super::connection_set::ConnectionHandle;
 use super::listener::{ClientSocket, Listener, SocketDirectory};
 use super::nbd_negotiation::NbdServer;
 use super::vhost_server::VhostServer;
@@ -28,12 +29,14 @@ const BIND_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub struct NegotiatedClient {
     pub export: ExportSpec,
     pub transport: ClientTransport,
+    /// An instant at which the client had not closed the connection.
+    pub open_at: Instant,
     pub permit: OwnedSemaphorePermit,
 }
 
 pub enum ClientTransport {
-    Nbd(Stream, Transmission),
-    VhostQueue(StartedQueue),
+    Nbd(Stream, Transmission, ConnectionHandle),
+    VhostQueue(StartedQueue, Arc<ConnectionHandle>),
 }
 
 pub struct ExportSet {

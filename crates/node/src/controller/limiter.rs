@@ -103,6 +103,13 @@ impl ClientLimiter {
         Admission::Granted
     }
 
+    /// The deferred request, if there is one, will not ask again.
+    pub fn withdraw_request(&mut self) {
+        let mut state = lock_mutex(&self.volume.state);
+        state.waiters.retain(|(client, _)| *client != self.client);
+        state.wake_first_waiter();
+    }
+
     pub fn release_requests(&mut self, request_count: usize) {
         let mut state = lock_mutex(&self.volume.state);
         self.inflight_count -= request_count;
@@ -113,7 +120,7 @@ impl ClientLimiter {
 
 impl Drop for ClientLimiter {
     fn drop(&mut self) {
-        lock_mutex(&self.volume.state).waiters.retain(|(client, _)| *client != self.client);
+        self.withdraw_request();
         self.release_requests(self.inflight_count);
     }
 }

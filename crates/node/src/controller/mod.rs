@@ -6,12 +6,15 @@
 //! that volume's [`export`]s and [`data_path`].
 
 mod assignment_cache;
+mod circuit_breaker;
+mod connection_set;
 mod data_path;
 mod export;
 mod limiter;
 mod link_authorization;
 mod listener;
 mod nbd_negotiation;
+mod nbd_prover;
 mod nbd_task;
 mod pipeline;
 mod shard_task;

@@ -7,18 +7,21 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{ExportSpec, Subject, TlsCredential};
 use pipevol_frontend::nbd::{self, Handshake, HandshakeStep, Transmission};
-use pipevol_io::{HandshakeSet, Stream, TlsSocket};
+use pipevol_io::{HandshakeSet, Stream, TlsSocket, count_unacknowledged_bytes};
 use pipevol_protocol::{View, VolumeId};
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use super::connection_set::ConnectionSet;
 use super::export::{ClientTransport, MAX_CONNECTION_COUNT, NegotiatedClient, acquire_permit};
 use super::listener::ClientSocket;
 
 const MAX_PENDING_HANDSHAKES: usize = 2 * MAX_CONNECTION_COUNT;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACKNOWLEDGEMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Any peer can fail a handshake, and must not be able to fill the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// A Unix socket does not grow its buffer, and the default holds only about 50 read replies.
@@ -30,6 +33,7 @@ pub struct NbdServer {
     /// Accepts only the client certificates of this export.
     tls: Option<Arc<ServerConfig>>,
     permits: Arc<Semaphore>,
+    connections: ConnectionSet,
     handshakes: HandshakeSet<io::Result<NegotiatedClient>>,
     warned_at: Option<Instant>,
 }
@@ -45,7 +49,8 @@ impl NbdServer {
         let is_client = move |subject: &Subject| *subject == client;
         let tls = spec.requires_tls.then(|| credential.build_nbd_server_config(is_client));
         let handshakes = HandshakeSet::new(MAX_PENDING_HANDSHAKES);
-        Self { spec, tls, permits, handshakes, warned_at: None }
+        let connections = ConnectionSet::new(spec.is_single_connection);
+        Self { spec, tls, permits, connections, handshakes, warned_at: None }
     }
 
     pub fn start_handshake(&mut self, socket: ClientSocket, volume_size_bytes: u64) {
@@ -60,15 +65,26 @@ impl NbdServer {
             size_bytes: export.snapshot_size_bytes.unwrap_or(volume_size_bytes),
             is_read_only: export.view != View::Head,
         };
-        let negotiation = negotiate_stream(socket, description, self.tls.clone());
+        let mut greeting = Vec::new();
+        let mut handshake = Handshake::new(description, &mut greeting);
+        if export.is_single_connection {
+            handshake.disable_multi_conn();
+        }
+        // The requests of a connection that has already ended are then known to precede `open_at`.
+        self.connections.poll_sockets();
+        let (connections, open_at) = (self.connections.clone(), Instant::now());
+        let negotiation = negotiate_stream(socket, handshake, greeting, self.tls.clone());
         self.handshakes.start_handshake(async move {
             let result = timeout(HANDSHAKE_TIMEOUT, negotiation).await.map_err(io::Error::from);
-            let transport = match result.flatten() {
-                Ok((transmission, stream)) => ClientTransport::Nbd(stream, transmission),
+            let (transmission, stream) = match result.flatten() {
+                Ok(negotiated) => negotiated,
                 Err(error) => return Some(Err(error)),
             };
             let permit = permit.unwrap_or_else(|| acquire_permit(permits))?;
-            Some(Ok(NegotiatedClient { export, transport, permit }))
+            let connection = connections.add_connection(stream.share_socket(), open_at);
+            connection.wait_for_predecessors(|state| state.is_displaced).await;
+            let transport = ClientTransport::Nbd(stream, transmission, connection);
+            Some(Ok(NegotiatedClient { export, transport, open_at, permit }))
         });
     }
 
@@ -98,29 +114,34 @@ fn create_protocol_error(cause: nbd::ProtocolError) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause)
 }
 
+/// Succeeds only if the client had not closed `socket` when `greeting` was sent.
 async fn negotiate_stream(
     socket: ClientSocket,
-    export: nbd::Export,
+    mut handshake: Handshake,
+    greeting: Vec<u8>,
     tls: Option<Arc<ServerConfig>>,
 ) -> io::Result<(Transmission, Stream)> {
-    let mut greeting = Vec::new();
-    let handshake = &mut Handshake::new(export, &mut greeting);
+    let handshake = &mut handshake;
     let (step, stream) = match (socket, tls) {
         (ClientSocket::Unix(mut socket), _) => {
             rustix::net::sockopt::set_socket_send_buffer_size(&socket, UNIX_SEND_BUFFER_BYTES)?;
-            (exchange_options(&mut socket, handshake, greeting).await?, Stream::from_unix(socket)?)
+            socket.write_all(&greeting).await?;
+            (exchange_options(&mut socket, handshake).await?, Stream::from_unix(socket)?)
         }
         (ClientSocket::Tcp(mut socket), None) => {
-            (exchange_options(&mut socket, handshake, greeting).await?, Stream::from_tcp(socket)?)
+            deliver_greeting(&mut socket, &greeting).await?;
+            let step = exchange_options(&mut socket, handshake).await?;
+            (step, Stream::from_tcp(socket)?.with_acknowledgement_tracking())
         }
         (ClientSocket::Tcp(mut socket), Some(config)) => {
             handshake.require_tls();
-            if exchange_options(&mut socket, handshake, greeting).await? != HandshakeStep::StartTls
-            {
+            deliver_greeting(&mut socket, &greeting).await?;
+            if exchange_options(&mut socket, handshake).await? != HandshakeStep::StartTls {
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
             let (mut socket, _) = TlsSocket::accept(socket, config).await?;
-            (exchange_options(&mut socket, handshake, Vec::new()).await?, socket.into_stream()?)
+            let step = exchange_options(&mut socket, handshake).await?;
+            (step, socket.into_stream()?.with_acknowledgement_tracking())
         }
     };
     match step {
@@ -129,21 +150,32 @@ async fn negotiate_stream(
     }
 }
 
-/// Sends `output` first. Never consumes a byte past the last option, so pipelined requests stay in
-/// the stream, and plaintext that follows `NBD_OPT_STARTTLS` never counts as encrypted.
+/// A client's first message normally carries the acknowledgement. One that was sent before the
+/// greeting arrived does not, and proves nothing.
+async fn deliver_greeting(socket: &mut TcpStream, greeting: &[u8]) -> io::Result<()> {
+    socket.write_all(greeting).await?;
+    socket.readable().await?;
+    while count_unacknowledged_bytes(&socket)? > 0 {
+        socket.take_error()?.map_or(Ok(()), Err)?;
+        sleep(ACKNOWLEDGEMENT_POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Never consumes a byte past the last option, so pipelined requests stay in the stream, and
+/// plaintext that follows `NBD_OPT_STARTTLS` never counts as encrypted.
 async fn exchange_options(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     handshake: &mut Handshake,
-    mut output: Vec<u8>,
 ) -> io::Result<HandshakeStep> {
-    let mut step = HandshakeStep::Continue;
     loop {
-        socket.write_all(&std::mem::take(&mut output)).await?;
+        let (message, mut output) = (read_message(socket, handshake).await?, Vec::new());
+        let step =
+            handshake.handle_message(&message, &mut output).map_err(create_protocol_error)?;
+        socket.write_all(&output).await?;
         if step != HandshakeStep::Continue {
             return Ok(step);
         }
-        let message = read_message(socket, handshake).await?;
-        step = handshake.handle_message(&message, &mut output).map_err(create_protocol_error)?;
     }
 }
 

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use pipevol_frontend::nbd::{ClientMessage, ReplyContext, ReplyWriter, Transmission};
 use pipevol_io::{Connection, Context, SendQueue, Stream, Task, Turn};
 
+use super::connection_set::ConnectionHandle;
+use super::nbd_prover::NbdProver;
 use super::pipeline::{ClientInput, Pipeline};
 
 /// One read from the socket can hold thousands of requests that have no payload.
@@ -15,9 +17,11 @@ const MAX_REQUESTS_PER_TURN: usize = 128;
 pub struct NbdTask {
     socket: Connection,
     transmission: Transmission,
+    /// Dropped before `prover`, whose drop lets a successor start.
     pipeline: Pipeline<ReplyContext>,
+    prover: NbdProver,
     span: tracing::Span,
-    /// Cleared by a disconnect or an error. The connection still outlives its requests, so a client
+    /// Cleared at the end of the input. The connection still outlives its requests, so a client
     /// cannot exceed its memory limit by reconnecting.
     is_receiving: bool,
     /// All replies are in the socket, and input is discarded until the client closes.
@@ -32,12 +36,17 @@ impl Task for NbdTask {
     }
 
     fn run_turn(&mut self) -> Turn {
+        if self.prover.is_displaced() {
+            return Turn::Exit;
+        }
         let now = Instant::now();
+        self.prover.update_proof(&mut self.socket, &mut self.pipeline, false);
         // Replies leave first, so that the client works while its next requests are hashed.
         self.advance_pipeline(now);
-        if self.receive_requests(now) > 0 {
+        if self.receive_requests() > 0 {
             self.advance_pipeline(now);
         }
+        let proof_poll_time = self.pipeline.needs_open_proof().then(|| self.probe_client());
 
         let close_deadline = self.pipeline.get_close_deadline();
         let is_closing = !self.is_receiving || close_deadline.is_some();
@@ -49,7 +58,7 @@ impl Task for NbdTask {
         } else if self.can_admit_request() && (self.socket.is_readable() || !self.needs_input()) {
             Turn::Yield
         } else {
-            Turn::Wait(self.pipeline.poll_timeout())
+            Turn::Wait(self.pipeline.poll_timeout().into_iter().chain(proof_poll_time).min())
         }
     }
 }
@@ -59,11 +68,22 @@ impl NbdTask {
         context: &Context,
         stream: Stream,
         transmission: Transmission,
+        connection: ConnectionHandle,
+        open_at: Instant,
         pipeline: Pipeline<ReplyContext>,
         span: tracing::Span,
     ) -> io::Result<Self> {
         let socket = Connection::new(context, stream)?;
-        Ok(Self { socket, transmission, pipeline, span, is_receiving: true, is_lingering: false })
+        let prover = NbdProver::new(connection, &socket, open_at);
+        Ok(Self {
+            socket,
+            transmission,
+            pipeline,
+            prover,
+            span,
+            is_receiving: true,
+            is_lingering: false,
+        })
     }
 
     /// Closing a TCP socket that has unread input resets it and discards the unsent replies. A client
@@ -85,13 +105,32 @@ impl NbdTask {
     }
 
     fn advance_pipeline(&mut self, now: Instant) {
+        let unsent_bytes = self.socket.output.queued_bytes();
         let mut output = ReplyQueue(&mut self.socket.output);
         self.pipeline.advance(now, |reply_context, result| {
             self.transmission.encode_reply(&reply_context, result, &mut output);
         });
-        if self.socket.flush().is_err() {
-            (self.is_receiving, self.socket.output) = (false, SendQueue::default());
+        if self.socket.output.queued_bytes() > unsent_bytes {
+            self.prover.prove_other_connections();
         }
+        self.send_output();
+    }
+
+    /// Receiving continues after an error, because a disconnect request may follow the unread writes.
+    fn send_output(&mut self) {
+        if self.socket.flush().is_err() {
+            self.socket.output = SendQueue::default();
+        }
+    }
+
+    /// Returns when to look for the acknowledgement.
+    fn probe_client(&mut self) -> Instant {
+        let now = Instant::now();
+        for _ in 0..self.prover.start_probe(now, self.transmission.get_prefix_length()) {
+            self.transmission.encode_prefix_byte(&mut ReplyQueue(&mut self.socket.output));
+            self.send_output();
+        }
+        self.prover.get_next_poll_time(now)
     }
 
     fn can_admit_request(&self) -> bool {
@@ -104,9 +143,16 @@ impl NbdTask {
     }
 
     /// Returns the number of messages that it handled.
-    fn receive_requests(&mut self, now: Instant) -> usize {
-        if self.can_admit_request() && self.needs_input() && self.socket.receive().is_err() {
+    fn receive_requests(&mut self) -> usize {
+        if !self.can_admit_request() {
+            return 0;
+        }
+        if self.needs_input() && self.socket.receive().is_err() {
             self.is_receiving = false;
+        }
+        let now = Instant::now();
+        if !self.needs_input() {
+            self.prover.update_proof(&mut self.socket, &mut self.pipeline, true);
         }
         let mut message_count = 0;
         while message_count < MAX_REQUESTS_PER_TURN
@@ -124,6 +170,9 @@ impl NbdTask {
                 ClientMessage::Answered => {}
                 ClientMessage::Disconnect => self.is_receiving = false,
             }
+        }
+        if self.socket.input.peek_bytes().is_empty() && !self.socket.is_readable() {
+            self.pipeline.handle_empty_input(now);
         }
         message_count
     }

@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::IoCounters;
 use pipevol_io::{Context, Mailbox, lock_mutex};
-use pipevol_protocol::{ExportId, Operation, OperationResult, View};
+use pipevol_protocol::{ExportId, Operation, OperationError, OperationResult, View};
 use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig, ShardReply};
 
+use super::circuit_breaker::{CircuitBreaker, Probe};
+use super::connection_set::SocketState;
 use super::limiter::{Admission, ClientLimiter, VolumeLimiter};
 use super::shard_task::ShardInput;
 
@@ -66,15 +68,23 @@ pub struct PipelineConfig {
 pub struct Pipeline<C> {
     config: PipelineConfig,
     waker: Waker,
-    router: RequestRouter<(C, RequestSummary)>,
-    /// Includes the deferred request.
+    router: RequestRouter<RequestOwner<C>>,
+    /// Includes the deferred and the rejected requests.
     request_count: usize,
     reserved_bytes: u64,
     /// For each shard, the requests that the current `advance` sends.
     batches: Vec<Vec<ShardInput>>,
     limiter: Option<ClientLimiter>,
     deferred: Option<DeferredRequest<C>>,
+    breaker: CircuitBreaker,
+    /// They fail in the next `advance`.
+    rejected: Vec<(C, RequestSummary)>,
     close_deadline: Option<Instant>,
+}
+
+enum RequestOwner<C> {
+    Client((C, RequestSummary)),
+    Breaker(Probe),
 }
 
 /// A request that the limiter has not admitted yet.
@@ -106,6 +116,8 @@ impl<C> Pipeline<C> {
             batches: config.shards.iter().map(|_| Vec::new()).collect(),
             limiter: None,
             deferred: None,
+            breaker: CircuitBreaker::default(),
+            rejected: Vec::new(),
             close_deadline: None,
             config,
         };
@@ -135,7 +147,7 @@ impl<C> Pipeline<C> {
     }
 
     fn count_inflight_requests(&self) -> usize {
-        self.request_count - usize::from(self.deferred.is_some())
+        self.request_count - usize::from(self.deferred.is_some()) - self.rejected.len()
     }
 
     /// `unsent_bytes` is the length of the replies that the client has not accepted yet.
@@ -160,6 +172,28 @@ impl<C> Pipeline<C> {
         [self.router.poll_timeout(), retry_at, self.close_deadline].into_iter().flatten().min()
     }
 
+    /// Whether a write waits for [`Self::handle_socket_state`] with a newer proof.
+    pub fn needs_open_proof(&self) -> bool {
+        !self.is_empty() && self.router.get_proof_request().is_some()
+    }
+
+    /// The client must not have closed the connection before `state.open_at`.
+    pub fn handle_socket_state(&mut self, state: SocketState) {
+        self.router.handle_open_proof(state.open_at);
+        if let Some(ended_before) = state.input_ended_before {
+            self.router.handle_input_end(ended_before);
+        }
+        if state.has_hang_up {
+            self.router.handle_connection_closed();
+        }
+    }
+
+    /// The client has no request ready that the frontend could submit.
+    pub fn handle_empty_input(&mut self, now: Instant) {
+        self.breaker.handle_empty_input(now);
+    }
+
+    /// The client must have sent the request before `now`.
     pub fn submit_request(&mut self, now: Instant, reply_context: C, operation: Operation) {
         let summary = RequestSummary::new(now, &operation);
         self.reserved_bytes += summary.get_reserved_bytes();
@@ -168,11 +202,16 @@ impl<C> Pipeline<C> {
     }
 
     fn admit_request(&mut self, now: Instant, context: (C, RequestSummary), operation: Operation) {
+        let is_read = matches!(context.1.kind, RequestKind::Read | RequestKind::BlockStatus);
+        if !self.breaker.admit_request(now, is_read) {
+            self.limiter.iter_mut().for_each(ClientLimiter::withdraw_request);
+            return self.rejected.push(context);
+        }
         let admission = self.limiter.as_mut().map_or(Admission::Granted, |limiter| {
             limiter.admit_request(now, context.1.get_payload_bytes())
         });
         match admission {
-            Admission::Granted => self.router.submit(now, context, operation),
+            Admission::Granted => self.router.submit(now, RequestOwner::Client(context), operation),
             Admission::Deferred(retry_at) => {
                 self.deferred = Some(DeferredRequest { context, operation, retry_at });
             }
@@ -182,17 +221,17 @@ impl<C> Pipeline<C> {
     /// Sends one batch of requests to each shard, and passes each result to `complete_request`.
     pub fn advance(&mut self, now: Instant, complete_request: impl FnMut(C, OperationResult)) {
         if let Some(request) = self.deferred.take() {
+            // `now` can be from the start of the turn in which the request arrived.
+            let now = now.max(request.context.1.received_at);
             self.admit_request(now, request.context, request.operation);
         }
-        // The frontends do not check their connections yet.
-        self.router.handle_open_proof(now);
         self.router.handle_timeout(now);
-        let request_count = self.request_count;
+        let inflight_count = self.count_inflight_requests();
         self.execute_actions(now, complete_request);
         for (shard, batch) in self.config.shards.iter().zip(&mut self.batches) {
             shard.send_batch(batch);
         }
-        let completed_count = request_count - self.request_count;
+        let completed_count = inflight_count - self.count_inflight_requests();
         if let Some(limiter) = self.limiter.as_mut().filter(|_| completed_count > 0) {
             limiter.release_requests(completed_count);
         }
@@ -203,17 +242,37 @@ impl<C> Pipeline<C> {
         now: Instant,
         mut complete_request: impl FnMut(C, OperationResult),
     ) {
+        let was_blocked = !self.has_capacity(0);
         let mut counters = self.config.counters.lock();
+        let mut finish_request = |(reply_context, summary): (C, RequestSummary),
+                                  result: OperationResult| {
+            self.request_count -= 1;
+            self.reserved_bytes -= summary.get_reserved_bytes();
+            summary.record_completion(now, result.is_err(), &mut counters);
+            complete_request(reply_context, result);
+        };
+        for context in self.rejected.drain(..) {
+            finish_request(context, Err(OperationError::TimedOut));
+        }
         while let Some(action) = self.router.poll_action() {
             match action {
                 RouterAction::Submit { shard, request } => {
                     self.batches[usize::from(shard.0)].push(ShardInput::Request(request));
                 }
-                RouterAction::Complete { context: (reply_context, summary), result } => {
-                    self.request_count -= 1;
-                    self.reserved_bytes -= summary.get_reserved_bytes();
-                    summary.record_completion(now, result.is_err(), &mut counters);
-                    complete_request(reply_context, result);
+                RouterAction::Complete { context: RequestOwner::Breaker(probe), .. } => {
+                    self.breaker.handle_probe_completion(probe);
+                }
+                RouterAction::Complete { context: RequestOwner::Client(context), result } => {
+                    if result.is_ok() {
+                        self.breaker.handle_success(now);
+                    } else if was_blocked && result == Err(OperationError::TimedOut) {
+                        let wait_time = now - context.1.received_at;
+                        for &probe in self.breaker.handle_blocked_timeout(now, wait_time) {
+                            let operation = probe.build_operation(context.1.offset);
+                            self.router.submit(now, RequestOwner::Breaker(probe), operation);
+                        }
+                    }
+                    finish_request(context, result);
                 }
             }
         }
@@ -240,20 +299,23 @@ enum RequestKind {
 
 struct RequestSummary {
     kind: RequestKind,
+    offset: u64,
     length_bytes: u64,
     received_at: Instant,
 }
 
 impl RequestSummary {
     fn new(received_at: Instant, operation: &Operation) -> Self {
-        let (kind, length_bytes) = match *operation {
-            Operation::Read { length, .. } => (RequestKind::Read, length),
-            Operation::Write { ref data, .. } => (RequestKind::Write, data.len() as u64),
-            Operation::Zero { length, .. } => (RequestKind::Zero, length),
-            Operation::Flush => (RequestKind::Flush, 0),
-            Operation::BlockStatus { length, .. } => (RequestKind::BlockStatus, length),
+        let (kind, offset, length_bytes) = match *operation {
+            Operation::Read { offset, length } => (RequestKind::Read, offset, length),
+            Operation::Write { offset, ref data, .. } => {
+                (RequestKind::Write, offset, data.len() as u64)
+            }
+            Operation::Zero { offset, length, .. } => (RequestKind::Zero, offset, length),
+            Operation::Flush => (RequestKind::Flush, 0, 0),
+            Operation::BlockStatus { offset, length } => (RequestKind::BlockStatus, offset, length),
         };
-        Self { kind, length_bytes, received_at }
+        Self { kind, offset, length_bytes, received_at }
     }
 
     fn get_payload_bytes(&self) -> u64 {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
@@ -12,6 +13,7 @@ use pipevol_frontend::vhost_user::{
 use pipevol_io::{Context, Registration, Task, Turn, fill_pooled_buffer};
 use pipevol_protocol::{BLOCK_SIZE, Operation};
 
+use super::connection_set::ConnectionHandle;
 use super::pipeline::{ClientInput, Pipeline};
 
 /// About what an NBD connection reads in one turn. Every request counts as at least one block.
@@ -20,6 +22,7 @@ const MAX_BYTES_PER_TURN: usize = 256 << 10;
 pub struct VhostQueueTask {
     /// Dropped before `worker`, whose drop lets the client start the queue again.
     pipeline: Pipeline<ReplyContext>,
+    connection: Arc<ConnectionHandle>,
     worker: QueueWorker,
     /// Never read: each write to an eventfd is a new edge.
     _kick: Registration<File>,
@@ -30,12 +33,13 @@ impl VhostQueueTask {
     pub fn new(
         context: &Context,
         StartedQueue { worker, kick_eventfd }: StartedQueue,
+        connection: Arc<ConnectionHandle>,
         pipeline: Pipeline<ReplyContext>,
         span: tracing::Span,
     ) -> io::Result<Self> {
         worker.set_waker(context.get_waker().clone());
         let kick = context.register_source(kick_eventfd, Interest::READABLE)?;
-        Ok(Self { pipeline, worker, _kick: kick, span })
+        Ok(Self { pipeline, connection, worker, _kick: kick, span })
     }
 }
 
@@ -47,7 +51,10 @@ impl Task for VhostQueueTask {
     }
 
     fn run_turn(&mut self) -> Turn {
-        match self.worker.run_turn(|queue| process_queue(queue, &mut self.pipeline)) {
+        match self
+            .worker
+            .run_turn(|queue| process_queue(queue, &mut self.pipeline, &self.connection))
+        {
             Ok(turn) => turn.unwrap_or(Turn::Exit),
             Err(error) => {
                 tracing::warn!(parent: &self.span, %error, "stopped a vhost-user-blk queue");
@@ -60,11 +67,20 @@ impl Task for VhostQueueTask {
 fn process_queue(
     queue: &mut Queue,
     pipeline: &mut Pipeline<ReplyContext>,
+    connection: &ConnectionHandle,
 ) -> Result<Turn, QueueError> {
     let now = Instant::now();
+    if pipeline.needs_open_proof() || (pipeline.has_capacity(0) && queue.has_request()) {
+        let state = connection.poll_socket();
+        if state.input_ended_before.is_some() {
+            // No request may fail, because a client that reconnects runs them again.
+            return Ok(Turn::Exit);
+        }
+        pipeline.handle_socket_state(state);
+    }
     // Completions leave first, so that the guest works while its next requests are hashed.
     advance_pipeline(now, queue, pipeline)?;
-    if submit_requests(now, queue, pipeline)? {
+    if submit_requests(queue, pipeline)? {
         advance_pipeline(now, queue, pipeline)?;
     }
     let close_deadline = pipeline.get_close_deadline();
@@ -73,6 +89,7 @@ fn process_queue(
     } else if pipeline.has_capacity(0) && !queue.enable_kicks_if_empty() {
         Turn::Yield
     } else {
+        pipeline.handle_empty_input(now);
         Turn::Wait(pipeline.poll_timeout())
     })
 }
@@ -88,7 +105,6 @@ fn advance_pipeline(
 
 /// Returns whether it took any request.
 fn submit_requests(
-    now: Instant,
     queue: &mut Queue,
     pipeline: &mut Pipeline<ReplyContext>,
 ) -> Result<bool, QueueError> {
@@ -102,7 +118,8 @@ fn submit_requests(
             _ => BLOCK_SIZE,
         };
         if let GuestRequest::Operation(reply_context, operation) = request {
-            pipeline.submit_request(now, reply_context, operation);
+            // The guest adds requests during this loop, so an earlier instant could precede one.
+            pipeline.submit_request(Instant::now(), reply_context, operation);
         }
     }
     Ok(taken_bytes > 0)

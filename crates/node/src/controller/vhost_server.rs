@@ -2,9 +2,9 @@
 //! of the data path, like an NBD connection.
 
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pipevol_api::ExportSpec;
 use pipevol_frontend::vhost_user::{self, Device, MAX_QUEUE_COUNT, MessageReader, ProtocolError};
@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
+use super::connection_set::{ConnectionHandle, ConnectionSet};
 use super::export::{ClientTransport, NegotiatedClient, acquire_permit};
 
 /// QEMU 7.2.0 handles an announcement even while it waits for a reply, and then confuses the
@@ -25,7 +26,6 @@ const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(500);
 const MEMORY_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a new queue waits for a stopped one to release its permit.
 const QUEUE_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
-const PREDECESSOR_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Dropping it closes each connection once the data path has drained its queues.
 pub struct VhostServer {
@@ -34,7 +34,6 @@ pub struct VhostServer {
     /// Bounded by the queue permits.
     started_queues: mpsc::UnboundedReceiver<NegotiatedClient>,
     connection_permits: Arc<Semaphore>,
-    sockets: Vec<Weak<UnixStream>>,
 }
 
 /// What the connections of one export share.
@@ -42,6 +41,7 @@ pub struct VhostServer {
 struct ExportHandle {
     spec: ExportSpec,
     volume_size_bytes: watch::Receiver<u64>,
+    connections: ConnectionSet,
     queue_permits: Arc<Semaphore>,
     started_queues: mpsc::UnboundedSender<NegotiatedClient>,
 }
@@ -51,12 +51,13 @@ impl VhostServer {
         let (volume_size_bytes, size_receiver) = watch::channel(0);
         let (queue_sender, started_queues) = mpsc::unbounded_channel();
         let export = ExportHandle {
+            connections: ConnectionSet::new(spec.is_single_connection),
             spec,
             volume_size_bytes: size_receiver,
             queue_permits: Arc::new(Semaphore::new(MAX_QUEUE_COUNT)),
             started_queues: queue_sender,
         };
-        Self { export, volume_size_bytes, started_queues, connection_permits, sockets: Vec::new() }
+        Self { export, volume_size_bytes, started_queues, connection_permits }
     }
 
     pub fn set_volume_size(&self, size_bytes: u64) {
@@ -70,19 +71,15 @@ impl VhostServer {
 
     pub fn add_connection(&mut self, socket: UnixStream) {
         let Some(permit) = acquire_permit(self.connection_permits.clone()) else { return };
-        self.sockets.retain(|socket| socket.strong_count() > 0);
-        let mut predecessors = self.sockets.clone();
-        predecessors.retain(|socket| socket.upgrade().is_some_and(|socket| is_closed(&socket)));
-        let socket = Arc::new(socket);
-        self.sockets.push(Arc::downgrade(&socket));
         let mut export = self.export.clone();
         let device = Device::new(vhost_user::Export {
             size_bytes: export.get_size(),
             name: export.spec.name.clone(),
             is_read_only: export.spec.view != View::Head,
         });
-        let connection = Connection { device, socket, export, _permit: permit };
-        tokio::spawn(connection.run(predecessors).in_current_span());
+        let connection =
+            Connection { device, socket: socket.into(), handle: None, export, _permit: permit };
+        tokio::spawn(connection.run().in_current_span());
     }
 }
 
@@ -96,17 +93,14 @@ struct Connection {
     /// Dropped before `socket`, so that a client that sees the close can reuse its memory.
     device: Device,
     socket: Arc<UnixStream>,
+    /// Present once the client has configured a queue, which completes its handshake.
+    handle: Option<Arc<ConnectionHandle>>,
     export: ExportHandle,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Connection {
-    /// `predecessors` are the connections that their clients had closed when this one was accepted.
-    /// This one may resubmit their writes, and the originals must not be sequenced after that.
-    async fn run(mut self, predecessors: Vec<Weak<UnixStream>>) {
-        while predecessors.iter().any(|socket| socket.strong_count() > 0) {
-            sleep(PREDECESSOR_POLL_INTERVAL).await;
-        }
+    async fn run(mut self) {
         if let Err(error) = self.serve_client().await
             && !is_closed(&self.socket)
         {
@@ -155,7 +149,25 @@ impl Connection {
         }
     }
 
+    /// This connection may resubmit the requests of a closed one, so it waits until the queues of that
+    /// one have stopped and withdrawn their unsequenced writes.
+    async fn complete_handshake(&mut self, open_at: Instant) -> Arc<ConnectionHandle> {
+        let handle = self.handle.get_or_insert_with(|| {
+            self.export.connections.add_connection(self.socket.clone(), open_at).into()
+        });
+        handle.wait_for_predecessors(|state| state.input_ended_before.is_some()).await;
+        handle.clone()
+    }
+
     async fn start_queues(&mut self) -> Result<(), ProtocolError> {
+        if !self.device.can_start_queue() {
+            return Ok(());
+        }
+        let open_at = Instant::now();
+        if is_closed(&self.socket) {
+            return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into());
+        }
+        let handle = self.complete_handshake(open_at).await;
         for queue in self.device.start_queues()? {
             let permit = self.export.queue_permits.clone().acquire_owned();
             let Ok(Ok(permit)) = timeout(QUEUE_PERMIT_TIMEOUT, permit).await else {
@@ -163,9 +175,10 @@ impl Connection {
                 return Err(io::Error::other(message).into());
             };
             let (export, transport) =
-                (self.export.spec.clone(), ClientTransport::VhostQueue(queue));
+                (self.export.spec.clone(), ClientTransport::VhostQueue(queue, handle.clone()));
+            let client = NegotiatedClient { export, transport, open_at, permit };
             // Without a receiver, this connection is about to close.
-            let _ = self.export.started_queues.send(NegotiatedClient { export, transport, permit });
+            let _ = self.export.started_queues.send(client);
         }
         Ok(())
     }

@@ -79,3 +79,31 @@ fn tcp_export_returns_at_its_address_after_a_restart() {
     cluster.start_stopped_nodes();
     build_qemu_io_command(&uri, &["read -P 3 0 1M"]).expect_success();
 }
+
+#[test]
+fn standard_clients_overwrite_blocks_that_other_connections_keep_writing() {
+    let cluster = TestCluster::start();
+    for kind in [ExportKind::Tcp, ExportKind::Tls] {
+        let export = cluster.create_export(kind);
+        let port = export.get_port().unwrap();
+        let mut options = format!("--image-opts driver=nbd,host=127.0.0.1,port={port}");
+        if kind == ExportKind::Tls {
+            options += ",tls-creds=tls --object tls-creds-x509,id=tls,endpoint=client,dir=tls";
+        }
+        let mut qemu_io = build_command("qemu-io", &options);
+        let requests = ["-c", "write 0 4k", "-c", "aio_read 0 4k", "-c", "write 512 512"];
+        qemu_io.args(requests.repeat(50)).current_dir(cluster.get_directory());
+        let job = "--name=job --ioengine=nbd --rw=randrw --size=8k --loops=100 --iodepth=2";
+        // fio cannot load certificates.
+        let fio = (kind == ExportKind::Tcp)
+            .then(|| build_command("fio", &format!("{job} --uri={}", export.uri)));
+        let mut other_client = BlockClient::connect(&export.uri).unwrap();
+        for mut command in fio.into_iter().chain([qemu_io]) {
+            let client = std::thread::spawn(move || command.expect_success());
+            while !client.is_finished() {
+                other_client.write_at(0, &[1; 8192]).unwrap();
+            }
+            assert!(!client.join().unwrap().contains("failed"));
+        }
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! The clusters keep their data in `TMPDIR`, so `TMPDIR=/dev/shm` runs the same tests on tmpfs.
 
+mod abandoned_writes;
 mod bench;
 mod clients;
 mod commands;
@@ -17,9 +18,11 @@ mod monitoring;
 mod nbd;
 mod rebuild;
 mod replica_faults;
+mod rollback;
 mod security;
 mod snapshots;
 mod soak;
 mod space;
 mod takeover;
+mod timeouts;
 mod vhost_user;

@@ -19,10 +19,10 @@ const MAX_LENGTH: u32 = 32 << 20;
 const MAX_CONNECTION_COUNT: usize = 64;
 
 /// Uses `NBD_OPT_EXPORT_NAME` and simple replies. A write's payload repeats its cookie's low byte.
-struct RawClient(UnixStream);
+pub struct RawClient(pub UnixStream);
 
 impl RawClient {
-    fn open_socket(uri: &str) -> Self {
+    pub fn open_socket(uri: &str) -> Self {
         let socket = match uri.split_once("socket=") {
             Some((_, path)) => UnixStream::connect(path).unwrap(),
             // The client makes only calls that all stream sockets support.
@@ -38,17 +38,21 @@ impl RawClient {
     fn connect(uri: &str) -> Self {
         let mut client = Self::open_socket(uri);
         assert_eq!(client.receive_message::<Greeting>().init_magic, INIT_MAGIC);
-        client.send_bytes(&(FLAG_C_FIXED_NEWSTYLE | FLAG_C_NO_ZEROES).to_be_bytes());
-        client.send_bytes(OptionHeader::new(OPT_EXPORT_NAME, 0).as_bytes());
+        client.send_handshake();
         client.receive_message::<ExportInfo>();
         client
+    }
+
+    pub fn send_handshake(&mut self) {
+        self.send_bytes(&(FLAG_C_FIXED_NEWSTYLE | FLAG_C_NO_ZEROES).to_be_bytes());
+        self.send_bytes(OptionHeader::new(OPT_EXPORT_NAME, 0).as_bytes());
     }
 
     fn send_bytes(&mut self, bytes: &[u8]) {
         self.0.write_all(bytes).unwrap();
     }
 
-    fn send_request(&mut self, command: u16, cookie: u64, offset: u64, length: u32) {
+    pub fn send_request(&mut self, command: u16, cookie: u64, offset: u64, length: u32) {
         self.send_bytes(&encode_request(command, cookie, offset, length));
     }
 
@@ -208,6 +212,51 @@ fn disconnect_request_follows_every_pipelined_reply() {
     let data = RawClient::connect(&uri).read_at(0, WRITE_COUNT as u32);
     assert!(data.into_iter().eq((0..WRITE_COUNT).map(|cookie| cookie as u8)));
     wait_until(|| get_counters(&cluster).write.request_count, |count| *count == WRITE_COUNT);
+}
+
+/// Overwrites the first `write_count` bytes, which another connection writes first, and sends a
+/// disconnect request. The controller sees the shutdown before it reads the requests.
+fn overwrite_and_disconnect(
+    cluster: &TestCluster,
+    uri: &str,
+    write_count: u32,
+    shutdown: Shutdown,
+) -> RawClient {
+    let [mut client, mut other_client] = [(); 2].map(|()| RawClient::connect(uri));
+    // The connection is then past its handshake in the controller too.
+    assert_eq!(client.execute_request(CMD_FLUSH, 0, 0, 0), 0);
+    assert_eq!(other_client.execute_request(CMD_WRITE, 1, 0, write_count), 0);
+    let writes = (0..write_count).flat_map(|offset| encode_request(CMD_WRITE, 2, offset.into(), 1));
+    cluster.pause_and_wait("controller-1");
+    client.send_bytes(&writes.chain(encode_request(CMD_DISC, 0, 0, 0)).collect::<Vec<_>>());
+    client.0.shutdown(shutdown).unwrap();
+    cluster.resume_node("controller-1").unwrap();
+    wait_until(
+        || other_client.read_at(0, write_count).iter().position(|byte| *byte != 2),
+        Option::is_none,
+    );
+    client
+}
+
+#[test]
+fn writes_of_a_half_closed_connection_complete() {
+    let cluster = TestCluster::start();
+    for kind in [ExportKind::Unix, ExportKind::Tcp] {
+        let mut client = overwrite_and_disconnect(
+            &cluster,
+            &cluster.create_export(kind).uri,
+            300,
+            Shutdown::Write,
+        );
+        (0..300).for_each(|_| assert_eq!(client.receive_reply(), (2, 0)));
+        assert!(client.read_until_closed().is_empty());
+    }
+}
+
+#[test]
+fn writes_before_a_disconnect_request_take_effect_although_no_reply_can_be_sent() {
+    let cluster = TestCluster::start();
+    overwrite_and_disconnect(&cluster, &cluster.create_volume().uri, 3000, Shutdown::Both);
 }
 
 #[test]

@@ -1,11 +1,16 @@
 //! The controller fails or moves, alone or together with replicas.
 
+use std::fs::{self, File};
+use std::time::Instant;
+
+use pipevol::cluster::LocalCluster;
 use pipevol_bench::BlockClient;
 use pipevol_protocol::ReplicaState;
 
 use crate::harness::*;
 
 const DATA: std::ops::Range<u64> = LOAD_BYTES..LOAD_BYTES + 2 * MIB;
+const FIRST_HOST: [&str; 2] = ["controller-1", "replica-1"];
 
 /// Leaves pattern 1 on replica-1, pattern 2 on replica-2 and pattern 3 on replica-3, the only member.
 fn reduce_to_one_replica(cluster: &TestCluster, volume: &TestVolume) {
@@ -89,13 +94,50 @@ fn check_forced_takeover(
 #[test]
 fn controller_cut_off_with_one_replica_serves_no_old_data() {
     let cluster = TestCluster::start_with_options("controller_count = 2\nhas_proxies = true");
-    let partition_network = || {
-        for node in ["manager-1", "controller-2", "replica-2", "replica-3"] {
-            cluster.get_network().cut("controller-1", node);
-            cluster.get_network().cut("replica-1", node);
-        }
+    check_forced_takeover(&cluster, || isolate_first_host(&cluster), || {});
+}
+
+fn isolate_first_host(cluster: &TestCluster) {
+    for node in ["manager-1", "controller-2", "replica-2", "replica-3"] {
+        FIRST_HOST.iter().for_each(|isolated| cluster.get_network().cut(isolated, node));
+    }
+}
+
+/// Restarts the nodes of the first host with `stopped_clock.c`, and returns its offset file.
+fn preload_stopped_clock(cluster: &TestCluster) -> File {
+    let directory = cluster.get_directory();
+    let script = format!(
+        "#!/bin/sh\nLD_PRELOAD=\"$0.so\" CLOCK_OFFSET_FILE=\"$0.offset\" exec '{EXECUTABLE}' \"$@\""
+    );
+    fs::write(directory.join("clock.sh"), script).unwrap();
+    fs::write(directory.join("clock.c"), include_str!("stopped_clock.c")).unwrap();
+    // A file that this process wrote can still be open in a child, and then cannot be executed.
+    for (program, arguments) in
+        [("install", "clock.sh clock"), ("cc", "-shared -fPIC clock.c -o clock.so")]
+    {
+        build_command(program, arguments).current_dir(directory).expect_success();
+    }
+    let offset_file = File::create(directory.join("clock.offset")).unwrap();
+    cluster.kill_nodes(&FIRST_HOST).unwrap();
+    LocalCluster::open(directory, directory.join("clock")).unwrap().start().unwrap();
+    offset_file
+}
+
+#[test]
+fn host_that_was_frozen_with_its_clock_serves_no_old_data() {
+    let cluster = TestCluster::start_with_options("controller_count = 2\nhas_proxies = true");
+    let offset_file = preload_stopped_clock(&cluster);
+    let frozen_at = std::cell::Cell::new(Instant::now());
+    let freeze_host = || {
+        FIRST_HOST.iter().for_each(|node| cluster.pause_and_wait(node));
+        frozen_at.set(Instant::now());
+        isolate_first_host(&cluster);
     };
-    check_forced_takeover(&cluster, partition_network, || {});
+    let resume_host = || {
+        offset_file.set_len(frozen_at.get().elapsed().as_millis() as u64).unwrap();
+        FIRST_HOST.iter().for_each(|node| cluster.resume_node(node).unwrap());
+    };
+    check_forced_takeover(&cluster, freeze_host, resume_host);
 }
 
 #[test]

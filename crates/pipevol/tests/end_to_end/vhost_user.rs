@@ -7,6 +7,7 @@ use std::os::unix::net::UnixStream;
 
 use pipevol_bench::{BlockClient, ClientError, Command, CommandKind};
 use rustix::io::Errno;
+use rustix::process::Signal;
 
 use crate::harness::*;
 
@@ -91,6 +92,42 @@ fn load_is_correct_beside_bad_clients_under_limits_and_through_a_controller_rest
     cluster.start_stopped_nodes();
     load.stop_after_disconnects();
     volume.assert_converged();
+}
+
+#[test]
+fn requests_complete_once_when_the_client_resumes_from_the_available_index() {
+    let cluster = TestCluster::start();
+    let path = &create_vhost_volume(&cluster).uri;
+    let mut guest = TestGuest::connect(path);
+    cluster.set_disk_faults("--latency 500ms");
+    guest.submit_write(0, 0, &[1; 512]);
+    guest.wait_for_admission();
+    send_signal(cluster.get_pid("controller-1").unwrap(), Signal::TERM);
+    assert_eq!(guest.socket.read(&mut [0]).unwrap(), 0);
+    guest.submit_write(1, 512, &[2; 512]);
+    cluster.set_disk_faults("--latency 0ms");
+    cluster.stop_node("controller-1").unwrap();
+    cluster.start_stopped_nodes();
+
+    guest.reconnect(path);
+    guest.submit_write(2, 1024, &[3; 512]);
+    assert_eq!(guest.wait_for_completions(3), [0, 1, 2].map(|head| (head, true)));
+    let data = BlockClient::connect(path).unwrap().read_at(0, 1536).unwrap();
+    assert_eq!(data, [[1; 512], [2; 512], [3; 512]].concat());
+    assert_eq!(guest.wait_for_completions(0), []);
+}
+
+#[test]
+fn guest_memory_is_excluded_from_core_dumps() {
+    let cluster = TestCluster::start();
+    let mut guest = TestGuest::connect(&create_vhost_volume(&cluster).uri);
+    guest.wait_for_admission();
+    let pid = cluster.get_pid("controller-1").unwrap();
+    let mappings = fs::read_to_string(format!("/proc/{pid}/smaps")).unwrap();
+    let is_excluded = |mapping: &str| {
+        mapping.lines().find(|line| line.starts_with("VmFlags:")).unwrap().contains(" dd")
+    };
+    assert_eq!(Vec::from_iter(mappings.split("/memfd:guest").skip(1).map(is_excluded)), [true; 2]);
 }
 
 #[test]

@@ -166,17 +166,18 @@ impl ShardController {
         let (requester, operation) = match request.0 {
             ClientMessage::Part(requester, operation) => (requester, operation),
             ClientMessage::ProveOpen(client, proof) => {
-                let released = self.write_fence.handle_proof(client, proof);
-                return self.requeue_changes(released);
+                return self.write_fence.handle_proof(client, proof);
             }
         };
         match operation {
-            ShardOperation::Change { change, is_durable, proof } => {
+            ShardOperation::Change { change, is_durable, proof, sent_before } => {
                 self.queued_changes.push_back(QueuedChange {
                     requester,
                     change,
                     is_durable,
                     proof,
+                    sent_before,
+                    release: None,
                 });
             }
             ShardOperation::Read { kind, view, range } => {

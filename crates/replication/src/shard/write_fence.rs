@@ -2,23 +2,26 @@
 //!
 //! A client that closes a connection may send new writes on another. An old write can still be in a
 //! queue, in a socket buffer or in the network. It is admitted only if its connection was open after
-//! every overlapping write of another connection was admitted, because those were then sent before
-//! any close. Otherwise it waits for such a proof.
+//! every admitted, overlapping write of another connection was sent. Otherwise the fence holds it
+//! until it has such a proof.
+//!
+//! Overlapping changes leave the fence in order of arrival, so one proof is enough for each.
 
-use std::collections::VecDeque;
+mod history;
+
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{BlockRange, Mutation};
+use pipevol_protocol::{BlockIndex, BlockRange, Mutation};
 
+use self::history::{Conflict, ConflictQuery, RecordedWrite, WriteHistory};
 use super::log::get_range;
 use crate::exchange::{Change, ClientId, OpenProof, Requester};
 use crate::striping::BLOCK_BYTES;
 
-/// A change with a proof from before this many others needs a new proof, whatever it overlaps.
-const MAX_RECENT_WRITE_COUNT: usize = 4096;
-/// For this long, a change that waits for its proof delays the later ones that overlap it. Each of
-/// those would otherwise outdate the proof before it arrives.
+/// A change that waits for its proof or for its merge delays the later ones that overlap it for at
+/// most this long, in case its connection is dead.
 const PRIORITY_DURATION: Duration = Duration::from_millis(250);
 
 /// A change that has no sequence yet.
@@ -27,6 +30,15 @@ pub(super) struct QueuedChange {
     pub change: Change,
     pub is_durable: bool,
     pub proof: OpenProof,
+    pub sent_before: Instant,
+    /// Set when the fence has held the change and released it.
+    pub release: Option<Release>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Release {
+    /// The proof covers every overlapping write that was admitted before this instant.
+    checked_until: Instant,
 }
 
 impl QueuedChange {
@@ -46,135 +58,195 @@ impl QueuedChange {
 
 pub(super) enum Verdict {
     Admitted(QueuedChange),
-    /// The fence keeps the change until this requester's connection is proven open.
-    NeedsProof(Requester),
-    /// The fence keeps the change behind an older one.
-    Deferred,
+    /// The fence holds the change until this requester's connection is proven open after the instant.
+    NeedsProof(Requester, Instant),
     /// The connection is closed. Only these parts of the change may take effect.
     Superseded(Requester, Vec<Mutation>),
 }
 
-struct RecentWrite {
-    client: ClientId,
-    admitted_at: Instant,
-    bytes: Range<u64>,
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct HeldKey {
+    first_byte: u64,
+    arrival_index: u64,
 }
 
-/// For any client, the time of the latest recorded write of all other clients.
-#[derive(Default)]
-struct LatestWrites {
-    latest: Option<(ClientId, Instant)>,
-    latest_of_others: Option<Instant>,
+struct HeldChange {
+    queued: QueuedChange,
+    /// A later proof covers the conflicts, and every change that was held before this one.
+    needs_proof_after: Instant,
+    priority_end: Instant,
+    /// A later overlapping change has passed this one.
+    is_overtaken: bool,
 }
 
-impl LatestWrites {
-    fn record_write(&mut self, write: &RecentWrite) {
-        let previous = self.latest.replace((write.client, write.admitted_at));
-        if let Some((_, admitted_at)) = previous.filter(|(client, _)| *client != write.client) {
-            self.latest_of_others = Some(admitted_at);
-        }
+impl HeldChange {
+    fn is_proven(&self) -> bool {
+        self.queued.proof.open_at > self.needs_proof_after
     }
 
-    fn has_foreign_write(&self, client: ClientId, since: Instant) -> bool {
-        let latest = self.latest.filter(|(writer, _)| *writer != client);
-        latest.map(|(_, admitted_at)| admitted_at).or(self.latest_of_others) >= Some(since)
+    fn is_answered(&self) -> bool {
+        self.is_proven() || self.queued.proof.is_final
     }
 }
 
 #[derive(Default)]
 pub(super) struct WriteFence {
-    /// In order of admission.
-    recent: VecDeque<RecentWrite>,
-    all_writes: LatestWrites,
-    /// The writes that have left `recent`.
-    forgotten_writes: LatestWrites,
-    /// Another controller may have written any block until then.
-    first_served_at: Option<Instant>,
-    /// Each with the end of its priority.
-    unproven: Vec<(Instant, QueuedChange)>,
-    deferred: Vec<QueuedChange>,
+    history: WriteHistory,
+    held: BTreeMap<HeldKey, HeldChange>,
+    /// No change in `held` is longer.
+    max_held_bytes: u64,
+    next_arrival_index: u64,
+    /// The latest `sent_before` of all changes that were ever held.
+    held_sent_before: Option<Instant>,
+    /// The answered changes that `poll_released` has yet to examine, oldest last.
+    candidates: Vec<HeldKey>,
+    are_candidates_outdated: bool,
+    /// The blocks that a released partial write is reading, each with the end of its priority. A
+    /// write of the whole block would cancel the read and outdate the proof.
+    merging_blocks: BTreeMap<BlockIndex, Instant>,
 }
 
 impl WriteFence {
     pub fn start_serving(&mut self, now: Instant) {
-        self.first_served_at.get_or_insert(now);
+        self.history.start_recording(now);
     }
 
     pub fn has_waiting_change(&self) -> bool {
-        !self.unproven.is_empty() || !self.deferred.is_empty()
+        !self.held.is_empty()
     }
 
     pub fn check_change(&mut self, now: Instant, queued: QueuedChange) -> Verdict {
-        let (requester, bytes) = (queued.requester, queued.get_byte_range());
-        let (client, OpenProof { open_at, is_final }) = (requester.client, queued.proof);
-        let has_priority = |(priority_end, other): &(Instant, QueuedChange)| {
-            now < *priority_end
-                && other.requester.client != client
-                && (other.requester.deadline, other.requester.client) < (requester.deadline, client)
-                && overlaps(&other.get_byte_range(), &bytes)
-        };
-        if self.unproven.iter().any(has_priority) {
-            self.deferred.push(queued);
-            return Verdict::Deferred;
+        let QueuedChange { requester, proof, sent_before, release, .. } = queued;
+        let (client, bytes) = (requester.client, queued.get_byte_range());
+        let conflicts = self.history.list_conflicts(&ConflictQuery {
+            client,
+            bytes: bytes.clone(),
+            open_at: proof.open_at,
+            admitted_since: release.map_or(proof.open_at, |release| release.checked_until),
+        });
+        let conflict_time = conflicts.iter().map(|conflict| conflict.sent_before).max();
+        let is_blocked = release.is_none() && !self.try_pass(now, &bytes, self.next_arrival_index);
+        if is_blocked || (conflict_time.is_some() && !proof.is_final) {
+            return self.hold_change(now, queued, conflict_time);
         }
-        if self.iter_conflicts(client, open_at, &bytes).next().is_none() {
-            self.record_write(RecentWrite { client, admitted_at: now, bytes });
+        let mut record_write = |bytes| {
+            self.history.record_write(RecordedWrite {
+                client,
+                bytes,
+                sent_before,
+                admitted_at: now,
+            });
+        };
+        if conflicts.is_empty() {
+            record_write(bytes);
+            if let (Some(_), Change::Partial { block, .. }) = (release, &queued.change) {
+                self.merging_blocks.insert(*block, now + PRIORITY_DURATION);
+            }
             return Verdict::Admitted(queued);
         }
-        if !is_final {
-            tracing::debug!("write waits for a proof that its connection is open");
-            self.unproven.push((now + PRIORITY_DURATION, queued));
-            return Verdict::NeedsProof(requester);
-        }
         tracing::debug!("write of a closed connection is superseded");
-        let conflicts = self.iter_conflicts(client, open_at, &bytes).cloned().collect();
         let remainder = subtract_conflicts(&queued.change, conflicts);
         for blocks in remainder.iter().map(get_range) {
-            let bytes = blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES;
-            self.record_write(RecentWrite { client, admitted_at: now, bytes });
+            record_write(blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES);
         }
         Verdict::Superseded(requester, remainder)
     }
 
-    /// Returns the changes that must be checked again, in order.
-    pub fn handle_proof(&mut self, client: ClientId, proof: OpenProof) -> Vec<QueuedChange> {
-        let proven = self.unproven.extract_if(.., |(_, queued)| queued.requester.client == client);
-        let mut changes =
-            Vec::from_iter(proven.map(|(_, queued)| QueuedChange { proof, ..queued }));
-        changes.append(&mut self.deferred);
-        changes
-    }
-
-    /// Drops the changes that fail `is_kept`, and returns those that must be checked again.
-    pub fn retain_changes(&mut self, is_kept: impl Fn(&QueuedChange) -> bool) -> Vec<QueuedChange> {
-        self.unproven.retain(|(_, queued)| is_kept(queued));
-        self.deferred.drain(..).filter(is_kept).collect()
-    }
-
-    /// The ranges that overlap `bytes`, and that another connection may have written since `open_at`.
-    fn iter_conflicts<'a>(
-        &'a self,
-        client: ClientId,
-        open_at: Instant,
-        bytes: &'a Range<u64>,
-    ) -> impl Iterator<Item = &'a Range<u64>> {
-        let is_unknown = self.first_served_at >= Some(open_at)
-            || self.forgotten_writes.has_foreign_write(client, open_at);
-        let has_foreign_write = self.all_writes.has_foreign_write(client, open_at);
-        let known = (self.recent.iter().rev())
-            .take_while(move |write| has_foreign_write && write.admitted_at >= open_at)
-            .filter(move |write| write.client != client && overlaps(&write.bytes, bytes));
-        is_unknown.then_some(bytes).into_iter().chain(known.map(|write| &write.bytes))
-    }
-
-    fn record_write(&mut self, write: RecentWrite) {
-        if self.recent.len() == MAX_RECENT_WRITE_COUNT
-            && let Some(oldest) = self.recent.pop_front()
-        {
-            self.forgotten_writes.record_write(&oldest);
+    pub fn handle_proof(&mut self, client: ClientId, proof: OpenProof) {
+        for held in self.held.values_mut().filter(|held| held.queued.requester.client == client) {
+            held.queued.proof = proof;
         }
-        self.all_writes.record_write(&write);
-        self.recent.push_back(write);
+        self.are_candidates_outdated = true;
+    }
+
+    /// A mutation of `blocks` has been sequenced.
+    pub fn handle_mutation(&mut self, blocks: BlockRange) {
+        if !self.merging_blocks.is_empty() {
+            self.are_candidates_outdated |=
+                self.merging_blocks.extract_if(blocks, |_, _| true).count() > 0;
+        }
+    }
+
+    /// Must be called periodically while a change waits, so that priorities expire.
+    pub fn retain_changes(&mut self, is_kept: impl Fn(&QueuedChange) -> bool) {
+        self.held.retain(|_, held| is_kept(&held.queued));
+        self.are_candidates_outdated = true;
+    }
+
+    /// Returns a held change, which must be checked again before any new one.
+    pub fn poll_released(&mut self, now: Instant) -> Option<QueuedChange> {
+        if std::mem::take(&mut self.are_candidates_outdated) {
+            self.merging_blocks.retain(|_, priority_end| now < *priority_end);
+            let answered = self.held.iter().filter(|(_, held)| held.is_answered());
+            self.candidates = answered.map(|(key, _)| *key).collect();
+            self.candidates.sort_unstable_by_key(|key| std::cmp::Reverse(key.arrival_index));
+        }
+        loop {
+            let key = self.candidates.pop()?;
+            if self.try_pass(now, &self.held[&key].queued.get_byte_range(), key.arrival_index) {
+                let held = self.held.remove(&key)?;
+                let is_checked = held.is_proven() && !held.is_overtaken;
+                let checked_until = if is_checked { now } else { held.queued.proof.open_at };
+                return Some(QueuedChange {
+                    release: Some(Release { checked_until }),
+                    ..held.queued
+                });
+            }
+        }
+    }
+
+    fn hold_change(
+        &mut self,
+        now: Instant,
+        queued: QueuedChange,
+        conflict_time: Option<Instant>,
+    ) -> Verdict {
+        tracing::debug!("write waits for a proof that its connection is open");
+        let (requester, bytes) = (queued.requester, queued.get_byte_range());
+        let sent_before = self.held_sent_before.into_iter().fold(queued.sent_before, Instant::max);
+        self.held_sent_before = Some(sent_before);
+        let needs_proof_after = conflict_time.into_iter().fold(sent_before, Instant::max);
+        let max_other_bytes = if self.held.is_empty() { 0 } else { self.max_held_bytes };
+        self.max_held_bytes = max_other_bytes.max(bytes.end - bytes.start);
+        let key = HeldKey { first_byte: bytes.start, arrival_index: self.next_arrival_index };
+        self.next_arrival_index += 1;
+        let priority_end = now + PRIORITY_DURATION;
+        self.held.insert(
+            key,
+            HeldChange { queued, needs_proof_after, priority_end, is_overtaken: false },
+        );
+        Verdict::NeedsProof(requester, needs_proof_after)
+    }
+
+    /// Returns whether a change of `bytes` may pass those that arrived before `arrival_index`, and
+    /// marks the ones that it passes.
+    fn try_pass(&mut self, now: Instant, bytes: &Range<u64>, arrival_index: u64) -> bool {
+        if self.held.is_empty() && self.merging_blocks.is_empty() {
+            return true;
+        }
+        let first_block = bytes.start / BLOCK_BYTES;
+        let whole_blocks = first_block..first_block + (bytes.end - bytes.start) / BLOCK_BYTES;
+        if self.merging_blocks.range(whole_blocks).any(|(_, priority_end)| now < *priority_end) {
+            return false;
+        }
+        let [start, end] = [(bytes.start + 1).saturating_sub(self.max_held_bytes), bytes.end]
+            .map(|first_byte| HeldKey { first_byte, arrival_index: 0 });
+        let mut remaining_keys = start..end;
+        while let Some((key, held)) = self.held.range_mut(remaining_keys.clone()).next() {
+            if key.arrival_index >= arrival_index {
+                // The remaining changes at this offset arrived later too.
+                remaining_keys.start = HeldKey { first_byte: key.first_byte + 1, arrival_index: 0 };
+                continue;
+            }
+            remaining_keys.start = HeldKey { arrival_index: key.arrival_index + 1, ..*key };
+            if overlaps(&held.queued.get_byte_range(), bytes) {
+                if now < held.priority_end || held.is_answered() {
+                    return false;
+                }
+                held.is_overtaken = true;
+            }
+        }
+        true
     }
 }
 
@@ -182,13 +254,13 @@ fn overlaps(left: &Range<u64>, right: &Range<u64>) -> bool {
     left.start < right.end && right.start < left.end
 }
 
-/// The whole blocks of `change` that none of the byte ranges in `conflicts` touches.
-fn subtract_conflicts(change: &Change, mut conflicts: Vec<Range<u64>>) -> Vec<Mutation> {
+/// The whole blocks of `change` that none of `conflicts` touches.
+fn subtract_conflicts(change: &Change, mut conflicts: Vec<Conflict>) -> Vec<Mutation> {
     let Change::Whole(mutation) = change else { return Vec::new() };
     let Range { start: mut next_block, end } = get_range(mutation);
     let mut remainder: Vec<BlockRange> = Vec::new();
-    conflicts.sort_unstable_by_key(|bytes| bytes.start);
-    for bytes in conflicts {
+    conflicts.sort_unstable_by_key(|conflict| conflict.bytes.start);
+    for Conflict { bytes, .. } in conflicts {
         remainder.push(next_block..bytes.start / BLOCK_BYTES);
         next_block = next_block.max(bytes.end.div_ceil(BLOCK_BYTES));
     }
@@ -205,77 +277,4 @@ fn subtract_conflicts(change: &Change, mut conflicts: Vec<Range<u64>>) -> Vec<Mu
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const OLD: ClientId = ClientId(1);
-    const NEW: ClientId = ClientId(2);
-
-    struct Fixture {
-        fence: WriteFence,
-        start: Instant,
-    }
-
-    impl Fixture {
-        fn new() -> Self {
-            Self { fence: WriteFence::default(), start: Instant::now() }
-        }
-
-        fn build_proof(&self, open_ms: u64, is_final: bool) -> OpenProof {
-            OpenProof { open_at: self.start + Duration::from_millis(open_ms), is_final }
-        }
-
-        fn check_trim(
-            &mut self,
-            now_ms: u64,
-            client: ClientId,
-            blocks: BlockRange,
-            proof: (u64, bool),
-        ) -> Verdict {
-            let now = self.start + Duration::from_millis(now_ms);
-            let (export, request, part_index) = Default::default();
-            let queued = QueuedChange {
-                requester: Requester { client, export, request, part_index, deadline: now },
-                change: Change::Whole(Mutation::Trim(blocks)),
-                is_durable: false,
-                proof: self.build_proof(proof.0, proof.1),
-            };
-            self.fence.check_change(now, queued)
-        }
-    }
-
-    #[test]
-    fn only_an_overlap_since_the_proof_needs_a_new_proof() {
-        let mut fixture = Fixture::new();
-        assert!(matches!(fixture.check_trim(5, NEW, 4..6, (4, false)), Verdict::Admitted(_)));
-        assert!(matches!(fixture.check_trim(6, NEW, 4..6, (4, false)), Verdict::Admitted(_)));
-        assert!(matches!(fixture.check_trim(7, OLD, 0..4, (1, false)), Verdict::Admitted(_)));
-        assert!(matches!(fixture.check_trim(8, OLD, 5..9, (1, false)), Verdict::NeedsProof(_)));
-        assert!(matches!(fixture.check_trim(9, NEW, 8..9, (9, false)), Verdict::Deferred));
-        let released = fixture.fence.handle_proof(OLD, fixture.build_proof(9, false));
-        assert_eq!(
-            Vec::from_iter(released.iter().map(|queued| queued.requester.client)),
-            [OLD, NEW]
-        );
-    }
-
-    #[test]
-    fn closed_connection_writes_only_the_blocks_without_a_later_write() {
-        let mut fixture = Fixture::new();
-        fixture.check_trim(5, NEW, 4..6, (4, false));
-        let Verdict::Superseded(_, remainder) = fixture.check_trim(6, OLD, 0..9, (1, true)) else {
-            panic!("expected the write to be superseded");
-        };
-        assert_eq!(remainder, [Mutation::Trim(0..4), Mutation::Trim(6..9)]);
-    }
-
-    #[test]
-    fn forgotten_write_conflicts_with_every_block() {
-        let mut fixture = Fixture::new();
-        fixture.check_trim(5, NEW, 0..1, (4, false));
-        for _ in 0..MAX_RECENT_WRITE_COUNT {
-            assert!(matches!(fixture.check_trim(6, NEW, 1..2, (4, false)), Verdict::Admitted(_)));
-        }
-        assert!(matches!(fixture.check_trim(7, OLD, 0..1, (1, false)), Verdict::NeedsProof(_)));
-    }
-}
+mod tests;

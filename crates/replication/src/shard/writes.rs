@@ -30,11 +30,10 @@ impl ShardController {
     pub(super) fn retain_changes(&mut self, is_kept: impl Fn(&QueuedChange) -> bool + Copy) {
         self.queued_changes.retain(is_kept);
         self.merges.values_mut().for_each(|merge| merge.changes.retain(is_kept));
-        let released = self.write_fence.retain_changes(is_kept);
-        self.requeue_changes(released);
+        self.write_fence.retain_changes(is_kept);
     }
 
-    pub(super) fn requeue_changes(&mut self, changes: Vec<QueuedChange>) {
+    fn requeue_changes(&mut self, changes: Vec<QueuedChange>) {
         changes.into_iter().rev().for_each(|queued| self.queued_changes.push_front(queued));
     }
 
@@ -44,7 +43,8 @@ impl ShardController {
         while self.log.entry_count() < self.limits.max_mutation_count
             && self.log.data_block_count() < self.limits.max_block_count
             && self.durability.has_capacity()
-            && let Some(queued) = self.queued_changes.pop_front()
+            && let Some(queued) =
+                self.write_fence.poll_released(now).or_else(|| self.queued_changes.pop_front())
         {
             if now >= queued.requester.deadline {
                 continue;
@@ -78,12 +78,10 @@ impl ShardController {
                 }
                 Change::Partial { block, .. } => self.start_merge(block, queued),
             },
-            Verdict::NeedsProof(requester) => {
-                let output =
-                    ShardOutput::ProofNeeded { shard: self.replicas.key.shard, since: now };
+            Verdict::NeedsProof(requester, since) => {
+                let output = ShardOutput::ProofNeeded { shard: self.replicas.key.shard, since };
                 self.replicas.outbox.send_reply(requester, Ok(output));
             }
-            Verdict::Deferred => {}
             Verdict::Superseded(requester, remainder) => {
                 remainder
                     .into_iter()
@@ -101,6 +99,7 @@ impl ShardController {
         if !self.merges.is_empty() {
             self.requeue_merges(get_range(&entry.mutation));
         }
+        self.write_fence.handle_mutation(get_range(&entry.mutation));
         self.jobs.observe_mutation(&entry.mutation, self.catalog.head);
         if entry.is_durable {
             self.durability.require_sync(sequence);

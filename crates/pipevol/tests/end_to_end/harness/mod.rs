@@ -3,6 +3,8 @@
 mod cluster;
 mod command;
 mod data;
+mod export;
+mod guest;
 mod volume;
 
 use std::fmt::Debug;
@@ -11,6 +13,8 @@ use std::time::{Duration, Instant};
 pub use self::cluster::*;
 pub use self::command::*;
 pub use self::data::*;
+pub use self::export::*;
+pub use self::guest::*;
 pub use self::volume::*;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_pipevol");

@@ -1,0 +1,133 @@
+//! Replicas return with less than they acknowledged: after a power loss, or from an old disk image.
+
+use std::fs;
+use std::path::PathBuf;
+
+use pipevol_bench::BlockClient;
+use pipevol_protocol::VolumeEventKind;
+use rustix::io::Errno;
+
+use crate::harness::*;
+
+const SYNC_STALL_FLAGS: &str = "--flush-stall 60s --every 61s";
+
+/// A copy of the data directory of a running node.
+struct DiskImage {
+    node: &'static str,
+    path: PathBuf,
+}
+
+impl DiskImage {
+    fn save(cluster: &TestCluster, node: &'static str, label: &str) -> Self {
+        let path = cluster.get_data_dir(node).with_extension(label);
+        cluster.pause_and_wait(node);
+        build_command("cp", "--archive")
+            .arg(cluster.get_data_dir(node))
+            .arg(&path)
+            .expect_success();
+        cluster.resume_node(node).unwrap();
+        Self { node, path }
+    }
+
+    fn restore(self, cluster: &TestCluster) {
+        cluster.wipe_node(self.node);
+        fs::rename(self.path, cluster.get_data_dir(self.node)).unwrap();
+    }
+}
+
+/// Stops all replicas and clears their witnesses. No node may have synced since its image was saved.
+fn cut_power(cluster: &TestCluster, images: impl IntoIterator<Item = DiskImage>) {
+    cluster.kill_nodes(&REPLICAS).unwrap();
+    let config: toml::Table =
+        pipevol_api::load_config(&cluster.get_config_path("replica-1")).unwrap();
+    fs::remove_dir_all(config["witness_dir"].as_str().unwrap()).unwrap();
+    images.into_iter().for_each(|image| image.restore(cluster));
+}
+
+fn restore_power(cluster: &TestCluster) {
+    for node in REPLICAS {
+        cluster.run_command(&format!("fault clear {node}"));
+    }
+    cluster.start_stopped_nodes();
+}
+
+#[test]
+fn power_loss_on_every_member_loses_neither_flushed_nor_unflushed_data() {
+    for member_count in [3, 1] {
+        let cluster = TestCluster::start();
+        let volume = cluster.create_volume();
+        let (members, evicted) = REPLICAS.split_at(member_count);
+        cluster.kill_nodes(evicted).unwrap();
+        write_pattern(&volume.uri, 0..8192, Pattern(1));
+        let images = Vec::from_iter(members.iter().map(|node| {
+            cluster.run_command(&format!("fault set {node} {SYNC_STALL_FLAGS}"));
+            DiskImage::save(&cluster, node, "synced")
+        }));
+        let mut client = BlockClient::connect(&volume.uri).unwrap();
+        let mut expected = Pattern(1).generate_bytes(0..8192);
+        expected[3584..].fill(2);
+        client.write_at(3584, &expected[3584..]).unwrap();
+
+        cut_power(&cluster, images);
+        restore_power(&cluster);
+        assert!(client.read_at(0, 8192).unwrap() == expected);
+        client.flush().unwrap();
+        assert_eq!(cluster.count_events(VolumeEventKind::DataLost), 0);
+    }
+}
+
+#[test]
+fn export_fails_after_a_lost_write_until_it_is_attached_again() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_named_volume("db", "--size 64M --shards 1");
+    write_pattern(&volume.uri, 0..MIB, Pattern(1));
+    let wait_for_syncs = |expected_count: u64| {
+        for node in &REPLICAS[1..] {
+            let count_syncs =
+                || volume.get_replica_statistics(node).latencies.sync.counts.iter().sum::<u64>();
+            wait_until(count_syncs, |count| *count == expected_count);
+        }
+    };
+    wait_for_syncs(1);
+    cluster.run_command(&format!("fault set replica-1 {SYNC_STALL_FLAGS}"));
+    let image = DiskImage::save(&cluster, "replica-1", "synced");
+    // This much makes the controller request a sync. It drops the write once two members have synced.
+    let mut client = BlockClient::connect(&volume.uri).unwrap();
+    client.write_at(0, &vec![2; 16 * MIB as usize]).unwrap();
+    wait_for_syncs(2);
+
+    cut_power(&cluster, [image]);
+    REPLICAS[1..].iter().for_each(|node| cluster.wipe_node(node));
+    restore_power(&cluster);
+    cluster.wait_for_event(VolumeEventKind::DataLost);
+    assert_errno(client.flush(), Errno::IO);
+    assert_errno(client.flush(), Errno::IO);
+    assert_errno(client.write_at(0, &[3; 4096]), Errno::IO);
+    cluster.kill_node("controller-1").unwrap();
+    cluster.start_stopped_nodes();
+    assert_errno(read_block(&volume.uri, 0), Errno::IO);
+    assert_pattern(&cluster.attach_volume("db").uri, 0..MIB, Pattern(1));
+}
+
+#[test]
+fn old_disk_images_serve_nothing_after_a_controller_restart_without_a_reboot() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    write_pattern(&volume.uri, 0..2 * MIB, Pattern(1));
+    let old_images = REPLICAS.map(|node| DiskImage::save(&cluster, node, "old"));
+    // No watermark then covers the second flush.
+    cluster.kill_node("manager-1").unwrap();
+    write_pattern(&volume.uri, 0..2 * MIB, Pattern(2));
+    let current_image = DiskImage::save(&cluster, "replica-2", "current");
+    cluster.kill_all_nodes().unwrap();
+    old_images.into_iter().for_each(|image| image.restore(&cluster));
+    cluster.start_stopped_nodes();
+    cluster.run_command("volume set db --io-timeout 3s");
+    assert_errno(read_block(&volume.uri, 0), Errno::IO);
+    volume.wait_for_reason("salvage");
+
+    cluster.run_command("volume set db --io-timeout 30s");
+    current_image.restore(&cluster);
+    cluster.start_stopped_nodes();
+    assert_pattern(&volume.uri, 0..2 * MIB, Pattern(2));
+}

@@ -1,0 +1,174 @@
+use bytes::Bytes;
+
+use super::history::{MAX_RECENT_WRITE_COUNT, REGION_BYTES};
+use super::*;
+
+const OLD: ClientId = ClientId(1);
+const NEW: ClientId = ClientId(2);
+
+/// Each event advances the clock by 1 µs. Both connections are proven open at the start.
+struct Fixture {
+    fence: WriteFence,
+    now: Instant,
+    proofs: BTreeMap<ClientId, OpenProof>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let now = Instant::now();
+        let proofs = [OLD, NEW].map(|client| (client, OpenProof { open_at: now, is_final: false }));
+        Self { fence: WriteFence::default(), now, proofs: proofs.into() }
+    }
+
+    fn advance_clock(&mut self) -> Instant {
+        self.now += Duration::from_micros(1);
+        self.now
+    }
+
+    fn set_proof(&mut self, client: ClientId, proof: OpenProof) {
+        self.proofs.insert(client, proof);
+        self.fence.handle_proof(client, proof);
+    }
+
+    fn prove_open(&mut self, client: ClientId) {
+        let open_at = self.advance_clock();
+        self.set_proof(client, OpenProof { open_at, is_final: false });
+    }
+
+    fn close_connection(&mut self, client: ClientId) {
+        self.set_proof(client, OpenProof { is_final: true, ..self.proofs[&client] });
+    }
+
+    fn receive_change(&mut self, client: ClientId, change: Change) -> QueuedChange {
+        let (export, request, part_index) = Default::default();
+        let requester = Requester { client, export, request, part_index, deadline: self.now };
+        let (proof, sent_before) = (self.proofs[&client], self.advance_clock());
+        QueuedChange { requester, change, is_durable: false, proof, sent_before, release: None }
+    }
+
+    fn check_change(&mut self, queued: QueuedChange) -> Verdict {
+        let now = self.advance_clock();
+        self.fence.check_change(now, queued)
+    }
+
+    fn try_admit(&mut self, client: ClientId, change: Change) -> bool {
+        let queued = self.receive_change(client, change);
+        matches!(self.check_change(queued), Verdict::Admitted(_))
+    }
+
+    fn check_released(&mut self) -> Option<Verdict> {
+        self.fence.poll_released(self.now).map(|queued| self.check_change(queued))
+    }
+
+    /// Returns the clients of the released changes that are admitted.
+    fn admit_released(&mut self) -> Vec<ClientId> {
+        let get_client = |verdict| match verdict {
+            Verdict::Admitted(queued) => Some(queued.requester.client),
+            _ => None,
+        };
+        std::iter::from_fn(|| self.check_released()).filter_map(get_client).collect()
+    }
+
+    fn fill_history(&mut self, client: ClientId, blocks: BlockRange) {
+        for _ in 0..=MAX_RECENT_WRITE_COUNT {
+            assert!(self.try_admit(client, build_trim(blocks.clone())));
+        }
+    }
+}
+
+fn build_trim(blocks: BlockRange) -> Change {
+    Change::Whole(Mutation::Trim(blocks))
+}
+
+#[test]
+fn only_an_overlap_since_the_proof_needs_a_new_proof() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.try_admit(NEW, build_trim(4..6)));
+    assert!(fixture.try_admit(NEW, build_trim(4..6)));
+    assert!(fixture.try_admit(OLD, build_trim(0..4)));
+    assert!(!fixture.try_admit(OLD, build_trim(5..9)));
+    assert_eq!(fixture.admit_released(), []);
+    fixture.prove_open(OLD);
+    assert_eq!(fixture.admit_released(), [OLD]);
+}
+
+#[test]
+fn overlapping_changes_leave_in_order_after_one_proof_of_each_connection() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.try_admit(NEW, build_trim(0..1)));
+    for (client, blocks) in [(OLD, 0..9), (NEW, 8..9), (OLD, 8..9), (NEW, 7..9)] {
+        assert!(!fixture.try_admit(client, build_trim(blocks)));
+    }
+    fixture.prove_open(NEW);
+    assert_eq!(fixture.admit_released(), []);
+    fixture.prove_open(OLD);
+    assert_eq!(fixture.admit_released(), [OLD, NEW, OLD, NEW]);
+}
+
+#[test]
+fn closed_connection_writes_only_the_blocks_without_a_later_write() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.try_admit(NEW, build_trim(4..6)));
+    assert!(!fixture.try_admit(OLD, build_trim(0..9)));
+    fixture.close_connection(OLD);
+    let Some(Verdict::Superseded(_, remainder)) = fixture.check_released() else {
+        panic!("expected the write to be superseded");
+    };
+    assert_eq!(remainder, [Mutation::Trim(0..4), Mutation::Trim(6..9)]);
+}
+
+#[test]
+fn write_that_was_sent_before_the_proof_and_admitted_after_it_is_no_conflict() {
+    let mut fixture = Fixture::new();
+    let queued = fixture.receive_change(OLD, build_trim(0..1));
+    fixture.prove_open(NEW);
+    fixture.close_connection(NEW);
+    assert!(matches!(fixture.check_change(queued), Verdict::Admitted(_)));
+    assert!(fixture.try_admit(NEW, build_trim(0..1)));
+}
+
+#[test]
+fn write_that_left_the_recent_history_conflicts_with_its_region() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.try_admit(NEW, build_trim(0..1)));
+    fixture.fill_history(NEW, 1..2);
+    assert!(!fixture.try_admit(OLD, build_trim(0..1)));
+    let block = REGION_BYTES / BLOCK_BYTES;
+    assert!(fixture.try_admit(OLD, build_trim(block..block + 1)));
+}
+
+#[test]
+fn proof_from_before_the_first_takeover_is_not_enough() {
+    let mut fixture = Fixture::new();
+    fixture.fence.start_serving(fixture.now);
+    assert!(!fixture.try_admit(OLD, build_trim(0..1)));
+}
+
+#[test]
+fn slow_proof_is_outdated_only_by_an_overlapping_write() {
+    for (blocks, expected) in [(1..2, &[OLD][..]), (0..1, &[])] {
+        let mut fixture = Fixture::new();
+        assert!(fixture.try_admit(NEW, build_trim(0..1)));
+        assert!(!fixture.try_admit(OLD, build_trim(0..1)));
+        let proof = OpenProof { open_at: fixture.advance_clock(), is_final: false };
+        fixture.now += PRIORITY_DURATION;
+        assert!(fixture.try_admit(NEW, build_trim(blocks)));
+        fixture.fill_history(NEW, 1..2);
+        fixture.set_proof(OLD, proof);
+        assert_eq!(fixture.admit_released(), expected);
+    }
+}
+
+#[test]
+fn released_partial_write_keeps_its_priority_until_it_is_sequenced() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.try_admit(NEW, build_trim(0..1)));
+    let partial = Change::Partial { block: 0, offset: 9, bytes: Bytes::from_static(&[1]) };
+    assert!(!fixture.try_admit(OLD, partial));
+    assert!(!fixture.try_admit(NEW, build_trim(0..1)));
+    fixture.prove_open(OLD);
+    fixture.prove_open(NEW);
+    assert_eq!(fixture.admit_released(), [OLD]);
+    fixture.fence.handle_mutation(0..1);
+    assert_eq!(fixture.admit_released(), [NEW]);
+}
