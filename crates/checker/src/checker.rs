@@ -157,8 +157,8 @@ impl Checker {
         Ok(())
     }
 
-    /// Records that the connection of an outstanding operation closed. A mutation may then take
-    /// effect on each of its blocks at any later time, or never.
+    /// Call after the connection of an outstanding operation has closed. A mutation may still take
+    /// effect on each of its blocks, but not after a mutation that is invoked from now on.
     pub fn abandon(&mut self, id: OperationId) {
         if let Some(invocation) = self.outstanding.remove(&id) {
             self.statistics.abandoned_count += 1;
@@ -254,7 +254,7 @@ impl Checker {
     fn record_indeterminate(&mut self, Invocation { id, volume, view, request }: Invocation) {
         let (head, now) = self.begin_event(volume);
         if let (View::Head, Request::Write { .. } | Request::Zero { .. }) = (view, request) {
-            head.abandon_mutation(id, request.get_byte_range());
+            head.abandon_mutation(id, request.get_byte_range(), now);
         } else {
             head.end_read(id, now);
         }

@@ -4,6 +4,9 @@
 //! it was current (`current_at`). Version A precedes version B if `A.effective_by < B.current_at`.
 //! With unique values, a history is linearizable exactly if no two versions precede each other
 //! (the zone test of Gibbons and Korach).
+//!
+//! A failed or abandoned version also precedes each one that was invoked after its `failed_at`. That
+//! time does not bound `effective_by`: a later read may still miss the version.
 
 use crate::{NEVER, OperationId, ReadAnomaly, Time, Value};
 
@@ -14,6 +17,7 @@ pub(crate) struct Version {
     pub value: Value,
     /// If the version ever takes effect, it has done so by this time.
     effective_by: Time,
+    failed_at: Time,
     /// The latest invocation among the operation and the reads that returned it.
     current_at: Time,
     /// The version cannot be current after this time.
@@ -30,6 +34,7 @@ impl Version {
             id,
             value,
             effective_by: NEVER,
+            failed_at: NEVER,
             current_at: id.0,
             obsolete_at: NEVER,
             acknowledged_at: NEVER,
@@ -39,7 +44,7 @@ impl Version {
     }
 
     fn precedes(&self, other: &Self) -> bool {
-        self.id != other.id && self.effective_by < other.current_at
+        self.id != other.id && (self.effective_by < other.current_at || self.failed_at < other.id.0)
     }
 
     fn is_durable(&self, horizon: Horizon) -> bool {
@@ -73,6 +78,8 @@ pub(crate) enum Outcome {
     Acknowledged {
         is_forced: bool,
     },
+    /// The operation failed or its connection closed.
+    Failed,
     /// The operation has taken effect or never will.
     Settled,
 }
@@ -117,10 +124,13 @@ impl Register {
 
     pub fn end_write(&mut self, id: OperationId, outcome: Outcome, now: Time) {
         let Some(version) = self.find_version(id, id.0) else { return };
-        version.effective_by = version.effective_by.min(now);
-        if let Outcome::Acknowledged { is_forced } = outcome {
-            (version.acknowledged_at, version.is_forced) = (now, is_forced);
-            self.record_effect(id, id.0, now);
+        match outcome {
+            Outcome::Failed => version.failed_at = now,
+            Outcome::Settled => version.effective_by = version.effective_by.min(now),
+            Outcome::Acknowledged { is_forced } => {
+                (version.acknowledged_at, version.is_forced) = (now, is_forced);
+                self.record_effect(id, id.0, now);
+            }
         }
     }
 

@@ -40,7 +40,10 @@ impl Volume {
         self.update_registers(bytes, |register| register.end_write(id, outcome, now));
     }
 
-    pub fn abandon_mutation(&mut self, id: OperationId, bytes: Range<u64>) {
+    pub fn abandon_mutation(&mut self, id: OperationId, bytes: Range<u64>, now: Time) {
+        self.update_registers(bytes.clone(), |register| {
+            register.end_write(id, Outcome::Failed, now)
+        });
         self.indeterminate.push((id, bytes));
     }
 

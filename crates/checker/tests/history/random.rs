@@ -69,13 +69,21 @@ fn remove_random<T>(items: &mut Vec<T>, random: &mut SmallRng) -> T {
     items.swap_remove(random.random_range(..items.len()))
 }
 
+struct SentOperation {
+    id: OperationId,
+    operation: Operation,
+    /// The latest invocation before the operation was abandoned.
+    abandoned_after: Option<OperationId>,
+}
+
 fn run_legal_history(seed: u64) -> Result<u64, pipevol_checker::Violation> {
     let random = &mut SmallRng::seed_from_u64(seed);
     let alignment = *[512, 4096].choose(random).unwrap();
     let depth = random.random_range(1..12);
     let mut checker = Checker::default();
     let mut disk = ReferenceDisk(vec![vec![vec![0; 4096]]; BLOCK_COUNT]);
-    let mut sent: Vec<(Option<OperationId>, Operation)> = Vec::new();
+    let mut sent: Vec<SentOperation> = Vec::new();
+    let mut last_id = OperationId(0);
     let mut replies = Vec::new();
     let (mut creation, mut cut) = (None, None);
     for _ in 0..600 {
@@ -83,22 +91,28 @@ fn run_legal_history(seed: u64) -> Result<u64, pipevol_checker::Violation> {
             0..30 if sent.len() + replies.len() < depth => {
                 let request = generate_request(random, alignment);
                 let (id, operation) = checker.invoke(VOLUME, View::Head, request);
-                sent.push((Some(id), operation));
+                sent.push(SentOperation { id, operation, abandoned_after: None });
+                last_id = id;
             }
             30..58 if !sent.is_empty() => {
-                let (id, operation) = remove_random(&mut sent, random);
+                let SentOperation { id, operation, abandoned_after } =
+                    remove_random(&mut sent, random);
+                if matches!(operation, Operation::Write { .. } | Operation::Zero { .. }) {
+                    sent.retain(|other| other.abandoned_after.is_none_or(|last| id <= last));
+                }
                 let result = disk.execute(operation);
-                replies.extend(id.map(|id| (id, result)));
+                replies.extend(abandoned_after.is_none().then_some((id, result)));
             }
             58..86 if !replies.is_empty() => {
                 let (id, result) = remove_random(&mut replies, random);
                 checker.complete(id, &result)?;
             }
             86..88 if !sent.is_empty() => {
-                sent[0].0.take().into_iter().for_each(|id| checker.abandon(id));
+                checker.abandon(sent[0].id);
+                sent[0].abandoned_after.get_or_insert(last_id);
             }
             88 => {
-                sent.retain(|(id, _)| id.is_some());
+                sent.retain(|other| other.abandoned_after.is_none());
                 checker.settle_mutations(VOLUME);
             }
             89 => {
@@ -106,8 +120,8 @@ fn run_legal_history(seed: u64) -> Result<u64, pipevol_checker::Violation> {
                 for versions in &mut disk.0 {
                     versions.truncate(random.random_range(1..=versions.len()));
                 }
-                let flushes = sent.extract_if(.., |(_, operation)| *operation == Operation::Flush);
-                flushes.filter_map(|(id, _)| id).for_each(|id| checker.abandon(id));
+                let flushes = sent.extract_if(.., |other| other.operation == Operation::Flush);
+                flushes.for_each(|flush| checker.abandon(flush.id));
             }
             90..95 => checker.end_power_loss(VOLUME),
             95.. => match (creation, cut.take()) {

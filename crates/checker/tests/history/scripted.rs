@@ -147,7 +147,7 @@ fn merge_of_sub_block_writes_must_keep_both() {
 }
 
 #[test]
-fn failed_write_may_take_effect_until_settled() {
+fn failed_write_may_take_effect_after_a_read_until_settled() {
     for is_settled in [false, true] {
         let mut history = History::default();
         let failed = history.begin_write(0, 4096, false);
@@ -155,8 +155,27 @@ fn failed_write_may_take_effect_until_settled() {
         if is_settled {
             history.0.settle_mutations(VOLUME);
         }
-        history.write_block(0);
+        history.read_head(0, &ZEROS).unwrap();
         assert_eq!(history.read_head(0, &failed.data).is_err(), is_settled);
+    }
+}
+
+#[test]
+fn failed_or_abandoned_write_replaces_only_writes_that_were_sent_before_its_end() {
+    for (is_abandoned, is_sent_before) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut history = History::default();
+        let old = history.begin_write(0, 8192, false);
+        let concurrent = is_sent_before.then(|| history.begin_write(0, 512, false));
+        match is_abandoned {
+            true => history.0.abandon(old.id),
+            false => history.0.complete(old.id, &Err(OperationError::TimedOut)).unwrap(),
+        }
+        let new = concurrent.unwrap_or_else(|| history.begin_write(0, 512, false));
+        history.acknowledge(new.id);
+        assert_eq!(history.read_head(0, &old.data[..512]).is_ok(), is_sent_before);
+        history.read_head(512, &old.data[512..]).unwrap();
     }
 }
 
