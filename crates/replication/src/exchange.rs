@@ -307,6 +307,9 @@ pub(crate) struct ShardStatus {
     pub snapshots: Vec<SnapshotId>,
     pub completed_intent: IntentId,
     pub scrub_cursor: BlockIndex,
+    pub members: Vec<DiskId>,
+    /// The only member that has synced a write which the shard no longer keeps.
+    pub sole_durable_member: Option<DiskId>,
     pub peers: Vec<PeerStatus>,
 }
 

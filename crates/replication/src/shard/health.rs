@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    Continuity, OpenedShard, Progress, Refusal, ReplicaStatistics, Request, StoreError,
+    Continuity, DiskId, OpenedShard, Progress, Refusal, ReplicaStatistics, Request, StoreError,
 };
 
 use super::peer::{Peer, Ping, Role, Suspicion};
@@ -191,6 +191,8 @@ impl ShardController {
             snapshots: self.catalog.snapshots.iter().map(|(id, _)| *id).collect(),
             completed_intent: self.catalog.completed_intent,
             scrub_cursor: self.jobs.scrub_cursor,
+            members: self.replicas.iter_members().map(|peer| peer.disk).collect(),
+            sole_durable_member: self.find_sole_durable_member(),
             peers: peers.collect(),
         };
         if status != self.reported_status {
@@ -198,6 +200,12 @@ impl ShardController {
             self.replicas.outbox.send_report(Report::Status(status));
             self.next_status_at = Some(now + STATUS_INTERVAL);
         }
+    }
+
+    fn find_sole_durable_member(&self) -> Option<DiskId> {
+        let released = self.durability.released().sequence;
+        let mut synced = self.replicas.iter_members().filter(|peer| peer.durable >= released);
+        synced.next().filter(|_| synced.next().is_none()).map(|peer| peer.disk)
     }
 
     fn close_link(&mut self, index: usize) {
@@ -276,10 +284,13 @@ impl ShardController {
     }
 
     fn report_failures(&mut self, now: Instant) {
+        // Another member's sync may be what an eviction needs.
+        let has_changed =
+            self.reported_status.sole_durable_member != self.find_sole_durable_member();
         for index in 0..self.replicas.peers.len() {
             let peer = &self.replicas.peers[index];
             let Some(suspicion) = &peer.suspicion else { continue };
-            if is_recent(suspicion.reported_at, now, STATUS_INTERVAL) {
+            if is_recent(suspicion.reported_at, now, STATUS_INTERVAL) && !has_changed {
                 continue;
             }
             if peer.get_open_link().is_some() && self.diagnose_peer(now, peer).is_none() {

@@ -109,10 +109,12 @@ impl ShardController {
 
     /// Acknowledges the mutations that every required replica holds, and the finished flushes.
     pub(super) fn commit_mutations(&mut self, confirmed: Round) {
-        let member_count = self.replicas.iter_members().count();
-        self.replicas.outbox.set_member_count(member_count);
         let held = self.replicas.iter_required().map(|peer| peer.held).min().unwrap_or_default();
         let limit = self.unreleased_cut.map_or(held, |cut| held.min(cut));
+        // A withheld write may be among the replayed ones, which no member is known to hold yet.
+        let member_count =
+            if held < self.replay_end { 0 } else { self.replicas.iter_members().count() };
+        self.replicas.outbox.set_member_count(member_count);
         while let Some(entry) = self.log.commit_next(limit) {
             let sequence = self.log.committed_sequence();
             self.durability.retain_mutation(sequence, entry.mutation);

@@ -65,6 +65,9 @@ impl VolumeController {
             Failure::Refused(Refusal::Fenced(_)) => self.relinquish_volume(),
             // The shard repeats its report once the set has changed.
             _ if !self.context.committer.is_idle() => {}
+            _ if survivor_count >= needed_count && !self.is_removable(disk) => {
+                tracing::debug!("eviction waits for another member to sync");
+            }
             _ if survivor_count >= needed_count => self.propose_removal(now, disk, true),
             Failure::Regressed | Failure::Refused(Refusal::Store(StoreError::Damaged(_)))
                 if survivor_count == 0 =>
@@ -80,6 +83,16 @@ impl VolumeController {
             }
             _ => {}
         }
+    }
+
+    /// Whether, in every shard, another member has synced the writes that the shard no longer keeps.
+    /// Otherwise a power loss on the remaining members would lose those writes.
+    fn is_removable(&self, disk: DiskId) -> bool {
+        self.context.shard_statuses.iter().all(|status| {
+            let is_current =
+                status.members.iter().all(|other| self.context.committer.is_member(*other));
+            is_current && status.sole_durable_member != Some(disk)
+        })
     }
 
     /// How many members must remain when one that still answers is evicted.
@@ -236,6 +249,7 @@ impl VolumeController {
         let remaining = Vec::from_iter(remaining.map(|other| other.disk));
         let is_lost = member.directive == ReplicaDirective::Lost;
         if remaining.len() >= needed_count
+            && self.is_removable(member.disk)
             && (is_lost || self.erasure_guard.permits_erasure(now, &mut self.context, &remaining))
         {
             self.propose_removal(now, member.disk, is_lost);

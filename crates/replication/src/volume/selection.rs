@@ -109,9 +109,10 @@ pub(super) fn select_healthy_set(
         let best = find_best(members.clone())
             .or_else(|| find_best(iter_current(index, false)).filter(|_| has_served));
         let best = best.ok_or(SelectionError::NoCurrentMember)?;
-        let is_sufficient = |member: Candidate| {
-            member.store.rank == best.store.rank
-                || members.clone().all(|other| member.get_assurance() >= other.get_assurance())
+        // An unproven store may be an old image, unless this controller knows what was flushed.
+        let is_sufficient = |Candidate { store, .. }| {
+            let is_proven = has_served || store.continuity >= Continuity::ProcessCrash;
+            store.rank == best.store.rank || (is_proven && !store.lacks_released_writes)
         };
         if !members.clone().filter(|member| whole.contains(&member.disk)).any(is_sufficient) {
             tracing::debug!("takeover selects a replica for only some of its shards");
