@@ -1,20 +1,18 @@
 //! Virtual time, clocks and the network.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{Frame, Request, Sequence, StoreRequest};
 use rand::Rng;
 
+use crate::clock::{Clock, START_INSTANT};
 use crate::message::{Endpoint, Message, NodeId, Route};
 use crate::random::{Random, RandomExt};
 
 /// True time since the start of the simulation. No simulated node can read it.
 pub type Time = Duration;
 
-/// Only differences between instants are used, so the value does not affect a simulation.
-pub(crate) static START_INSTANT: LazyLock<Instant> = LazyLock::new(Instant::now);
 const TIMER_RESOLUTION: Duration = Duration::from_micros(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +34,9 @@ pub struct NetworkFaults {
 
 pub(crate) struct Host {
     pub state: HostState,
-    pub clock_rate_percent: u64,
+    pub clock: Clock,
+    /// The rate of the clock without a fault.
+    pub normal_rate_percent: u64,
     pub network_faults: NetworkFaults,
     pub resumed_at: Instant,
 }
@@ -92,10 +92,11 @@ impl Environment {
         }
     }
 
-    pub fn add_host(&mut self, node: NodeId, clock_rate_percent: u64) {
+    pub fn add_host(&mut self, node: NodeId, normal_rate_percent: u64) {
         let (state, resumed_at) = (HostState::PoweredOff, *START_INSTANT);
-        let network_faults = NetworkFaults::default();
-        self.hosts.insert(node, Host { state, clock_rate_percent, network_faults, resumed_at });
+        let (clock, network_faults) = (Clock::new(normal_rate_percent), NetworkFaults::default());
+        self.hosts
+            .insert(node, Host { state, clock, normal_rate_percent, network_faults, resumed_at });
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {
@@ -112,16 +113,26 @@ impl Environment {
     }
 
     pub fn read_clock(&self, node: NodeId) -> Instant {
-        let elapsed_ns = self.now.as_nanos() as u64 * self.hosts[&node].clock_rate_percent / 100;
-        *START_INSTANT + Duration::from_nanos(elapsed_ns)
+        self.hosts[&node].clock.read_instant(self.now)
+    }
+
+    /// The node's timers expire early, and their owners set them again.
+    pub fn set_clock_rate(&mut self, node: NodeId, rate_percent: u64) {
+        let now = self.now;
+        self.get_host(node).clock.set_rate(now, rate_percent);
+        let endpoints = self.timers.keys().copied().filter(|endpoint| endpoint.node == node);
+        for endpoint in Vec::from_iter(endpoints) {
+            self.set_timer(endpoint, Some(self.read_clock(node)));
+        }
     }
 
     /// Gives `endpoint` a turn at `deadline` on its own clock, or earlier.
     pub fn set_timer(&mut self, endpoint: Endpoint, deadline: Option<Instant>) {
         let Some(deadline) = deadline else { return };
-        let local_ns = (deadline - *START_INSTANT).as_nanos() as u64;
-        let true_ns = (local_ns * 100).div_ceil(self.hosts[&endpoint.node].clock_rate_percent);
-        let time = Time::from_nanos(true_ns).max(self.now + TIMER_RESOLUTION);
+        let time = self.hosts[&endpoint.node]
+            .clock
+            .to_true_time(deadline)
+            .max(self.now + TIMER_RESOLUTION);
         if self.timers.get(&endpoint).is_none_or(|armed_time| time < *armed_time) {
             self.timers.insert(endpoint, time);
             self.schedule_event(time, Event::Timeout(endpoint));
@@ -133,13 +144,18 @@ impl Environment {
     }
 
     pub fn send_message(&mut self, route: Route, message: Message) {
+        self.send_message_after(route, message, self.now);
+    }
+
+    /// The latency of the message starts at `start`, or now if that is later.
+    pub fn send_message_after(&mut self, route: Route, message: Message, start: Time) {
         let get_delay = |endpoint: Endpoint| self.hosts[&endpoint.node].network_faults.delay;
         let mean_latency = if route.from.node == route.to.node {
             self.thread_latency
         } else {
             self.network_latency + get_delay(route.from) + get_delay(route.to)
         };
-        let delay = self.random.sample_latency(mean_latency);
+        let delay = start.saturating_sub(self.now) + self.random.sample_latency(mean_latency);
         self.send_delayed_message(route, message, delay);
     }
 

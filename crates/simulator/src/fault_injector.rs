@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pipevol_checker::Request;
 use pipevol_manager::rules::SnapshotAction;
 use pipevol_protocol::View;
 use pipevol_store::disk::FileKind;
@@ -11,7 +12,9 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::admin_client::AdminRequest;
 use crate::checkers::CheckResult;
-use crate::cluster::{Cluster, CommitFaults, Damage, DiskFaults, DiskImage};
+use crate::cluster::{
+    ClientInfo, Cluster, CommitFaults, Damage, DiskFaults, DiskImage, RequestQueue,
+};
 use crate::environment::{NetworkFaults, Time};
 use crate::message::NodeId;
 use crate::random::{Random, RandomExt};
@@ -19,13 +22,22 @@ use crate::simulation::Simulation;
 
 /// Long enough for a takeover that evicts an unreached member.
 const TAKEOVER_DURATION: Duration = Duration::from_secs(3);
+/// Shorter than the idle period that precedes the final comparison of the replicas.
+const MAX_REQUEST_STALL: Duration = Duration::from_secs(2);
+const MAX_CONNECTION_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FaultKind {
+    /// A client closes its connection, and sends its writes again on another.
+    AbandonedConnection,
+    ExtraConnection,
+    StalledRequests,
     Delay,
     LinkReset,
     OneWayCut,
     Isolation,
+    ClockRate,
+    Freeze,
     Pause,
     Crash,
     Shutdown,
@@ -43,6 +55,10 @@ pub(crate) enum FaultKind {
     SwappedAddresses,
     ClusterCrash,
     ClusterPowerLoss,
+    /// The replica nodes lose power one after another, while the last one cannot sync.
+    StaggeredPowerLoss,
+    /// Every replica node gets an old image, and the controllers may crash.
+    ClusterRollback,
     ControllerCrash,
     /// The controller crashes when its latest mutations have reached only one replica.
     PartialReplication,
@@ -62,6 +78,8 @@ impl FaultKind {
         Self::OldImage, Self::SwappedAddresses, Self::ClusterCrash, Self::ClusterPowerLoss,
         Self::ControllerCrash, Self::PartialReplication, Self::TakeoverAfterPowerLoss,
         Self::ManagerOutage, Self::UnreliableCommits, Self::ForcedTakeover,
+        Self::AbandonedConnection, Self::ExtraConnection, Self::StalledRequests, Self::ClockRate,
+        Self::Freeze, Self::StaggeredPowerLoss, Self::ClusterRollback,
     ];
 
     pub fn affects_one_replica(self) -> bool {
@@ -81,7 +99,17 @@ pub(crate) struct FaultConfig {
     pub reorder_probability: f64,
 }
 
+/// The end of a fault, or its next step.
 enum Repair {
+    CutPower(NodeId),
+    AbandonConnection {
+        client: ClientInfo,
+        stall_ends_at: Time,
+    },
+    SubmitRequests(ClientInfo, Vec<Request>),
+    RestoreClockRate(NodeId),
+    /// Resumes a deposed controller, with new reads in its sockets.
+    ResumeWithReads(NodeId),
     StartNode(NodeId),
     /// Kills the nodes, and starts each after a random time.
     RestartNodes(Vec<NodeId>),
@@ -120,12 +148,33 @@ impl FaultInjector {
         self.repairs.iter().map(|(time, _)| *time).min().unwrap_or(Time::MAX)
     }
 
-    pub fn handle_timeout(&mut self, cluster: &mut Cluster) -> CheckResult {
+    pub fn handle_timeout(&mut self, simulation: &mut Simulation) -> CheckResult {
+        let Simulation { cluster, workload, .. } = simulation;
         let now = cluster.get_time();
         for (_, repair) in Vec::from_iter(self.repairs.extract_if(.., |(time, _)| *time <= now)) {
             match repair {
                 Repair::StartNode(node) => cluster.start_node(node),
+                Repair::CutPower(node) => {
+                    cluster.cut_power(node)?;
+                    cluster.set_disk_faults(node, DiskFaults::default());
+                    self.schedule_repair(now, Repair::StartNode(node));
+                }
+                Repair::AbandonConnection { client, .. } | Repair::SubmitRequests(client, _)
+                    if cluster.iter_clients().all(|other| other.id != client.id) => {}
+                Repair::AbandonConnection { client, stall_ends_at } => {
+                    self.replace_connection(cluster, &client, stall_ends_at)
+                }
+                Repair::SubmitRequests(client, requests) => {
+                    requests
+                        .into_iter()
+                        .for_each(|request| _ = cluster.submit_request(&client, request));
+                }
+                Repair::RestoreClockRate(node) => cluster.set_clock_rate(node, None),
                 Repair::RemoveCuts(cuts) => cluster.remove_cuts(&cuts),
+                Repair::ResumeWithReads(node) => {
+                    workload.read_through_deposed_controllers(cluster);
+                    cluster.start_node(node);
+                }
                 Repair::RemoveDelay(node) => self.set_delay(cluster, node, Duration::ZERO),
                 Repair::RemoveDiskFaults(node) => {
                     let reverses_stalled_requests = self.random.random();
@@ -154,7 +203,18 @@ impl FaultInjector {
         let [node, replica] = [cluster.list_nodes(), cluster.list_replica_nodes()]
             .map(|nodes| self.config.only_node.unwrap_or_else(|| self.random.choose_value(&nodes)));
         let repairs = match kind {
-            FaultKind::ForcedTakeover => Vec::from_iter(self.force_takeover(simulation)),
+            FaultKind::AbandonedConnection
+            | FaultKind::ExtraConnection
+            | FaultKind::StalledRequests => {
+                self.inject_connection_fault(simulation, kind);
+                Vec::new()
+            }
+            FaultKind::ForcedTakeover => self.force_takeover(simulation).unwrap_or_default(),
+            FaultKind::StaggeredPowerLoss => {
+                self.stagger_power_loss(cluster, replica);
+                Vec::new()
+            }
+            FaultKind::ClusterRollback => self.roll_back_cluster(cluster)?,
             FaultKind::ClusterCrash | FaultKind::ClusterPowerLoss => {
                 self.stop_most_nodes(cluster, kind)?
             }
@@ -236,12 +296,83 @@ impl FaultInjector {
             FaultKind::Isolation => {
                 return Ok(Some(Repair::RemoveCuts(cluster.partition_network(&[node]))));
             }
+            FaultKind::ClockRate => {
+                cluster
+                    .set_clock_rate(node, Some(self.random.choose_value(&[1, 10, 50, 200, 1000])));
+                return Ok(Some(Repair::RestoreClockRate(node)));
+            }
+            FaultKind::Freeze => cluster.freeze_node(node),
             FaultKind::Pause => cluster.pause_node(node),
             FaultKind::Shutdown => cluster.restart_node(node)?,
             FaultKind::PowerLoss => cluster.cut_power(node)?,
             _ => cluster.kill_node(node)?,
         }
         Ok(Some(Repair::StartNode(node)))
+    }
+
+    fn inject_connection_fault(&mut self, simulation: &mut Simulation, kind: FaultKind) {
+        let Simulation { cluster, workload, .. } = simulation;
+        let Some(client) = cluster.iter_clients().choose(&mut self.random) else { return };
+        if kind == FaultKind::ExtraConnection {
+            if cluster.iter_clients().count() < MAX_CONNECTION_COUNT {
+                cluster.add_connection(&client);
+            }
+            return;
+        }
+        let [stall, close_delay] = [(); 2]
+            .map(|()| self.random.sample_log_uniform(Duration::from_micros(10), MAX_REQUEST_STALL));
+        let queue = self.random.choose_value(&[RequestQueue::Socket, RequestQueue::Shards]);
+        cluster.stall_requests(&client, queue, stall);
+        for _ in 0..self.random.random_range(1..=4) {
+            cluster.submit_request(&client, workload.generate_request(&client));
+        }
+        if kind == FaultKind::AbandonedConnection {
+            let now = cluster.get_time();
+            let step = Repair::AbandonConnection { client, stall_ends_at: now + stall };
+            self.repairs.push((now + close_delay.min(stall), step));
+        }
+    }
+
+    /// Repeats the abandoned requests with new data, and reads their ranges after the stall.
+    fn replace_connection(&mut self, cluster: &mut Cluster, old: &ClientInfo, stall_ends_at: Time) {
+        cluster.add_connection(old);
+        let requests = cluster.abandon_connection(old);
+        let others = cluster
+            .iter_clients()
+            .filter(|other| (other.owner, other.export) == (old.owner, old.export));
+        let client = others.choose(&mut self.random).expect("a connection was added");
+        let ranges = requests
+            .iter()
+            .map(|request| request.get_byte_range())
+            .filter(|bytes| !bytes.is_empty());
+        let reads = ranges
+            .map(|bytes| Request::Read { offset: bytes.start, length: bytes.end - bytes.start });
+        let read_at = stall_ends_at + self.sample_delay();
+        self.repairs.push((read_at, Repair::SubmitRequests(client, reads.collect())));
+        self.repairs.push((cluster.get_time(), Repair::SubmitRequests(client, requests)));
+    }
+
+    fn stagger_power_loss(&mut self, cluster: &mut Cluster, last_node: NodeId) {
+        cluster.set_disk_faults(last_node, DiskFaults { stalls_syncs: true, ..Default::default() });
+        let others = cluster.list_replica_nodes().into_iter().filter(|node| *node != last_node);
+        let mut time = cluster.get_time();
+        for node in others.chain([last_node]) {
+            time += self.sample_duration();
+            self.repairs.push((time, Repair::CutPower(node)));
+        }
+    }
+
+    fn roll_back_cluster(&mut self, cluster: &mut Cluster) -> CheckResult<Vec<Repair>> {
+        let mut repairs = Vec::new();
+        for node in cluster.list_replica_nodes() {
+            repairs.extend(self.destroy_data(cluster, FaultKind::OldImage, node)?);
+        }
+        if !repairs.is_empty() && self.random.random() {
+            for node in cluster.list_controller_nodes() {
+                repairs.extend(self.inject_node_fault(cluster, FaultKind::Crash, node)?);
+            }
+        }
+        Ok(repairs)
     }
 
     fn inject_disk_fault(
@@ -331,8 +462,8 @@ impl FaultInjector {
         Ok(repairs)
     }
 
-    /// The old controller stays reachable, is paused, or is cut off with some replicas.
-    fn force_takeover(&mut self, simulation: &mut Simulation) -> Option<Repair> {
+    /// The old controller stays reachable, is paused, or is frozen or cut off together with a replica.
+    fn force_takeover(&mut self, simulation: &mut Simulation) -> Option<Vec<Repair>> {
         // An export that opens before the administrator has seen a revert end cannot be checked.
         let is_revert =
             |request: &_| matches!(request, AdminRequest::Snapshot(_, _, SnapshotAction::Revert));
@@ -349,15 +480,19 @@ impl FaultInjector {
             .operator
             .queue_request(AdminRequest::for_attach(volume, others.choose(&mut self.random)));
         let side = [old_node?, self.random.choose_value(&cluster.list_replica_nodes())];
-        match self.random.random_range(0..5) {
-            0 => None,
+        Some(match self.random.random_range(0..7) {
+            0 => Vec::new(),
             1 => {
                 cluster.pause_node(side[0]);
-                Some(Repair::StartNode(side[0]))
+                vec![Repair::StartNode(side[0])]
             }
-            2 => Some(Repair::RemoveCuts(cluster.partition_network(&side[..1]))),
-            _ => Some(Repair::RemoveCuts(cluster.partition_network(&side))),
-        }
+            2 | 3 => {
+                side.into_iter().for_each(|node| cluster.freeze_node(node));
+                vec![Repair::StartNode(side[1]), Repair::ResumeWithReads(side[0])]
+            }
+            4 => vec![Repair::RemoveCuts(cluster.partition_network(&side[..1]))],
+            _ => vec![Repair::RemoveCuts(cluster.partition_network(&side))],
+        })
     }
 
     fn replicate_partially(&mut self, cluster: &mut Cluster, receiver: NodeId) {

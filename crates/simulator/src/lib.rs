@@ -6,6 +6,7 @@
 
 mod admin_client;
 mod checkers;
+mod clock;
 mod cluster;
 mod environment;
 mod fault_injector;
@@ -22,6 +23,7 @@ pub use admin_client::{AdminRequest, AdminResult};
 pub use checkers::{CheckResult, CheckerKind, Violation};
 pub use cluster::{
     ClientInfo, Cluster, ClusterConfig, CommitFaults, Completion, Damage, DiskFaults, DiskImage,
+    RequestQueue, Transport,
 };
 pub use environment::{NetworkFaults, Time};
 pub use message::NodeId;

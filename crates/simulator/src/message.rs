@@ -1,6 +1,7 @@
 //! The addresses of the simulated state machines, and the messages between them.
 
 use std::fmt;
+use std::time::Instant;
 
 use pipevol_api::{Assignments, Heartbeat, NodeIdentity, NodeRole, Registration};
 use pipevol_checker::OperationId;
@@ -105,6 +106,10 @@ pub(crate) enum Message {
     DiskCompletion(DiskRequestId, DiskResult),
 
     Submit(OperationId, Operation),
+    /// Bytes that the server sent to a TCP client at this instant.
+    Probe(Instant),
+    ProbeAcknowledged(Instant),
+    ConnectionReset,
     ShardRequest(ShardRequest),
     ShardReply(ShardReply),
     ShardCommand(ShardCommand),

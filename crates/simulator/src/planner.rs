@@ -75,7 +75,11 @@ impl CommandPlanner {
         Some(AdminRequest::Node(self.drained_node.take()?, NodeAction::Uncordon))
     }
 
-    fn plan_requests(&mut self, simulation: &Simulation, kind: CommandKind) -> Vec<AdminRequest> {
+    fn plan_requests(
+        &mut self,
+        simulation: &mut Simulation,
+        kind: CommandKind,
+    ) -> Vec<AdminRequest> {
         let volume = self.random.choose_value(&simulation.list_volumes());
         let (snapshots, nodes) =
             (&simulation.inventory[&volume], simulation.cluster.list_replica_nodes());
@@ -99,8 +103,18 @@ impl CommandPlanner {
                 for_update(UpdateVolumeRequest { size_bytes, ..Default::default() })
             }
             (CommandKind::SetReplicaCount, _) => {
-                let replica_count = Some(self.random.random_range(1..=nodes.len().min(4) as u8));
-                for_update(UpdateVolumeRequest { replica_count, ..Default::default() })
+                let replica_count = self.random.random_range(1..=nodes.len().min(4) as u8);
+                let observations = &mut simulation.cluster.get_checkers().observations;
+                let min_replica_count =
+                    observations.get_min_replica_count(volume).min(replica_count);
+                observations.set_min_replica_count(volume, min_replica_count);
+                let [replica_count, min_replica_count] =
+                    [replica_count, min_replica_count].map(Some);
+                for_update(UpdateVolumeRequest {
+                    replica_count,
+                    min_replica_count,
+                    ..Default::default()
+                })
             }
             (CommandKind::Drain, _) => vec![self.take_uncordon_request().unwrap_or_else(|| {
                 let node = *self.drained_node.insert(self.random.choose_value(&nodes));

@@ -177,7 +177,7 @@ fn wait_for_next_round(
         simulation.run_step(deadline.min(repair_at))?;
         let is_repair_due = repair_at <= simulation.cluster.get_time();
         if is_repair_due {
-            injector.handle_timeout(&mut simulation.cluster)?;
+            injector.handle_timeout(simulation)?;
         }
         if (is_repair_due || simulation.cluster.get_transition_count() > transition_count)
             && random.random_ratio(1, 4)

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use pipevol_api::AttachRequest;
+use pipevol_api::{AttachRequest, UpdateVolumeRequest};
 use pipevol_checker::Request;
-use pipevol_manager::rules::SnapshotAction;
+use pipevol_manager::rules::{SnapshotAction, VolumeAction};
 use pipevol_protocol::{OperationResult, View, VolumeId};
 use pipevol_replication::STRIPE_BYTES;
 use rand::SeedableRng;
@@ -30,13 +30,20 @@ pub struct VolumeConfig {
     pub size_bytes: u64,
     pub shard_count: u16,
     pub replica_count: u8,
+    pub min_replica_count: u8,
     pub io_timeout: Duration,
 }
 
 impl Default for VolumeConfig {
     fn default() -> Self {
         let io_timeout = Duration::from_secs(30);
-        Self { size_bytes: 4 * STRIPE_BYTES, shard_count: 2, replica_count: 3, io_timeout }
+        Self {
+            size_bytes: 4 * STRIPE_BYTES,
+            shard_count: 2,
+            replica_count: 3,
+            min_replica_count: 1,
+            io_timeout,
+        }
     }
 }
 
@@ -76,6 +83,15 @@ impl Simulation {
     /// Creates and attaches a volume.
     pub fn create_volume(&mut self, volume: VolumeId, config: VolumeConfig) -> CheckResult {
         self.retry_admin_request(AdminRequest::CreateVolume(volume, config))?;
+        self.cluster
+            .get_checkers()
+            .observations
+            .set_min_replica_count(volume, config.min_replica_count);
+        if config.min_replica_count > 1 {
+            let min_replica_count = Some(config.min_replica_count);
+            let update = UpdateVolumeRequest { min_replica_count, ..Default::default() };
+            self.retry_admin_request(AdminRequest::Volume(volume, VolumeAction::Update(update)))?;
+        }
         self.retry_admin_request(AdminRequest::for_attach(volume, None))
     }
 
@@ -103,16 +119,11 @@ impl Simulation {
 
     /// Waits until the workload has submitted all of its requests and received the replies.
     pub fn wait_for_replies(&mut self) -> CheckResult {
-        progress::wait_with_salvage(self, "replies", |simulation| {
+        let result = progress::wait_with_salvage(self, "replies", |simulation| {
             simulation.workload.remaining_count == 0
                 && simulation.cluster.count_outstanding_requests() == 0
-        })
-        .or_else(|violation| {
-            if violation.checker == crate::checkers::CheckerKind::Progress {
-                completion::check_all_answered(self.cluster.get_checkers())?;
-            }
-            Err(violation)
-        })
+        });
+        result.map_err(|violation| completion::explain_stall(&self.cluster, violation))
     }
 
     /// A connection to the controller that the metadata store names.
@@ -188,7 +199,7 @@ impl Simulation {
         progress::wait_until_healthy(self)?;
         progress::check_stable_members(self, faults_ended_at)?;
         for (volume, snapshots) in self.inventory.clone() {
-            self.retry_admin_request(AdminRequest::for_attach(volume, None))?;
+            self.attach_again(volume)?;
             self.read_regions(volume, View::Head)?;
             for (name, id) in snapshots {
                 let attach = SnapshotAction::Attach(AttachRequest::default());
@@ -242,6 +253,14 @@ impl Simulation {
             return progress::report_stall(self, "the end of a busy loop");
         }
         Ok(())
+    }
+
+    pub(crate) fn attach_again(&mut self, volume: VolumeId) -> CheckResult {
+        let min_export = self.cluster.get_membership(volume).min_export;
+        if self.find_client(volume, View::Head).is_some_and(|client| client.export < min_export) {
+            self.retry_admin_request(AdminRequest::Volume(volume, VolumeAction::Detach))?;
+        }
+        self.retry_admin_request(AdminRequest::for_attach(volume, None))
     }
 
     /// The manager may refuse `request` while its reports are out of date.

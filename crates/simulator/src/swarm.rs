@@ -10,7 +10,7 @@ use pipevol_replication::{STRIPE_BYTES, ShardLimits};
 use pipevol_store::{FreeSpaceStrategy, StoreTuning};
 use rand::Rng;
 
-use crate::cluster::ClusterConfig;
+use crate::cluster::{ClusterConfig, Transport};
 use crate::fault_injector::{FaultConfig, FaultKind};
 use crate::message::NodeId;
 use crate::planner::CommandKind;
@@ -18,8 +18,8 @@ use crate::random::{Random, RandomExt};
 use crate::simulation::VolumeConfig;
 use crate::workload::WorkloadConfig;
 
-/// The fastest clock then runs 22% faster than the slowest, within the 25% that leases allow.
-const MAX_CLOCK_DRIFT_PERCENT: u64 = 10;
+/// A lasting drift must let heartbeats arrive in time. [`FaultKind::ClockRate`] goes far beyond it.
+const MAX_CLOCK_DRIFT_PERCENT: u64 = 20;
 
 #[derive(Debug)]
 pub(crate) struct RunConfig {
@@ -46,6 +46,8 @@ impl RunConfig {
         };
         if only_node.is_none() {
             volume.replica_count = random.choose_value(&[1, 2, 2, 3, 3, 3, 3, 3, 3, 4]);
+            volume.min_replica_count =
+                random.choose_value(&[1, 1, 1, 1, 2, 2, 3]).min(volume.replica_count);
             volume.io_timeout =
                 Duration::from_millis(random.choose_value(&[200, 2000, 8000, 30_000]));
         }
@@ -92,11 +94,12 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
         network_latency: Duration::from_micros(random.choose_value(&[20, 100, 1000])),
         thread_latency: Duration::from_micros(random.choose_value(&[0, 5, 100, 500])),
         disk_latency: Duration::from_micros(random.choose_value(&[10, 100, 1000])),
+        transport: random.choose_value(&[Transport::UnixSocket, Transport::Tcp]),
         max_clock_drift_percent: random.choose_value(&[0, MAX_CLOCK_DRIFT_PERCENT]),
         inspection_probability: random.choose_value(&[0.0, 0.02, 0.1]),
         index_cache_bytes: random.choose_value(&[0, 16 << 10, 16 << 20]),
         shard_limits: ShardLimits {
-            max_retained_block_count: 16384,
+            max_retained_block_count: random.choose_value(&[1, 8, 64, 16384, 16384]),
             max_mutation_count: random.choose_value(&[2, 16, 4096]),
             max_block_count: random.choose_value(&[4, 64, 8192]),
             frame_block_count: random.choose_value(&[1, 4, 32]),

@@ -18,7 +18,7 @@ const MAX_REGION_COUNT: u64 = 8;
 /// span shards.
 #[derive(Clone, Copy, Debug)]
 pub struct WorkloadConfig {
-    /// For each client. An export has two.
+    /// For each connection. An export starts with two.
     pub queue_depth: usize,
     /// The blocks of a region on each side of its boundary.
     pub region_radius_blocks: u64,
@@ -101,7 +101,7 @@ impl Workload {
         }
     }
 
-    fn generate_request(&mut self, client: &ClientInfo) -> Request {
+    pub(crate) fn generate_request(&mut self, client: &ClientInfo) -> Request {
         let Range { start: offset, end } = self.generate_range(client.size_bytes);
         let (config, length) = (self.config, end - offset);
         let is_durable = self.random.random_ratio(config.force_unit_access_percent, 100);

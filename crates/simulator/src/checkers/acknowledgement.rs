@@ -1,5 +1,6 @@
 //! A write is acknowledged only once every member of the committed healthy set holds it, and a
-//! flush only once every member has the earlier writes on stable storage.
+//! flush only once every member has the earlier writes on stable storage. That must be at least
+//! `min_replica_count` replicas.
 //!
 //! The checker finds each write in the frames, and compares its position with the positions that
 //! the replicas have reported. For a sample it also recovers a copy of a member's disk, after a
@@ -100,7 +101,7 @@ impl AcknowledgementChecker {
                 data.bytes.chunks(SECTOR_SIZE as usize).map(Part::for_sector).collect()
             }
             Mutation::Trim(range) => vec![Part::Trim(key, range.start, range.end)],
-            Mutation::MarkLost(_) | Mutation::ChangeCatalog(_) => return,
+            _ => return,
         };
         for part in parts {
             let keys = (part.clone(), OperationId(0))..(part, OperationId(u64::MAX));
@@ -145,6 +146,12 @@ impl AcknowledgementChecker {
                 return report_violation(format!(
                     "{request:?} succeeded before a member reported {claims:?}"
                 ));
+            }
+            let stores = observations.iter_progress().filter(|(_, other, _)| *other == key);
+            let copy_count =
+                stores.filter(|(disk, ..)| build_claim(disk).is_reported(observations)).count();
+            if copy_count < observations.get_min_replica_count(key.volume).into() {
+                return report_violation(format!("{request:?} succeeded on {copy_count} replicas"));
             }
             claims.extend(observations.list_members(key.volume).iter().map(build_claim));
             let acknowledged = self.acknowledged_positions.entry(key).or_default();

@@ -7,7 +7,8 @@ use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{DiskId, OperationError};
 
 use super::observations::BLOCK_BYTES;
-use super::{CheckResult, CheckerKind, Checkers, Invocation};
+use super::{CheckResult, CheckerKind, Checkers, Invocation, Violation};
+use crate::cluster::Cluster;
 
 const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
 /// A partial write shares the read of its block with earlier ones, which may be this old.
@@ -31,6 +32,17 @@ pub(crate) fn check_reply_time(
 pub(crate) fn check_all_answered(checkers: &Checkers) -> CheckResult {
     let result = checkers.history.model.check_all_answered();
     result.or_else(|violation| CheckerKind::Completion.report_violation(violation.to_string()))
+}
+
+/// A wait can also end early, with requests that still have time. Only an overdue one is the cause.
+pub(crate) fn explain_stall(cluster: &Cluster, violation: Violation) -> Violation {
+    match cluster.find_overdue_operation() {
+        Some(id) if violation.checker == CheckerKind::Progress => Violation {
+            checker: CheckerKind::Completion,
+            message: format!("operation {id} got no reply by its deadline: {}", violation.message),
+        },
+        _ => violation,
+    }
 }
 
 pub(super) fn check_error(
@@ -61,15 +73,12 @@ pub(super) fn check_error(
         (OperationError::NoSpace, Request::Write { .. } | Request::Zero { .. }) => {
             losses.has_full_disk()
         }
+        // It has passed the revocation checker.
+        (OperationError::Revoked, _) => true,
+        (OperationError::DataLost, Request::Flush) => false,
         (OperationError::DataLost, _) if allowances.old_data => true,
-        // The sync of a FUA write can fail, and a partial write can follow a lost mark in the log.
-        (
-            OperationError::DataLost,
-            Request::Flush | Request::Write { .. } | Request::Zero { .. },
-        ) if allowances.lost_writes => true,
         (OperationError::DataLost, _) if has_unreadable_block => {
-            allowances.lost_writes
-                || allowances.unreadable_blocks
+            allowances.unreadable_blocks
                 || healthy_sets.any(|members| members.iter().all(is_unreadable))
         }
         _ => false,

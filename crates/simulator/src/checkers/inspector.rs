@@ -14,7 +14,7 @@ use rand::SeedableRng;
 
 use super::observations::get_complete_position;
 use super::unreadable::iter_blocks;
-use crate::environment::START_INSTANT;
+use crate::clock::START_INSTANT;
 use crate::random::Random;
 
 const BLOCK_LIMIT: BlockIndex = MAX_VOLUME_BYTES / BLOCK_SIZE as u64;

@@ -8,7 +8,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use pipevol_protocol::{
-    Continuity, DiskId, Membership, OpenedShard, OwnerId, Revision, ShardKey, VolumeId,
+    Continuity, DiskId, Membership, OpenedShard, OwnerId, Position, Request, Revision, ShardKey,
+    StoreRequest, VolumeId,
 };
 
 use super::Invocation;
@@ -47,6 +48,7 @@ pub(super) enum Loss {
 #[derive(Clone, Copy, Default)]
 pub(super) struct DiskRecord {
     unsynced_lost_at: Option<Time>,
+    rebooted_at: Option<Time>,
     replaced_at: Option<Time>,
     pub read_failed_at: Option<Time>,
     /// Damage can stay undetected for any time, so a confirmation does not clear it.
@@ -60,32 +62,36 @@ struct StoreRecord {
     sync_failed_at: Option<Time>,
     /// When the store sent the `Opened` that a controller last confirmed.
     confirmed_at: Option<Time>,
-    /// When the store last opened at or above its watermark.
+    /// When the store last proved that it had received a confirmation, which starts its witness.
+    witnessed_at: Option<Time>,
+    /// What it had on stable storage when its disk was last wiped or rolled back.
+    destroyed_position: Position,
+    /// When the store last opened at or above its watermark, without a witness.
     passed_watermark_at: Option<Time>,
     /// The store could not prove its continuity when it reopened, and is not confirmed again yet.
     /// A new store is never proven, so it does not count.
     is_unproven: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct OpenRecord {
     sent_at: Time,
     received_at: Option<Time>,
+    rank: Position,
     is_confirmed: bool,
+    has_ping_after_confirmation: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Allowances {
     /// Reads may return any version from the last flushed one on. Every member has lost unflushed
-    /// writes, and no controller survives that knows which.
+    /// writes, and no controller survives that can send them again.
     pub rollback: bool,
-    /// Flushes, reads and partial writes may fail, because every member has lost unflushed writes.
-    pub lost_writes: bool,
     /// No member was free of faults, so damage may have destroyed the last copy of some blocks.
     /// Each use of this also needs evidence for the block in question.
     pub unreadable_blocks: bool,
     /// Reads may return any earlier version: the volume was salvaged, or its only copy was rolled
-    /// back to a point above the watermark while no controller was alive.
+    /// back, across a reboot, to a point above the watermark while no controller was alive.
     pub old_data: bool,
 }
 
@@ -94,8 +100,10 @@ struct VolumeRecord {
     created_at: Time,
     allowances: Allowances,
     /// The end of the latest period in which every member of a shard lacked writes. Cleared once
-    /// the lost blocks are marked on stable storage, or a new owner has served.
-    unmarked_loss_until: Option<Time>,
+    /// those are on stable storage again, or a new owner has served.
+    unrestored_loss_until: Option<Time>,
+    /// The current takeover has selected a source that lacks a write which a destroyed store had synced.
+    has_destroyed_write: bool,
     /// When a takeover last added each disk to the healthy set without a rebuild.
     adoption_times: BTreeMap<DiskId, Time>,
 }
@@ -121,7 +129,6 @@ impl LossModel {
     pub fn record_clone(&mut self, source: VolumeId, clone: VolumeId) {
         let inherited = self.get_allowances(source);
         let allowances = &mut self.get_volume(clone).allowances;
-        allowances.lost_writes |= inherited.lost_writes;
         allowances.unreadable_blocks |= inherited.unreadable_blocks;
         allowances.old_data |= inherited.old_data;
     }
@@ -195,11 +202,27 @@ impl LossModel {
         self.get_volume(volume).created_at = now;
     }
 
-    pub(super) fn record_fault(&mut self, now: Time, disk: DiskId, fault: DiskFault) {
+    pub(super) fn record_fault(
+        &mut self,
+        now: Time,
+        observations: &Observations,
+        disk: DiskId,
+        fault: DiskFault,
+    ) {
         let record = self.disks.entry(disk).or_default();
         match fault {
-            DiskFault::PowerLoss => record.unsynced_lost_at = Some(now),
-            DiskFault::Wipe | DiskFault::OldImage => record.replaced_at = Some(now),
+            DiskFault::PowerLoss => {
+                (record.unsynced_lost_at, record.rebooted_at) = (Some(now), Some(now))
+            }
+            DiskFault::Wipe | DiskFault::OldImage => {
+                record.replaced_at = Some(now);
+                for (_, key, progress) in
+                    observations.iter_progress().filter(|store| store.0 == disk)
+                {
+                    self.stores.entry((disk, key)).or_default().destroyed_position =
+                        progress.durable;
+                }
+            }
             DiskFault::DamagedMetadata => record.has_damaged_metadata = true,
             // Damage to an unsynced write cannot be told from a write that power loss has torn.
             DiskFault::DamagedData => {
@@ -220,15 +243,16 @@ impl LossModel {
         link: LinkKey,
         opened: &OpenedShard,
     ) {
-        self.opens
-            .insert(link, OpenRecord { sent_at: now, received_at: None, is_confirmed: false });
+        let rank = get_complete_position(&opened.state);
+        self.opens.insert(link, OpenRecord { sent_at: now, rank, ..Default::default() });
+        let rebooted_at = self.get_disk(link.disk).rebooted_at;
         let membership = observations.get_membership(link.key.volume);
         let watermark =
             membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
         let store = self.stores.entry((link.disk, link.key)).or_default();
         store.is_unproven =
             opened.continuity == Continuity::Unproven && store.confirmed_at.is_some();
-        if Some(&get_complete_position(&opened.state)) >= watermark {
+        if Some(&rank) >= watermark && store.witnessed_at <= rebooted_at {
             store.passed_watermark_at = Some(now);
         }
     }
@@ -237,11 +261,38 @@ impl LossModel {
         self.opens.entry(link).and_modify(|open| open.received_at = Some(now));
     }
 
-    pub(super) fn record_confirmation(&mut self, link: LinkKey) {
-        let store = self.stores.entry((link.disk, link.key)).or_default();
-        let open = self.opens.get_mut(&link).expect("a confirmed link is open");
-        store.confirmed_at = store.confirmed_at.max(Some(open.sent_at));
-        (store.is_unproven, open.is_confirmed) = (false, true);
+    pub(super) fn record_request(
+        &mut self,
+        observations: &Observations,
+        link: LinkKey,
+        request: &Request,
+    ) {
+        let Some(open) = self.opens.get_mut(&link) else { return };
+        match request {
+            Request::Confirm => {
+                let store = self.stores.entry((link.disk, link.key)).or_default();
+                store.confirmed_at = store.confirmed_at.max(Some(open.sent_at));
+                (store.is_unproven, open.is_confirmed) = (false, true);
+            }
+            Request::Ping => open.has_ping_after_confirmation = open.is_confirmed,
+            Request::Store(StoreRequest::Reset(state)) if state.lineage.rebuild.is_none() => {
+                let source_rank = open.rank;
+                let is_destroyed =
+                    source_rank < self.find_destroyed_position(observations, link.key);
+                self.get_volume(link.key.volume).has_destroyed_write |= is_destroyed;
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn record_pong(&mut self, now: Time, link: LinkKey) {
+        if self.opens[&link].has_ping_after_confirmation {
+            self.stores.entry((link.disk, link.key)).or_default().witnessed_at = Some(now);
+        }
+    }
+
+    pub(super) fn take_destroyed_write_flag(&mut self, volume: VolumeId) -> bool {
+        std::mem::take(&mut self.get_volume(volume).has_destroyed_write)
     }
 
     pub(super) fn record_proposal(&mut self, now: Time, membership: &Membership) {
@@ -258,7 +309,7 @@ impl LossModel {
     pub(super) fn record_flush(&mut self, flush: &Invocation) {
         let volume = self.get_volume(flush.volume);
         if !volume.allowances.rollback {
-            volume.unmarked_loss_until.take_if(|time| *time < flush.invoked_at);
+            volume.unrestored_loss_until.take_if(|time| *time < flush.invoked_at);
         }
     }
 
@@ -324,17 +375,27 @@ impl LossModel {
                 loss == Some(Loss::Flushed) && healthy_set.iter().any(passes_watermark);
         }
 
-        let VolumeRecord { allowances, unmarked_loss_until, .. } = self.get_volume(volume);
+        let VolumeRecord { allowances, unrestored_loss_until, .. } = self.get_volume(volume);
         if lacks_writes && is_excused {
-            (*unmarked_loss_until, allowances.lost_writes) = (Some(Time::MAX), true);
+            *unrestored_loss_until = Some(Time::MAX);
         } else if !lacks_writes {
             let has_rolled_back = allowances.rollback && has_served;
-            *unmarked_loss_until =
-                (*unmarked_loss_until).min(Some(now)).filter(|_| !has_rolled_back);
+            *unrestored_loss_until =
+                (*unrestored_loss_until).min(Some(now)).filter(|_| !has_rolled_back);
         }
-        allowances.rollback = unmarked_loss_until.is_some() && !has_served;
+        allowances.rollback = unrestored_loss_until.is_some() && !has_served;
         allowances.old_data |= allowances.rollback && has_undetectable_image;
         allowances.unreadable_blocks |= lacks_intact_copy;
+    }
+
+    /// The highest position that a store had on stable storage and may have lost nevertheless.
+    fn find_destroyed_position(&self, observations: &Observations, key: ShardKey) -> Position {
+        let stores = observations.iter_progress().filter(|store| store.1 == key);
+        let positions = stores.map(|(disk, _, progress)| match self.get_disk(disk) {
+            record if record.has_damaged_data || record.has_damaged_metadata => progress.durable,
+            _ => self.get_store(disk, key).destroyed_position,
+        });
+        positions.max().unwrap_or_default()
     }
 
     fn get_store(&self, disk: DiskId, key: ShardKey) -> StoreRecord {

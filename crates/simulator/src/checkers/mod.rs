@@ -11,12 +11,13 @@ mod inspector;
 mod loss_model;
 mod observations;
 pub(crate) mod progress;
+mod revocation;
 mod staleness;
 mod unreadable;
 
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
-    DiskId, Membership, Operation, OperationResult, OwnerId, Response, View, VolumeId,
+    DiskId, ExportId, Membership, Operation, OperationResult, OwnerId, Response, View, VolumeId,
 };
 use rand::Rng;
 
@@ -27,6 +28,7 @@ pub(crate) use self::loss_model::DiskFault;
 use self::loss_model::LossModel;
 pub(crate) use self::observations::LinkKey;
 use self::observations::Observations;
+use self::revocation::RevocationChecker;
 use self::staleness::StalenessChecker;
 use self::unreadable::UnreadableBlocks;
 use crate::cluster::ClientInfo;
@@ -39,6 +41,7 @@ pub enum CheckerKind {
     History,
     Identity,
     Staleness,
+    Revocation,
     Completion,
     Progress,
     /// An assertion failed in the product or in the simulator.
@@ -66,6 +69,7 @@ pub(crate) struct Invocation {
     pub owner: OwnerId,
     pub volume: VolumeId,
     pub view: View,
+    pub export: ExportId,
     pub request: Request,
     pub invoked_at: Time,
 }
@@ -85,6 +89,7 @@ pub(crate) struct Checkers {
     pub unreadable: UnreadableBlocks,
     pub was_metadata_replaced: bool,
     acknowledgement: AcknowledgementChecker,
+    revocation: RevocationChecker,
     staleness: StalenessChecker,
     inspections: Vec<Inspection>,
     inspection_probability: f64,
@@ -102,6 +107,7 @@ impl Checkers {
             history: HistoryChecker::default(),
             unreadable: UnreadableBlocks::default(),
             acknowledgement: AcknowledgementChecker::default(),
+            revocation: RevocationChecker::default(),
             staleness: StalenessChecker::default(),
             inspections: Vec::new(),
             inspection_probability,
@@ -120,9 +126,10 @@ impl Checkers {
         client: &ClientInfo,
         request: Request,
     ) -> (Invocation, Operation) {
-        let ClientInfo { owner, volume, view, .. } = *client;
+        let ClientInfo { owner, volume, view, export, .. } = *client;
         let (id, operation) = self.history.model.invoke(volume, view, request);
-        let invocation = Invocation { id, owner, volume, view, request, invoked_at: self.now };
+        let invocation =
+            Invocation { id, owner, volume, view, export, request, invoked_at: self.now };
         self.acknowledgement.record_invocation(&self.observations, &invocation, &operation);
         (invocation, operation)
     }
@@ -133,7 +140,8 @@ impl Checkers {
         result: &OperationResult,
     ) -> CheckResult {
         let Self { observations, losses, .. } = self;
-        self.history.check_reply(losses, invocation, result)?;
+        self.revocation.check_reply(observations, invocation, result)?;
+        self.history.check_reply(self.now, observations, losses, invocation, result)?;
         if let Err(error) = result {
             self.acknowledgement.forget_operation(invocation.id);
             return completion::check_error(self, invocation, *error);
@@ -156,6 +164,10 @@ impl Checkers {
         self.acknowledgement.forget_operation(invocation.id);
     }
 
+    pub fn observe_closed_export(&mut self, client: &ClientInfo) {
+        self.revocation.record_closed_export(client);
+    }
+
     pub fn observe_request(
         &mut self,
         link: LinkKey,
@@ -163,7 +175,6 @@ impl Checkers {
     ) -> CheckResult {
         for (position, mutation) in self.observations.record_mutations(link, request) {
             self.acknowledgement.record_mutation(link.key, position, mutation);
-            self.unreadable.record_mutation(link.key, position, mutation);
         }
         self.unreadable.record_request(
             self.now,
@@ -172,8 +183,8 @@ impl Checkers {
             link,
             request,
         );
+        self.losses.record_request(&self.observations, link, request);
         if *request == pipevol_protocol::Request::Confirm {
-            self.losses.record_confirmation(link);
             self.update_allowances(link.key.volume, false);
         }
         self.staleness.check_request(&self.observations, link, request)
@@ -181,7 +192,9 @@ impl Checkers {
 
     pub fn observe_sent_response(&mut self, link: LinkKey, response: &Response) {
         self.observations.record_progress(link, response);
-        if let Response::Opened(opened) = response {
+        if *response == Response::Pong {
+            self.losses.record_pong(self.now, link);
+        } else if let Response::Opened(opened) = response {
             self.losses.record_opened(self.now, &self.observations, link, opened);
             self.update_allowances(link.key.volume, false);
         }
@@ -222,6 +235,17 @@ impl Checkers {
                 self.losses.record_adoption(self.now, volume, *disk);
             }
         }
+        let has_lost_writes = is_serving && self.losses.take_destroyed_write_flag(volume);
+        if membership.min_export > previous.min_export && !has_lost_writes {
+            let message = format!("{membership:?} revokes an export that has lost no write");
+            return CheckerKind::Revocation.report_violation(message);
+        }
+        if has_lost_writes && !self.revocation.has_active_export(volume, &membership) {
+            self.history.begin_rollback(volume);
+        }
+        if membership.salvage_count != previous.salvage_count {
+            self.history.forget_rewritten_blocks(self.now, volume);
+        }
         let is_excused = !self.losses.is_informed_eviction(&self.observations, volume);
         self.update_allowances(volume, is_excused);
         let has_new_members = added.count() > 0 || !observations::is_serving(previous);
@@ -238,7 +262,7 @@ impl Checkers {
     }
 
     pub fn observe_fault(&mut self, disk: DiskId, fault: DiskFault) {
-        self.losses.record_fault(self.now, disk, fault);
+        self.losses.record_fault(self.now, &self.observations, disk, fault);
         for volume in self.observations.list_volumes() {
             let is_member = self.observations.list_members(volume).contains(&disk);
             self.update_allowances(volume, is_member && fault.loses_writes());
@@ -267,6 +291,6 @@ impl Checkers {
 
     fn update_allowances(&mut self, volume: VolumeId, is_excused: bool) {
         self.losses.update_allowances(self.now, &self.observations, volume, is_excused);
-        self.history.apply_allowances(&self.losses, volume);
+        self.history.apply_allowances(self.now, &self.losses, volume);
     }
 }

@@ -34,7 +34,7 @@ impl LinkKey {
 /// A mutation without its data.
 pub(super) enum Effect {
     Write(BlockIndex, Vec<Checksum>),
-    Fill(BlockRange, Content),
+    Trim(BlockRange),
     ChangeCatalog,
 }
 
@@ -44,7 +44,7 @@ impl Effect {
             Self::Write(first, checksums) => {
                 checksums.get(block.checked_sub(*first)? as usize).copied().map(Content::Data)
             }
-            Self::Fill(range, content) => range.contains(&block).then_some(*content),
+            Self::Trim(range) => range.contains(&block).then_some(Content::Zero),
             Self::ChangeCatalog => None,
         }
     }
@@ -56,9 +56,8 @@ impl From<&Mutation> for Effect {
             Mutation::Write { first_block, data } => {
                 Self::Write(*first_block, data.checksums.to_vec())
             }
-            Mutation::Trim(range) => Self::Fill(range.clone(), Content::Zero),
-            Mutation::MarkLost(range) => Self::Fill(range.clone(), Content::Lost),
-            Mutation::ChangeCatalog(_) => Self::ChangeCatalog,
+            Mutation::Trim(range) => Self::Trim(range.clone()),
+            _ => Self::ChangeCatalog,
         }
     }
 }
@@ -75,6 +74,7 @@ pub(super) fn get_complete_position(state: &ShardState) -> Position {
 
 struct VolumeRecord {
     shard_count: u16,
+    min_replica_count: u8,
     commits: Vec<(Time, Membership)>,
 }
 
@@ -95,12 +95,24 @@ impl Observations {
         self.volumes[&volume].shard_count
     }
 
+    pub fn get_min_replica_count(&self, volume: VolumeId) -> u8 {
+        self.volumes[&volume].min_replica_count
+    }
+
+    /// Call before a decrease is requested, and after an increase has reached the controller.
+    pub fn set_min_replica_count(&mut self, volume: VolumeId, count: u8) {
+        self.volumes.entry(volume).and_modify(|record| record.min_replica_count = count);
+    }
+
     pub fn get_membership(&self, volume: VolumeId) -> Option<&Membership> {
         Some(&self.list_commits(volume).last()?.1)
     }
 
     pub(super) fn register_volume(&mut self, volume: VolumeId, shard_count: u16) {
-        self.volumes.insert(volume, VolumeRecord { shard_count, commits: Vec::new() });
+        self.volumes.insert(
+            volume,
+            VolumeRecord { shard_count, min_replica_count: 1, commits: Vec::new() },
+        );
     }
 
     pub fn iter_shards(&self, volume: VolumeId) -> impl Iterator<Item = ShardKey> + use<> {
@@ -127,6 +139,10 @@ impl Observations {
 
     pub(super) fn get_progress(&self, disk: DiskId, key: ShardKey) -> Progress {
         self.progress.get(&(disk, key)).copied().unwrap_or_default()
+    }
+
+    pub(super) fn iter_progress(&self) -> impl Iterator<Item = (DiskId, ShardKey, Progress)> {
+        self.progress.iter().map(|(&(disk, key), progress)| (disk, key, *progress))
     }
 
     /// The mutations above `after` and up to `through`, newest first.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pipevol_protocol::{
-    BlockIndex, BlockRun, DiskId, Mutation, Position, Request, Response, Sequence, ShardKey,
-    StoreReply, StoreRequest, StoreResponse, Tag, View, VolumeId,
+    BlockIndex, BlockRun, DiskId, Position, Request, Response, Sequence, ShardKey, StoreReply,
+    StoreRequest, StoreResponse, Tag, View, VolumeId,
 };
 
 use super::observations::{Effect, LinkKey, Observations};
@@ -58,17 +58,6 @@ impl UnreadableBlocks {
             let source = ShardKey { volume: *self.clone_sources.get(&key.volume)?, ..key };
             self.find_mark(source, block).map(|_| Position::default())
         })
-    }
-
-    pub(super) fn record_mutation(
-        &mut self,
-        key: ShardKey,
-        position: Position,
-        mutation: &Mutation,
-    ) {
-        if let Mutation::MarkLost(range) = mutation {
-            self.marks.extend(range.clone().map(|block| ((key, block), position)));
-        }
     }
 
     pub(super) fn record_request(

@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::ExportSpec;
 use pipevol_checker::{OperationId, Request};
-use pipevol_protocol::{Operation, OperationResult, OwnerId, View, VolumeId, VolumeSpec};
+use pipevol_protocol::{ExportId, Operation, OperationResult, OwnerId, View, VolumeId, VolumeSpec};
 use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig};
 
 use super::Context;
+use super::client_socket::ClientSocket;
 use crate::checkers::{CheckResult, Invocation, completion};
-use crate::environment::Turn;
+use crate::environment::{Time, Turn};
 use crate::message::{Endpoint, Machine, Message, NodeId, Route};
 
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +21,7 @@ pub struct ClientInfo {
     pub owner: OwnerId,
     pub volume: VolumeId,
     pub view: View,
+    pub export: ExportId,
     pub size_bytes: u64,
     pub outstanding_count: usize,
 }
@@ -32,8 +34,17 @@ pub struct Completion {
     pub latency: Duration,
 }
 
+/// Where the requests of a connection can be delayed.
+#[derive(Clone, Copy, Debug)]
+pub enum RequestQueue {
+    /// The socket buffer or the network.
+    Socket,
+    /// Between the router and the shards.
+    Shards,
+}
+
 struct PendingOperation {
-    /// Absent for an operation that bypasses the history.
+    /// Absent for an operation that bypasses the history, or that the client has abandoned.
     invocation: Option<Invocation>,
     /// Absent until the router has received the operation.
     deadline: Option<Instant>,
@@ -42,7 +53,9 @@ struct PendingOperation {
 pub(super) struct ClientTask {
     pub export_id: pipevol_protocol::ExportId,
     info: ClientInfo,
-    io_timeout: Duration,
+    config: RouterConfig,
+    socket: ClientSocket,
+    shard_queues_stalled_until: Time,
     router: RequestRouter<OperationId>,
     operations: BTreeMap<OperationId, PendingOperation>,
 }
@@ -55,35 +68,73 @@ impl ClientTask {
         spec: &VolumeSpec,
         export: &ExportSpec,
     ) -> Self {
-        let (id, view) = (ClientId(context.environment.allocate_id()), export.view);
-        let size_bytes = export.snapshot_size_bytes.unwrap_or(spec.size_bytes);
+        let (export, view, size_bytes) =
+            (export.id, export.view, export.snapshot_size_bytes.unwrap_or(spec.size_bytes));
+        let (id, open_at) = (ClientId::default(), context.environment.read_clock(node));
         let (io_timeout, shard_count) =
             (Duration::from_millis(spec.io_timeout_ms), spec.shard_count);
-        let config = RouterConfig {
-            client: id,
-            export: export.id,
-            open_at: context.environment.read_clock(node),
-            view,
-            size_bytes,
-            shard_count,
-            io_timeout,
-        };
-        context.client_change_count += 1;
-        Self {
-            export_id: export.id,
-            info: ClientInfo {
+        Self::open_connection(
+            context,
+            ClientInfo {
                 id,
                 node,
                 owner,
                 volume: spec.id,
                 view,
+                export,
                 size_bytes,
                 outstanding_count: 0,
             },
-            io_timeout,
-            router: RequestRouter::new(config),
+            RouterConfig { client: id, export, open_at, view, size_bytes, shard_count, io_timeout },
+        )
+    }
+
+    /// Opens another connection to the same export.
+    pub fn connect_again(&self, context: &mut Context) -> Self {
+        Self::open_connection(context, self.info, self.config)
+    }
+
+    fn open_connection(context: &mut Context, info: ClientInfo, config: RouterConfig) -> Self {
+        let ClientInfo { node, owner, size_bytes, .. } = info;
+        let (id, open_at) =
+            (ClientId(context.environment.allocate_id()), context.environment.read_clock(node));
+        context.client_change_count += 1;
+        Self {
+            export_id: info.export,
+            info: ClientInfo { id, ..info },
+            config,
+            socket: ClientSocket::new(Endpoint { node, machine: Machine::Router(owner, id) }),
+            shard_queues_stalled_until: Time::ZERO,
+            router: RequestRouter::new(RouterConfig { client: id, open_at, size_bytes, ..config }),
             operations: BTreeMap::new(),
         }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.socket.is_closed
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.socket.has_input_ended && self.operations.is_empty()
+    }
+
+    pub fn find_overdue_operation(&self, context: &Context) -> Option<OperationId> {
+        let now = context.environment.read_clock(self.info.node);
+        self.operations.iter().find_map(|(id, pending)| (pending.deadline? < now).then_some(*id))
+    }
+
+    /// Holds the requests that enter `queue` from now on.
+    pub fn stall_queue(&mut self, queue: RequestQueue, until: Time) {
+        match queue {
+            RequestQueue::Socket => self.socket.stalled_until = until,
+            RequestQueue::Shards => self.shard_queues_stalled_until = until,
+        }
+    }
+
+    /// Closes the client's end, and returns the abandoned requests. The router still receives them.
+    pub fn close_client_end(&mut self, context: &mut Context) -> Vec<Request> {
+        self.socket.close_client_end(context);
+        self.abandon_operations(context)
     }
 
     pub fn get_info(&self) -> ClientInfo {
@@ -105,42 +156,41 @@ impl ClientTask {
         invocation: Option<Invocation>,
     ) {
         self.operations.insert(id, PendingOperation { invocation, deadline: None });
-        let Endpoint { node, machine } = self.get_endpoint();
-        let route = Route::for_machines(node, machine, machine);
-        context.environment.send_message(route, Message::Submit(id, operation));
+        self.socket.send_input(context, Message::Submit(id, operation));
     }
 
-    pub fn disconnect(self, context: &mut Context) {
-        context.environment.discard_messages(|route| route.from == self.get_endpoint());
-        for invocation in self.operations.into_values().filter_map(|pending| pending.invocation) {
-            context.checkers.observe_disconnect(&invocation);
-        }
+    /// Closes the export's end. The requests that the router has submitted still reach the shards.
+    pub fn disconnect(mut self, context: &mut Context) {
+        context.environment.discard_messages(|route| route.to == self.socket.endpoint);
+        self.abandon_operations(context);
+        context.checkers.observe_closed_export(&self.info);
     }
 
     pub fn run_turn(&mut self, context: &mut Context, turn: Turn) -> CheckResult {
-        let endpoint @ Endpoint { node, machine } = self.get_endpoint();
+        let endpoint @ Endpoint { node, machine } = self.socket.endpoint;
         let now = context.environment.read_clock(node);
         for message in turn.messages {
             match message {
                 Message::Submit(id, operation) => {
-                    let deadline = Some(now + self.io_timeout);
+                    let deadline = Some(now + self.config.io_timeout);
                     self.operations.entry(id).and_modify(|pending| pending.deadline = deadline);
                     self.router.submit(now, id, operation);
                 }
                 Message::ShardReply(reply) => self.router.handle_reply(reply),
-                message => unreachable!("a router received {message:?}"),
+                message => self.socket.handle_message(context, &mut self.router, message),
             }
         }
-        self.router.handle_open_proof(now);
+        self.socket.update_proof(context, &mut self.router, now);
         self.router.handle_timeout(now);
-        let owner = self.info.owner;
-        let send_request = |context: &mut Context, (shard, request)| {
-            let route = Route::for_machines(node, machine, Machine::Shard(owner, shard));
-            context.environment.send_message(route, Message::ShardRequest(request));
-        };
         while let Some(action) = self.router.poll_action() {
             match action {
-                RouterAction::Submit { shard, request } => send_request(context, (shard, request)),
+                RouterAction::Submit { shard, request } => {
+                    let route =
+                        Route::for_machines(node, machine, Machine::Shard(self.info.owner, shard));
+                    let (message, start) =
+                        (Message::ShardRequest(request), self.shard_queues_stalled_until);
+                    context.environment.send_message_after(route, message, start);
+                }
                 RouterAction::Complete { context: id, result } => {
                     self.complete_operation(context, now, id, result)?;
                 }
@@ -176,7 +226,11 @@ impl ClientTask {
         Ok(())
     }
 
-    fn get_endpoint(&self) -> Endpoint {
-        Endpoint { node: self.info.node, machine: Machine::Router(self.info.owner, self.info.id) }
+    fn abandon_operations(&mut self, context: &mut Context) -> Vec<Request> {
+        let invocations =
+            self.operations.values_mut().filter_map(|pending| pending.invocation.take());
+        let abandoned =
+            invocations.inspect(|invocation| context.checkers.observe_disconnect(invocation));
+        abandoned.map(|invocation| invocation.request).collect()
     }
 }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use pipevol_checker::Request;
 use pipevol_manager::rules::Records;
 use pipevol_protocol::ShardKey;
 use pipevol_store::disk::{FileId, FileKind};
 use pipevol_store::memory_disk::MemoryDisk;
 
 use super::controller_node::ControllerProcess;
-use super::{Cluster, DiskFaults, DiskImage};
+use super::{ClientInfo, Cluster, DiskFaults, DiskImage, RequestQueue};
 use crate::checkers::{CheckResult, DiskFault};
 use crate::environment::{HostState, NetworkFaults};
 use crate::message::{Message, NodeId, Route};
@@ -37,9 +38,13 @@ pub enum Damage {
 impl Cluster {
     /// Starts or resumes the node's process, unless it is running.
     pub fn start_node(&mut self, node: NodeId) {
+        if self.context.environment.get_host(node).clock.rate_percent() == 0 {
+            self.set_clock_rate(node, None);
+        }
         let now = self.context.environment.read_clock(node);
         let host = self.context.environment.get_host(node);
         let previous_state = std::mem::replace(&mut host.state, HostState::Running);
+        let resume_duration = RESUME_DURATION * 100 / host.clock.rate_percent().max(100) as u32;
         match (previous_state, node) {
             (HostState::Running, _) => return,
             (HostState::Paused, _) => host.resumed_at = now,
@@ -53,7 +58,7 @@ impl Cluster {
             }
         }
         tracing::trace!("fault: {node} runs after being {previous_state:?}");
-        self.context.environment.release_events(RESUME_DURATION);
+        self.context.environment.release_events(resume_duration);
     }
 
     pub fn pause_node(&mut self, node: NodeId) {
@@ -62,6 +67,47 @@ impl Cluster {
             tracing::trace!("fault: {node} pauses");
             host.state = HostState::Paused;
         }
+    }
+
+    /// Pauses the node together with its clock, as a hypervisor can.
+    pub fn freeze_node(&mut self, node: NodeId) {
+        self.pause_node(node);
+        self.set_clock_rate(node, Some(0));
+    }
+
+    /// `None` restores the normal rate. Only a node that is not running may have the rate 0.
+    pub fn set_clock_rate(&mut self, node: NodeId, rate_percent: Option<u64>) {
+        let environment = &mut self.context.environment;
+        let rate_percent = rate_percent.unwrap_or(environment.get_host(node).normal_rate_percent);
+        if environment.get_host(node).clock.rate_percent() != rate_percent {
+            tracing::trace!("fault: the clock of {node} runs at {rate_percent}%");
+            environment.set_clock_rate(node, rate_percent);
+        }
+    }
+
+    /// Holds the later requests of `client` in `queue` until `duration` from now.
+    pub fn stall_requests(&mut self, client: &ClientInfo, queue: RequestQueue, duration: Duration) {
+        tracing::trace!("fault: {queue:?} stalls client {} for {duration:?}", client.id);
+        let until = self.get_time() + duration;
+        self.get_clients(client)
+            .0
+            .entry(client.id)
+            .and_modify(|task| task.stall_queue(queue, until));
+    }
+
+    /// Opens another connection to the export of `client`.
+    pub fn add_connection(&mut self, client: &ClientInfo) -> ClientInfo {
+        let (clients, context) = self.get_clients(client);
+        let task = clients[&client.id].connect_again(context);
+        clients.entry(task.get_info().id).or_insert(task).get_info()
+    }
+
+    /// The client closes its connection without waiting for the returned requests.
+    pub fn abandon_connection(&mut self, client: &ClientInfo) -> Vec<Request> {
+        tracing::trace!("fault: client {} closes its connection", client.id);
+        let (clients, context) = self.get_clients(client);
+        clients.retain(|_, task| !task.is_finished());
+        clients.get_mut(&client.id).expect("the client is connected").close_client_end(context)
     }
 
     /// SIGTERM: the process exits once it has stopped its volumes or stores, and starts again.
@@ -226,6 +272,7 @@ impl Cluster {
         }
         for node in self.list_nodes() {
             self.set_network_faults(node, NetworkFaults::default());
+            self.set_clock_rate(node, None);
             self.start_node(node);
         }
     }

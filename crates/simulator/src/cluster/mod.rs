@@ -2,6 +2,7 @@
 //! does, and tells the checkers what crosses the network.
 
 mod agent;
+mod client_socket;
 mod client_task;
 mod controller_node;
 mod disk;
@@ -21,11 +22,13 @@ use pipevol_manager::rules::{Manager, Records};
 use pipevol_protocol::{
     Membership, Operation, RecordStamp, VolumeEventKind, VolumeId, VolumeStatus,
 };
-use pipevol_replication::ShardLimits;
+use pipevol_replication::{ClientId, ShardLimits};
 use pipevol_store::StoreTuning;
 use rand::{Rng, SeedableRng};
 
-pub use self::client_task::{ClientInfo, Completion};
+pub use self::client_socket::Transport;
+use self::client_task::ClientTask;
+pub use self::client_task::{ClientInfo, Completion, RequestQueue};
 use self::controller_node::ControllerProcess;
 use self::disk::VirtualDisk;
 pub use self::disk::{DiskFaults, DiskImage};
@@ -48,6 +51,7 @@ pub struct ClusterConfig {
     pub network_latency: Duration,
     pub thread_latency: Duration,
     pub disk_latency: Duration,
+    pub transport: Transport,
     /// Each node's clock runs faster or slower than true time by up to this much.
     pub max_clock_drift_percent: u64,
     /// The share of flushes, takeovers and joins after which the checkers recover copies of the
@@ -68,6 +72,7 @@ impl Default for ClusterConfig {
             network_latency: Duration::from_micros(50),
             thread_latency: Duration::from_micros(5),
             disk_latency: Duration::from_micros(100),
+            transport: Transport::UnixSocket,
             max_clock_drift_percent: 0,
             inspection_probability: 0.05,
             index_cache_bytes: 64 << 20,
@@ -173,8 +178,7 @@ impl Cluster {
 
     /// The connections to every export, those of a deposed controller included.
     pub fn iter_clients(&self) -> impl Iterator<Item = ClientInfo> {
-        let tasks = self.controllers.values().flat_map(|process| process.tasks.values());
-        tasks.flat_map(|task| task.clients.values()).map(|client| client.get_info())
+        self.iter_client_tasks().filter(|client| client.is_open()).map(ClientTask::get_info)
     }
 
     pub fn count_outstanding_requests(&self) -> usize {
@@ -252,6 +256,10 @@ impl Cluster {
         let keys = Vec::from_iter(self.context.checkers.observations.iter_shards(volume));
         !build_inspector(&self.replicas, &self.context.config)
             .has_copy_of_every_shard(&disks, &keys)
+    }
+
+    pub(crate) fn find_overdue_operation(&self) -> Option<OperationId> {
+        self.iter_client_tasks().find_map(|client| client.find_overdue_operation(&self.context))
     }
 
     pub(crate) fn get_checkers(&mut self) -> &mut Checkers {
@@ -345,11 +353,24 @@ impl Cluster {
         operation: Operation,
         invocation: Option<Invocation>,
     ) {
+        let (clients, context) = self.get_clients(client);
+        let client = clients.get_mut(&client.id).expect("the client is connected");
+        client.submit_operation(context, id, operation, invocation);
+    }
+
+    fn iter_client_tasks(&self) -> impl Iterator<Item = &ClientTask> {
+        let tasks = self.controllers.values().flat_map(|process| process.tasks.values());
+        tasks.flat_map(|task| task.clients.values())
+    }
+
+    /// The connections to the controller of `client`.
+    fn get_clients(
+        &mut self,
+        client: &ClientInfo,
+    ) -> (&mut BTreeMap<ClientId, ClientTask>, &mut Context) {
         let process = self.controllers.get_mut(&client.node);
         let task = process.and_then(|process| process.tasks.get_mut(&client.owner));
-        let client = task.and_then(|task| task.clients.get_mut(&client.id));
-        let client = client.expect("the client is connected");
-        client.submit_operation(&mut self.context, id, operation, invocation);
+        (&mut task.expect("the controller is running").clients, &mut self.context)
     }
 
     fn get_replica(&mut self, node: NodeId) -> (&mut ReplicaNode, &mut Context) {

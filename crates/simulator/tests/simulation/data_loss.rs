@@ -2,7 +2,7 @@
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::{SnapshotAction, VolumeAction};
-use pipevol_protocol::{OperationError, VolumeEventKind};
+use pipevol_protocol::{OperationError, ShardIndex, ShardKey, VolumeEventKind};
 use pipevol_store::disk::FileKind;
 
 use crate::support::*;
@@ -144,41 +144,42 @@ fn damage_after_a_flush_and_power_loss_is_not_a_torn_tail() -> CheckResult {
     Ok(())
 }
 
-fn lose_unflushed_writes(simulation: &mut Simulation) -> CheckResult {
-    let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
-    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
-    for request in (0..3).map(build_write) {
-        simulation.execute_request(request)?.unwrap();
-    }
-    simulation.cluster.cut_power(REPLICAS[0])
-}
-
 #[test]
-fn closed_connection_does_not_consume_the_error_of_lost_writes() -> CheckResult {
-    let mut simulation = start_single_copy(0)?;
-    simulation.cluster.set_errors_forbidden(false);
-    lose_unflushed_writes(&mut simulation)?;
-    simulation.submit_request(Request::Flush);
-    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Detach))?;
-    simulation.cluster.remove_all_faults();
-    simulation.wait_for_event(VolumeEventKind::DataLost)?;
-    simulation.run_for(SECOND)?;
-    simulation.execute_command(AdminRequest::for_attach(VOLUME, None))?;
-    assert_eq!(simulation.execute_request(Request::Flush)?, Err(OperationError::DataLost));
+fn old_images_without_a_reboot_give_no_old_data_to_a_new_controller() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let old_images = copy_disks(&simulation);
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    let latest_images = replace_disks(&mut simulation, old_images)?;
+    simulation.cluster.start_node(CONTROLLER);
+    simulation.assert_unavailable()?;
+    replace_disks(&mut simulation, latest_images)?;
+    assert_eq!(simulation.read_block(0)?, expected);
     simulation.check_recovery()
 }
 
 #[test]
-fn snapshot_flush_does_not_consume_the_error_of_lost_writes() -> CheckResult {
-    let mut simulation = start_single_copy(0)?;
-    simulation.cluster.set_errors_forbidden(false);
-    let snapshot = create_attached_snapshot(&mut simulation, "old")?;
-    lose_unflushed_writes(&mut simulation)?;
+fn old_image_does_not_displace_members_that_are_damaged_in_another_shard() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let old_image = simulation.cluster.get_disk(REPLICAS[2]).clone();
+    simulation.write_stripes(2)?;
+    simulation.cut_all_power()?;
+    simulation.cluster.restore_disk(REPLICAS[2], old_image)?;
+    for (node, shard) in REPLICAS.into_iter().zip([0, 1].map(ShardIndex)) {
+        let key = ShardKey { volume: VOLUME, shard };
+        for info in simulation.cluster.get_disk(node).files.list_files(key) {
+            simulation.cluster.damage_file(
+                node,
+                key,
+                info.file,
+                Damage::Truncate { size_bytes: 7 },
+            );
+        }
+    }
     simulation.cluster.remove_all_faults();
-    simulation.wait_for_event(VolumeEventKind::DataLost)?;
-
-    let results = simulation.execute_requests(VOLUME, snapshot, &[Request::Flush])?;
-    assert!(matches!(results[..], [Ok(_)]), "{results:?}");
-    assert_eq!(simulation.execute_request(Request::Flush)?, Err(OperationError::DataLost));
+    // The loss model would excuse old data here, and the old image has zeros in these blocks.
+    for block in [100, 356] {
+        assert_ne!(simulation.read_block(block)?, [0; BLOCK_BYTES as usize], "block {block}");
+    }
     simulation.check_recovery()
 }

@@ -3,9 +3,11 @@
 
 mod data_loss;
 mod data_path;
+mod fencing;
 mod old_metadata;
 mod rebuild;
 mod replication;
+mod retained_writes;
 mod seeds;
 mod store;
 mod support;

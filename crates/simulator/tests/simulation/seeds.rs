@@ -17,6 +17,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "event ReplicaJoined",
     "event ReplicaRetired",
     "event VolumeSalvaged",
+    "eviction waits for another member to sync",
     "live mutation superseded a pending copy",
     "member resumed after a reconnect",
     "member returned unproven or without acknowledged writes",
@@ -25,7 +26,10 @@ const REQUIRED_PATHS: &[&str] = &[
     "replica refused a fenced controller",
     "takeover commits an intent that the replicas have completed",
     "takeover reconciles members that differ",
+    "takeover restores an acknowledged mutation that every member lost",
+    "write of a closed connection is superseded",
     "write refused for lack of space",
+    "write waits for a proof that its connection is open",
 ];
 
 #[test]

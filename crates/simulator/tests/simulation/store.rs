@@ -151,20 +151,22 @@ fn failed_sync_evicts_one_of_three_replicas() -> CheckResult {
 }
 
 #[test]
-fn failed_sync_on_the_last_replica_fails_the_flush_unless_the_data_is_durable() -> CheckResult {
-    let mut failure_count = 0;
-    for seed in 0..10 {
-        let mut simulation = start_single_copy(seed)?;
-        simulation.cluster.set_errors_forbidden(false);
-        let flush_result = flush_with_failed_sync(&mut simulation)?;
-        failure_count += usize::from(flush_result == Err(OperationError::DataLost));
-        simulation.cut_all_power()?;
-        simulation.cluster.remove_all_faults();
-        assert_eq!(simulation.execute_request(build_read(0))?.map(drop), flush_result);
-        simulation.check_recovery()?;
-    }
-    assert_ne!(failure_count, 0);
-    Ok(())
+fn failed_sync_on_the_last_replica_loses_nothing_and_fails_nothing() -> CheckResult {
+    assert_reaches_path(RESTORATION_PATH, || {
+        (0..10).try_for_each(|seed| assert_flush_is_durable(seed, flush_with_failed_sync))
+    })
+}
+
+fn assert_flush_is_durable(
+    seed: u64,
+    write_and_flush: impl FnOnce(&mut Simulation) -> CheckResult<Result<(), OperationError>>,
+) -> CheckResult {
+    let mut simulation = start_single_copy(seed)?;
+    assert_eq!(write_and_flush(&mut simulation)?, Ok(()));
+    simulation.cut_all_power()?;
+    simulation.cluster.remove_all_faults();
+    assert_ne!(simulation.read_block(0)?, [0; BLOCK_BYTES as usize]);
+    simulation.check_recovery()
 }
 
 /// Writes block 0 and flushes. Only one sync of replica 0 fails, so any retry would succeed.
@@ -176,7 +178,7 @@ fn flush_with_one_failed_sync(
     let faults = DiskFaults { failed_sync_index: Some(sync_index), ..Default::default() };
     simulation.cluster.set_disk_faults(REPLICAS[0], faults);
     simulation.submit_request(Request::Flush);
-    assert_reaches_path("store failed", || simulation.wait_for_replies())?;
+    simulation.wait_for_replies()?;
     Ok(simulation.cluster.list_completions().last().unwrap().result.clone().map(drop))
 }
 
@@ -195,19 +197,15 @@ fn sync_that_fails_once_is_never_retried_and_trusted() -> CheckResult {
     // The first flush of a volume also syncs the directory before the marker.
     const MARKER_SYNC_INDEX: u32 = 3;
     for sync_index in 0..=MARKER_SYNC_INDEX {
-        let mut failure_count = 0;
-        for seed in 0..20 {
-            let mut simulation = start_single_copy(seed)?;
-            simulation.cluster.set_errors_forbidden(false);
-            let flush_result = flush_with_one_failed_sync(&mut simulation, sync_index)?;
-            failure_count += usize::from(flush_result == Err(OperationError::DataLost));
-            simulation.cut_all_power()?;
-            simulation.cluster.remove_all_faults();
-            assert_eq!(simulation.execute_request(build_read(0))?.map(drop), flush_result);
-            simulation.check_recovery()?;
-        }
+        let write_and_flush =
+            |simulation: &mut _| flush_with_one_failed_sync(simulation, sync_index);
+        let (result, path_counts) = record_events(None, || {
+            (0..20).try_for_each(|seed| assert_flush_is_durable(seed, write_and_flush))
+        });
+        result?;
+        assert_eq!(path_counts["store failed"], 20);
         // The data is durable before the marker's sync starts.
-        assert_eq!(failure_count == 0, sync_index == MARKER_SYNC_INDEX, "sync_index {sync_index}");
+        assert_eq!(path_counts.contains_key(RESTORATION_PATH), sync_index < MARKER_SYNC_INDEX);
     }
     Ok(())
 }
@@ -374,22 +372,22 @@ fn manager_with_old_metadata_deletes_no_replica_that_was_placed_later() -> Check
 }
 
 #[test]
-fn fua_write_that_power_loss_removes_before_its_sync_fails() -> CheckResult {
-    assert_reaches_path("every member lost a FUA write before its sync", || {
-        for seed in 0..10 {
-            let mut simulation = start_single_copy(seed)?;
-            simulation.cluster.set_errors_forbidden(false);
-            let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
-            simulation.cluster.set_disk_faults(REPLICAS[0], faults);
-            let write = Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true };
-            simulation.submit_request(write);
-            simulation.run_for(10 * MILLISECOND)?;
-            simulation.cluster.cut_power(REPLICAS[0])?;
-            simulation.cluster.remove_all_faults();
-            simulation.wait_for_replies()?;
-            let write_result = simulation.cluster.list_completions()[0].result.clone().map(drop);
-            assert_eq!(simulation.execute_request(build_read(0))?.map(drop), write_result);
-        }
-        Ok(())
+fn fua_write_that_power_loss_removes_before_its_sync_is_restored() -> CheckResult {
+    let write_during_power_loss = |simulation: &mut Simulation| {
+        let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
+        simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+        simulation.submit_request(Request::Write {
+            offset: 0,
+            length: BLOCK_BYTES,
+            is_durable: true,
+        });
+        simulation.run_for(10 * MILLISECOND)?;
+        simulation.cluster.cut_power(REPLICAS[0])?;
+        simulation.cluster.remove_all_faults();
+        simulation.wait_for_replies()?;
+        Ok(simulation.cluster.list_completions()[0].result.clone().map(drop))
+    };
+    assert_reaches_path(RESTORATION_PATH, || {
+        (0..10).try_for_each(|seed| assert_flush_is_durable(seed, write_during_power_loss))
     })
 }

@@ -24,6 +24,8 @@ pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 pub const MICROSECOND: Duration = Duration::from_micros(1);
 pub const MILLISECOND: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);
+pub const RESTORATION_PATH: &str =
+    "takeover restores an acknowledged mutation that every member lost";
 
 pub fn build_write(block: u64) -> Request {
     Request::Write { offset: block * BLOCK_BYTES, length: BLOCK_BYTES, is_durable: false }

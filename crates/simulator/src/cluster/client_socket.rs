@@ -1,0 +1,106 @@
+//! The socket between a client and its router, and the proofs that it is open.
+
+use std::time::Instant;
+
+use pipevol_checker::OperationId;
+use pipevol_replication::RequestRouter;
+
+use super::Context;
+use crate::environment::Time;
+use crate::message::{Endpoint, Message, Route};
+use crate::random::RandomExt;
+
+/// Acknowledgements pass the requests that wait for their retransmission, so they have their own route.
+const REQUEST_CONNECTION: u64 = 0;
+const PROBE_CONNECTION: u64 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// The server sees a close at once, before the requests in its socket buffer.
+    UnixSocket,
+    /// A close follows the requests, and a proof takes a round trip.
+    Tcp,
+}
+
+pub(super) struct ClientSocket {
+    pub endpoint: Endpoint,
+    /// The client has closed its end.
+    pub is_closed: bool,
+    pub has_input_ended: bool,
+    pub stalled_until: Time,
+    has_pending_probe: bool,
+}
+
+impl ClientSocket {
+    pub fn new(endpoint: Endpoint) -> Self {
+        let (is_closed, has_input_ended, stalled_until, has_pending_probe) = Default::default();
+        Self { endpoint, is_closed, has_input_ended, stalled_until, has_pending_probe }
+    }
+
+    pub fn send_input(&self, context: &mut Context, message: Message) {
+        let route = self.get_route(REQUEST_CONNECTION);
+        context.environment.send_message_after(route, message, self.stalled_until);
+    }
+
+    pub fn close_client_end(&mut self, context: &mut Context) {
+        self.is_closed = true;
+        self.send_input(context, Message::ConnectionClosed);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        router: &mut RequestRouter<OperationId>,
+        message: Message,
+    ) {
+        match message {
+            Message::Probe(_) if self.is_closed => {
+                self.send_segment(context, Message::ConnectionReset)
+            }
+            Message::Probe(sent_at) => {
+                self.send_segment(context, Message::ProbeAcknowledged(sent_at))
+            }
+            Message::ProbeAcknowledged(sent_at) => {
+                self.has_pending_probe = false;
+                router.handle_open_proof(sent_at);
+            }
+            Message::ConnectionReset => router.handle_connection_closed(),
+            Message::ConnectionClosed => {
+                self.has_input_ended = true;
+                router.handle_connection_closed();
+            }
+            message => unreachable!("a router received {message:?}"),
+        }
+    }
+
+    /// Gives `router` the proof that is available at `now`, and obtains the one that it requests.
+    pub fn update_proof(
+        &mut self,
+        context: &mut Context,
+        router: &mut RequestRouter<OperationId>,
+        now: Instant,
+    ) {
+        match context.config.transport {
+            Transport::UnixSocket if self.is_closed => router.handle_connection_closed(),
+            Transport::UnixSocket => {
+                router.handle_open_proof(now);
+                // A proof must be later than its request, and no virtual time may have passed since.
+                context.environment.set_timer(self.endpoint, router.get_proof_request());
+            }
+            Transport::Tcp if router.get_proof_request().is_some() && !self.has_pending_probe => {
+                self.has_pending_probe = true;
+                self.send_segment(context, Message::Probe(now));
+            }
+            Transport::Tcp => {}
+        }
+    }
+
+    fn send_segment(&self, context: &mut Context, message: Message) {
+        let delay = context.environment.random.sample_latency(context.config.network_latency);
+        context.environment.send_delayed_message(self.get_route(PROBE_CONNECTION), message, delay);
+    }
+
+    fn get_route(&self, connection: u64) -> Route {
+        Route { connection, from: self.endpoint, to: self.endpoint }
+    }
+}

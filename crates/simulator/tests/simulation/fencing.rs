@@ -1,0 +1,56 @@
+//! Requests of connections and controllers that others have replaced.
+
+use pipevol_checker::Request;
+
+use crate::support::*;
+
+#[test]
+fn abandoned_write_does_not_replace_a_later_one() -> CheckResult {
+    for transport in [Transport::UnixSocket, Transport::Tcp] {
+        for queue in [RequestQueue::Socket, RequestQueue::Shards] {
+            let mut simulation =
+                start_used_volume(ClusterConfig { transport, ..Default::default() })?;
+            let client = simulation.get_client();
+            simulation.cluster.stall_requests(&client, queue, SECOND);
+            simulation.submit_request(build_write(0));
+            simulation.run_for(MILLISECOND)?;
+            simulation.cluster.abandon_connection(&client);
+            let expected = write_durable_block(&mut simulation)?;
+            assert_reaches_path("write of a closed connection is superseded", || {
+                simulation.run_for(2 * SECOND)
+            })?;
+            assert_eq!(simulation.read_block(0)?, expected);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn connections_that_write_one_block_all_make_progress() -> CheckResult {
+    let config = ClusterConfig { transport: Transport::Tcp, ..Default::default() };
+    let volume = VolumeConfig { io_timeout: 200 * MILLISECOND, ..Default::default() };
+    let mut simulation = start_empty_volume(config, volume)?;
+    for _ in 0..6 {
+        simulation.cluster.add_connection(&simulation.get_client());
+    }
+    simulation.workload.config.hot_block_percent = 100;
+    simulation.run_requests(3000)?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn controller_that_was_frozen_with_its_clock_answers_no_read_and_no_flush() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let old_client = simulation.get_client();
+    [CONTROLLER, REPLICAS[0]].into_iter().for_each(|node| simulation.cluster.freeze_node(node));
+    simulation.cluster.partition_network(&[CONTROLLER, REPLICAS[0]]);
+    simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?;
+    write_durable_block(&mut simulation)?;
+    for request in [build_read(0), Request::Flush] {
+        simulation.cluster.submit_request(&old_client, request);
+    }
+    simulation.start_nodes(&[CONTROLLER, REPLICAS[0]]);
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 2);
+    simulation.check_recovery()
+}

@@ -1,0 +1,159 @@
+//! Acknowledged writes that the members lose before they have synced them.
+
+use pipevol_checker::Request;
+use pipevol_manager::rules::VolumeAction;
+use pipevol_protocol::{OperationError, VolumeEventKind};
+
+use crate::support::*;
+
+const WRITE_COUNT: u64 = 8;
+
+/// Returns the disk's current image.
+fn stall_syncs(simulation: &mut Simulation, node: NodeId) -> DiskImage {
+    simulation
+        .cluster
+        .set_disk_faults(node, DiskFaults { stalls_syncs: true, ..Default::default() });
+    simulation.cluster.get_disk(node).clone()
+}
+
+/// Returns the last content of block 0.
+fn write_without_flush(simulation: &mut Simulation) -> CheckResult<Vec<u8>> {
+    for _ in 0..WRITE_COUNT {
+        simulation.execute_request(build_write(0))?.unwrap();
+    }
+    simulation.read_block(0)
+}
+
+/// A power loss keeps a random part of the unsynced writes. This one keeps none since `synced_image`.
+fn lose_unsynced_writes(
+    simulation: &mut Simulation,
+    node: NodeId,
+    synced_image: DiskImage,
+) -> CheckResult {
+    simulation.cluster.cut_power(node)?;
+    simulation.cluster.restore_disk(node, synced_image)?;
+    simulation.cluster.set_disk_faults(node, DiskFaults::default());
+    simulation.cluster.start_node(node);
+    Ok(())
+}
+
+/// Makes the controller release writes that replica 0 has not synced. Returns the content of block 0.
+fn release_writes(simulation: &mut Simulation) -> CheckResult<Vec<u8>> {
+    let latest = write_without_flush(simulation)?;
+    simulation.submit_request(Request::Flush);
+    simulation.run_for(10 * MILLISECOND)?;
+    Ok(latest)
+}
+
+#[test]
+fn power_loss_on_every_member_loses_no_write_even_across_a_detach() -> CheckResult {
+    for is_detached in [false, true] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let images = REPLICAS.map(|node| (node, stall_syncs(&mut simulation, node)));
+        let expected = write_without_flush(&mut simulation)?;
+        simulation.submit_request(Request::Flush);
+        if is_detached {
+            simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Detach))?;
+        }
+        for (node, image) in images {
+            lose_unsynced_writes(&mut simulation, node, image)?;
+        }
+        assert_reaches_path(RESTORATION_PATH, || {
+            simulation.wait_for_event(VolumeEventKind::TakeoverCompleted)
+        })?;
+        simulation.run_for(SECOND)?;
+        simulation.execute_command(AdminRequest::for_attach(VOLUME, None))?;
+        assert_eq!(simulation.read_block(0)?, expected);
+        assert_eq!(simulation.cluster.count_events(VolumeEventKind::DataLost), 0);
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn last_member_that_has_synced_a_released_write_is_not_evicted() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let image = stall_syncs(&mut simulation, REPLICAS[0]);
+    let latest = release_writes(&mut simulation)?;
+    REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+    simulation.run_for(SECOND)?;
+    assert_eq!(simulation.get_eviction_count(), 1);
+    lose_unsynced_writes(&mut simulation, REPLICAS[0], image)?;
+    simulation.run_for(10 * SECOND)?;
+    simulation.cluster.remove_all_faults();
+    assert_eq!(simulation.read_block(0)?, latest);
+    simulation.check_recovery()
+}
+
+#[test]
+fn lost_write_revokes_only_its_export_and_keeps_the_flushed_version() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let flushed = write_durable_block(&mut simulation)?;
+    let image = stall_syncs(&mut simulation, REPLICAS[0]);
+    release_writes(&mut simulation)?;
+    simulation.cluster.set_errors_forbidden(false);
+    REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.wipe_disk(*node))?;
+    lose_unsynced_writes(&mut simulation, REPLICAS[0], image)?;
+    simulation.start_nodes(&REPLICAS);
+    simulation.wait_for_event(VolumeEventKind::DataLost)?;
+    for _ in 0..2 {
+        for request in [Request::Flush, build_read(0), build_write(1), Request::Flush] {
+            assert_eq!(simulation.execute_request(request)?, Err(OperationError::Revoked));
+        }
+        simulation.cluster.kill_node(CONTROLLER)?;
+        simulation.cluster.start_node(CONTROLLER);
+    }
+    simulation.run_for(5 * SECOND)?;
+    simulation.cluster.set_errors_forbidden(true);
+    let snapshot = create_attached_snapshot(&mut simulation, "after")?;
+    assert_eq!(
+        simulation.execute_requests(VOLUME, snapshot, &[Request::Flush, build_read(0)])?.len(),
+        2
+    );
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Detach))?;
+    simulation.execute_command(AdminRequest::for_attach(VOLUME, None))?;
+    assert_eq!(simulation.read_block(0)?, flushed);
+    simulation.check_recovery()
+}
+
+#[test]
+fn write_waits_for_min_replicas() -> CheckResult {
+    let volume = VolumeConfig { min_replica_count: 2, ..Default::default() };
+    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    simulation.reduce_members(&REPLICAS[..1])?;
+    simulation.submit_request(build_write(0));
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 1);
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.wait_for_replies()?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn write_that_waited_for_min_replicas_succeeds_only_after_it_is_restored() -> CheckResult {
+    let config = ClusterConfig { replica_node_count: 2, ..Default::default() };
+    let volume = VolumeConfig {
+        replica_count: 2,
+        min_replica_count: 2,
+        shard_count: 1,
+        ..Default::default()
+    };
+    let mut simulation = start_empty_volume(config, volume)?;
+    let image = stall_syncs(&mut simulation, REPLICAS[0]);
+    write_without_flush(&mut simulation)?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.submit_request(build_write(1));
+    simulation.run_for(100 * MILLISECOND)?;
+    simulation.cluster.pause_node(NodeId::Manager);
+    lose_unsynced_writes(&mut simulation, REPLICAS[0], image)?;
+    simulation.run_for(3 * SECOND)?;
+
+    // The takeover adopts replica 1, which has the longer log. Neither has the waiting write.
+    simulation.cluster.remove_all_faults();
+    simulation.wait_for_event(VolumeEventKind::TakeoverCompleted)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[..2]);
+    REPLICAS[..2].iter().for_each(|node| simulation.cluster.pause_node(*node));
+    simulation.run_for(SECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 1);
+    simulation.check_recovery()
+}
