@@ -147,9 +147,7 @@ impl Takeover {
 
     fn propose_epoch(&self, now: Instant, context: &mut VolumeContext) {
         let owner = context.committer.owner;
-        // Old metadata can give one owner the same number twice.
-        let seed = owner.0.wrapping_add(u128::from(context.last_attempt.0) << u64::BITS);
-        let random_id = Checksum::compute(&seed.to_le_bytes()).0 as u32;
+        let random_id = Checksum::compute(&owner.0.to_le_bytes()).0 as u32;
         context.committer.propose(now, |membership| {
             membership.begin_epoch(membership.epoch.successor(random_id), owner);
             for (watermark, own) in
