@@ -84,6 +84,14 @@ impl Catalog {
         false
     }
 
+    pub fn has_ancestor_in(
+        &self,
+        descendant: Generation,
+        generations: impl IntoIterator<Item = Generation>,
+    ) -> bool {
+        generations.into_iter().any(|generation| self.is_ancestor(generation, descendant))
+    }
+
     pub fn apply_change(&mut self, change: CatalogChange, sequence: Sequence) {
         match change {
             CatalogChange::CreateSnapshot(id) => {

@@ -79,7 +79,12 @@ fn mutated_request_frame_is_refused_or_round_trips() {
     let requests = [
         Request::Open(open),
         Request::Store(StoreRequest::Mutate { first_sequence: Sequence(5), mutations }),
-        Request::Store(StoreRequest::Repair { tag: TAG, ranges: vec![1..2, 4..9], versions }),
+        Request::Store(StoreRequest::Repair {
+            tag: TAG,
+            token: RepairToken(1),
+            ranges: vec![1..2, 4..9],
+            versions,
+        }),
         Request::Store(StoreRequest::Reset(build_state().into())),
         Request::Store(StoreRequest::ReadVersions { tag: TAG, keys: vec![KEY] }),
     ];
@@ -103,7 +108,12 @@ fn mutated_response_frame_is_refused_or_round_trips() {
         Response::Refused(Refusal::Store(StoreError::Io("text".into()))),
         Response::Store(StoreResponse::Progress(Progress::default())),
         build_reply(StoreReply::Blocks(runs.into())),
-        build_reply(StoreReply::Entries { lost_ranges: Vec::new(), entries: vec![entry], end: 4 }),
+        build_reply(StoreReply::Entries {
+            lost_ranges: Vec::new(),
+            entries: vec![entry],
+            token: None,
+            end: 4,
+        }),
     ];
     run_cases(20_000, EXPECTED_OUTCOMES, |case| check_mutated_frame(case, &responses));
 }

@@ -108,9 +108,6 @@ pub enum StoreError {
     InvalidRequest(String),
     #[error("its stale data was discarded for a full rebuild")]
     Discarded,
-    /// Recovery reads no index page, so the store opens again even if the cause persists.
-    #[error("the index is unreadable: {0}")]
-    UnreadableIndex(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,16 +152,22 @@ pub enum StoreRequest {
     /// Answered by `Blocks`, one block for each key.
     ReadVersions { tag: Tag, keys: Vec<VersionKey> },
     /// Sets or removes versions, and stamps `ranges` with the store's current sequence.
-    /// Answered by `Done` when it is held.
-    Repair { tag: Tag, ranges: Vec<BlockRange>, versions: Vec<(VersionKey, BlockRun)> },
-    /// Adds `range` to the store's *lost ranges*, or removes it. It keeps the canonical versions, and
-    /// stamps nothing. Answered by `Done` when it is held.
+    /// Answered by `Done` when it is held. It ignores `versions` unless `token` is current.
+    Repair {
+        tag: Tag,
+        token: RepairToken,
+        ranges: Vec<BlockRange>,
+        versions: Vec<(VersionKey, BlockRun)>,
+    },
+    /// Adds `range` to the store's *lost ranges*, or removes it, if `token` is current. It keeps the
+    /// canonical versions, and stamps nothing. Answered by `Done` when it is held.
     ///
     /// In a lost range, versions may be missing: a view that finds none reads `Lost` instead of zeros,
-    /// and every `Zero` version that a view sees is canonical. A store also adds the range of a damaged
-    /// index object by itself, and drops each version there that a missing one could hide.
-    SetLostRange { tag: Tag, range: LostRange, is_lost: bool },
-    /// Resets [`Progress::damage_count`] if it has this value. Not answered.
+    /// and a `Zero` version that prevents this is canonical. A store also adds the range of a damaged
+    /// index object by itself. Each version there that a missing one could hide is dropped, or becomes
+    /// `Lost`.
+    SetLostRange { tag: Tag, token: RepairToken, range: LostRange, is_lost: bool },
+    /// Resets [`Progress::damage_count`] if it has this value and no range is lost. Not answered.
     ClearDamage { damage_count: u64 },
     /// Replaces the position, catalog and lineage, and keeps the blocks. Not answered.
     Reset(Box<ShardState>),
@@ -210,6 +213,9 @@ pub enum StoreReply {
         entries: Vec<ScanEntry>,
         /// Ascending and disjoint. See [`StoreRequest::SetLostRange`].
         lost_ranges: Vec<LostRange>,
+        /// Absent while a lost range is provisional: the store is still reading the index object again,
+        /// or recording its loss.
+        token: Option<RepairToken>,
         end: BlockIndex,
     },
     /// For each snapshot, the bytes that deleting it would release.
@@ -224,7 +230,7 @@ pub struct Progress {
     pub durable: Position,
     pub space: SpaceReport,
     /// Increases when the store finds a damaged index object, or a missing or short data file. It
-    /// survives a restart.
+    /// survives a restart, and is not zero while a range is lost.
     pub damage_count: u64,
 }
 
@@ -260,11 +266,21 @@ pub struct ScanEntry {
 }
 
 /// See [`StoreRequest::SetLostRange`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostRange {
     pub blocks: BlockRange,
     /// No change with a higher stamp is missing.
     pub stamp: Sequence,
+    /// All of `blocks` was trimmed in these generations, so a view that descends from one of them and
+    /// finds no version reads zeros. The range stops being lost once every view does.
+    pub trimmed_generations: Vec<Generation>,
+}
+
+crate::define_counter! {
+    /// Changes when an open store loses versions. A repair that was planned before the loss could
+    /// otherwise expose an old version, or zeros, in their place.
+    #[derive(Serialize, Deserialize)]
+    RepairToken(u64);
 }
 
 /// Consecutive blocks of one kind. Each variant but `Data` holds its block count.

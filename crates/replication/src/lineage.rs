@@ -72,11 +72,11 @@ pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage 
     Lineage { epoch_ends, rebuild: Some(marker) }
 }
 
-/// The sequence through which `target` equals the source of `plan`, if it has nothing beyond that.
-pub(crate) fn find_exact_prefix(plan: &Lineage, target: &ShardState) -> Option<Sequence> {
-    let is_prefix =
-        target.lineage.rebuild.is_none() && plan.epoch_ends.last() == Some(&target.position);
-    is_prefix.then_some(target.position.sequence)
+/// The sequence through which the target of `plan` has every mutation, if all that it holds is in the
+/// source's history.
+pub(crate) fn find_exact_prefix(plan: &Lineage) -> Option<Sequence> {
+    let last_complete = plan.rebuild.as_ref().filter(|marker| !marker.has_diverged)?.last_complete;
+    (plan.epoch_ends.last() == Some(&last_complete)).then_some(last_complete.sequence)
 }
 
 /// The snapshots that a store lists although its rebuild has not copied all of their blocks.
@@ -155,5 +155,8 @@ mod tests {
         let plan = plan_rebuild(&build_state(&[(1, 400)]), &target);
         assert_eq!(find_rebuild_base(&plan, 0), (Sequence(300), 64));
         assert_eq!(find_rebuild_base(&plan, 64), (Sequence(10), BLOCK_LIMIT));
+        assert_eq!(find_exact_prefix(&plan), Some(Sequence(10)));
+        let plan = plan_rebuild(&build_state(&[(1, 299), (2, 400)]), &target);
+        assert_eq!(find_exact_prefix(&plan), None);
     }
 }

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, BlockRange, BlockRun, Mutation, StoreError, StoreReply, StoreRequest,
-    VersionKey,
+    BLOCK_SIZE, BlockData, BlockRange, BlockRun, LostRange, Mutation, StoreError, StoreReply,
+    StoreRequest, Tag, VersionKey,
 };
 use smallvec::smallvec;
 
@@ -17,6 +17,7 @@ use crate::data::read_blocks;
 use crate::index::Block;
 use crate::index::entry::{Entry, Location};
 use crate::index::lookup::find_cached_location;
+use crate::index::lost::LostRanges;
 use crate::log::record::{Locations, LogOperation};
 use crate::log::sync::{wait_until_durable, wait_until_held};
 use crate::maintenance::{MemtableLevel, get_memtable_level};
@@ -87,7 +88,11 @@ impl Admission {
 fn is_admissible(context: &Context, queued: &Queued) -> Result<bool> {
     let may_change_snapshot = match queued {
         Queued::Mutations(mutations) => is_catalog_change(mutations.as_slice().first()),
-        Queued::Other(StoreRequest::Reset(_) | StoreRequest::Repair { .. }) => true,
+        Queued::Other(
+            StoreRequest::Reset(_)
+            | StoreRequest::Repair { .. }
+            | StoreRequest::SetLostRange { .. },
+        ) => true,
         Queued::Other(StoreRequest::SetLineage(_)) => false,
         Queued::Other(_) => return Ok(true),
     };
@@ -145,6 +150,7 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         }};
     }
     let take_cut = || Cut::new(context);
+    let is_current = |token| context.damage.borrow().get_token() == Some(token);
     let mut cost_ns = 1000;
     match request {
         StoreRequest::Mutate { .. } => unreachable!("mutations are queued separately"),
@@ -154,7 +160,12 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
                 cost_ns += context.execute_operation(&LogOperation::SetRecordCopy(copy.0));
             }
         }
-        StoreRequest::SetLostRange { .. } | StoreRequest::ClearDamage { .. } => {}
+        StoreRequest::ClearDamage { damage_count } => {
+            let damage = context.contents.borrow().damage.clone();
+            if damage_count > 0 && damage.count == damage_count && damage.lost_ranges.is_empty() {
+                cost_ns += context.execute_operation(&LogOperation::SetDamageCount(0));
+            }
+        }
         StoreRequest::Sync { through } => context.log.borrow_mut().request_sync(through),
         StoreRequest::SyncAll { tag } => {
             let batch = context.log.borrow_mut().request_full_sync();
@@ -197,13 +208,16 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         StoreRequest::GetUsage { tag } => {
             reply_later!(tag, cut = take_cut(), cut.measure_usage().await)
         }
-        StoreRequest::Repair { tag, ranges, versions } => {
+        StoreRequest::Repair { tag, token, ranges, versions } => {
+            let versions = if is_current(token) { versions } else { Vec::new() };
             cost_ns += context.execute_operation(&write_repair(context, &ranges, versions));
-            let batch = context.log.borrow().appended.batch;
-            reply_later!(tag, context = context.clone(), {
-                wait_until_held(&context, batch).await;
-                Result::Ok(StoreReply::Done)
-            });
+            reply_when_held(context, tasks, tag);
+        }
+        StoreRequest::SetLostRange { tag, token, range, is_lost } => {
+            if is_current(token) {
+                cost_ns += set_lost_range(context, range, is_lost);
+            }
+            reply_when_held(context, tasks, tag);
         }
         StoreRequest::Reset(state) => {
             cost_ns += context.execute_operation(&LogOperation::Reset(Box::new((*state).into())))
@@ -224,6 +238,25 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         }
     }
     cost_ns
+}
+
+fn reply_when_held(context: &Rc<Context>, tasks: &mut Tasks, tag: Tag) {
+    let (shared, batch) = (context.clone(), context.log.borrow().appended.batch);
+    tasks.spawn_task(context, async move {
+        wait_until_held(&shared, batch).await;
+        Ok(Outcome::Reply(tag, StoreReply::Done))
+    });
+}
+
+/// Returns the estimated time that it took.
+fn set_lost_range(context: &Context, lost_range: LostRange, is_lost: bool) -> usize {
+    let (range, mut lost_ranges) = (clamp_range(&lost_range.blocks), LostRanges::default());
+    if is_lost {
+        // An uncollected `Zero` version would become canonical.
+        context.execute_operation(&LogOperation::Prune(range.clone()));
+        lost_ranges = lost_range.into();
+    }
+    context.execute_operation(&LogOperation::ReplaceLostRanges { range, lost_ranges })
 }
 
 /// Allocates slots for `data`, and adds it to the open batch.

@@ -11,7 +11,7 @@ use crate::checkpoint::run_checkpoint;
 use crate::context::{Context, Job};
 use crate::directory::{AbsentFile, Directory};
 use crate::disk::{DiskOperation, FileId, FileKind};
-use crate::index::{Index, Partition};
+use crate::index::{BLOCK_LIMIT, Index, Partition};
 use crate::log::record::LogPosition;
 use crate::log::sync::wait_until_held;
 use crate::manifest::{Manifest, StoreMetadata, get_manifest_file, write_manifest};
@@ -70,6 +70,8 @@ async fn populate_directory(
     }
     run_checkpoint(context).await?;
     let source = context.contents.borrow().index.clone();
+    let mut damage = (*context.contents.borrow().damage).clone();
+    damage.lost_ranges.normalize_range(&(0..BLOCK_LIMIT), &state.catalog);
     let files = mark_files_shared(context);
     let last_batch = context.log.borrow().appended.batch;
     wait_until_held(context, last_batch).await;
@@ -89,9 +91,7 @@ async fn populate_directory(
         state,
     };
     let index = Index { partitions, segments, used_pages };
-    let manifest =
-        write_manifest(directory, 0, &Manifest { metadata, damage: Default::default(), index })
-            .await?;
+    let manifest = write_manifest(directory, 0, &Manifest { metadata, damage, index }).await?;
     // The manifest's name is new, so this syncs the directory, with the links.
     directory.sync_files(&[get_manifest_file(0)]).await?;
     Ok(Superblock {

@@ -10,6 +10,7 @@ use pipevol_protocol::ShardState;
 use crate::Result;
 use crate::envelope::Structure;
 use crate::index::entry::Entry;
+use crate::index::lost::LostRanges;
 use crate::index::object::ObjectRef;
 use crate::index::page::MAX_PAGE_ENTRIES;
 use crate::index::run::{Descriptor, PageRef, Run};
@@ -74,7 +75,13 @@ pub fn check_operation(operation: &LogOperation) -> Result<()> {
         LogOperation::Write { first_block, locations } => {
             *first_block as usize + locations.len() <= BLOCK_LIMIT as usize
         }
-        LogOperation::Trim(range) => is_valid_range(range),
+        LogOperation::Trim(range)
+        | LogOperation::Prune(range)
+        | LogOperation::MarkBackdatedLost(range) => is_valid_range(range),
+        LogOperation::ReplaceLostRanges { range, lost_ranges } => {
+            check_lost_ranges(Structure::LogRecord, lost_ranges, range)?;
+            is_valid_range(range)
+        }
         LogOperation::Repair { ranges, entries } => {
             ranges.iter().all(is_valid_range)
                 && entries.iter().all(|entry| entry.block < BLOCK_LIMIT)
@@ -90,29 +97,34 @@ pub fn check_operation(operation: &LogOperation) -> Result<()> {
     require(Structure::LogRecord, has_valid_slots, "an invalid slot")
 }
 
-pub fn check_descriptor(Descriptor { pages, .. }: Descriptor<'_>) -> Result<()> {
+pub fn is_valid_descriptor(Descriptor { pages, .. }: Descriptor<'_>) -> bool {
     let is_valid_page = |page: &PageRef| {
         page.first_block <= page.last_block
             && page.last_block.get() < BLOCK_LIMIT
             && page.entry_count.get() as usize <= MAX_PAGE_ENTRIES
     };
-    let is_valid = pages.iter().all(is_valid_page)
-        && pages.is_sorted_by(|page, next| page.last_block <= next.first_block);
-    require(Structure::RunDescriptor, is_valid, "an invalid page reference")
+    pages.iter().all(is_valid_page)
+        && pages.is_sorted_by(|page, next| page.last_block <= next.first_block)
 }
 
 /// `entries` are those that consecutive pages of one run returned for `range`.
-pub fn check_entries<'a>(
-    mut entries: impl DoubleEndedIterator<Item = &'a Entry> + Clone,
-    range: &Range<Block>,
-) -> Result<()> {
-    let is_sorted = entries.clone().is_sorted_by(|entry, next| entry.get_key() < next.get_key());
-    let ends = [entries.next(), entries.next_back()];
-    let is_in_range = ends.into_iter().flatten().all(|entry| range.contains(&entry.block));
-    require(Structure::EntryPage, is_sorted && is_in_range, "unsorted entries")
+pub fn are_valid_entries(entries: &[Entry], range: &Range<Block>) -> bool {
+    let mut ends = entries.first().into_iter().chain(entries.last());
+    entries.is_sorted_by(|entry, next| entry.get_key() < next.get_key())
+        && ends.all(|entry| range.contains(&entry.block))
 }
 
-pub fn check_bitmap(bitmap: &Bitmap, usage: &SegmentUsage) -> Result<()> {
-    let matches = (bitmap.count_members(), bitmap.get_end()) == (usage.used_count, usage.used_end);
-    require(Structure::SlotBitmap, matches, "other slots than the manifest counts")
+pub fn is_valid_bitmap(bitmap: &Bitmap, usage: &SegmentUsage) -> bool {
+    (bitmap.count_members(), bitmap.get_end()) == (usage.used_count, usage.used_end)
+}
+
+pub fn check_lost_ranges(
+    structure: Structure,
+    lost_ranges: &LostRanges,
+    bounds: &Range<Block>,
+) -> Result<()> {
+    let end = lost_ranges.iter().try_fold(bounds.start, |end, extent| {
+        (end <= extent.blocks.start && !extent.blocks.is_empty()).then_some(extent.blocks.end)
+    });
+    require(structure, end.is_some_and(|end| end <= bounds.end), "an invalid lost range")
 }

@@ -10,7 +10,7 @@ use pipevol_protocol::{Catalog, Checksum, Generation, Sequence};
 use crate::StoreTuning;
 use crate::cache::{CacheClient, Reservation};
 use crate::index::entry::Entry;
-use crate::index::lost::DamageRecord;
+use crate::index::lost::{DamageRecord, LostRanges};
 use crate::index::memtable::{Memtable, SweepScope};
 use crate::index::visibility::Visibility;
 use crate::index::{BLOCK_LIMIT, Block, Index};
@@ -109,6 +109,12 @@ impl StoreContents {
                 memtable.trimmed_blocks += range.len() as u64;
                 if range.len() > tuning.short_trim_blocks as usize {
                     memtable.trim_range(range.clone(), generation, stamp);
+                    if !self.damage.lost_ranges.is_empty() {
+                        self.update_lost_ranges(range, |lost_ranges| {
+                            lost_ranges.trim_range(range, generation)
+                        });
+                        cost_ns = CATALOG_COST_NS;
+                    }
                 } else {
                     for block in range.clone() {
                         memtable.insert_entry(Entry::new_zero(block, generation), stamp);
@@ -125,13 +131,20 @@ impl StoreContents {
                 self.apply_repair(memtable, ranges, entries)
             }
             LogOperation::Reset(state) => {
-                self.metadata.state = (**state).clone().into();
+                let replaced =
+                    std::mem::replace(&mut self.metadata.state, (**state).clone().into());
+                let damage = self.damage.clone();
                 let previous = self.update_visibility(memtable);
                 // Whether a version is collected yet must not be observable. Any that the new
                 // catalog could expose, now or when its head advances, is dropped at this point.
                 if !only_hides_versions(&previous.catalog, &self.visibility.catalog) {
-                    memtable.prune_range(0..BLOCK_LIMIT, previous);
-                    memtable.prune_range(0..BLOCK_LIMIT, self.visibility.clone());
+                    memtable.prune_range(
+                        0..BLOCK_LIMIT,
+                        previous,
+                        &damage.lost_ranges,
+                        replaced.position.sequence,
+                    );
+                    self.prune_range(memtable, 0..BLOCK_LIMIT);
                 }
                 cost_ns = CATALOG_COST_NS;
             }
@@ -140,6 +153,23 @@ impl StoreContents {
             }
             LogOperation::SetFence(fence) => self.metadata.fence = (**fence).into(),
             LogOperation::SetRecordCopy(bytes) => self.metadata.record_copy.0 = bytes.clone(),
+            LogOperation::Prune(range) => self.prune_range(memtable, range.clone()),
+            LogOperation::ReplaceLostRanges { range, lost_ranges: replacement } => {
+                self.update_lost_ranges(range, |lost_ranges| {
+                    lost_ranges.replace_range(range, replacement)
+                });
+                cost_ns = CATALOG_COST_NS;
+            }
+            LogOperation::MarkBackdatedLost(range) => {
+                memtable.mark_backdated_lost(range, generation)
+            }
+            LogOperation::SetDamageCount(count) => {
+                Rc::make_mut(&mut self.damage).count = *count;
+                // Until a merge frees the slots that repairs replaced, recovery counts their file as short.
+                if *count == 0 {
+                    memtable.sweep = Some(SweepScope::All);
+                }
+            }
             LogOperation::Open | LogOperation::Padding | LogOperation::SwitchLog => {}
         }
         memtable.update_reservation();
@@ -154,13 +184,31 @@ impl StoreContents {
             .filter(|entry| entry.generation != head || entry.location.slot == Slot::ABSENT)
             .map(|entry| entry.block);
         if let (Some(first), Some(last)) = (blocks.clone().min(), blocks.max()) {
-            memtable.prune_range(first..last + 1, self.visibility.clone());
+            self.prune_range(memtable, first..last + 1);
         }
         for entry in entries {
             memtable.trimmed_blocks += u64::from(!entry.location.slot.has_data());
             memtable.insert_entry(*entry, stamp);
+            let key = (entry.block, entry.generation);
+            if entry.location.slot == Slot::ABSENT {
+                memtable.backdated_keys.remove(&key);
+            } else if entry.generation != head {
+                memtable.backdated_keys.insert(key);
+            }
         }
         ranges.iter().for_each(|range| memtable.stamp_range(range.clone(), stamp));
+    }
+
+    fn prune_range(&self, memtable: &mut Memtable, range: Range<Block>) {
+        let stamp = self.metadata.state.position.sequence;
+        memtable.prune_range(range, self.visibility.clone(), &self.damage.lost_ranges, stamp);
+    }
+
+    fn update_lost_ranges(&mut self, range: &Range<Block>, update: impl FnOnce(&mut LostRanges)) {
+        let DamageRecord { count, lost_ranges } = Rc::make_mut(&mut self.damage);
+        update(lost_ranges);
+        lost_ranges.normalize_range(range, &self.metadata.state.catalog);
+        *count = u64::from(!lost_ranges.is_empty()).max(*count);
     }
 
     fn advance_sequence(&mut self) -> Sequence {
@@ -182,6 +230,12 @@ impl StoreContents {
                 false => Some(SweepScope::All),
             };
             memtable.sweep = memtable.sweep.max(scope);
+        }
+        let damage = self.damage.clone();
+        self.update_lost_ranges(&(0..BLOCK_LIMIT), |_| {});
+        // The `Zero` versions of a range that is no longer lost are garbage.
+        if self.damage.lost_ranges != damage.lost_ranges {
+            memtable.sweep = Some(SweepScope::All);
         }
         previous
     }

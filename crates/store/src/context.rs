@@ -7,6 +7,7 @@ use pipevol_protocol::{ShardKey, SpaceReport};
 
 use crate::cache::{CacheClient, IndexCache};
 use crate::contents::StoreContents;
+use crate::damage::DamageTracker;
 use crate::directory::Directory;
 use crate::disk::FileId;
 use crate::log::record::{LogOperation, get_log_file};
@@ -65,6 +66,7 @@ pub struct Context {
     pub pages: RefCell<PageAllocator>,
     pub superblock: RefCell<SuperblockWriter>,
     pub space: RefCell<SpaceMonitor>,
+    pub damage: RefCell<DamageTracker>,
     pub maintenance: RefCell<PendingMaintenance>,
     pub metadata_files: RefCell<MetadataFiles>,
     running_jobs: [Cell<bool>; 3],
@@ -85,6 +87,7 @@ impl Context {
             pages: RefCell::default(),
             superblock: RefCell::default(),
             space: RefCell::default(),
+            damage: RefCell::default(),
             maintenance: RefCell::default(),
             metadata_files: RefCell::default(),
             running_jobs: Default::default(),

@@ -3,8 +3,8 @@
 use pipevol_protocol::{BLOCK_SIZE, BlockData, BlockRun, Checksum};
 use smallvec::SmallVec;
 
-use crate::Result;
 use crate::context::Context;
+use crate::directory::{ReadResult, ReadSource};
 use crate::disk::FileKind;
 use crate::index::entry::Location;
 use crate::slot::{Slot, read_extent, read_slots};
@@ -22,7 +22,9 @@ pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<
     };
     let start_read = |extent: &[Location]| {
         let (directory, first) = (context.directory(), extent[0].slot);
-        first.has_data().then(|| read_extent(directory, FileKind::Segment, first, extent.len()))
+        first.has_data().then(|| {
+            read_extent(directory, FileKind::Segment, first, extent.len(), ReadSource::PageCache)
+        })
     };
     let reads: SmallVec<[_; 1]> = locations.chunk_by(is_same_extent).map(start_read).collect();
     let mut runs = SmallVec::new();
@@ -52,11 +54,12 @@ pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<
 }
 
 /// Whether each of `locations`, which all have data, holds bytes that match its checksum.
-pub async fn verify_blocks(context: &Context, locations: &[Location]) -> Vec<Result<bool>> {
+pub async fn verify_blocks(context: &Context, locations: &[Location]) -> Vec<ReadResult<bool>> {
     let mut results = Vec::with_capacity(locations.len());
     for chunk in locations.chunks(CHUNK_BLOCKS) {
         let slots: Vec<_> = chunk.iter().map(|location| location.slot).collect();
-        let blocks = read_slots(context.directory(), FileKind::Segment, &slots).await;
+        let blocks =
+            read_slots(context.directory(), FileKind::Segment, &slots, ReadSource::PageCache).await;
         results.extend(std::iter::zip(chunk, blocks).map(|(location, block)| {
             Ok(block?.is_some_and(|bytes| Checksum::compute(&bytes) == location.checksum))
         }));

@@ -15,6 +15,14 @@ pub fn build_io_error(action: &str, error: &DiskError) -> StoreError {
     StoreError::Io(format!("{action}: {error}"))
 }
 
+pub type ReadResult<T> = std::result::Result<T, DiskError>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReadSource {
+    PageCache,
+    Device,
+}
+
 /// What a missing file means to an operation.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum AbsentFile {
@@ -80,21 +88,29 @@ impl<'a> Directory<'a> {
     }
 
     /// Starts the read at once. An absent file reads as an empty one.
-    pub fn read_file(
+    pub fn start_read(
         self,
         file: FileId,
         offset: u64,
         length: usize,
-    ) -> impl Future<Output = Result<Bytes>> {
-        let completion = self.start_request(DiskOperation::Read { file, offset, length });
+        source: ReadSource,
+    ) -> impl Future<Output = ReadResult<Bytes>> {
+        let bypasses_cache = source == ReadSource::Device;
+        let completion =
+            self.start_request(DiskOperation::Read { file, offset, length, bypasses_cache });
         async move {
             match completion.await {
                 Ok(DiskOutput::Data(bytes)) => Ok(bytes),
                 Ok(_) => unreachable!("a read returns data"),
                 Err(DiskError::NotFound) => Ok(Bytes::new()),
-                Err(error) => Err(build_io_error(&format!("read {}", file.to_file_name()), &error)),
+                Err(error) => Err(error),
             }
         }
+    }
+
+    pub async fn read_file(self, file: FileId, offset: u64, length: usize) -> Result<Bytes> {
+        let result = self.start_read(file, offset, length, ReadSource::PageCache).await;
+        result.map_err(|error| build_io_error(&format!("read {}", file.to_file_name()), &error))
     }
 
     /// Writes at the start of `file`.

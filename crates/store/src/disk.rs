@@ -71,6 +71,8 @@ pub enum DiskOperation {
         file: FileId,
         offset: u64,
         length: usize,
+        /// Reads the device instead of the page cache. The range must then be whole blocks.
+        bypasses_cache: bool,
     },
     /// Writes all of `buffers`, and creates the file if it is absent.
     Write {
@@ -125,6 +127,9 @@ pub enum DiskError {
     NotFound,
     #[error("no space left on device")]
     NoSpace,
+    /// The device or the file system failed the request, as it does for a bad sector.
+    #[error("input/output error")]
+    Device,
     #[error("{0}")]
     Other(String),
 }

@@ -10,6 +10,7 @@ mod clone;
 mod consistency;
 mod contents;
 mod context;
+mod damage;
 mod data;
 mod directory;
 pub mod disk;

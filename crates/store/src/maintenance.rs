@@ -88,6 +88,7 @@ pub fn needs_round(context: &Context) -> bool {
 
 fn needs_checkpoint(context: &Context) -> bool {
     context.maintenance.borrow().needs_sweep
+        || context.damage.borrow().needs_checkpoint()
         || context.contents.borrow().frozen.is_some()
         || get_memtable_level(context) >= MemtableLevel::NeedsCheckpoint
 }

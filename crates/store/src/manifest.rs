@@ -6,12 +6,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::consistency::{check_index, check_state};
+use crate::consistency::{check_index, check_lost_ranges, check_state};
 use crate::directory::Directory;
 use crate::disk::{FileId, FileKind};
 use crate::envelope::{OpenedEnvelope, Structure, append_value, start_envelope};
-use crate::index::Index;
 use crate::index::lost::DamageRecord;
+use crate::index::{BLOCK_LIMIT, Index};
 use crate::scheduler::Scheduler;
 use crate::stored::{StoredChecksum, StoredFence, StoredState, version2};
 
@@ -104,6 +104,7 @@ pub async fn read_manifest(
         record_copy: EncodedRecordCopy(record_copy),
     };
     check_state(structure, &metadata.state)?;
+    check_lost_ranges(structure, &damage.lost_ranges, &(0..BLOCK_LIMIT))?;
     let index = Index {
         partitions,
         segments: take_items(directory.scheduler, &mut payload).await?,

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use pipevol_protocol::{
-    BlockRange, ScanEntry, Sequence, StoreReply, VersionKey, View, append_range,
+    BlockRange, Generation, RepairToken, ScanEntry, Sequence, StoreReply, VersionKey, View,
+    append_range,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -13,8 +14,9 @@ use crate::Result;
 use crate::context::Context;
 use crate::data::{read_blocks, verify_blocks};
 use crate::index::entry::{Entry, Location, group_versions};
+use crate::index::lost::{DamageRecord, LostRanges};
 use crate::index::memtable::MemtableCut;
-use crate::index::object::CachePolicy;
+use crate::index::reader::ReadPolicy;
 use crate::index::visibility::Visibility;
 use crate::index::window::{Layers, Window};
 use crate::index::{BLOCK_LIMIT, Block, Index, StampedRange, intersect_ranges};
@@ -29,12 +31,41 @@ use crate::validation::clamp_range;
 const CONCURRENT_RANGES: usize = 32;
 const SHORT_RANGE_BLOCKS: usize = 256;
 
+/// A scan ends after this many lost ranges.
+const MAX_LOST_RANGE_COUNT: usize = 256;
+
+#[derive(Default)]
+struct VersionListing {
+    entries: Vec<Entry>,
+    lost_ranges: LostRanges,
+    /// It met damage that no checkpoint has recorded.
+    is_provisional: bool,
+    /// Present if the listing is incomplete.
+    end: Option<Block>,
+}
+
+impl VersionListing {
+    fn end_at(mut self, end: Block) -> Self {
+        self.entries.truncate(self.entries.partition_point(|entry| entry.block < end));
+        Self { lost_ranges: self.lost_ranges.clip_to(&(0..end)), end: Some(end), ..self }
+    }
+
+    /// Where the listing must end, if it has reached a limit.
+    fn find_end(&self, entry_limit: usize) -> Option<Block> {
+        let entry_end = self.entries.get(entry_limit - 1).map(|entry| entry.block + 1);
+        let excess = self.lost_ranges.iter().nth(MAX_LOST_RANGE_COUNT);
+        entry_end.into_iter().chain(excess.map(|extent| extent.blocks.start)).min()
+    }
+}
+
 /// While a cut exists, no slot or index page that it refers to is reused.
 pub struct Cut {
     context: Rc<Context>,
     index: Rc<Index>,
     memtables: SmallVec<[MemtableCut; 2]>,
     visibility: Rc<Visibility>,
+    damage: Rc<DamageRecord>,
+    token: Option<RepairToken>,
     /// The batch of the cut's last change. An answer never exposes a change before it is held.
     batch: BatchNumber,
     unheld_stamp: Option<Sequence>,
@@ -48,6 +79,8 @@ impl Cut {
             index: contents.index.clone(),
             memtables: contents.iter_memtables().map(MemtableCut::new).collect(),
             visibility: contents.visibility.clone(),
+            damage: contents.damage.clone(),
+            token: context.damage.borrow().get_token(),
             batch: log.last_change,
             unheld_stamp: log.get_unheld_stamp(),
         }
@@ -60,7 +93,11 @@ impl Cut {
         let mut locations: SmallVec<[_; 4]> = smallvec![default; range.len()];
         let (mut start, mut highest_stamp) = (range.start, Sequence(0));
         while let Some(generation) = generation.filter(|_| start < range.end) {
-            let window = self.read_window(start..range.end, CachePolicy::Use).await?;
+            let window = self.read_window(start..range.end, ReadPolicy::Query).await?;
+            let marker = if window.has_read_error { Slot::ABSENT } else { Slot::LOST };
+            for block in self.iter_lost_blocks(&window, generation).flatten() {
+                locations[(block - range.start) as usize] = Location::without_data(marker);
+            }
             for versions in group_versions(&window.entries) {
                 if let Some(entry) = self.visibility.find_visible(versions, generation) {
                     locations[(entry.block - range.start) as usize] = entry.location;
@@ -82,7 +119,7 @@ impl Cut {
         for block in blocks {
             append_range(&mut ranges, clamp_range(&(block..block + 1)));
         }
-        let (entries, _) = self.list_versions(ranges, None, CachePolicy::Use).await?;
+        let entries = self.list_versions(ranges, None, ReadPolicy::Query).await?.entries;
         let locate = |key| match entries.binary_search_by_key(key, Entry::get_key) {
             Ok(index) => entries[index].location,
             Err(_) => Location::without_data(Slot::ABSENT),
@@ -97,9 +134,10 @@ impl Cut {
         limit: u32,
         verifies_data: bool,
     ) -> Result<StoreReply> {
-        let policy = if verifies_data { CachePolicy::Bypass } else { CachePolicy::Use };
+        let policy = if verifies_data { ReadPolicy::Scrub } else { ReadPolicy::Query };
         let clamped = ranges.iter().map(clamp_range).filter(|range| !range.is_empty()).collect();
-        let (entries, end) = self.list_versions(clamped, Some(limit as usize), policy).await?;
+        let VersionListing { entries, lost_ranges, is_provisional, end } =
+            self.list_versions(clamped, Some(limit as usize), policy).await?;
         let is_verified = |entry: &Entry| verifies_data && entry.location.slot.has_data();
         let verified = entries.iter().filter(|entry| is_verified(entry));
         let locations: Vec<_> = verified.map(|entry| entry.location).collect();
@@ -110,7 +148,12 @@ impl Cut {
             is_corrupt: is_verified(entry) && results.next() != Some(Ok(true)),
         });
         let end = end.map_or(ranges.last().map_or(0, |range| range.end), u64::from);
-        Ok(StoreReply::Entries { entries: entries.collect(), lost_ranges: Vec::new(), end })
+        Ok(StoreReply::Entries {
+            entries: entries.collect(),
+            lost_ranges: lost_ranges.iter().map(Into::into).collect(),
+            token: self.token.filter(|_| !is_provisional),
+            end,
+        })
     }
 
     pub async fn list_allocated(&self, view: View, requested: BlockRange) -> Result<StoreReply> {
@@ -123,11 +166,14 @@ impl Cut {
             return Ok(listing.into_reply());
         };
         while let Some(range) = listing.start_step() {
-            let window = self.read_canonical_window(range, CachePolicy::Use).await?;
+            let window = self.read_canonical_window(range, ReadPolicy::Query).await?;
             let ranges = group_versions(&window.entries)
                 .filter_map(|versions| self.visibility.find_visible(versions, generation))
                 .filter(|entry| !entry.is_zero())
                 .map(|entry| entry.block..entry.block + 1);
+            let mut ranges =
+                Vec::from_iter(ranges.chain(self.iter_lost_blocks(&window, generation)));
+            ranges.sort_by_key(|range| range.start);
             listing.finish_step(ranges, window.end);
         }
         Ok(listing.into_reply())
@@ -145,9 +191,10 @@ impl Cut {
             } else {
                 let runs = &partition.runs;
                 let old_count = runs.iter().take_while(|run| run.highest_stamp <= since).count();
-                Layers::load(&self.context, &runs[old_count..], &self.memtables, CachePolicy::Use)
+                Layers::load(&self.context, partition, old_count, ReadPolicy::Query)
                     .await?
-                    .list_stamps(old_count == 0, blocks, since, &mut stamps)
+                    .with_memtables(&self.memtables)
+                    .list_stamps(blocks, since, &mut stamps)
                     .await?
             };
             stamps.sort_by_key(|stamped| stamped.range.start);
@@ -165,7 +212,7 @@ impl Cut {
         while start < BLOCK_LIMIT && !snapshots.is_empty() {
             context.scheduler.notify_change();
             let cut = Self::new(&context);
-            let window = cut.read_canonical_window(start..BLOCK_LIMIT, CachePolicy::Use).await?;
+            let window = cut.read_canonical_window(start..BLOCK_LIMIT, ReadPolicy::Query).await?;
             group_versions(&window.entries)
                 .flat_map(|versions| cut.visibility.iter_sole_viewers(versions))
                 .for_each(|snapshot| *usage.entry(snapshot).or_insert(0) += SLOT_BYTES);
@@ -176,20 +223,20 @@ impl Cut {
         Ok(StoreReply::Usage(snapshots.into_iter().map(get_usage).collect()))
     }
 
-    /// Returns the canonical versions in `ranges`, once they are held, and the end of the listing if it
-    /// is incomplete. Without a `limit` on the entries, it is always complete.
+    /// Returns the canonical versions in `ranges`, once they are held. Without a `limit` on the
+    /// entries, the listing is always complete.
     async fn list_versions(
         &self,
         mut ranges: Vec<Range<Block>>,
         limit: Option<usize>,
-        policy: CachePolicy,
-    ) -> Result<(Vec<Entry>, Option<Block>)> {
+        policy: ReadPolicy,
+    ) -> Result<VersionListing> {
         self.wait_until_held().await;
-        let (mut entries, mut index) = (Vec::<Entry>::new(), 0);
+        let (mut listing, mut index) = (VersionListing::default(), 0);
         let mut budget = StepBudget::new(&self.context.tuning);
         while index < ranges.len() {
             if limit.is_some() && !budget.consume_step() {
-                return Ok((entries, Some(ranges[index].start)));
+                return Ok(listing.end_at(ranges[index].start));
             }
             let group = ranges[index..].iter().take(CONCURRENT_RANGES);
             let count = group.clone().take_while(|range| range.len() <= SHORT_RANGE_BLOCKS).count();
@@ -197,12 +244,13 @@ impl Cut {
                 .take(count.max(1))
                 .map(|range| self.read_canonical_window(range.clone(), policy));
             for window in join_all(reads).await? {
-                entries.extend(window.entries);
-                if let Some(last_block) =
-                    limit.and_then(|limit| Some(entries.get(limit - 1)?.block))
-                {
-                    entries.truncate(entries.partition_point(|entry| entry.block <= last_block));
-                    return Ok((entries, Some(last_block + 1)));
+                listing.entries.extend(window.entries);
+                listing
+                    .lost_ranges
+                    .replace_range(&(ranges[index].start..window.end), &window.lost_ranges);
+                listing.is_provisional |= !window.damaged_ranges.is_empty();
+                if let Some(end) = limit.and_then(|limit| listing.find_end(limit)) {
+                    return Ok(listing.end_at(end));
                 }
                 ranges[index].start = window.end;
                 if !ranges[index].is_empty() {
@@ -211,24 +259,50 @@ impl Cut {
                 index += 1;
             }
         }
-        Ok((entries, None))
+        Ok(listing)
     }
 
-    async fn read_window(&self, range: Range<Block>, policy: CachePolicy) -> Result<Window> {
+    async fn read_window(&self, range: Range<Block>, policy: ReadPolicy) -> Result<Window> {
         let partition = self.index.find_partition(range.start);
-        let layers = Layers::load(&self.context, &partition.runs, &self.memtables, policy).await?;
-        layers.read_window(intersect_ranges(&range, &partition.range)).await
+        let layers = Layers::load(&self.context, partition, 0, policy)
+            .await?
+            .with_memtables(&self.memtables);
+        let mut window = layers.read_window(intersect_ranges(&range, &partition.range)).await?;
+        window.apply_losses(
+            range.start,
+            &self.damage.lost_ranges,
+            &self.memtables,
+            &self.visibility.catalog,
+        );
+        Ok(window)
+    }
+
+    /// The ranges in which the view at `generation` cannot take a missing version for zeros.
+    fn iter_lost_blocks(
+        &self,
+        window: &Window,
+        generation: Generation,
+    ) -> impl Iterator<Item = Range<Block>> {
+        let (extents, catalog) = (window.lost_ranges.iter(), &self.visibility.catalog);
+        extents
+            .filter(move |extent| extent.loss.affects_view(generation, catalog))
+            .map(|extent| extent.blocks.clone())
     }
 
     /// Unlike a read, this counts as background work.
     async fn read_canonical_window(
         &self,
         range: Range<Block>,
-        policy: CachePolicy,
+        policy: ReadPolicy,
     ) -> Result<Window> {
         self.context.scheduler.wait_for_slice().await;
         let mut window = self.read_window(range, policy).await?;
-        self.visibility.retain_canonical(&mut window.entries, 0, &mut window.garbage);
+        self.visibility.retain_canonical(
+            &mut window.entries,
+            0,
+            &window.lost_ranges,
+            &mut window.garbage,
+        );
         self.context.scheduler.charge_work(window.estimate_cost_ns()).await;
         Ok(window)
     }

@@ -1,6 +1,8 @@
 //! Opens a store. It reads the superblock, the manifest, the log and the unsynced data, and no
 //! index page.
 
+use std::collections::BTreeMap;
+
 use pipevol_protocol::{Checksum, StoreError};
 
 use crate::Result;
@@ -8,12 +10,13 @@ use crate::checkpoint::free_unused_space;
 use crate::consistency::check_superblock;
 use crate::contents::StoreContents;
 use crate::context::Context;
-use crate::disk::FileKind;
+use crate::damage::increment_damage_count;
+use crate::disk::{FileInfo, FileKind};
 use crate::log::record::LogOperation;
 use crate::log::replay::replay_log;
 use crate::log::sync::sync_all_batches;
 use crate::manifest::read_manifest;
-use crate::slot::build_file_id;
+use crate::slot::{SLOT_BYTES, build_file_id};
 use crate::space::release::observe_files;
 use crate::superblock::{SUPERBLOCK_FILE, StoreStatus, Superblock, clear_directory};
 
@@ -40,34 +43,44 @@ pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: 
     if recovered.is_none() {
         clear_directory(context.directory(), context.key, &files).await?;
     }
-    context.superblock.borrow_mut().current = recovered.unwrap_or_else(|| {
+    let superblock = recovered.unwrap_or_else(|| {
         let log_checksum = Checksum(random_seed);
         context.log.borrow_mut().checksum = log_checksum;
-        Superblock { status: StoreStatus::Complete, log_checksum, ..Superblock::default() }
+        Superblock { log_checksum, ..Superblock::default() }
     });
+    context.superblock.borrow_mut().current =
+        Superblock { status: StoreStatus::Complete, ..superblock };
     context.metadata_files.borrow_mut().extend_file(SUPERBLOCK_FILE, 1);
     context.execute_operation(&LogOperation::Open);
+    if superblock.status == StoreStatus::Damaged || has_short_file(context, &files) {
+        increment_damage_count(context);
+    }
     // This sync also saves the superblock.
     sync_all_batches(context).await;
     Ok(())
 }
 
 async fn load_state(context: &Context, superblock: &Superblock) -> Result<()> {
-    if superblock.status == StoreStatus::Damaged {
-        return Err(StoreError::Damaged("an index object failed verification earlier".to_owned()));
-    }
     if let Some(manifest) = superblock.manifest {
         let manifest = read_manifest(context.directory(), superblock.log_number, manifest).await?;
         context.contents.replace(StoreContents::new(manifest, &context.cache));
         free_unused_space(context);
     }
-    let truncated =
-        context.pages.borrow().files.iter().position(|file| file.length < file.used.get_end());
-    if let Some(number) = truncated {
-        let name = build_file_id(FileKind::Index, number).to_file_name();
-        return Err(StoreError::Damaged(format!("{name} is missing or truncated")));
-    }
     replay_log(context, superblock).await
+}
+
+/// Whether a file in the listing `files` ends before a slot or page that the store uses, or is absent.
+fn has_short_file(context: &Context, files: &[FileInfo]) -> bool {
+    let sizes = BTreeMap::from_iter(files.iter().map(|info| (info.file, info.size_bytes)));
+    let is_short = |kind, number, slot_count: u32| {
+        sizes.get(&build_file_id(kind, number)).copied().unwrap_or(0)
+            < u64::from(slot_count) * SLOT_BYTES
+    };
+    let (slots, pages) = (context.slots.borrow(), context.pages.borrow());
+    (slots.segments.iter().enumerate())
+        .any(|(number, segment)| is_short(FileKind::Segment, number, segment.get_busy_end()))
+        || (pages.files.iter().enumerate())
+            .any(|(number, file)| is_short(FileKind::Index, number, file.used.get_end()))
 }
 
 fn forget_state(context: &Context) {

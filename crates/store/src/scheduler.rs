@@ -38,6 +38,8 @@ struct State {
     /// This task gets a slice only from [`Scheduler::resume_paced_task`].
     paced_task: Option<TaskId>,
     is_paced_task_waiting: bool,
+    retry_count: u64,
+    needs_retry: bool,
 }
 
 #[derive(Default)]
@@ -106,6 +108,23 @@ impl Scheduler {
             state.awaiting_change.insert(state.current);
             Poll::Pending
         })
+    }
+
+    /// Ready at the next [`Self::start_retries`].
+    pub fn wait_for_retry(&self) -> impl Future<Output = ()> {
+        self.0.borrow_mut().needs_retry = true;
+        let retry_count = self.0.borrow().retry_count;
+        self.wait_until(move || self.0.borrow().retry_count > retry_count)
+    }
+
+    pub fn needs_retry(&self) -> bool {
+        self.0.borrow().needs_retry
+    }
+
+    pub fn start_retries(&self) {
+        self.notify_change();
+        let state = &mut *self.0.borrow_mut();
+        (state.retry_count, state.needs_retry) = (state.retry_count + 1, false);
     }
 
     /// Accounts for work that was just done, and waits for the next slice if this one is used up.

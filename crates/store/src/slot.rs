@@ -5,8 +5,7 @@ use pipevol_protocol::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::Result;
-use crate::directory::Directory;
+use crate::directory::{Directory, ReadResult, ReadSource};
 use crate::disk::{DiskOperation, FileId, FileKind};
 
 const OFFSET_BITS: u32 = 17;
@@ -103,9 +102,10 @@ pub fn read_extent(
     kind: FileKind,
     first: Slot,
     slot_count: usize,
-) -> impl Future<Output = Result<Bytes>> {
+    source: ReadSource,
+) -> impl Future<Output = ReadResult<Bytes>> {
     let (file, offset) = first.to_file_position(kind);
-    directory.read_file(file, offset, slot_count * BLOCK_SIZE)
+    directory.start_read(file, offset, slot_count * BLOCK_SIZE, source)
 }
 
 /// Reads `slots` concurrently. A slot beyond the end of its file gives `Ok(None)`.
@@ -113,10 +113,11 @@ pub async fn read_slots(
     directory: Directory<'_>,
     kind: FileKind,
     slots: &[Slot],
-) -> Vec<Result<Option<Bytes>>> {
+    source: ReadSource,
+) -> Vec<ReadResult<Option<Bytes>>> {
     let reads: Vec<_> = slots
         .chunk_by(|slot, next| slot.precedes(*next, 1))
-        .map(|extent| (extent.len(), read_extent(directory, kind, extent[0], extent.len())))
+        .map(|extent| (extent.len(), read_extent(directory, kind, extent[0], extent.len(), source)))
         .collect();
     let mut blocks = Vec::with_capacity(slots.len());
     for (slot_count, read) in reads {

@@ -49,8 +49,8 @@ pub enum StoreEvent {
 enum Phase {
     Recovering,
     Open,
-    /// Damage or a discard is being recorded in the superblock before it is reported.
-    RecordingFailure,
+    /// A discard is being recorded in the superblock before it is reported.
+    Discarding,
     Failed,
 }
 
@@ -110,7 +110,7 @@ impl Store {
         }
         let result = match self.phase {
             Phase::Open if matches!(request, StoreRequest::Discard) => {
-                self.record_failure(StoreStatus::Incomplete, StoreError::Discarded);
+                self.start_discard();
                 Ok(())
             }
             Phase::Open => accept_request(&mut self.accepted, &request, self.context.key.volume)
@@ -118,7 +118,7 @@ impl Store {
             Phase::Recovering => {
                 Err(StoreError::InvalidRequest("the store is not open".to_owned()))
             }
-            Phase::RecordingFailure | Phase::Failed => return,
+            Phase::Discarding | Phase::Failed => return,
         };
         match result {
             Ok(()) => self.advance(now),
@@ -212,7 +212,8 @@ impl Store {
 
     pub fn get_progress(&self) -> Progress {
         let (log, space) = (self.context.log.borrow(), self.context.get_space_report());
-        Progress { held: log.held.position, durable: log.durable.position, space, damage_count: 0 }
+        let damage_count = self.context.contents.borrow().damage.count;
+        Progress { held: log.held.position, durable: log.durable.position, space, damage_count }
     }
 
     /// Runs everything that the latest input has made possible.
@@ -229,7 +230,7 @@ impl Store {
             }
             self.start_jobs();
             if self.phase == Phase::Failed || !self.context.scheduler.has_ready_task() {
-                return;
+                return self.timers.schedule_retry(now, &self.context);
             }
         }
     }
@@ -258,12 +259,6 @@ impl Store {
                 self.events.push_back(StoreEvent::Response(StoreResponse::Reply { tag, reply }));
             }
             Ok(Outcome::Finished(job)) => self.context.set_running(job, false),
-            Ok(Outcome::FailureRecorded(error)) => self.fail(error),
-            Err(StoreError::Damaged(_)) if self.phase == Phase::RecordingFailure => {}
-            Err(error @ StoreError::Damaged(_)) if self.phase == Phase::Open => {
-                tracing::debug!("store found damage after it had opened");
-                self.record_failure(StoreStatus::Damaged, error);
-            }
             Err(error) => self.fail(error),
         }
     }
@@ -302,15 +297,13 @@ impl Store {
         self.tasks.spawn_task(&self.context, task);
     }
 
-    /// Fails the store once `status` is durable. Recovery reads no index page, so only this record
-    /// makes the next open report damage to one.
-    fn record_failure(&mut self, status: StoreStatus, error: StoreError) {
-        self.phase = Phase::RecordingFailure;
+    fn start_discard(&mut self) {
+        self.phase = Phase::Discarding;
         let context = self.context.clone();
-        context.superblock.borrow_mut().current.status = status;
+        context.superblock.borrow_mut().current.status = StoreStatus::Incomplete;
         self.tasks.spawn_task(&self.context, async move {
             save_superblock(&context).await?;
-            Ok(Outcome::FailureRecorded(error))
+            Err(StoreError::Discarded)
         });
     }
 

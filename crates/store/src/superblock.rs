@@ -23,7 +23,7 @@ pub enum StoreStatus {
     #[default]
     Incomplete,
     Complete,
-    /// Damage was found after the store had opened.
+    /// Complete, with a bad index object. Only format version 2 writes it.
     Damaged,
 }
 

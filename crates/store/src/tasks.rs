@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::task::{self, Poll, Waker};
 
-use pipevol_protocol::{StoreError, StoreReply, Tag};
+use pipevol_protocol::{StoreReply, Tag};
 use slab::Slab;
 
 use crate::Result;
@@ -14,7 +14,6 @@ pub enum Outcome {
     Opened,
     Reply(Tag, StoreReply),
     Finished(Job),
-    FailureRecorded(StoreError),
 }
 
 type Task = Pin<Box<dyn Future<Output = Result<Outcome>>>>;

@@ -1,4 +1,4 @@
-//! The deadlines that follow a change: the unprompted sync, and space checks until the store is idle.
+//! The deadlines of the unprompted sync, of space checks until the store is idle, and of retries.
 
 use std::time::Instant;
 
@@ -9,6 +9,7 @@ pub struct Timers {
     sync_deadline: Option<Instant>,
     space_check_deadline: Option<Instant>,
     idle_deadline: Option<Instant>,
+    retry_deadline: Option<Instant>,
 }
 
 impl Timers {
@@ -28,12 +29,24 @@ impl Timers {
         }
     }
 
+    pub fn schedule_retry(&mut self, now: Instant, context: &Context) {
+        if context.scheduler.needs_retry() {
+            self.retry_deadline.get_or_insert_with(|| now + context.tuning.retry_interval);
+        }
+    }
+
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.sync_deadline.into_iter().chain(self.space_check_deadline).min()
+        [self.sync_deadline, self.space_check_deadline, self.retry_deadline]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant, context: &Context) {
         let tuning = &context.tuning;
+        if self.retry_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            context.scheduler.start_retries();
+        }
         if self.sync_deadline.take_if(|deadline| *deadline <= now).is_some() {
             context.log.borrow_mut().request_full_sync();
         }

@@ -52,6 +52,8 @@ pub struct StoreTuning {
     /// How often a busy store looks for space to release.
     pub(crate) space_check_interval: Duration,
     pub(crate) idle_delay: Duration,
+    /// The shortest delay before a failed disk request is repeated.
+    pub(crate) retry_interval: Duration,
 }
 
 impl Default for StoreTuning {
@@ -78,6 +80,7 @@ impl Default for StoreTuning {
             sync_delay: Duration::from_secs(1),
             space_check_interval: Duration::from_secs(2),
             idle_delay: Duration::from_secs(8),
+            retry_interval: Duration::from_millis(100),
         }
     }
 }
@@ -107,6 +110,7 @@ impl StoreTuning {
             sync_delay: Duration::from_millis(200),
             space_check_interval: Duration::from_millis(400),
             idle_delay: Duration::from_secs(1),
+            retry_interval: Duration::from_millis(100),
         }
     }
 

@@ -109,8 +109,13 @@ pub fn accept_request(
             );
             metadata.record_copy = copy.clone();
         }
-        StoreRequest::SetLostRange { .. } => {
-            return Err(StoreError::InvalidRequest("format 2 has no lost ranges".to_owned()));
+        StoreRequest::SetLostRange { range, .. } => {
+            check_blocks(&range.blocks, u64::MAX)?;
+            let trim_count = range.trimmed_generations.len();
+            require!(
+                trim_count <= MAX_ITEM_COUNT,
+                "{trim_count} trimmed generations exceed the limit of {MAX_ITEM_COUNT}"
+            );
         }
         StoreRequest::SetFence(fence) => metadata.fence = *fence,
         StoreRequest::Clone { volume: target, .. } => {

@@ -140,7 +140,12 @@ impl DiskQueue {
     fn start_request(&mut self, DiskRequest { id, volume, operation }: DiskRequest) {
         let workers = &self.shared.files.disk.workers;
         let pool = match operation {
-            DiskOperation::Read { file, offset, length } => {
+            DiskOperation::Read { bypasses_cache: true, .. }
+                if self.engine != DiskEngine::Inline =>
+            {
+                &workers.transfers
+            }
+            DiskOperation::Read { file, offset, length, .. } => {
                 return self.start_transfer(id, volume, Transfer::for_read(file, offset, length));
             }
             DiskOperation::Write { file, offset, buffers } => {
@@ -210,9 +215,16 @@ impl DiskQueue {
 }
 
 fn convert_error(error: &io::Error) -> DiskError {
+    // A medium error of a direct read is `ENODATA`. ext4 and XFS report their own failed checksums
+    // as `EBADMSG` or `EUCLEAN`.
+    let is_device_error = matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::NODATA | Errno::BADMSG | Errno::UCLEAN)
+    );
     match error.kind() {
         io::ErrorKind::NotFound => DiskError::NotFound,
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => DiskError::NoSpace,
+        _ if is_device_error => DiskError::Device,
         _ => DiskError::Other(error.to_string()),
     }
 }

@@ -12,7 +12,7 @@ use pipevol_store::disk::{DiskOperation, DiskOutput, FileId, FileInfo, FileKind}
 
 use super::file::OpenFile;
 use super::file_cache::CachedFile;
-use super::transfer::Transfer;
+use super::transfer::{Transfer, allocate_aligned};
 use super::{Disk, ignore_not_found, sync_directory};
 use crate::lock_mutex;
 
@@ -69,11 +69,29 @@ impl StoreFiles {
                 fs::hard_link(self.get_path(source, file), self.get_path(volume, file))?;
             }
             DiskOperation::DropCache { file } => open_existing(file)?.drop_cache()?,
-            DiskOperation::Read { .. } | DiskOperation::Write { .. } => {
-                unreachable!("reads and writes are executed as transfers")
+            DiskOperation::Read { file, offset, length, .. } => {
+                return self.read_device(volume, file, offset, length);
             }
+            DiskOperation::Write { .. } => unreachable!("writes are executed as transfers"),
         }
         Ok(DiskOutput::Done)
+    }
+
+    /// A direct read leaves the page cache as it is, which may hold the only intact copy.
+    fn read_device(
+        &self,
+        volume: VolumeId,
+        id: FileId,
+        offset: u64,
+        length: usize,
+    ) -> io::Result<DiskOutput> {
+        let file = OpenFile::open(&self.get_path(volume, id), false, self.disk.uses_direct_io)?;
+        if !self.disk.uses_direct_io {
+            file.drop_cache()?;
+        }
+        let mut buffer = allocate_aligned(length);
+        file.read_into(offset, &mut buffer)?;
+        Ok(DiskOutput::Data(buffer.freeze()))
     }
 
     fn wait_while_stalled(&self, is_sync: bool) {

@@ -71,7 +71,7 @@ impl Transfer {
 }
 
 /// Returns an empty, block-aligned buffer from the pool, with a capacity of exactly `length`.
-fn allocate_aligned(length: usize) -> BytesMut {
+pub(super) fn allocate_aligned(length: usize) -> BytesMut {
     let mut pooled = PooledBuffer::acquire(length + BLOCK_SIZE);
     let padding_bytes = pooled.bytes.as_ptr().addr().wrapping_neg() % BLOCK_SIZE;
     pooled.bytes.resize(padding_bytes, 0);

@@ -46,7 +46,12 @@ fn generate_request(random: &mut SmallRng) -> DiskRequest {
         4 => DiskOperation::Link { file, source: KEY.volume },
         5 if offset == 0 => DiskOperation::SyncDirectory,
         5 => DiskOperation::DropCache { file },
-        6..13 => DiskOperation::Read { file, offset, length },
+        6..13 => DiskOperation::Read {
+            file,
+            offset,
+            length,
+            bypasses_cache: kind == FileKind::Segment && length > 4 * BLOCK_SIZE,
+        },
         _ => {
             let bytes = build_pattern(random.random_range(0..256), length);
             let buffers = bytes.chunks(2 * unit_bytes).map(Bytes::copy_from_slice).collect();
@@ -117,7 +122,8 @@ fn every_engine_completes_more_requests_than_its_queue_holds() {
         (0..BLOCK_COUNT / 2).for_each(|_| assert_eq!(driver.wait_for_success(), 0));
         let reads = (0..BLOCK_COUNT as u64).map(|index| {
             let offset = index * BLOCK_SIZE as u64;
-            let operation = DiskOperation::Read { file, offset, length: BLOCK_SIZE };
+            let operation =
+                DiskOperation::Read { file, offset, length: BLOCK_SIZE, bypasses_cache: false };
             Some(DiskRequest { id: DiskRequestId(index), volume: KEY.volume, operation })
         });
         driver.mailbox.send_batch(&mut reads.collect());
@@ -137,7 +143,8 @@ fn every_engine_notices_a_truncated_or_deleted_file() {
     for driver in start_all_drivers() {
         driver.execute_operation(build_write(0)).unwrap();
         fs::File::options().write(true).open(driver.get_path(file)).unwrap().set_len(100).unwrap();
-        let read = DiskOperation::Read { file, offset: 0, length: BLOCK_SIZE };
+        let read =
+            DiskOperation::Read { file, offset: 0, length: BLOCK_SIZE, bypasses_cache: false };
         let result = driver.execute_operation(read);
         assert!(matches!(result, Ok(DiskOutput::Data(bytes)) if bytes == build_pattern(0, 100)));
         fs::remove_file(driver.get_path(file)).unwrap();

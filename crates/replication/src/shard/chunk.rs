@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Catalog, Content, Generation, Mutation, ScanEntry, Sequence,
-    StoreReply, StoreRequest, VersionKey,
+    BlockIndex, BlockRange, Catalog, Content, Generation, Mutation, RepairToken, ScanEntry,
+    Sequence, StoreReply, StoreRequest, VersionKey,
 };
 
 use super::comparison::{Correction, Differences, Scan, find_correction, find_damage};
@@ -28,6 +28,9 @@ const READ_ATTEMPT_COUNT: usize = 3;
 /// A rebuild retries unreadable versions for this long before it marks them lost on the target.
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
 const UNREADABLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A store usually records a lost range within one checkpoint.
+const PROVISIONAL_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Mode {
@@ -59,6 +62,8 @@ pub(super) struct ChunkResults {
     pub summary: CheckSummary,
     pub first_unreadable_at: Option<Instant>,
     pub has_lost_range: bool,
+    /// When a lost range of the sources was first about to replace versions on the target.
+    pub first_erasure_at: Option<Instant>,
 }
 
 struct LiveMutation {
@@ -82,6 +87,8 @@ pub(super) struct Chunk {
     pub excess_ranges: Vec<BlockRange>,
     state: State,
     scan_count: usize,
+    /// Since then, each round has had a provisional scan.
+    first_provisional_at: Option<Instant>,
     /// A rebuild scans only one member until that one lacks something.
     scans_all_members: bool,
     /// The rounds in which no source could read some version.
@@ -99,6 +106,7 @@ impl Chunk {
             excess_ranges: Vec::new(),
             state: State::Waiting { until: now },
             scan_count: 0,
+            first_provisional_at: None,
             unreadable_round_count: 0,
             scans_all_members: false,
             lost_versions: BTreeMap::new(),
@@ -187,8 +195,10 @@ impl Chunk {
         let (mut scans, mut common_end) = (Vec::new(), BlockIndex::MAX);
         for reply in replies {
             match reply {
-                StoreReply::Entries { entries, lost_ranges, end } if end > self.first_block() => {
-                    scans.push(Scan { entries, lost_ranges });
+                StoreReply::Entries { entries, lost_ranges, token, end }
+                    if end > self.first_block() =>
+                {
+                    scans.push(Scan { entries, lost_ranges, token });
                     common_end = common_end.min(end);
                 }
                 _ => return None,
@@ -215,6 +225,9 @@ impl Chunk {
         let Some(scans) = self.delimit_scans(replies) else {
             return State::Waiting { until: context.now + UNREADABLE_RETRY_INTERVAL };
         };
+        if self.awaits_final_scans(context.now, &scans) {
+            return State::Waiting { until: context.now + PROVISIONAL_SCAN_INTERVAL };
+        }
         self.scan_count += 1;
         let plan = match self.mode {
             Mode::Rebuild { target, exact_prefix } => {
@@ -227,17 +240,33 @@ impl Chunk {
                 {
                     return State::Waiting { until: context.now };
                 }
-                self.plan_rebuild(context, &scans, exact_prefix)
-                    .map(|correction| (target, correction))
+                let correction = self.plan_rebuild(context, &scans, exact_prefix);
+                let target_index = scans.len() - 1;
+                // The delay lets a takeover choose the target as its source instead.
+                if let Some(Correction::SetLostRanges { ranges, is_lost: true }) = &correction
+                    && ranges
+                        .iter()
+                        .any(|range| !scans[target_index].find_entries(&range.blocks).is_empty())
+                    && let until = *results.first_erasure_at.get_or_insert(context.now)
+                        + UNREADABLE_RETRY_INTERVAL
+                    && context.now < until
+                {
+                    return State::Waiting { until };
+                }
+                correction.map(|correction| (target_index, correction))
             }
             _ => self.plan_repair(context, &mut results.summary, links, &scans),
         };
-        match plan {
-            None => State::Finished,
-            Some((target, Correction::SetLostRanges { ranges, is_lost })) => {
+        let Some((target_index, correction)) = plan else { return State::Finished };
+        let (target, Some(token)) = (links[target_index], scans[target_index].token) else {
+            return State::Waiting { until: context.now + UNREADABLE_RETRY_INTERVAL };
+        };
+        match correction {
+            Correction::SetLostRanges { ranges, is_lost } => {
                 tracing::debug!("repair changes a lost range");
                 for range in ranges {
-                    let build_request = |tag| StoreRequest::SetLostRange { tag, range, is_lost };
+                    let build_request =
+                        |tag| StoreRequest::SetLostRange { tag, token, range, is_lost };
                     let query = context.replicas.send_query(
                         context.now,
                         target,
@@ -248,7 +277,7 @@ impl Chunk {
                 }
                 State::Waiting { until: context.now }
             }
-            Some((target, Correction::CopyVersions(mut differences))) => {
+            Correction::CopyVersions(mut differences) => {
                 live_mutations.iter().for_each(|live| live.exclude_from(&mut differences));
                 let members = context.replicas.list_member_links().unwrap_or_default();
                 let unscanned = members.iter().filter(|link| !links.contains(link));
@@ -256,17 +285,32 @@ impl Chunk {
                 self.advance_copy(
                     context,
                     results,
-                    Copying::new(sources.collect(), target, differences),
+                    Copying::new(sources.collect(), target, token, differences),
                 )
             }
         }
+    }
+
+    /// A provisional lost range may be a transient read error. The wait is bounded, because a store on a
+    /// full disk cannot record a loss.
+    fn awaits_final_scans(&mut self, now: Instant, scans: &[Scan]) -> bool {
+        let is_provisional = scans.iter().any(|scan| scan.token.is_none());
+        self.first_provisional_at =
+            is_provisional.then(|| self.first_provisional_at.unwrap_or(now));
+        self.first_provisional_at.is_some_and(|since| now < since + UNREADABLE_TIMEOUT)
     }
 
     fn stamp_target(&self, context: &mut Context, target: LinkId) {
         if self.scan_count == 1 {
             // Equal ranges are stamped too: a block that changed and changed back still differs
             // on a third replica that left in between, and this target may become its source.
-            let query = send_repair(context, target, self.ranges.clone(), Vec::new());
+            let query = send_repair(
+                context,
+                target,
+                RepairToken::default(),
+                self.ranges.clone(),
+                Vec::new(),
+            );
             context.replicas.queries.remove(query);
         }
     }
@@ -280,24 +324,30 @@ impl Chunk {
         let (target, sources) = scans.split_last()?;
         let mut expected = Scan::merge(sources);
         if let Some(exact_prefix) = exact_prefix.filter(|_| !expected.lost_ranges.is_empty()) {
-            expected.inherit_versions(target, exact_prefix);
+            expected.inherit_versions(target, exact_prefix, context.catalog);
         }
         for entry in &mut expected.entries {
             if self.lost_versions.get(&entry.key) == Some(&Some(entry.content)) {
                 entry.content = Content::Lost;
             }
         }
+        // A range becomes lost before its versions are removed.
+        let ranges = expected.list_unshared_lost_ranges(target);
+        if !ranges.is_empty() {
+            return Some(Correction::SetLostRanges { ranges, is_lost: true });
+        }
         find_correction(&expected, target, context.catalog)
     }
 
+    /// Returns the index of a scan, and the correction for its replica.
     fn plan_repair(
         &mut self,
         context: &mut Context,
         summary: &mut CheckSummary,
         links: &[LinkId],
         scans: &[Scan],
-    ) -> Option<(LinkId, Correction)> {
-        let damage = find_damage(scans);
+    ) -> Option<(usize, Correction)> {
+        let damage = find_damage(scans, context.catalog);
         let mismatch_count = damage.mismatch_blocks.len() as u64;
         if self.scan_count == 1 {
             let replica_count = summary.min_replica_count.unwrap_or(usize::MAX).min(links.len());
@@ -317,12 +367,14 @@ impl Chunk {
         summary.repaired_count += self.unrepaired_count.saturating_sub(mismatch_count);
         self.unrepaired_count = mismatch_count;
         summary.has_failed_repair |= damage.has_divergence;
-        if mismatch_count == 0 || damage.has_divergence {
+        let has_lost_range = scans.iter().any(|scan| !scan.lost_ranges.is_empty());
+        if (mismatch_count == 0 && !has_lost_range) || damage.has_divergence {
             return None;
         }
-        let expected = Scan::merge(scans);
-        let plan = (links.iter().zip(scans)).find_map(|(link, scan)| {
-            Some((*link, find_correction(&expected, scan, context.catalog)?))
+        let mut expected = Scan::merge(scans);
+        expected.lost_ranges = expected.list_unreadable_ranges(context.catalog);
+        let plan = scans.iter().enumerate().find_map(|(index, scan)| {
+            Some((index, find_correction(&expected, scan, context.catalog)?))
         })?;
         let may_repair = self.mode != Mode::Verify && self.scan_count <= MAX_REPAIR_ROUND_COUNT;
         summary.has_failed_repair |= !may_repair;
@@ -399,7 +451,8 @@ mod tests {
         let key = VersionKey { block: 0, generation: Generation(0) };
         let mut chunk = Chunk::new(Instant::now(), Mode::Repair, vec![0..1, 2..3]);
         let differences = Differences::from([(key, Some(Content::Data(Default::default())))]);
-        chunk.state = State::Copying(Copying::new(vec![LinkId(1)], LinkId(2), differences));
+        chunk.state =
+            State::Copying(Copying::new(vec![LinkId(1)], LinkId(2), RepairToken(0), differences));
         let deletion = Mutation::ChangeCatalog(CatalogChange::DeleteSnapshot(SnapshotId(1)));
         chunk.observe_mutation(&deletion, Generation(1));
         assert!(matches!(chunk.state, State::Copying(copying) if copying.differences.is_empty()));

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Catalog, Content, LostRange, ScanEntry, Sequence, VersionKey,
+    BlockIndex, BlockRange, Catalog, Content, LostRange, RepairToken, ScanEntry, Sequence,
+    VersionKey,
 };
 use smallvec::SmallVec;
 
@@ -17,6 +18,7 @@ pub(super) type Differences = BTreeMap<VersionKey, Option<Content>>;
 pub(super) struct Scan {
     pub entries: Vec<ScanEntry>,
     pub lost_ranges: Vec<LostRange>,
+    pub token: Option<RepairToken>,
 }
 
 /// The next change that brings a replica closer to the expected scan.
@@ -40,34 +42,45 @@ fn join_scans<'a>(
     })
 }
 
-/// Each part of the result has the lower of its two stamps.
-fn intersect_ranges(left: &[LostRange], right: &[LostRange]) -> Vec<LostRange> {
+/// `select` chooses which range of an overlapping pair describes their common blocks, if any.
+fn intersect_ranges<'a>(
+    left: &'a [LostRange],
+    right: &'a [LostRange],
+    select: impl Fn(&'a LostRange, &'a LostRange) -> Option<&'a LostRange>,
+) -> Vec<LostRange> {
     let pairs = left.iter().flat_map(|left| right.iter().map(move |right| (left, right)));
-    let intersections = pairs.map(|(left, right)| LostRange {
-        blocks: left.blocks.start.max(right.blocks.start)..left.blocks.end.min(right.blocks.end),
-        stamp: left.stamp.min(right.stamp),
+    let intersections = pairs.filter_map(|(left, right)| {
+        let blocks =
+            left.blocks.start.max(right.blocks.start)..left.blocks.end.min(right.blocks.end);
+        select(left, right)
+            .filter(|_| !blocks.is_empty())
+            .map(|range| LostRange { blocks, ..range.clone() })
     });
-    intersections.filter(|range| !range.blocks.is_empty()).collect()
+    intersections.collect()
 }
 
+/// `removed` is ascending and disjoint.
 fn subtract_ranges(ranges: &[LostRange], removed: &[LostRange]) -> Vec<LostRange> {
     let starts = [0].into_iter().chain(removed.iter().map(|range| range.blocks.end));
     let ends = removed.iter().map(|range| range.blocks.start).chain([BlockIndex::MAX]);
-    intersect_ranges(
-        ranges,
-        &Vec::from_iter(starts.zip(ends).map(|(start, end)| build_mask(start..end))),
-    )
+    clip_ranges(ranges, starts.zip(ends).map(|(start, end)| start..end))
 }
 
-fn build_mask(blocks: BlockRange) -> LostRange {
-    LostRange { blocks, stamp: Sequence(u64::MAX) }
+fn clip_ranges(ranges: &[LostRange], kept: impl IntoIterator<Item = BlockRange>) -> Vec<LostRange> {
+    let masks =
+        Vec::from_iter(kept.into_iter().map(|blocks| LostRange { blocks, ..LostRange::default() }));
+    intersect_ranges(ranges, &masks, |range, _| Some(range))
 }
 
 impl Scan {
     /// The expected scan. A version in it is corrupt only if no replica has it intact.
     pub fn merge(scans: &[Self]) -> Self {
         let lost_ranges = scans.iter().map(|scan| scan.lost_ranges.clone());
-        let lost_ranges = lost_ranges.reduce(|left, right| intersect_ranges(&left, &right));
+        let lost_ranges = lost_ranges.reduce(|left, right| {
+            intersect_ranges(&left, &right, |left, right| {
+                [left, right].into_iter().min_by_key(|range| range.stamp)
+            })
+        });
         let entries = join_scans(scans).filter_map(|(key, row)| {
             let mut columns = scans.iter().zip(&row);
             if columns.any(|(scan, entry)| entry.is_none() && !scan.is_lost(key.block)) {
@@ -77,57 +90,114 @@ impl Scan {
                 .flatten()
                 .min_by_key(|entry| (entry.content == Content::Lost, entry.is_corrupt))
         });
-        Self { entries: entries.collect(), lost_ranges: lost_ranges.unwrap_or_default() }
+        Self {
+            entries: entries.collect(),
+            lost_ranges: lost_ranges.unwrap_or_default(),
+            token: None,
+        }
     }
 
     /// Fills the lost ranges from a stale `target`, where they lack no change above `exact_prefix`.
-    pub fn inherit_versions(&mut self, target: &Self, exact_prefix: Sequence) {
-        let is_covered = |range: &&LostRange| range.stamp <= exact_prefix;
-        let covered = Vec::from_iter(self.lost_ranges.iter().filter(is_covered).cloned());
-        let inherited =
-            Self { lost_ranges: subtract_ranges(&covered, &target.lost_ranges), ..Self::default() };
-        self.entries = join_scans([&*self, target])
-            .filter_map(|(key, row)| row[0].or(row[1].filter(|_| inherited.is_lost(key.block))))
-            .collect();
-        self.lost_ranges = subtract_ranges(&self.lost_ranges, &inherited.lost_ranges);
+    pub fn inherit_versions(&mut self, target: &Self, exact_prefix: Sequence, catalog: &Catalog) {
+        let ranges = self.lost_ranges.iter().filter(|range| range.stamp <= exact_prefix);
+        let inherited = Vec::from_iter(ranges.cloned());
+        let mut entries = BTreeMap::new();
+        for range in &inherited {
+            for entry in target.find_entries(&range.blocks) {
+                let trims = range.trimmed_generations.iter().copied();
+                if !catalog.has_ancestor_in(entry.key.generation, trims) {
+                    entries.insert(entry.key, *entry);
+                }
+                for &generation in &range.trimmed_generations {
+                    let key = VersionKey { generation, ..entry.key };
+                    entries
+                        .insert(key, ScanEntry { key, content: Content::Zero, is_corrupt: false });
+                }
+            }
+        }
+        entries.extend(self.entries.iter().map(|entry| (entry.key, *entry)));
+        self.entries = entries.into_values().collect();
+        let restored = subtract_ranges(&inherited, &target.lost_ranges);
+        self.lost_ranges = subtract_ranges(&self.lost_ranges, &restored);
+    }
+
+    /// The lost ranges that `target` does not have with the same stamp and trims.
+    pub fn list_unshared_lost_ranges(&self, target: &Self) -> Vec<LostRange> {
+        let shared = intersect_ranges(&self.lost_ranges, &target.lost_ranges, |own, other| {
+            (own.stamp == other.stamp && own.trimmed_generations == other.trimmed_generations)
+                .then_some(own)
+        });
+        subtract_ranges(&self.lost_ranges, &shared)
+    }
+
+    /// The lost ranges, except those in which every block has been written or trimmed again.
+    pub fn list_unreadable_ranges(&self, catalog: &Catalog) -> Vec<LostRange> {
+        let is_unreadable = |range: &&LostRange| {
+            let blocks = self
+                .find_entries(&range.blocks)
+                .chunk_by(|entry, next| entry.key.block == next.key.block);
+            let readable = blocks.filter(|versions| {
+                let generations = (versions.iter().map(|entry| entry.key.generation))
+                    .chain(range.trimmed_generations.iter().copied());
+                catalog.iter_views().all(|view| catalog.has_ancestor_in(view, generations.clone()))
+            });
+            range.blocks.start + (readable.count() as u64) < range.blocks.end
+        };
+        self.lost_ranges.iter().filter(is_unreadable).cloned().collect()
+    }
+
+    pub fn find_entries(&self, blocks: &BlockRange) -> &[ScanEntry] {
+        let later =
+            &self.entries[self.entries.partition_point(|entry| entry.key.block < blocks.start)..];
+        &later[..later.partition_point(|entry| entry.key.block < blocks.end)]
     }
 
     pub fn truncate(&mut self, end: BlockIndex) {
         self.entries.truncate(self.entries.partition_point(|entry| entry.key.block < end));
-        self.lost_ranges = intersect_ranges(&self.lost_ranges, &[build_mask(0..end)]);
+        self.lost_ranges = clip_ranges(&self.lost_ranges, Some(0..end));
     }
 
     fn is_lost(&self, block: BlockIndex) -> bool {
         self.lost_ranges.iter().any(|range| range.blocks.contains(&block))
     }
 
-    /// Whether a view of the generation of `key` would read something other than zeros without it.
+    /// Whether a view that descends from `key` reads `Lost` if it finds no version.
+    fn hides_loss(&self, key: VersionKey, catalog: &Catalog) -> bool {
+        self.lost_ranges.iter().any(|range| {
+            range.blocks.contains(&key.block)
+                && catalog.iter_views().any(|view| {
+                    catalog.is_ancestor(key.generation, view)
+                        && !catalog.has_ancestor_in(view, range.trimmed_generations.iter().copied())
+                })
+        })
+    }
+
+    /// Whether an ancestor of `key` has a version that is not `Zero`.
     fn hides_content(&self, key: VersionKey, catalog: &Catalog) -> bool {
         let older = &self.entries[..self.entries.partition_point(|entry| entry.key < key)];
         let mut versions = older.iter().rev().take_while(|entry| entry.key.block == key.block);
-        self.is_lost(key.block)
-            || versions.any(|entry| {
-                entry.content != Content::Zero
-                    && catalog.is_ancestor(entry.key.generation, key.generation)
-            })
+        versions.any(|entry| {
+            entry.content != Content::Zero
+                && catalog.is_ancestor(entry.key.generation, key.generation)
+        })
     }
 }
 
-/// A range becomes lost before its versions are removed, and stays lost until all are copied.
+/// `target` has every lost range of `expected`. Any other stays lost until its versions are copied.
 pub(super) fn find_correction(
     expected: &Scan,
     target: &Scan,
     catalog: &Catalog,
 ) -> Option<Correction> {
-    let ranges = subtract_ranges(&expected.lost_ranges, &target.lost_ranges);
-    if !ranges.is_empty() {
-        return Some(Correction::SetLostRanges { ranges, is_lost: true });
-    }
     let differences = join_scans([expected, target]).filter_map(|(key, row)| {
         // Where a `Zero` hides nothing, it equals no version. Removing a version there could
         // expose an older one that is not collected yet.
         let get_content = |entry: Option<ScanEntry>| {
-            let get_default = || (!expected.hides_content(key, catalog)).then_some(Content::Zero);
+            let get_default = || {
+                let hides_loss =
+                    expected.hides_loss(key, catalog) && target.hides_loss(key, catalog);
+                (!hides_loss && !expected.hides_content(key, catalog)).then_some(Content::Zero)
+            };
             entry.map(|entry| entry.content).or_else(get_default)
         };
         let is_corrupt = |entry: Option<ScanEntry>| entry.is_some_and(|entry| entry.is_corrupt);
@@ -157,7 +227,7 @@ pub(super) struct Damage {
     pub has_divergence: bool,
 }
 
-pub(super) fn find_damage(scans: &[Scan]) -> Damage {
+pub(super) fn find_damage(scans: &[Scan], catalog: &Catalog) -> Damage {
     let mut damage = Damage::default();
     for (key, row) in join_scans(scans) {
         damage.version_count += 1;
@@ -173,7 +243,7 @@ pub(super) fn find_damage(scans: &[Scan]) -> Damage {
         let first = contents.next();
         damage.has_divergence |= contents.any(|content| Some(content) != first);
     }
-    let lost_ranges = scans.iter().flat_map(|scan| &scan.lost_ranges);
+    let lost_ranges = scans.iter().flat_map(|scan| scan.list_unreadable_ranges(catalog));
     damage.mismatch_blocks.extend(lost_ranges.map(|range| range.blocks.start));
     damage
 }
@@ -191,9 +261,10 @@ mod tests {
             content: Content::Data(Checksum(checksum)),
             is_corrupt: false,
         });
-        let lost_range = Some(LostRange { blocks: lost_blocks, stamp: Sequence(5) });
+        let lost_range =
+            Some(LostRange { blocks: lost_blocks, stamp: Sequence(5), ..Default::default() });
         let lost_ranges = Vec::from_iter(lost_range.filter(|range| !range.blocks.is_empty()));
-        Scan { entries: entries.collect(), lost_ranges }
+        Scan { entries: entries.collect(), lost_ranges, token: None }
     }
 
     fn list_copied_blocks(expected: &Scan, target: &Scan) -> Option<Vec<BlockIndex>> {
@@ -214,10 +285,28 @@ mod tests {
     #[test]
     fn stale_target_keeps_a_lost_range_only_if_it_has_every_lost_change() {
         let target = build_scan(&[(1, 1), (2, 2)], 0..0);
-        for (exact_prefix, expected_blocks) in [(5, Some(vec![2])), (4, None)] {
+        for (exact_prefix, expected_blocks) in [(5, vec![2]), (4, vec![1, 2])] {
             let mut expected = build_scan(&[(2, 9)], 0..4);
-            expected.inherit_versions(&target, Sequence(exact_prefix));
-            assert_eq!(list_copied_blocks(&expected, &target), expected_blocks);
+            expected.inherit_versions(&target, Sequence(exact_prefix), &Catalog::default());
+            assert_eq!(list_copied_blocks(&expected, &target), Some(expected_blocks));
+            assert_eq!(expected.list_unshared_lost_ranges(&target).is_empty(), exact_prefix == 5);
         }
+    }
+
+    #[test]
+    fn inherited_versions_stay_hidden_by_a_later_trim() {
+        let mut expected = build_scan(&[], 0..4);
+        expected.lost_ranges[0].trimmed_generations.push(Generation(1));
+        expected.inherit_versions(&build_scan(&[(1, 7)], 0..0), Sequence(5), &Catalog::default());
+        let contents = expected.entries.iter().map(|entry| (entry.key.generation.0, entry.content));
+        assert_eq!(Vec::from_iter(contents), [(0, Content::Data(Checksum(7))), (1, Content::Zero)]);
+    }
+
+    #[test]
+    fn lost_range_of_a_stale_target_takes_the_stamp_of_the_source() {
+        let (expected, mut target) = (build_scan(&[], 0..4), build_scan(&[], 0..4));
+        assert_eq!(expected.list_unshared_lost_ranges(&target), []);
+        target.lost_ranges[0].stamp = Sequence(1);
+        assert_eq!(expected.list_unshared_lost_ranges(&target), expected.lost_ranges);
     }
 }

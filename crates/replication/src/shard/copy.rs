@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeInclusive};
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, BlockRange, BlockRun, Content, StoreReply, StoreRequest, VersionKey,
+    BLOCK_SIZE, BlockData, BlockRange, BlockRun, Content, RepairToken, StoreReply, StoreRequest,
+    VersionKey,
 };
 
 use super::chunk::Context;
@@ -30,6 +31,7 @@ enum Transfer {
 pub(super) struct Copying {
     pub sources: Vec<LinkId>,
     target: LinkId,
+    token: RepairToken,
     pub differences: Differences,
     /// The differences after this bound are in no transfer yet.
     cursor: Bound<VersionKey>,
@@ -39,9 +41,22 @@ pub(super) struct Copying {
 }
 
 impl Copying {
-    pub fn new(sources: Vec<LinkId>, target: LinkId, differences: Differences) -> Self {
+    pub fn new(
+        sources: Vec<LinkId>,
+        target: LinkId,
+        token: RepairToken,
+        differences: Differences,
+    ) -> Self {
         let (transfers, unreadable_keys) = Default::default();
-        Self { sources, target, differences, cursor: Bound::Unbounded, transfers, unreadable_keys }
+        Self {
+            sources,
+            target,
+            token,
+            differences,
+            cursor: Bound::Unbounded,
+            transfers,
+            unreadable_keys,
+        }
     }
 
     /// Valid after [`Self::advance_transfers`].
@@ -142,16 +157,17 @@ impl Copying {
             };
             (*key, run)
         });
-        send_repair(context, self.target, Vec::new(), versions.collect())
+        send_repair(context, self.target, self.token, Vec::new(), versions.collect())
     }
 }
 
 pub(super) fn send_repair(
     context: &mut Context,
     target: LinkId,
+    token: RepairToken,
     ranges: Vec<BlockRange>,
     versions: Vec<(VersionKey, BlockRun)>,
 ) -> QueryKey {
-    let build_request = |tag| StoreRequest::Repair { tag, ranges, versions };
+    let build_request = |tag| StoreRequest::Repair { tag, token, ranges, versions };
     context.replicas.send_query(context.now, target, QueryOwner::Job(context.job), build_request)
 }

@@ -2,12 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{BLOCK_LIMIT, BlockIndex, BlockRange, Generation, Mutation, define_counter};
+use pipevol_protocol::{
+    BLOCK_LIMIT, BlockIndex, BlockRange, DiskId, Generation, Mutation, define_counter,
+};
 
 use super::broadcast::Broadcast;
 use super::chunk::{Context, Mode};
 use super::health::is_recent;
-use super::replica_set::QueryKey;
+use super::replica_set::{QueryKey, ReplicaSet};
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
 use crate::exchange::{Check, LinkId, Report};
@@ -70,6 +72,8 @@ pub(super) struct JobTable {
     wake_time: Option<Instant>,
     /// Damage has been found since the last urgent scrub started.
     needs_urgent_scrub: bool,
+    /// The members whose damage count was not zero at the last check.
+    damaged_members: Vec<DiskId>,
     pub scrub_cursor: BlockIndex,
 }
 
@@ -136,7 +140,12 @@ impl JobTable {
         }
     }
 
-    fn start_urgent_scrub_if_needed(&mut self, now: Instant) {
+    fn start_urgent_scrub_if_needed(&mut self, now: Instant, replicas: &ReplicaSet) {
+        // A replica can find damage between its check and its join.
+        let damaged = replicas.iter_members().filter(|peer| peer.damage_count > 0);
+        let known =
+            std::mem::replace(&mut self.damaged_members, damaged.map(|peer| peer.disk).collect());
+        self.needs_urgent_scrub |= self.damaged_members.iter().any(|disk| !known.contains(disk));
         if self.needs_urgent_scrub && self.count_traversals(Purpose::UrgentScrub) == 0 {
             self.needs_urgent_scrub = false;
             let traversal =
@@ -210,7 +219,7 @@ impl ShardController {
                 }
             }
             if self.phase == Phase::Serving {
-                self.jobs.start_urgent_scrub_if_needed(now);
+                self.jobs.start_urgent_scrub_if_needed(now, &self.replicas);
             }
         }
     }
@@ -257,7 +266,11 @@ impl ShardController {
             }
             Purpose::Rebuild(_)
                 if self.phase == Phase::Reconciling
-                    && traversal.results.first_unreadable_at.is_some() =>
+                    && traversal
+                        .results
+                        .first_unreadable_at
+                        .or(traversal.results.first_erasure_at)
+                        .is_some() =>
             {
                 let sources = self.replicas.iter_required().map(|peer| peer.disk).collect();
                 self.replicas.outbox.send_report(Report::SourcesUnreadable(sources));

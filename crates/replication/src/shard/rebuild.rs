@@ -23,6 +23,8 @@ const SAMPLE_SCAN_COUNT: u64 = 2;
 
 pub(super) struct TargetCheck {
     cursor: BlockIndex,
+    /// The target's damage count when the check was at block 0.
+    damage_count: u64,
     /// Absent once damage is known.
     remaining_version_count: Option<u64>,
 }
@@ -37,7 +39,7 @@ impl ShardController {
         let scan_count =
             if get_rank(&state) == Position::default() { 0 } else { SAMPLE_SCAN_COUNT };
         let remaining_version_count = Some(scan_count * u64::from(self.limits.scan_entry_count));
-        let check = TargetCheck { cursor: 0, remaining_version_count };
+        let check = TargetCheck { cursor: 0, damage_count: 0, remaining_version_count };
         self.target_checks.entry(self.replicas.peers[index].disk).or_insert(check);
         self.start_copy(now, index, &state);
     }
@@ -47,7 +49,7 @@ impl ShardController {
         let plan = plan_rebuild(&state, target_state);
         self.reset_peer(index, Role::Target, ShardState { lineage: plan.clone(), ..state });
         if let Some(link) = &self.replicas.peers[index].link {
-            let exact_prefix = find_exact_prefix(&plan, target_state);
+            let exact_prefix = find_exact_prefix(&plan);
             let traversal = Traversal::for_rebuild(now, link.id, plan, exact_prefix);
             self.jobs.start_traversal(Purpose::Rebuild(link.id), traversal);
         }
@@ -59,6 +61,9 @@ impl ShardController {
         self.replicas
             .outbox
             .send_store_request(target, StoreRequest::SetLineage(self.lineage.clone()));
+        // The copy does not visit a lost range whose stamp the target has reached.
+        let has_lost_range =
+            has_lost_range || self.replicas.iter_members().any(|member| member.damage_count > 0);
         let peer = &mut self.replicas.peers[index];
         if self.phase != Phase::Serving {
             peer.role = Role::Member;
@@ -70,6 +75,9 @@ impl ShardController {
         let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
         if has_lost_range {
             check.remaining_version_count = None;
+        }
+        if peer.damage_count != check.damage_count {
+            (check.cursor, check.damage_count) = (0, peer.damage_count);
         }
         let (mode, range) = (Mode::RepairWithTarget(target), check.cursor..BLOCK_LIMIT);
         self.jobs.start_traversal(
@@ -96,12 +104,15 @@ impl ShardController {
         if check.cursor < BLOCK_LIMIT && check.remaining_version_count != Some(0) {
             return false;
         }
+        let has_checked_damage = peer.damage_count == check.damage_count;
         self.target_checks.remove(&peer.disk);
         if summary.mismatch_count > 0 {
             tracing::debug!("rebuild found damage outside the ranges that it copied");
             self.replicas.outbox.send_report(Report::DamageFound(std::mem::take(summary)));
         }
-        self.replicas.clear_damage(target);
+        if has_checked_damage {
+            self.replicas.clear_damage(target);
+        }
         self.jobs.start_broadcast(Broadcast::SyncRebuilt(target));
         true
     }

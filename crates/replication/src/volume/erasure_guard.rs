@@ -11,10 +11,14 @@ use crate::exchange::{Check, CheckSummary, Command};
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
+/// Data that no member could read in this many checks is lost, and not behind a transient error.
+const MAX_UNREADABLE_CHECK_COUNT: u32 = 3;
+
 struct RunningCheck {
     /// The replicas that have been members since it started.
     members: BTreeSet<DiskId>,
     report_count: u16,
+    has_unreadable_data: bool,
 }
 
 #[derive(Default)]
@@ -22,6 +26,7 @@ pub(super) struct ErasureGuard {
     checked_members: BTreeSet<DiskId>,
     running: Option<RunningCheck>,
     last_check_id: u64,
+    unreadable_check_count: u32,
     retry_at: Option<Instant>,
 }
 
@@ -40,7 +45,8 @@ impl ErasureGuard {
         {
             tracing::debug!("members are checked before a copy is erased");
             let members = context.committer.membership.healthy_set.iter().copied().collect();
-            self.running = Some(RunningCheck { members, report_count: 0 });
+            self.running =
+                Some(RunningCheck { members, report_count: 0, has_unreadable_data: false });
             self.last_check_id += 1;
             context
                 .broadcast_command(Command::StartCheck(Check::BeforeErasure(self.last_check_id)));
@@ -59,12 +65,19 @@ impl ErasureGuard {
             return;
         };
         check.report_count += 1;
+        check.has_unreadable_data |= summary.repaired_count < summary.mismatch_count;
         if summary.has_failed_repair {
             check.members.clear();
             self.retry_at = Some(now + RETRY_DELAY);
         }
         if let Some(check) = self.running.take_if(|check| check.report_count == shard_count) {
-            self.checked_members.extend(check.members);
+            self.unreadable_check_count += u32::from(check.has_unreadable_data);
+            if check.has_unreadable_data && self.unreadable_check_count < MAX_UNREADABLE_CHECK_COUNT
+            {
+                self.retry_at = Some(now + RETRY_DELAY);
+            } else {
+                self.checked_members.extend(check.members);
+            }
         }
     }
 
@@ -80,6 +93,7 @@ impl ErasureGuard {
     /// No copy is about to be erased, so a later erasure needs a new check.
     pub fn end_operation(&mut self, context: &mut VolumeContext) {
         self.checked_members.clear();
+        self.unreadable_check_count = 0;
         if self.running.take().is_some() {
             context
                 .broadcast_command(Command::CancelCheck(Check::BeforeErasure(self.last_check_id)));

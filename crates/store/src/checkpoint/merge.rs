@@ -4,8 +4,10 @@ use pipevol_protocol::Sequence;
 
 use super::Checkpoint;
 use crate::Result;
+use crate::contents::FrozenState;
 use crate::index::memtable::SweepScope;
-use crate::index::object::{CachePolicy, ObjectWriter};
+use crate::index::object::ObjectWriter;
+use crate::index::reader::ReadPolicy;
 use crate::index::run::{Descriptor, PageRef, Run, raise_stamps};
 use crate::index::run_builder::RunBuilder;
 use crate::index::window::Layers;
@@ -18,7 +20,7 @@ const ZERO_DIVISOR: u64 = 64;
 
 /// What the frozen memtable holds for one partition.
 #[derive(Default)]
-struct Incoming {
+pub(super) struct Incoming {
     block_count: u64,
     zero_count: u64,
     has_range_change: bool,
@@ -33,22 +35,27 @@ impl Checkpoint<'_> {
         let needs_sweep = self.needs_sweep(partition, &incoming);
         let partition = Partition { needs_sweep, ..partition.clone() };
         let is_swept = needs_sweep && self.consume_sweep_budget();
-        if incoming.stamps.is_empty() && !incoming.has_range_change && !is_swept {
+        let is_suspect = self.suspect_blocks.range(partition.range.clone()).next().is_some();
+        if is_swept || is_suspect {
+            return self.write_bases(partition, incoming).await;
+        }
+        if incoming.stamps.is_empty() && !incoming.has_range_change {
             return Ok(vec![partition]);
         }
+        let kept_count = self.count_kept_runs(&partition, &incoming);
+        if kept_count == 0 {
+            return self.write_bases(partition, incoming).await;
+        }
         let mut writer = ObjectWriter::new(self.context);
-        let kept_count = if is_swept { 0 } else { self.count_kept_runs(&partition, &incoming) };
-        let partitions = if kept_count == 0 {
-            self.write_bases(partition, incoming, &mut writer).await?
-        } else if incoming.block_count == 0 {
-            let mut runs = partition.runs.to_vec();
-            runs[0] = self.stamp_base(&runs[0], &incoming.stamps, &mut writer).await?;
-            vec![Partition { runs, ..partition }]
-        } else {
-            vec![self.write_delta(partition, kept_count, incoming, &mut writer).await?]
-        };
+        let runs = self.write_delta(&partition, kept_count, incoming, &mut writer).await?;
         writer.finish_writes().await?;
-        Ok(partitions)
+        if let Some(runs) = runs {
+            return Ok(vec![Partition { runs, ..partition }]);
+        }
+        // The abandoned merge has allocated and freed pages and slots.
+        self.needs_recount.set(true);
+        let incoming = self.summarize_incoming(&partition).await;
+        self.write_bases(partition, incoming).await
     }
 
     /// The stamps of the blocks come first, then those of ranges.
@@ -119,38 +126,50 @@ impl Checkpoint<'_> {
         if is_older_cheap { 1 } else { 2 }
     }
 
+    /// Returns the partition's new runs, or `None` if it met damage, which only a new base can remove.
     async fn write_delta(
         &self,
-        partition: Partition,
+        partition: &Partition,
         kept_count: usize,
         mut incoming: Incoming,
         writer: &mut ObjectWriter<'_>,
-    ) -> Result<Partition> {
-        let (kept, merged) = partition.runs.split_at(kept_count);
-        let mut runs = kept.to_vec();
+    ) -> Result<Option<Vec<Run>>> {
+        let mut runs = partition.runs.clone();
         // A delta stamps only its own entries.
         let range_stamps = incoming.stamps.split_off(incoming.block_count as usize);
         if !range_stamps.is_empty() {
-            runs[0] = self.stamp_base(&runs[0], &range_stamps, writer).await?;
+            let Some(base) = self.stamp_base(partition, &range_stamps, writer).await? else {
+                return Ok(None);
+            };
+            runs[0] = base;
         }
-        let entry_count =
-            incoming.block_count + merged.iter().map(|run| run.entry_count).sum::<u64>();
-        let mut builder = RunBuilder::for_delta(self.context.tuning.page_entries, entry_count);
-        self.merge_runs(&partition, kept_count, &mut incoming.stamps, &mut builder, writer).await?;
-        runs.push(builder.write_delta(writer));
-        Ok(Partition { runs, ..partition })
+        if incoming.block_count > 0 {
+            let merged_count: u64 = runs.drain(kept_count..).map(|run| run.entry_count).sum();
+            let mut builder = RunBuilder::for_delta(
+                self.context.tuning.page_entries,
+                incoming.block_count + merged_count,
+            );
+            if !self
+                .merge_runs(partition, kept_count, &mut incoming.stamps, &mut builder, writer)
+                .await?
+            {
+                return Ok(None);
+            }
+            runs.push(builder.write_delta(writer));
+        }
+        Ok(Some(runs))
     }
 
-    async fn write_bases(
+    pub(super) async fn write_bases(
         &self,
         partition: Partition,
         mut incoming: Incoming,
-        writer: &mut ObjectWriter<'_>,
     ) -> Result<Vec<Partition>> {
-        let tuning = &self.context.tuning;
+        let (tuning, mut writer) = (&self.context.tuning, ObjectWriter::new(self.context));
         let mut builder = RunBuilder::for_base(tuning.page_entries);
-        self.merge_runs(&partition, 0, &mut incoming.stamps, &mut builder, writer).await?;
-        let bases = builder.write_bases(tuning.partition_pages, writer);
+        self.merge_runs(&partition, 0, &mut incoming.stamps, &mut builder, &mut writer).await?;
+        let bases = builder.write_bases(tuning.partition_pages, &mut writer);
+        writer.finish_writes().await?;
         let Partition { range, floor_stamp, .. } = partition;
         if bases.is_empty() {
             let stamps = incoming.stamps.iter().map(|stamped| stamped.stamp);
@@ -172,6 +191,7 @@ impl Checkpoint<'_> {
 
     /// Feeds `builder` with the memtable and the runs after the first `kept_count`, and frees those
     /// runs. Only a merge that includes the base sees all versions of a block, and can drop any.
+    /// Any other merge returns false at the first damaged object.
     async fn merge_runs(
         &self,
         partition: &Partition,
@@ -179,20 +199,34 @@ impl Checkpoint<'_> {
         stamps: &mut Vec<StampedRange>,
         builder: &mut RunBuilder,
         writer: &mut ObjectWriter<'_>,
-    ) -> Result<()> {
-        let (context, runs, has_base) =
-            (self.context, &partition.runs[kept_count..], kept_count == 0);
-        let layers = Layers::load(context, runs, &[], CachePolicy::Use).await?;
+    ) -> Result<bool> {
+        let (context, memtables) = (self.context, std::slice::from_ref(&self.memtable));
+        let layers = Layers::load(context, partition, kept_count, ReadPolicy::Checkpoint).await?;
         let mut range = partition.range.clone();
         while !range.is_empty() {
-            range.start = layers.list_stamps(has_base, range.clone(), Sequence(0), stamps).await?;
+            range.start = layers.list_stamps(range.clone(), Sequence(0), stamps).await?;
         }
-        let layers = layers.with_memtables(std::slice::from_ref(&self.memtable));
+        let layers = layers.with_memtables(memtables);
         let mut range = partition.range.clone();
         while !range.is_empty() {
             let mut window = layers.read_window(range.clone()).await?;
-            if has_base {
-                self.visibility.retain_canonical(&mut window.entries, 0, &mut window.garbage);
+            if kept_count == 0 {
+                let FrozenState { damage, visibility, .. } = self.frozen;
+                window.apply_losses(
+                    range.start,
+                    &damage.lost_ranges,
+                    memtables,
+                    &visibility.catalog,
+                );
+                visibility.retain_canonical(
+                    &mut window.entries,
+                    0,
+                    &window.lost_ranges,
+                    &mut window.garbage,
+                );
+                self.damaged_ranges.borrow_mut().append(&mut window.damaged_ranges);
+            } else if !window.damaged_ranges.is_empty() {
+                return Ok(false);
             }
             if self.is_evacuating {
                 self.relocate_blocks(&mut window.entries).await?;
@@ -208,28 +242,24 @@ impl Checkpoint<'_> {
         }
         builder.finish_pages(writer);
         self.apply_stamps(&mut builder.pages, stamps).await;
-        for (run, descriptor) in std::iter::zip(runs, &layers.descriptors) {
-            let pages =
-                Descriptor::parse(descriptor)?.pages.iter().map(|page| Slot(page.slot.get()));
-            self.free_pages(pages.chain(run.descriptor.pages.iter().copied()));
-        }
-        Ok(())
+        self.free_pages(layers.iter_pages());
+        Ok(true)
     }
 
-    /// Rewrites only the descriptor of `base`.
+    /// Rewrites only the descriptor of the base. Returns `None` if it is damaged.
     async fn stamp_base(
         &self,
-        base: &Run,
+        partition: &Partition,
         stamps: &[StampedRange],
         writer: &mut ObjectWriter<'_>,
-    ) -> Result<Run> {
-        let runs = std::slice::from_ref(base);
-        let layers = Layers::load(self.context, runs, &[], CachePolicy::Use).await?;
-        let mut pages = Descriptor::parse(&layers.descriptors[0])?.pages.to_vec();
+    ) -> Result<Option<Run>> {
+        let layers = Layers::load(self.context, partition, 0, ReadPolicy::Checkpoint).await?;
+        let Some(descriptor) = layers.get_descriptor(0) else { return Ok(None) };
+        let (base, mut pages) = (&partition.runs[0], descriptor.pages.to_vec());
         self.apply_stamps(&mut pages, stamps).await;
         self.free_pages(base.descriptor.pages.iter().copied());
         let run = Descriptor { pages: &pages, filter: &[] }.write_run(writer);
-        Ok(Run { is_multi_version: base.is_multi_version, ..run })
+        Ok(Some(Run { is_multi_version: base.is_multi_version, ..run }))
     }
 
     async fn apply_stamps(&self, pages: &mut [PageRef], stamps: &[StampedRange]) {

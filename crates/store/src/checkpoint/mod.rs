@@ -1,20 +1,22 @@
 //! A checkpoint merges the frozen memtable into a new index, in free pages, and commits it with
 //! one write of the superblock. Readers use the previous index until then.
 
+mod loss;
 mod merge;
 mod relocate;
 mod usage;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use self::usage::UsageDraft;
 use crate::Result;
 use crate::contents::FrozenState;
 use crate::context::{Context, Job};
+use crate::damage::increment_damage_count;
 use crate::index::memtable::MemtableCut;
-use crate::index::visibility::Visibility;
-use crate::index::{Index, Partition};
+use crate::index::{Block, Index, Partition, StampedRange};
 use crate::log::record::LogOperation;
 use crate::log::sync::{sync_all_batches, wait_until_held};
 use crate::manifest::{Manifest, get_manifest_file, write_manifest};
@@ -28,7 +30,13 @@ const CONCURRENT_MERGES: usize = 8;
 struct Checkpoint<'a> {
     context: &'a Context,
     memtable: MemtableCut,
-    visibility: Rc<Visibility>,
+    frozen: &'a FrozenState,
+    /// The partitions of these blocks are rewritten.
+    suspect_blocks: BTreeSet<Block>,
+    /// What the merges have dropped, and the log does not record yet.
+    damaged_ranges: RefCell<Vec<StampedRange>>,
+    /// The used slots and pages must be computed from the whole index.
+    needs_recount: Cell<bool>,
     usage: RefCell<UsageDraft>,
     is_evacuating: bool,
     swept_partition_count: Cell<usize>,
@@ -68,6 +76,7 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
 
     drop(frozen);
     let previous = context.contents.borrow_mut().replace_index(next.index);
+    context.damage.borrow_mut().finish_checkpoint();
     let has_no_reader = || Rc::strong_count(&previous) == 1 && !context.is_running(Job::Prefetch);
     context.scheduler.wait_until(has_no_reader).await;
     free_unused_space(context);
@@ -89,10 +98,14 @@ pub fn free_unused_space(context: &Context) {
 
 async fn build_index(context: &Context, frozen: &FrozenState) -> Result<Index> {
     let previous = context.contents.borrow().index.clone();
-    let checkpoint = Checkpoint {
+    let suspects = std::mem::take(&mut context.damage.borrow_mut().suspects);
+    let mut checkpoint = Checkpoint {
         context,
         memtable: MemtableCut::new(&frozen.memtable),
-        visibility: frozen.visibility.clone(),
+        frozen,
+        suspect_blocks: suspects.blocks,
+        damaged_ranges: RefCell::default(),
+        needs_recount: Cell::new(suspects.has_bitmap),
         usage: RefCell::new(UsageDraft::new(&context.slots.borrow())),
         is_evacuating: context.slots.borrow().segments.iter().any(|segment| segment.is_evacuating),
         swept_partition_count: Cell::new(0),
@@ -120,7 +133,16 @@ async fn build_index(context: &Context, frozen: &FrozenState) -> Result<Index> {
         checkpoint.usage.borrow_mut().move_shared_bitmaps(&context.pages.borrow());
     }
     checkpoint.write_bitmaps().await?;
-    if checkpoint.relocated_block_count.get() > 0 {
+    checkpoint.record_losses().await?;
+    if checkpoint.needs_recount.get() {
+        partitions = checkpoint.recount_usage(partitions).await?;
+    }
+    let has_damage = std::mem::take(&mut context.damage.borrow_mut().has_uncounted_damage);
+    if has_damage {
+        increment_damage_count(context);
+    }
+    // The index must not become durable before its lost ranges and its relocated blocks.
+    if has_damage || checkpoint.relocated_block_count.get() > 0 {
         context.execute_operation(&LogOperation::Padding);
         sync_all_batches(context).await;
     }

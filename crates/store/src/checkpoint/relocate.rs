@@ -4,7 +4,7 @@
 use super::Checkpoint;
 use crate::Result;
 use crate::data::{BLOCK_COST_NS, CHUNK_BLOCKS};
-use crate::directory::{AbsentFile, await_all};
+use crate::directory::{AbsentFile, ReadSource, await_all};
 use crate::disk::FileKind;
 use crate::index::entry::Entry;
 use crate::slot::{Slot, WriteBatch, read_slots};
@@ -34,7 +34,8 @@ impl Checkpoint<'_> {
     async fn copy_blocks(&self, slots: &mut [&mut Slot]) -> Result<()> {
         let (context, directory) = (self.context, self.context.directory());
         let sources: Vec<_> = slots.iter().map(|slot| **slot).collect();
-        let blocks = read_slots(directory, FileKind::Segment, &sources).await;
+        let blocks =
+            read_slots(directory, FileKind::Segment, &sources, ReadSource::PageCache).await;
         let mut batch = WriteBatch::default();
         for (slot, block) in std::iter::zip(slots, blocks) {
             let (allocator, usage) =

@@ -4,10 +4,10 @@ use pipevol_protocol::BLOCK_SIZE;
 
 use super::Checkpoint;
 use crate::Result;
-use crate::context::Context;
 use crate::envelope::{Structure, start_envelope};
 use crate::index::SegmentUsage;
 use crate::index::object::ObjectWriter;
+use crate::index::reader::ReadPolicy;
 use crate::scheduler::join_all;
 use crate::slot::Slot;
 use crate::space::bitmap::Bitmap;
@@ -67,10 +67,14 @@ impl UsageDraft {
         self.segments.into_iter().map(|segment| segment.usage).collect()
     }
 
-    fn change_segment(&mut self, slot: Slot) -> &mut SegmentDraft {
-        if slot.file_number() >= self.segments.len() {
-            self.segments.resize_with(slot.file_number() + 1, SegmentDraft::default);
+    pub fn extend_to(&mut self, segment_count: usize) {
+        if segment_count > self.segments.len() {
+            self.segments.resize_with(segment_count, SegmentDraft::default);
         }
+    }
+
+    fn change_segment(&mut self, slot: Slot) -> &mut SegmentDraft {
+        self.extend_to(slot.file_number() + 1);
         let segment = &mut self.segments[slot.file_number()];
         segment.is_changed = true;
         segment
@@ -78,10 +82,14 @@ impl UsageDraft {
 }
 
 impl SegmentDraft {
-    async fn write_bitmap(&mut self, context: &Context) -> Result<()> {
+    async fn write_bitmap(&mut self, checkpoint: &Checkpoint<'_>) -> Result<()> {
+        let context = checkpoint.context;
         let Self { usage, added, freed, .. } = std::mem::take(self);
         context.scheduler.wait_for_slice().await;
-        let mut used = read_bitmap(context, &usage).await?;
+        let Some(mut used) = read_bitmap(context, &usage, ReadPolicy::Checkpoint).await? else {
+            checkpoint.needs_recount.set(true);
+            return Ok(());
+        };
         used.insert_all(&added);
         for offsets in freed.chunks(16_384) {
             offsets.iter().for_each(|offset| used.remove(*offset));
@@ -109,7 +117,7 @@ impl Checkpoint<'_> {
         let mut changed: Vec<_> =
             segments.iter_mut().filter(|segment| segment.is_changed).collect();
         for group in changed.chunks_mut(CONCURRENT_BITMAPS) {
-            join_all(group.iter_mut().map(|segment| segment.write_bitmap(self.context))).await?;
+            join_all(group.iter_mut().map(|segment| segment.write_bitmap(self))).await?;
         }
         self.usage.replace(UsageDraft { segments, freed_count: 0 });
         Ok(())

@@ -53,8 +53,15 @@ pub fn find_cached_location(context: &Context, view: View, block: Block) -> Opti
         }
         visit_cached_versions(&context.cache, run, block, |entry| search.add_version(entry))?;
     }
-    let location =
-        search.visible.map_or(Location::without_data(Slot::ZERO), |entry| entry.location);
+    let get_default = || {
+        let is_lost = contents
+            .damage
+            .lost_ranges
+            .find_loss(block)
+            .is_some_and(|loss| loss.affects_view(search.generation, catalog));
+        Location::without_data(if is_lost { Slot::LOST } else { Slot::ZERO })
+    };
+    let location = search.visible.map_or_else(get_default, |entry| entry.location);
     (location.slot != Slot::ABSENT).then_some(location)
 }
 
@@ -67,13 +74,13 @@ fn visit_cached_versions(
 ) -> Option<()> {
     let range = block..block + 1;
     let select_page = |payload: &Bytes| {
-        let pages = Descriptor::parse(payload).ok()?.find_pages(&range);
+        let pages = Descriptor::parse(payload)?.find_pages(&range);
         (pages.len() <= 1).then(|| pages.first().copied())
     };
     let page =
         cache.inspect_object(run.descriptor.pages[0], run.descriptor.checksum, select_page)?;
     let Some(page) = page else { return Some(()) };
     cache.inspect_object(Slot(page.slot.get()), Checksum(page.checksum.get()), |payload| {
-        decode_page(payload, range).ok().map(|entries| entries.for_each(visitor))
+        decode_page(payload, range).map(|entries| entries.for_each(visitor))
     })
 }

@@ -2,23 +2,188 @@
 
 use std::ops::Range;
 
-use pipevol_protocol::Sequence;
+use pipevol_protocol::{Catalog, Generation, LostRange, Sequence};
 use serde::{Deserialize, Serialize};
 
-use super::Block;
+use super::memtable::MemtableCut;
+use super::overlay::RangeAction;
+use super::{Block, StampedRange, intersect_ranges};
 use crate::stored::StoredSequence;
+use crate::validation::clamp_range;
+
+/// See [`LostRange`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    #[serde(with = "StoredSequence")]
+    stamp: Sequence,
+    trimmed_generations: Vec<u32>,
+}
+
+impl Loss {
+    /// Whether the view at `generation` reads `Lost` where it finds no version.
+    pub fn affects_view(&self, generation: Generation, catalog: &Catalog) -> bool {
+        !catalog
+            .has_ancestor_in(generation, self.trimmed_generations.iter().copied().map(Generation))
+    }
+
+    /// Further versions up to `stamp` are missing. They may have been written after any trim.
+    fn extend_to(self, stamp: Sequence) -> Self {
+        Self { stamp: self.stamp.max(stamp), trimmed_generations: Vec::new() }
+    }
+
+    /// Keeps the trims that some view needs. Returns `None` if no view is affected.
+    fn normalize(mut self, catalog: &Catalog) -> Option<Self> {
+        let mut generations = std::mem::take(&mut self.trimmed_generations);
+        generations.sort_unstable();
+        for generation in generations.into_iter().map(Generation) {
+            if catalog.iter_views().any(|view| catalog.is_ancestor(generation, view))
+                && self.affects_view(generation, catalog)
+            {
+                self.trimmed_generations.push(generation.0);
+            }
+        }
+        catalog.iter_views().any(|view| self.affects_view(view, catalog)).then_some(self)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostExtent {
     pub blocks: Range<Block>,
-    #[serde(with = "StoredSequence")]
-    pub stamp: Sequence,
-    pub trimmed_generations: Vec<u32>,
+    pub loss: Loss,
 }
 
-/// Ascending, disjoint and not empty.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+impl From<&LostExtent> for LostRange {
+    fn from(LostExtent { blocks, loss }: &LostExtent) -> Self {
+        Self {
+            blocks: blocks.start.into()..blocks.end.into(),
+            stamp: loss.stamp,
+            trimmed_generations: loss.trimmed_generations.iter().copied().map(Generation).collect(),
+        }
+    }
+}
+
+/// Ascending and disjoint extents.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostRanges(Vec<LostExtent>);
+
+impl From<LostRange> for LostRanges {
+    fn from(LostRange { blocks, stamp, trimmed_generations }: LostRange) -> Self {
+        let trimmed_generations =
+            trimmed_generations.iter().map(|generation| generation.0).collect();
+        let (mut ranges, loss) = (Self::default(), Loss { stamp, trimmed_generations });
+        ranges.update_range(&clamp_range(&blocks), |_| Some(loss.clone()));
+        ranges
+    }
+}
+
+impl LostRanges {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> std::slice::Iter<'_, LostExtent> {
+        self.0.iter()
+    }
+
+    pub fn find_loss(&self, block: Block) -> Option<&Loss> {
+        self.find_extents(&(block..block + 1)).first().map(|extent| &extent.loss)
+    }
+
+    pub fn clip_to(&self, range: &Range<Block>) -> Self {
+        let extents = self.find_extents(range).iter().map(|extent| LostExtent {
+            blocks: intersect_ranges(&extent.blocks, range),
+            loss: extent.loss.clone(),
+        });
+        Self(extents.filter(|extent| !extent.blocks.is_empty()).collect())
+    }
+
+    /// `replacement` is within `range`.
+    pub fn replace_range(&mut self, range: &Range<Block>, replacement: &Self) {
+        self.update_range(range, |_| None);
+        for extent in replacement.iter() {
+            self.update_range(&extent.blocks, |_| Some(extent.loss.clone()));
+        }
+    }
+
+    /// Call [`Self::normalize_range`] afterwards.
+    pub fn trim_range(&mut self, range: &Range<Block>, generation: Generation) {
+        self.update_range(range, |loss| {
+            let mut loss = loss?;
+            loss.trimmed_generations.push(generation.0);
+            Some(loss)
+        });
+    }
+
+    pub fn normalize_range(&mut self, range: &Range<Block>, catalog: &Catalog) {
+        self.update_range(range, |loss| loss?.normalize(catalog));
+    }
+
+    /// Adds the range of a damaged index object, which is older than everything in `memtables`.
+    pub fn add_damage(
+        &mut self,
+        StampedRange { range, stamp }: &StampedRange,
+        memtables: &[MemtableCut],
+        catalog: &Catalog,
+    ) {
+        self.update_range(range, |loss| Some(loss.unwrap_or_default().extend_to(*stamp)));
+        for memtable in memtables {
+            for change in memtable.list_range_changes(range) {
+                let blocks = intersect_ranges(&change.range, range);
+                match change.action {
+                    RangeAction::Trim(generation) => self.trim_range(&blocks, generation),
+                    RangeAction::MarkLost(_) => {}
+                    // It drops each `Zero` version that hid only missing versions.
+                    RangeAction::Prune(..) => {
+                        self.update_range(&blocks, |loss| Some(loss?.extend_to(change.stamp)))
+                    }
+                }
+            }
+            for StampedRange { range, stamp } in memtable.borrow_current().iter_repair_stamps(range)
+            {
+                self.update_range(&range, |loss| {
+                    loss.map(|loss| Loss { stamp: loss.stamp.max(stamp), ..loss })
+                });
+            }
+        }
+        self.normalize_range(range, catalog);
+    }
+
+    fn find_extents(&self, range: &Range<Block>) -> &[LostExtent] {
+        let later = &self.0[self.0.partition_point(|extent| extent.blocks.end <= range.start)..];
+        &later[..later.partition_point(|extent| extent.blocks.start < range.end)]
+    }
+
+    /// Replaces the loss of each block in `range`, and joins adjacent extents that are then equal.
+    fn update_range(
+        &mut self,
+        range: &Range<Block>,
+        update: impl Fn(Option<Loss>) -> Option<Loss>,
+    ) {
+        if range.is_empty() {
+            return;
+        }
+        let indexes = self.0.partition_point(|extent| extent.blocks.end < range.start)
+            ..self.0.partition_point(|extent| extent.blocks.start <= range.end);
+        let ranges = self.0[indexes.clone()].iter().map(|extent| &extent.blocks).chain([range]);
+        let mut boundaries = Vec::from_iter(ranges.flat_map(|range| [range.start, range.end]));
+        boundaries.sort_unstable();
+        boundaries.dedup();
+        let mut extents = Vec::<LostExtent>::new();
+        for &[start, end] in boundaries.array_windows() {
+            let loss = self.find_loss(start).cloned();
+            let Some(loss) = (if range.contains(&start) { update(loss) } else { loss }) else {
+                continue;
+            };
+            match extents.last_mut() {
+                Some(last) if last.blocks.end == start && last.loss == loss => {
+                    last.blocks.end = end
+                }
+                _ => extents.push(LostExtent { blocks: start..end, loss }),
+            }
+        }
+        self.0.splice(indexes, extents);
+    }
+}
 
 /// What a store persists about its damage.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 //! by remembering its lengths.
 
 use std::cell::{Ref, RefCell};
+use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::ops::Range;
 use std::rc::Rc;
@@ -11,6 +12,7 @@ use pipevol_protocol::{Checksum, Generation, Sequence};
 use super::arena::Arena;
 use super::block_map::{BlockMap, Item};
 use super::entry::{Entry, Garbage, Location};
+use super::lost::LostRanges;
 use super::overlay::{Change, Overlay, RangeAction, RangeChange};
 use super::visibility::Visibility;
 use super::{Block, StampedRange, intersect_ranges};
@@ -54,6 +56,9 @@ pub struct Memtable {
     latest: BlockMap,
     range_changes: Vec<RangeChange>,
     stamped_ranges: Vec<StampedRange>,
+    /// The versions that repairs set below the head. Unlike any other entry of a memtable or a delta, one
+    /// of these can be hidden by a version in an older layer.
+    pub backdated_keys: BTreeSet<(Block, Generation)>,
     /// The record count at the latest prune, which must see the records before it.
     prune_order: u32,
     reservation: Reservation,
@@ -70,6 +75,7 @@ impl Memtable {
             latest: BlockMap::default(),
             range_changes: Vec::new(),
             stamped_ranges: Vec::new(),
+            backdated_keys: BTreeSet::new(),
             prune_order: 0,
             reservation,
             garbage: Garbage::default(),
@@ -92,6 +98,7 @@ impl Memtable {
             + self.latest.get_memory_bytes()
             + size_of_val(&*self.range_changes)
             + size_of_val(&*self.stamped_ranges)
+            + self.backdated_keys.len() * 2 * size_of::<(Block, Generation)>()
             + size_of_val(&*self.garbage.slots)) as u64
     }
 
@@ -122,16 +129,21 @@ impl Memtable {
     }
 
     pub fn trim_range(&mut self, range: Range<Block>, generation: Generation, stamp: Sequence) {
-        self.stamp_range(range.clone(), stamp);
-        let action = RangeAction::Trim { generation, stamp };
-        self.range_changes.push(RangeChange { range, order: self.records.len(), action });
+        let (order, action) = (self.records.len(), RangeAction::Trim(generation));
+        self.range_changes.push(RangeChange { range, order, stamp, action });
     }
 
     /// Drops the versions in `range` that are not canonical now, whenever they are merged.
-    pub fn prune_range(&mut self, range: Range<Block>, visibility: Rc<Visibility>) {
+    pub fn prune_range(
+        &mut self,
+        range: Range<Block>,
+        visibility: Rc<Visibility>,
+        lost_ranges: &LostRanges,
+        stamp: Sequence,
+    ) {
         self.prune_order = self.records.len();
-        let action = RangeAction::Prune(visibility);
-        self.range_changes.push(RangeChange { range, order: self.prune_order, action });
+        let action = RangeAction::Prune(visibility, Rc::new(lost_ranges.clip_to(&range)));
+        self.range_changes.push(RangeChange { range, order: self.prune_order, stamp, action });
     }
 
     pub fn stamp_range(&mut self, range: Range<Block>, stamp: Sequence) {
@@ -140,9 +152,31 @@ impl Memtable {
 
     /// The stamped ranges that overlap `range`, clipped to it.
     pub fn iter_stamped_ranges(&self, range: &Range<Block>) -> impl Iterator<Item = StampedRange> {
-        self.stamped_ranges.iter().filter_map(|stamped| {
-            let range = intersect_ranges(&stamped.range, range);
-            (!range.is_empty()).then_some(StampedRange { range, stamp: stamped.stamp })
+        let trims = self.range_changes.iter().filter(|change| change.is_trim());
+        let stamps =
+            trims.map(|trim| StampedRange { range: trim.range.clone(), stamp: trim.stamp });
+        stamps.filter_map(|stamped| stamped.clip_to(range)).chain(self.iter_repair_stamps(range))
+    }
+
+    pub fn iter_repair_stamps(&self, range: &Range<Block>) -> impl Iterator<Item = StampedRange> {
+        self.stamped_ranges.iter().filter_map(|stamped| stamped.clip_to(range))
+    }
+
+    /// Marks each version in `range` as lost that one missing from an older layer could hide.
+    pub fn mark_backdated_lost(&mut self, range: &Range<Block>, head: Generation) {
+        self.range_changes.extend(self.plan_lost_marks(range, head));
+    }
+
+    /// The effect of [`Self::mark_backdated_lost`], if it has any.
+    pub fn plan_lost_marks(&self, range: &Range<Block>, head: Generation) -> Option<RangeChange> {
+        let keys =
+            self.backdated_keys.range((range.start, Generation(0))..(range.end, Generation(0)));
+        let keys = BTreeSet::from_iter(keys.copied().filter(|(_, generation)| *generation < head));
+        (!keys.is_empty()).then(|| RangeChange {
+            range: range.clone(),
+            order: self.records.len(),
+            stamp: Sequence(0),
+            action: RangeAction::MarkLost(Rc::new(keys)),
         })
     }
 
@@ -238,10 +272,8 @@ impl MemtableCut {
                 overlay.changes[start..].reverse();
             });
         overlay.range_changes = self.list_range_changes(range);
-        for change in &overlay.range_changes {
-            if let RangeAction::Trim { stamp, .. } = change.action {
-                overlay.highest_stamp = overlay.highest_stamp.max(stamp);
-            }
+        for trim in overlay.range_changes.iter().filter(|change| change.is_trim()) {
+            overlay.highest_stamp = overlay.highest_stamp.max(trim.stamp);
         }
         overlay
     }

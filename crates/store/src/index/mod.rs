@@ -13,6 +13,7 @@ pub mod memtable;
 pub mod object;
 pub mod overlay;
 pub mod page;
+pub mod reader;
 pub mod run;
 pub mod run_builder;
 pub mod visibility;
@@ -51,6 +52,13 @@ fn find_partition_point<T>(items: &[T], guess: usize, predicate: impl Fn(&T) -> 
 pub struct StampedRange {
     pub range: Range<Block>,
     pub stamp: Sequence,
+}
+
+impl StampedRange {
+    pub fn clip_to(&self, range: &Range<Block>) -> Option<Self> {
+        let range = intersect_ranges(&self.range, range);
+        (!range.is_empty()).then_some(Self { range, stamp: self.stamp })
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,20 +1,18 @@
 //! Index objects (entry pages, run descriptors and slot bitmaps): immutable envelopes in one or
-//! more pages of the index files, read through the cache.
+//! more pages of the index files.
 
 use bytes::Bytes;
-use pipevol_protocol::{BLOCK_SIZE, Checksum, StoreError};
+use pipevol_protocol::{BLOCK_SIZE, Checksum};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::run::Descriptor;
 use crate::Result;
-use crate::consistency::check_descriptor;
 use crate::context::Context;
 use crate::directory::{AbsentFile, await_all};
 use crate::disk::FileKind;
-use crate::envelope::{HEADER_BYTES, OpenedEnvelope, Structure};
+use crate::envelope::{HEADER_BYTES, Structure};
 use crate::scheduler::Completion;
-use crate::slot::{Slot, WriteBatch, read_slots};
+use crate::slot::{Slot, WriteBatch};
 use crate::stored::StoredChecksum;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,72 +21,6 @@ pub struct ObjectRef {
     /// The envelope's checksum, which tells the object from an earlier one in the same pages.
     #[serde(with = "StoredChecksum")]
     pub checksum: Checksum,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum CachePolicy {
-    Use,
-    /// Reads the disk, so that a scrub finds damage behind a cached copy.
-    Bypass,
-}
-
-pub type Payloads = SmallVec<[Bytes; 3]>;
-
-/// Returns the payloads of `objects`. Those that are not cached are read concurrently.
-pub async fn read_objects(
-    context: &Context,
-    structure: Structure,
-    objects: impl Iterator<Item = ObjectRef>,
-    policy: CachePolicy,
-) -> Result<Payloads> {
-    let mut payloads = Payloads::new();
-    let mut misses = Vec::new();
-    for (index, object) in objects.enumerate() {
-        let cached = match policy {
-            CachePolicy::Use => context.cache.get_object(object.pages[0], object.checksum),
-            CachePolicy::Bypass => None,
-        };
-        if cached.is_none() {
-            misses.push((index, object));
-        }
-        payloads.push(cached.unwrap_or_default());
-    }
-    if !misses.is_empty() {
-        Box::pin(load_objects(context, structure, misses, policy, &mut payloads)).await?;
-    }
-    Ok(payloads)
-}
-
-async fn load_objects(
-    context: &Context,
-    structure: Structure,
-    misses: Vec<(usize, ObjectRef)>,
-    policy: CachePolicy,
-    payloads: &mut [Bytes],
-) -> Result<()> {
-    let slots: Vec<_> = misses.iter().flat_map(|miss| miss.1.pages.iter().copied()).collect();
-    let mut pages = read_slots(context.directory(), FileKind::Index, &slots).await.into_iter();
-    for (index, object) in misses {
-        // The copy keeps the cache from pinning the driver's buffer.
-        let mut buffer = Vec::with_capacity(object.pages.len() * BLOCK_SIZE);
-        for page in pages.by_ref().take(object.pages.len()) {
-            let page = page.map_err(|error| StoreError::UnreadableIndex(error.to_string()))?;
-            buffer.extend_from_slice(&page.unwrap_or_default());
-        }
-        let buffer = Bytes::from(buffer);
-        let OpenedEnvelope { payload, checksum, .. } = structure.open_envelope(&buffer)?;
-        if checksum != object.checksum {
-            return Err(structure.build_damage_error("is not the one that the index refers to"));
-        }
-        if structure == Structure::RunDescriptor {
-            check_descriptor(Descriptor::parse(payload)?)?;
-        }
-        payloads[index] = buffer.slice_ref(payload);
-        if policy == CachePolicy::Use {
-            context.cache.insert_object(object.pages[0], checksum, payloads[index].clone());
-        }
-    }
-    Ok(())
 }
 
 /// Writes objects to free pages, with at most two groups of writes in flight.

@@ -1,12 +1,14 @@
 //! Applies a newer layer of the index (a delta run or a memtable) to the entries below it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
 use pipevol_protocol::{Generation, Sequence};
 
 use super::Block;
-use super::entry::{Entry, Garbage};
+use super::entry::{Entry, Garbage, Location};
+use super::lost::LostRanges;
 use super::visibility::Visibility;
 use crate::slot::Slot;
 
@@ -18,8 +20,10 @@ pub struct Change {
 
 #[derive(Clone)]
 pub enum RangeAction {
-    Trim { generation: Generation, stamp: Sequence },
-    Prune(Rc<Visibility>),
+    Trim(Generation),
+    Prune(Rc<Visibility>, Rc<LostRanges>),
+    /// Replaces those of these versions that exist.
+    MarkLost(Rc<BTreeSet<(Block, Generation)>>),
 }
 
 #[derive(Clone)]
@@ -27,7 +31,14 @@ pub struct RangeChange {
     pub range: Range<Block>,
     /// It takes effect just before the [`Change`] of this order.
     pub order: u32,
+    pub stamp: Sequence,
     pub action: RangeAction,
+}
+
+impl RangeChange {
+    pub fn is_trim(&self) -> bool {
+        matches!(self.action, RangeAction::Trim(_))
+    }
 }
 
 #[derive(Default)]
@@ -37,6 +48,14 @@ pub struct Overlay {
     /// Sorted by order.
     pub range_changes: Vec<RangeChange>,
     pub highest_stamp: Sequence,
+}
+
+impl FromIterator<Entry> for Overlay {
+    /// `entries` are sorted by key.
+    fn from_iter<T: IntoIterator<Item = Entry>>(entries: T) -> Self {
+        let changes = entries.into_iter().map(|entry| Change { entry, order: 0 });
+        Self { changes: changes.collect(), ..Self::default() }
+    }
 }
 
 impl Overlay {
@@ -108,11 +127,20 @@ impl Versions<'_> {
         // A block without versions already reads as zeros.
         let Some(block) = self.entries.get(self.start).map(|entry| entry.block) else { return };
         match action {
-            RangeAction::Trim { generation, .. } => {
+            RangeAction::Trim(generation) => {
                 self.set_version(Entry::new_zero(block, *generation));
             }
-            RangeAction::Prune(visibility) => {
-                visibility.retain_canonical(self.entries, self.start, self.garbage);
+            RangeAction::MarkLost(keys) => {
+                for entry in self.entries[self.start..]
+                    .iter_mut()
+                    .filter(|entry| keys.contains(&(block, entry.generation)))
+                {
+                    self.garbage.add_entry(entry, true);
+                    entry.location = Location::without_data(Slot::LOST);
+                }
+            }
+            RangeAction::Prune(visibility, lost_ranges) => {
+                visibility.retain_canonical(self.entries, self.start, lost_ranges, self.garbage);
             }
         }
     }

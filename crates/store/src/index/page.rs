@@ -8,8 +8,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::entry::{Entry, Location};
 use super::{Block, find_partition_point};
-use crate::Result;
-use crate::envelope::{OVERHEAD_BYTES, Structure};
+use crate::envelope::OVERHEAD_BYTES;
 use crate::slot::Slot;
 
 pub const MAX_PAGE_ENTRIES: usize =
@@ -56,13 +55,12 @@ pub fn encode_page(entries: &[Entry], buffer: &mut Vec<u8>) -> usize {
     row_count
 }
 
-/// The entries of the page `payload` whose blocks are in `range`.
-pub fn decode_page(payload: &[u8], range: Range<Block>) -> Result<impl Iterator<Item = Entry>> {
+/// The entries of the page `payload` whose blocks are in `range`, unless it is malformed.
+pub fn decode_page(payload: &[u8], range: Range<Block>) -> Option<impl Iterator<Item = Entry>> {
     let (header, rows) = PageHeader::ref_from_prefix(payload)
         .ok()
         .filter(|(header, _)| header.generation_bits.get() <= u32::BITS)
-        .and_then(|(header, rows)| Some((header, <[Row]>::ref_from_bytes(rows).ok()?)))
-        .ok_or_else(|| Structure::EntryPage.build_damage_error("is malformed"))?;
+        .and_then(|(header, rows)| Some((header, <[Row]>::ref_from_bytes(rows).ok()?)))?;
     let (first_block, generation_bits) = (header.first_block.get(), header.generation_bits.get());
     let generation_mask = ((1u64 << generation_bits) - 1) as u32;
     let get_block = move |row: &Row| {
@@ -74,7 +72,7 @@ pub fn decode_page(payload: &[u8], range: Range<Block>) -> Result<impl Iterator<
         })
     };
     let rows = rows.get(find_row(range.start)..find_row(range.end)).unwrap_or_default();
-    Ok(rows.iter().map(move |row| Entry {
+    Some(rows.iter().map(move |row| Entry {
         block: get_block(row),
         generation: Generation(row.key.get() & generation_mask),
         location: Location { slot: Slot(row.slot.get()), checksum: Checksum(row.checksum.get()) },

@@ -11,7 +11,6 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use super::object::{ObjectRef, ObjectWriter};
 use super::page::MAX_PAGE_ENTRIES;
 use super::{BLOCK_LIMIT, Block, StampedRange, find_partition_point};
-use crate::Result;
 use crate::envelope::{Structure, start_envelope};
 use crate::slot::Slot;
 use crate::stored::StoredSequence;
@@ -47,6 +46,10 @@ pub struct PageRef {
 }
 
 impl PageRef {
+    pub fn get_blocks(&self) -> Range<Block> {
+        self.first_block.get()..self.last_block.get() + 1
+    }
+
     pub fn to_object(self) -> ObjectRef {
         ObjectRef {
             pages: smallvec![Slot(self.slot.get())],
@@ -63,7 +66,7 @@ pub fn locate_filter_bits(block: Block, word_count: usize) -> (usize, u64) {
     ((((hash >> 32) * word_count as u64) >> 32) as usize, bits)
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Descriptor<'a> {
     pub pages: &'a [PageRef],
     /// Empty in a base.
@@ -71,15 +74,11 @@ pub struct Descriptor<'a> {
 }
 
 impl<'a> Descriptor<'a> {
-    pub fn parse(payload: &'a [u8]) -> Result<Self> {
-        let parse = || {
-            let (page_count, remainder) = U32::read_from_prefix(payload).ok()?;
-            let (pages, filter) =
-                <[PageRef]>::ref_from_prefix_with_elems(remainder, page_count.get() as usize)
-                    .ok()?;
-            Some(Self { pages, filter: <[U64]>::ref_from_bytes(filter).ok()? })
-        };
-        parse().ok_or_else(|| Structure::RunDescriptor.build_damage_error("is malformed"))
+    pub fn parse(payload: &'a [u8]) -> Option<Self> {
+        let (page_count, remainder) = U32::read_from_prefix(payload).ok()?;
+        let (pages, filter) =
+            <[PageRef]>::ref_from_prefix_with_elems(remainder, page_count.get() as usize).ok()?;
+        Some(Self { pages, filter: <[U64]>::ref_from_bytes(filter).ok()? })
     }
 
     pub fn write_run(self, writer: &mut ObjectWriter<'_>) -> Run {
@@ -99,13 +98,15 @@ impl<'a> Descriptor<'a> {
         }
     }
 
+    pub fn may_contain(self, block: Block) -> bool {
+        let (index, bits) = locate_filter_bits(block, self.filter.len());
+        self.filter.get(index).is_none_or(|word| word.get() & bits == bits)
+    }
+
     /// The pages that may have entries in `range`.
     pub fn find_pages(self, range: &Range<Block>) -> &'a [PageRef] {
-        let may_contain = |block| {
-            let (index, bits) = locate_filter_bits(block, self.filter.len());
-            self.filter.get(index).is_none_or(|word| word.get() & bits == bits)
-        };
-        if range.len() <= MAX_FILTERED_BLOCKS && !range.clone().any(may_contain) {
+        if range.len() <= MAX_FILTERED_BLOCKS && !range.clone().any(|block| self.may_contain(block))
+        {
             return &[];
         }
         let first_block = self.pages.first().map_or(0, |page| page.first_block.get());

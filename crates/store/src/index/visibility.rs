@@ -7,6 +7,7 @@ use pipevol_protocol::{Catalog, Generation, SnapshotId};
 use smallvec::SmallVec;
 
 use super::entry::{Entry, Garbage};
+use super::lost::{Loss, LostRanges};
 
 /// A summary of a set of views. If the set has one member, `index_sum` identifies it.
 #[derive(Clone, Copy, Default)]
@@ -81,7 +82,13 @@ impl Visibility {
     }
 
     /// Keeps the canonical versions among `entries[start..]`, as `StoreRequest::Scan` defines them.
-    pub fn retain_canonical(&self, entries: &mut Vec<Entry>, start: usize, garbage: &mut Garbage) {
+    pub fn retain_canonical(
+        &self,
+        entries: &mut Vec<Entry>,
+        start: usize,
+        lost_ranges: &LostRanges,
+        garbage: &mut Garbage,
+    ) {
         let (mut index, mut kept_end) = (start, start);
         while let Some(entry) = entries.get(index).copied() {
             let is_only_version =
@@ -95,7 +102,8 @@ impl Visibility {
             }
             let count =
                 entries[index..].iter().take_while(|next| next.block == entry.block).count();
-            for is_canonical in self.classify_versions(&entries[index..index + count]) {
+            let loss = lost_ranges.find_loss(entry.block);
+            for is_canonical in self.classify_versions(&entries[index..index + count], loss) {
                 if is_canonical {
                     entries[kept_end] = entries[index];
                     kept_end += 1;
@@ -109,14 +117,20 @@ impl Visibility {
     }
 
     /// Whether each version of one block is canonical.
-    fn classify_versions(&self, versions: &[Entry]) -> SmallVec<[bool; 16]> {
+    fn classify_versions(&self, versions: &[Entry], loss: Option<&Loss>) -> SmallVec<[bool; 16]> {
         let mut is_canonical = SmallVec::new();
         // Whether the version or one of its ancestors is canonical and not `Zero`.
         let mut has_content = SmallVec::<[bool; 16]>::new();
         for (entry, node) in std::iter::zip(versions, self.build_tree(versions)) {
             let is_seen = node.viewers.count > 0;
             let inherits_content = node.parent.is_some_and(|parent| has_content[parent]);
-            is_canonical.push(is_seen && (inherits_content || !entry.is_zero()));
+            let hides_loss = loss.is_some_and(|loss| {
+                self.catalog.iter_views().any(|view| {
+                    loss.affects_view(view, &self.catalog)
+                        && self.find_visible(versions, view) == Some(entry)
+                })
+            });
+            is_canonical.push(is_seen && (hides_loss || inherits_content || !entry.is_zero()));
             has_content.push(inherits_content || (is_seen && !entry.is_zero()));
         }
         is_canonical

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::disk::{FileId, FileKind};
 use crate::index::Block;
 use crate::index::entry::{Entry, Location};
+use crate::index::lost::LostRanges;
 use crate::stored::{StoredCatalogChange, StoredFence, StoredLineage, StoredState};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,6 +59,15 @@ pub enum LogOperation {
     /// The last operation of a log. It freezes the memtable for a checkpoint.
     SwitchLog,
     SetRecordCopy(Bytes),
+    /// Drops the versions that are not canonical.
+    Prune(Range<Block>),
+    ReplaceLostRanges {
+        range: Range<Block>,
+        lost_ranges: LostRanges,
+    },
+    SetDamageCount(u64),
+    /// See `Memtable::mark_backdated_lost`.
+    MarkBackdatedLost(Range<Block>),
 }
 
 impl LogOperation {

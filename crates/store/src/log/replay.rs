@@ -8,8 +8,11 @@ use super::record::{LogOperation, get_log_file};
 use crate::Result;
 use crate::consistency::{check_operation, check_state};
 use crate::context::Context;
+use crate::damage::{READ_RETRY_COUNT, prepare_read_retry};
 use crate::data::verify_blocks;
+use crate::directory::ReadResult;
 use crate::envelope::Structure;
+use crate::index::entry::Location;
 use crate::space::slots::MemtableKind;
 use crate::superblock::Superblock;
 
@@ -42,8 +45,8 @@ async fn replay_tail_group(context: &Context, reader: &mut LogReader<'_>) -> Res
     reader.drop_caches(records.iter().flat_map(Record::iter_segment_files)).await?;
     let mut results = verify_blocks(context, &locations).await.into_iter();
     for record in &records {
-        for is_intact in results.by_ref().take(record.iter_data().count()) {
-            if !is_intact? {
+        for (location, result) in record.iter_data().zip(&mut results) {
+            if !confirm_verification(context, location, result).await? {
                 tracing::debug!("store recovery ended at a record with torn data");
                 return Ok(false);
             }
@@ -53,6 +56,21 @@ async fn replay_tail_group(context: &Context, reader: &mut LogReader<'_>) -> Res
         apply_record(context, record).await?;
     }
     Ok(locations.len().max(records.len()) >= GROUP_BLOCKS)
+}
+
+/// Repeats a verification whose read failed. A sector that was being written when the power failed
+/// can stay unreadable, and then counts as torn.
+async fn confirm_verification(
+    context: &Context,
+    location: Location,
+    mut result: ReadResult<bool>,
+) -> Result<bool> {
+    for _ in 0..READ_RETRY_COUNT {
+        let Err(error) = &result else { break };
+        prepare_read_retry(context, error, 1).await?;
+        result = verify_blocks(context, &[location]).await.remove(0);
+    }
+    Ok(result == Ok(true))
 }
 
 async fn apply_record(context: &Context, record: &Record) -> Result<()> {

@@ -55,7 +55,7 @@ pub struct LogWriter {
     in_flight: VecDeque<Batch>,
     pub held: BatchEnd,
     pub durable: BatchEnd,
-    /// The last batch that changed the catalog or replaced the position.
+    /// The last batch that changed the catalog or the lost ranges, or replaced the position.
     barrier: BatchNumber,
     /// The last batch that changed what a query returns.
     pub last_change: BatchNumber,
@@ -93,7 +93,9 @@ impl LogWriter {
         match operation {
             LogOperation::Write { .. } | LogOperation::Trim(_) => self.last_change = batch,
             LogOperation::Repair { .. } => (self.last_change, self.last_repair) = (batch, batch),
-            LogOperation::Reset(_) | LogOperation::ChangeCatalog(_) => {
+            LogOperation::Reset(_)
+            | LogOperation::ChangeCatalog(_)
+            | LogOperation::ReplaceLostRanges { .. } => {
                 (self.last_change, self.barrier) = (batch, batch)
             }
             _ => {}

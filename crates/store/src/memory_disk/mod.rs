@@ -123,9 +123,11 @@ impl MemoryDisk {
                 self.directories.entry(key).or_default();
                 return Ok(DiskOutput::Files(self.list_files(key)));
             }
-            DiskOperation::Read { file, offset, length } => {
+            DiskOperation::Read { file, offset, length, bypasses_cache } => {
                 let inode = &self.inodes[&self.find_inode(key, file)?];
-                return Ok(DiskOutput::Data(inode.cached.read_range(offset, length)));
+                let reads_device = bypasses_cache && inode.unsynced.is_empty();
+                let contents = if reads_device { &inode.durable } else { &inode.cached };
+                return Ok(DiskOutput::Data(contents.read_range(offset, length)));
             }
             DiskOperation::Write { file, offset, buffers } => {
                 self.apply_changes(key, file, list_write_changes(offset, buffers))?;
@@ -170,7 +172,7 @@ impl MemoryDisk {
         } else {
             self.interrupt_request(request, random);
         }
-        Err(DiskError::Other("input/output error".to_owned()))
+        Err(DiskError::Device)
     }
 
     /// Ends a request whose process crashed: it has all, some or none of its effect.
@@ -236,6 +238,13 @@ impl MemoryDisk {
     /// Durably inverts one bit, if the file is that long.
     pub fn flip_bit(&mut self, key: ShardKey, file: FileId, bit_offset: u64) {
         self.damage_file(key, file, |contents| contents.flip_bit(bit_offset));
+    }
+
+    /// Inverts one bit on the device, and leaves the page cache intact.
+    pub fn flip_device_bit(&mut self, key: ShardKey, file: FileId, bit_offset: u64) {
+        if let Ok(id) = self.find_inode(key, file) {
+            self.update_inode(id, |inode| inode.durable.flip_bit(bit_offset));
+        }
     }
 
     /// Durably shortens a file.

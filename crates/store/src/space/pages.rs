@@ -44,7 +44,7 @@ impl PageAllocator {
 
     pub fn observe_file(&mut self, info: &FileInfo) {
         let file = self.get_file(info.file.number as usize);
-        file.length = info.size_bytes.div_ceil(SLOT_BYTES).min(MAX_FILE_SLOTS.into()) as u32;
+        file.length = info.size_bytes.div_ceil(SLOT_BYTES).clamp(1, MAX_FILE_SLOTS.into()) as u32;
         file.is_shared = info.link_count > 1;
         file.is_swept &= file.is_shared;
         let resident_count = (info.allocated_bytes / SLOT_BYTES).min(file.length.into());
@@ -85,6 +85,18 @@ impl PageAllocator {
         if file.recent.find_gap(offset..offset + 1, 1).is_none() {
             file.unavailable.remove(offset);
             self.cursor = self.cursor.min((number, offset));
+        }
+    }
+
+    /// Frees every page that is not in `used_pages`.
+    pub fn retain_pages(&mut self, used_pages: &[Bitmap]) {
+        let empty = Bitmap::default();
+        for number in 0..self.files.len() {
+            let gaps = used_pages
+                .get(number)
+                .unwrap_or(&empty)
+                .iter_gaps(self.files[number].used.get_end());
+            gaps.flatten().for_each(|offset| self.free_page(Slot::new(number, offset)));
         }
     }
 

@@ -6,6 +6,7 @@ use crate::Result;
 use crate::context::Context;
 use crate::directory::AbsentFile;
 use crate::disk::{DiskOperation, FileId, FileInfo, FileKind};
+use crate::index::reader::ReadPolicy;
 use crate::slot::{MAX_FILE_COUNT, SLOT_BYTES, build_file_id};
 
 /// Updates the allocators with the host's sizes and link counts.
@@ -44,7 +45,10 @@ pub async fn release_segment(context: &Context, number: usize) -> Result<u32> {
         return remove_segments(context, &[number]).await.map(|()| spare_count);
     }
     start_release(context, number);
-    let committed = read_bitmap(context, &usage).await?;
+    let Some(committed) = read_bitmap(context, &usage, ReadPolicy::Query).await? else {
+        context.slots.borrow_mut().segments[number].is_releasing = false;
+        return Ok(0);
+    };
     let busy = context.slots.borrow().segments[number].add_allocations(committed);
     tracing::debug!("store punches holes in a used segment");
     punch_gaps(context, build_file_id(FileKind::Segment, number), &busy, length).await?;

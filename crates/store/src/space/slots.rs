@@ -8,12 +8,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::bitmap::Bitmap;
-use crate::consistency::check_bitmap;
+use crate::consistency::is_valid_bitmap;
 use crate::context::Context;
 use crate::disk::FileInfo;
 use crate::envelope::Structure;
 use crate::index::SegmentUsage;
-use crate::index::object::{CachePolicy, read_objects};
+use crate::index::reader::{ObjectError, ObjectReader, ReadPolicy};
 use crate::slot::{MAX_FILE_COUNT, MAX_FILE_SLOTS, SLOT_BYTES, Slot};
 use crate::{Result, StoreTuning};
 
@@ -56,6 +56,11 @@ pub struct Segment {
 impl Segment {
     pub fn get_busy_count(&self) -> u32 {
         self.committed.used_count + self.active.count + self.frozen.count
+    }
+
+    /// The highest busy offset plus one.
+    pub fn get_busy_end(&self) -> u32 {
+        self.committed.used_end.max(self.active.slots.get_end()).max(self.frozen.slots.get_end())
     }
 
     /// The free slots that occupy host space.
@@ -255,19 +260,30 @@ impl SlotAllocator {
     }
 }
 
-pub async fn read_bitmap(context: &Context, usage: &SegmentUsage) -> Result<Bitmap> {
-    let objects = usage.bitmap.iter().cloned();
-    let payloads = read_objects(context, Structure::SlotBitmap, objects, CachePolicy::Use).await?;
-    let bitmap =
-        payloads.first().map_or_else(Bitmap::default, |payload| Bitmap::from_bytes(payload));
-    check_bitmap(&bitmap, usage).map(|()| bitmap)
+/// Returns `None` if the bitmap is damaged. A checkpoint then computes it from the index.
+pub async fn read_bitmap(
+    context: &Context,
+    usage: &SegmentUsage,
+    policy: ReadPolicy,
+) -> Result<Option<Bitmap>> {
+    let reader = ObjectReader { context, policy, block: None };
+    let mut payloads =
+        reader.read_objects(Structure::SlotBitmap, usage.bitmap.iter().cloned()).await?;
+    let Ok(payload) = payloads.pop().transpose() else { return Ok(None) };
+    let bitmap = Bitmap::from_bytes(&payload.unwrap_or_default());
+    if !is_valid_bitmap(&bitmap, usage) {
+        reader.report_error(&ObjectError::Corrupt);
+        return Ok(None);
+    }
+    Ok(Some(bitmap))
 }
 
 /// Loads a segment's bitmap for the allocator. A checkpoint frees no slots meanwhile.
 pub async fn prefetch_segment(context: &Context, number: usize) -> Result<()> {
     let usage = context.slots.borrow().segments[number].committed.clone();
-    let committed = read_bitmap(context, &usage).await?;
-    context.slots.borrow_mut().open_segment(number, committed);
+    if let Some(committed) = read_bitmap(context, &usage, ReadPolicy::Query).await? {
+        context.slots.borrow_mut().open_segment(number, committed);
+    }
     Ok(())
 }
 

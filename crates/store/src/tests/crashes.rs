@@ -36,6 +36,7 @@ struct Scenario {
     workload: Workload,
     is_open: bool,
     expects_failure: bool,
+    has_failed_index_read: bool,
     /// The model after each change since the store opened. A crash must leave one of them.
     history: Vec<Model>,
     /// The lowest indexes in `history` that a process crash and a power loss may leave.
@@ -51,7 +52,7 @@ struct Scenario {
     sent_data_bytes: u64,
 }
 
-fn choose_options(random: &mut SmallRng) -> StoreOptions {
+pub fn choose_options(random: &mut SmallRng) -> StoreOptions {
     use FreeSpaceStrategy::*;
     let mut tuning =
         build_tuning().with_strategy(*[FillHoles, Compact, Adaptive].choose(random).unwrap());
@@ -64,16 +65,17 @@ fn choose_options(random: &mut SmallRng) -> StoreOptions {
 
 /// The index of the first of `models` that the store equals.
 fn find_model(driver: &mut Driver, models: &[Model]) -> Option<usize> {
-    let (entries, store) = (driver.scan_all().unwrap(), &driver.store);
+    let (scan, store) = (driver.scan_store().unwrap(), &driver.store);
     models.iter().position(|model| {
         (&model.state, model.fence) == (&store.get_state(), store.get_fence())
             && model.record_copy == store.get_record_copy()
-            && model.list_entries(&ALL_BLOCKS).eq(entries.iter().copied())
+            && model.list_entries(&ALL_BLOCKS).eq(scan.entries.iter().copied())
+            && model.list_lost_ranges(&[ALL_BLOCKS]) == scan.lost_ranges
     })
 }
 
 /// Deletes all data, and checks that no slot or index page has leaked.
-fn check_space_returns(driver: &mut Driver) {
+pub fn check_space_returns(driver: &mut Driver) {
     let snapshots = driver.store.get_state().catalog.snapshots.into_iter();
     let deletions =
         snapshots.map(|(id, _)| Mutation::ChangeCatalog(CatalogChange::DeleteSnapshot(id)));
@@ -92,6 +94,7 @@ impl Scenario {
             workload: Workload::new(random),
             is_open: false,
             expects_failure: false,
+            has_failed_index_read: false,
             history: vec![Model::default()],
             held_index: 0,
             durable_index: 0,
@@ -199,12 +202,18 @@ impl Scenario {
                 .any(|info| info.file == file && info.link_count > 1);
             assert!(!is_shared, "{file:?} was changed while it had several links");
         }
-        // A failed read of data is reported in the reply, which another test covers.
-        let is_data_read = matches!(request.operation, DiskOperation::Read { file, .. } if file.kind == FileKind::Segment);
-        if fault.is_none() || (is_data_read && self.is_open) {
+        let read_kind = match request.operation {
+            DiskOperation::Read { file, .. } => Some(file.kind),
+            _ => None,
+        };
+        // A reply reports a failed read of data, and the second one of an index object. Other tests cover those.
+        let is_reported = read_kind == Some(FileKind::Segment)
+            || (read_kind == Some(FileKind::Index) && self.has_failed_index_read);
+        if fault.is_none() || (is_reported && self.is_open) {
             return driver.complete_request(request);
         }
-        self.expects_failure = true;
+        self.has_failed_index_read |= read_kind == Some(FileKind::Index);
+        self.expects_failure |= !matches!(read_kind, Some(FileKind::Index | FileKind::Segment));
         let id = request.id;
         driver.store.handle_disk_completion(
             driver.now,
@@ -224,7 +233,7 @@ impl Scenario {
         }
         self.driver = Driver::new(disk, self.driver.options.clone());
         self.outstanding.clear();
-        self.is_open = false;
+        (self.is_open, self.has_failed_index_read) = (false, false);
     }
 
     fn find_index(&self, position: Position) -> usize {
@@ -235,11 +244,7 @@ impl Scenario {
         match event {
             StoreEvent::Opened => self.check_recovered_state(),
             StoreEvent::Failed(error) => {
-                assert!(
-                    self.expects_failure
-                        && matches!(error, StoreError::Io(_) | StoreError::UnreadableIndex(_)),
-                    "{error}"
-                );
+                assert!(self.expects_failure && matches!(error, StoreError::Io(_)), "{error}");
                 self.restart_store(false);
             }
             StoreEvent::Response(StoreResponse::Progress(progress)) => {
@@ -264,7 +269,9 @@ impl Scenario {
                 self.durable_index = self.durable_index.max(index);
                 self.held_index = self.held_index.max(index);
             }
-            StoreRequest::Repair { .. } => self.held_index = self.held_index.max(index),
+            StoreRequest::Repair { .. } | StoreRequest::SetLostRange { .. } => {
+                self.held_index = self.held_index.max(index)
+            }
             StoreRequest::Clone { volume, .. } => {
                 self.clones.get_mut(&volume).unwrap().is_confirmed = true
             }
@@ -398,6 +405,6 @@ fn one_block_reads_match_the_model() {
 }
 
 /// The model predicts each listing exactly, so none may end for lack of steps.
-fn build_tuning() -> StoreTuning {
+pub fn build_tuning() -> StoreTuning {
     StoreTuning { listing_steps: usize::MAX, ..StoreTuning::tiny() }
 }

@@ -28,9 +28,9 @@ fn is_damaged<T>(result: &Result<T>) -> bool {
 fn damaged_metadata_never_passes_for_another_state() {
     let mut driver = open_flushed();
     let expected = Ok((driver.store.get_state(), driver.scan_all().unwrap()));
-    let mut detection_counts = [0; 3];
+    let mut detection_counts = [0; 2];
     for info in
-        driver.disk.list_files(KEY).into_iter().filter(|info| info.file.kind != FileKind::Segment)
+        driver.disk.list_files(KEY).into_iter().filter(|info| info.file.kind <= FileKind::Log)
     {
         let mut check_damage = |damage: &dyn Fn(&mut MemoryDisk)| {
             let mut disk = driver.disk.clone();
@@ -41,32 +41,12 @@ fn damaged_metadata_never_passes_for_another_state() {
             detection_counts[info.file.kind as usize] += usize::from(is_damaged(&result));
         };
         check_damage(&|disk| disk.delete_file(KEY, info.file));
-        for offset in
-            (0..info.size_bytes).step_by(if info.file.kind == FileKind::Index { 61 } else { 1 })
-        {
+        for offset in 0..info.size_bytes {
             check_damage(&|disk| disk.flip_bit(KEY, info.file, offset * 8 + offset % 8));
             check_damage(&|disk| disk.truncate_file(KEY, info.file, offset));
         }
     }
     assert!(detection_counts.iter().all(|count| *count > 100), "{detection_counts:?}");
-}
-
-#[test]
-fn damage_found_at_run_time_is_reported_until_the_store_is_discarded() {
-    let mut driver = open_flushed();
-    for file in driver.list_files(FileKind::Index) {
-        (0..32).for_each(|page| driver.disk.flip_bit(KEY, file, (page * 4096 + 20) * 8));
-    }
-    assert!(is_damaged(&driver.scan_all()));
-    driver.disk.lose_power(&mut SmallRng::seed_from_u64(0));
-    assert!(is_damaged(&Driver::open(driver.disk.clone(), driver.options.clone())));
-    let options = StoreOptions { discards_damaged: true, ..driver.options };
-    let mut driver = Driver::open(driver.disk, options).unwrap();
-    assert_eq!(
-        (driver.store.get_state(), driver.scan_all()),
-        (ShardState::default(), Ok(Vec::new()))
-    );
-    assert_eq!(driver.list_files(FileKind::Segment), []);
 }
 
 #[test]
@@ -114,8 +94,24 @@ fn damaged_data_is_never_zeros_and_can_be_repaired() {
     let to_version =
         |block| (VersionKey { block, generation: Generation(0) }, BlockRun::Data(get_block(block)));
     let versions = damaged_blocks.into_iter().map(to_version).collect();
-    driver.send_request(StoreRequest::Repair { tag: TAG, ranges: Vec::new(), versions }).unwrap();
+    driver
+        .send_request(StoreRequest::Repair {
+            tag: TAG,
+            token: FIRST_TOKEN,
+            ranges: Vec::new(),
+            versions,
+        })
+        .unwrap();
     assert_eq!(driver.read_blocks(0..BLOCK_COUNT), expected);
+    for (damage_count, expected_count) in [(2, 1), (1, 0)] {
+        driver.send_request(StoreRequest::ClearDamage { damage_count }).unwrap();
+        assert_eq!(driver.store.get_progress().damage_count, expected_count);
+    }
+    driver.wait_until_idle();
+    assert_eq!(
+        Driver::open(driver.disk, driver.options).unwrap().store.get_progress().damage_count,
+        0
+    );
 }
 
 /// Sends `request`, and fails the disk requests that it causes first.
@@ -173,4 +169,26 @@ fn a_failed_sync_stops_the_store_and_recovery_ignores_the_page_cache() {
         lost_count += usize::from(is_lost);
     }
     assert!(lost_count > 0);
+}
+
+#[test]
+fn an_unreadable_unflushed_block_is_a_torn_tail_only_if_the_error_persists_on_a_working_disk() {
+    let mut written = open_flushed();
+    written.apply_mutations([build_write(0, 99)]);
+    for (is_persistent, is_whole_disk, expected_value) in
+        [(true, false, 0), (false, false, 99), (true, true, 99)]
+    {
+        let mut driver = Driver::new(written.disk.clone(), written.options.clone());
+        driver.is_failing = |operation| matches!(operation, DiskOperation::Read { file, .. } if file.kind == FileKind::Segment);
+        driver.complete_requests();
+        if !is_persistent {
+            driver.is_failing = |_| false;
+        } else if is_whole_disk {
+            driver.is_failing = |operation| matches!(operation, DiskOperation::Read { .. });
+        }
+        driver.wait_until_idle();
+        assert_eq!(driver.take_reply().is_err(), is_whole_disk);
+        let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+        assert_eq!(driver.read_blocks(0..1), [get_content(expected_value)]);
+    }
 }

@@ -6,13 +6,14 @@ use std::time::Instant;
 
 use pipevol_protocol::*;
 
-use crate::disk::{DiskOperation, DiskOutput, FileId, FileKind};
+use crate::disk::{DiskError, DiskOperation, DiskOutput, FileId, FileKind};
 use crate::memory_disk::{MemoryDisk, PendingRequest};
 use crate::{IndexCache, Result, Store, StoreEvent, StoreOptions, StoreTuning};
 
 pub const KEY: ShardKey = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
 pub const ALL_BLOCKS: BlockRange = 0..MAX_VOLUME_BYTES / BLOCK_SIZE as u64;
 pub const TAG: Tag = Tag(0);
+pub const FIRST_TOKEN: RepairToken = RepairToken(0);
 
 /// One of 509 blocks, in each of which every sector differs from that of the others.
 pub fn get_block(value: u64) -> BlockData {
@@ -58,6 +59,13 @@ pub struct IoCounts {
     pub written_bytes: u64,
 }
 
+#[derive(Debug, Default, PartialEq)]
+pub struct FullScan {
+    pub entries: Vec<ScanEntry>,
+    pub lost_ranges: Vec<LostRange>,
+    pub token: Option<RepairToken>,
+}
+
 pub struct Driver {
     pub disk: MemoryDisk,
     pub store: Store,
@@ -67,6 +75,8 @@ pub struct Driver {
     pub events: VecDeque<StoreEvent>,
     /// Selects the requests that `complete_requests` leaves pending.
     pub is_stalled: fn(&DiskOperation) -> bool,
+    /// Selects the requests that fail with EIO.
+    pub is_failing: fn(&DiskOperation) -> bool,
     /// Indexed by [`FileKind`].
     pub io_counts: [IoCounts; 4],
 }
@@ -76,7 +86,17 @@ impl Driver {
     pub fn new(disk: MemoryDisk, options: StoreOptions) -> Self {
         let (now, (pending, events, io_counts)) = (Instant::now(), Default::default());
         let store = Store::open(options.clone(), now);
-        Self { disk, store, options, now, pending, events, is_stalled: |_| false, io_counts }
+        Self {
+            disk,
+            store,
+            options,
+            now,
+            pending,
+            events,
+            is_stalled: |_| false,
+            is_failing: |_| false,
+            io_counts,
+        }
     }
 
     pub fn open(disk: MemoryDisk, options: StoreOptions) -> Result<Self> {
@@ -107,7 +127,10 @@ impl Driver {
             }
             _ => {}
         }
-        let result = self.disk.complete_request(request);
+        let result = match (self.is_failing)(&request.operation) {
+            true => Err(DiskError::Device),
+            false => self.disk.complete_request(request),
+        };
         if let (Some(kind), Ok(DiskOutput::Data(bytes))) = (read_kind, &result) {
             self.io_counts[kind as usize].read_count += 1;
             self.io_counts[kind as usize].read_bytes += bytes.len() as u64;
@@ -176,7 +199,11 @@ impl Driver {
     }
 
     pub fn read_blocks(&mut self, range: BlockRange) -> Vec<Option<Content>> {
-        match self.send_request(StoreRequest::Read { tag: TAG, view: View::Head, range }) {
+        self.read_view(View::Head, range)
+    }
+
+    pub fn read_view(&mut self, view: View, range: BlockRange) -> Vec<Option<Content>> {
+        match self.send_request(StoreRequest::Read { tag: TAG, view, range }) {
             Ok(Some(StoreReply::Blocks(runs))) => list_contents(&runs),
             other => panic!("the read ended with {other:?}"),
         }
@@ -184,17 +211,25 @@ impl Driver {
 
     /// Verifies the data too.
     pub fn scan_all(&mut self) -> Result<Vec<ScanEntry>> {
-        let (mut all, mut range) = (Vec::new(), ALL_BLOCKS);
+        self.scan_store().map(|scan| scan.entries)
+    }
+
+    pub fn scan_store(&mut self) -> Result<FullScan> {
+        let (mut all, mut range, mut tokens) = (FullScan::default(), ALL_BLOCKS, Vec::new());
         while !range.is_empty() {
             let (ranges, limit) = (vec![range.clone()], MAX_LIST_LENGTH);
             let request = StoreRequest::Scan { tag: TAG, ranges, limit, verifies_data: true };
-            let Some(StoreReply::Entries { entries, end, .. }) = self.send_request(request)? else {
+            let Some(StoreReply::Entries { entries, lost_ranges, token, end }) =
+                self.send_request(request)?
+            else {
                 panic!("the scan was not answered");
             };
-            all.extend(entries);
+            all.entries.extend(entries);
+            all.lost_ranges.extend(lost_ranges);
+            tokens.push(token);
             range.start = end;
         }
-        Ok(all)
+        Ok(FullScan { token: tokens.into_iter().min().flatten(), ..all })
     }
 
     pub fn list_files(&self, kind: FileKind) -> Vec<FileId> {

@@ -15,7 +15,7 @@ use super::model::Model;
 use crate::disk::{DiskOperation, DiskRequest, DiskRequestId, FileId};
 use crate::envelope::{FORMAT_VERSION, Structure};
 use crate::memory_disk::MemoryDisk;
-use crate::superblock::SUPERBLOCK_FILE;
+use crate::superblock::{SUPERBLOCK_FILE, StoreStatus};
 use crate::{Result, StoreEvent, StoreOptions, StoreTuning};
 
 const CLONE_KEY: ShardKey = ShardKey { volume: VolumeId(2), ..KEY };
@@ -161,16 +161,30 @@ fn version_2_source_and_clone_survive_power_loss_at_each_step_of_their_upgrade()
     }
 }
 
-#[test]
-fn an_unknown_format_version_is_refused_and_never_discarded() {
-    let disk = load_fixture(FORMAT_VERSION, |file, bytes| {
+fn load_with_edited_superblock(version: u32, edit: impl Fn(&mut [u8])) -> MemoryDisk {
+    load_fixture(version, |file, bytes| {
         if file == SUPERBLOCK_FILE {
             let length = Structure::Superblock.parse_length(bytes).unwrap();
             let (covered, checksum) = bytes[..length].split_at_mut(length - 8);
-            covered[4] += 1;
+            edit(covered);
             checksum.copy_from_slice(&Checksum::compute(covered).0.to_le_bytes());
         }
-    });
+    })
+}
+
+#[test]
+fn version_2_store_that_recorded_index_damage_opens_and_asks_for_a_scrub() {
+    // The status follows the header, the volume id and the shard.
+    let disk =
+        load_with_edited_superblock(2, |bytes| bytes[12 + 33 + 1] = StoreStatus::Damaged as u8);
+    let mut driver = open_store(open_store(disk).unwrap().disk).unwrap();
+    assert_eq!(driver.store.get_progress().damage_count, 1);
+    assert_eq!(driver.read_blocks(6..7), [get_content(3)]);
+}
+
+#[test]
+fn an_unknown_format_version_is_refused_and_never_discarded() {
+    let disk = load_with_edited_superblock(FORMAT_VERSION, |bytes| bytes[4] += 1);
     let mut options = build_options(StoreTuning::tiny(), 0);
     options.discards_damaged = true;
     assert_eq!(

@@ -216,11 +216,17 @@ fn mutated_log_record_is_contained() {
 
 #[test]
 fn mutated_index_object_is_contained() {
-    check_mutated_structures(&[
-        Structure::EntryPage,
-        Structure::RunDescriptor,
-        Structure::SlotBitmap,
-    ]);
+    run_store_cases("Served Lost", |case, image| {
+        let structures = [Structure::EntryPage, Structure::RunDescriptor, Structure::SlotBitmap];
+        let mut driver =
+            open_store(image.mutate_structure(case, &structures), &mut case.random).unwrap();
+        if driver.scan_store().unwrap().token.is_none() {
+            case.record_outcome("Lost");
+        }
+        let result = exercise_store(driver, &mut case.random);
+        assert!(!matches!(result, Err(StoreError::Damaged(_))), "{result:?}");
+        result
+    });
 }
 
 /// Returns `None` if the frame decoder would refuse the result.

@@ -6,6 +6,7 @@ mod damage;
 mod driver;
 mod format;
 mod fuzz;
+mod index_damage;
 mod model;
 mod requests;
 mod workload;

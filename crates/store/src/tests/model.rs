@@ -4,13 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_protocol::*;
 
-use super::driver::list_contents;
+use super::driver::{FIRST_TOKEN, list_contents};
+use crate::StoreTuning;
 
 #[derive(Clone, Debug, Default)]
 pub struct Model {
     pub state: ShardState,
     pub fence: Fence,
     pub record_copy: EncodedRecordCopy,
+    /// Each value holds from its key up to the next. Its `blocks` are empty.
+    pub losses: BTreeMap<BlockIndex, Option<LostRange>>,
     /// Only the canonical versions.
     pub versions: BTreeMap<VersionKey, Content>,
     /// The latest stamp of each changed block, and of the ends of each changed range.
@@ -39,7 +42,15 @@ impl Model {
                 );
             }
             Mutation::Trim(range) => {
-                for block in self.list_blocks(range) {
+                let mut blocks = self.list_blocks(range);
+                if range.end - range.start <= StoreTuning::tiny().short_trim_blocks.into() {
+                    blocks.extend(range.clone());
+                } else {
+                    for loss in self.split_losses(range).flatten() {
+                        loss.trimmed_generations.push(generation);
+                    }
+                }
+                for block in blocks {
                     self.set_versions(to_key(block), &BlockRun::Zero(1));
                 }
                 self.stamp_range(range);
@@ -58,6 +69,10 @@ impl Model {
                 versions.iter().for_each(|(key, run)| self.set_versions(*key, run));
                 ranges.iter().for_each(|range| self.stamp_range(range));
             }
+            StoreRequest::SetLostRange { range, is_lost, .. } => {
+                let value = is_lost.then(|| LostRange { blocks: 0..0, ..range.clone() });
+                self.split_losses(&range.blocks).for_each(|loss| *loss = value.clone());
+            }
             StoreRequest::Reset(state) => self.state = (**state).clone(),
             StoreRequest::SetLineage(lineage) => self.state.lineage = lineage.clone(),
             StoreRequest::SetFence(fence) => self.fence = *fence,
@@ -69,7 +84,11 @@ impl Model {
     }
 
     pub fn derive_clone(&self, snapshot: SnapshotId) -> Self {
-        let mut clone = Self { versions: self.versions.clone(), ..Self::default() };
+        let mut clone = Self {
+            versions: self.versions.clone(),
+            losses: self.losses.clone(),
+            ..Self::default()
+        };
         clone.state.position = self.state.position;
         clone.fence.epoch = self.state.position.epoch;
         clone.state.catalog = self.state.catalog.derive_clone(snapshot).unwrap();
@@ -93,7 +112,20 @@ impl Model {
                 let mut blocks = self.list_blocks(range);
                 blocks.retain(|block| self.read_block(*view, *block) != Some(Content::Zero));
                 let is_exact = match self.state.catalog.get_generation(*view) {
-                    Some(_) => blocks.into_iter().eq(ranges.iter().cloned().flatten()),
+                    Some(view) => {
+                        let lost = self
+                            .list_lost_ranges(std::slice::from_ref(range))
+                            .into_iter()
+                            .map(|lost| lost.blocks);
+                        let lost = lost.filter(|blocks| self.is_lost_in_view(blocks.start, view));
+                        let mut parts = Vec::from_iter(
+                            blocks.into_iter().map(|block| block..block + 1).chain(lost),
+                        );
+                        parts.sort_by_key(|part| part.start);
+                        let mut expected = Vec::new();
+                        parts.into_iter().for_each(|part| append_range(&mut expected, part));
+                        *ranges == expected
+                    }
                     None => ranges == std::slice::from_ref(range),
                 };
                 is_exact && *end == range.end
@@ -120,6 +152,7 @@ impl Model {
             (
                 StoreRequest::SyncAll { .. }
                 | StoreRequest::Repair { .. }
+                | StoreRequest::SetLostRange { .. }
                 | StoreRequest::Clone { .. },
                 StoreReply::Done,
             ) => true,
@@ -138,7 +171,46 @@ impl Model {
         let last = entries.get(limit as usize - 1);
         let end = last.map_or(ranges[ranges.len() - 1].end, |entry| entry.key.block + 1);
         entries.retain(|entry| entry.key.block < end);
-        StoreReply::Entries { entries, lost_ranges: Vec::new(), end }
+        let listed = Vec::from_iter(ranges.iter().map(|range| range.start..range.end.min(end)));
+        StoreReply::Entries {
+            entries,
+            lost_ranges: self.list_lost_ranges(&listed),
+            token: Some(FIRST_TOKEN),
+            end,
+        }
+    }
+
+    pub fn list_lost_ranges(&self, ranges: &[BlockRange]) -> Vec<LostRange> {
+        let mut listed = Vec::<LostRange>::new();
+        for range in ranges {
+            for ((start, loss), end) in self.losses.iter().zip(self.losses.keys().skip(1)) {
+                let mut blocks = range.start.max(*start)..range.end.min(*end);
+                let Some(loss) = loss.clone().filter(|_| !blocks.is_empty()) else { continue };
+                let previous = listed.pop_if(|last| {
+                    *last == LostRange { blocks: last.blocks.start..blocks.start, ..loss.clone() }
+                });
+                blocks.start = previous.map_or(blocks.start, |previous| previous.blocks.start);
+                listed.push(LostRange { blocks, ..loss });
+            }
+        }
+        listed
+    }
+
+    fn find_loss(&self, block: BlockIndex) -> Option<&LostRange> {
+        self.losses.range(..=block).next_back()?.1.as_ref()
+    }
+
+    fn is_lost_in_view(&self, block: BlockIndex, view: Generation) -> bool {
+        self.find_loss(block).is_some_and(|loss| {
+            !self.state.catalog.has_ancestor_in(view, loss.trimmed_generations.clone())
+        })
+    }
+
+    fn split_losses(&mut self, range: &BlockRange) -> impl Iterator<Item = &mut Option<LostRange>> {
+        for block in [range.start, range.end] {
+            self.losses.insert(block, self.find_loss(block).cloned());
+        }
+        self.losses.range_mut(range.clone()).map(|(_, loss)| loss)
     }
 
     fn measure_usage(&self, snapshot: SnapshotId) -> u64 {
@@ -150,9 +222,10 @@ impl Model {
         ((count_data(self) - count_data(&without)) * BLOCK_SIZE) as u64
     }
 
-    fn read_block(&self, view: View, block: BlockIndex) -> Option<Content> {
-        let key = self.find_visible(block, self.state.catalog.get_generation(view)?);
-        Some(key.map_or(Content::Zero, |key| self.versions[&key]))
+    pub fn read_block(&self, view: View, block: BlockIndex) -> Option<Content> {
+        let view = self.state.catalog.get_generation(view)?;
+        let default = if self.is_lost_in_view(block, view) { Content::Lost } else { Content::Zero };
+        Some(self.find_visible(block, view).map_or(default, |key| self.versions[&key]))
     }
 
     fn find_visible(&self, block: BlockIndex, view: Generation) -> Option<VersionKey> {
@@ -181,16 +254,30 @@ impl Model {
 
     fn drop_hidden_versions(&mut self, range: BlockRange) {
         let catalog = &self.state.catalog;
+        for loss in self.losses.values_mut() {
+            loss.take_if(|LostRange { trimmed_generations: trims, .. }| {
+                let find_oldest = |view| {
+                    trims.iter().copied().filter(|trim| catalog.is_ancestor(*trim, view)).min()
+                };
+                let oldest = BTreeSet::from_iter(catalog.iter_views().map(find_oldest));
+                *trims = oldest.iter().copied().flatten().collect();
+                !oldest.contains(&None)
+            });
+        }
         for block in self.list_blocks(&range) {
             let seen: Vec<_> =
                 (catalog.iter_views().filter_map(|view| self.find_visible(block, view)))
                     .map(|key| (key.generation, self.versions[&key]))
                     .collect();
+            let lost_views = catalog.iter_views().filter(|view| self.is_lost_in_view(block, *view));
+            let needed =
+                Vec::from_iter(lost_views.filter_map(|view| self.find_visible(block, view)));
             let is_hidden = |key: &VersionKey, content: &mut Content| {
                 let is_content_ancestor = |(generation, content): &(Generation, Content)| {
                     *content != Content::Zero && catalog.is_ancestor(*generation, key.generation)
                 };
-                !seen.contains(&(key.generation, *content)) || !seen.iter().any(is_content_ancestor)
+                !seen.contains(&(key.generation, *content))
+                    || !(seen.iter().any(is_content_ancestor) || needed.contains(key))
             };
             self.versions.extract_if(to_keys(&(block..block + 1)), is_hidden).for_each(drop);
         }

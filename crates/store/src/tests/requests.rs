@@ -129,6 +129,7 @@ fn invalid_requests_are_refused_and_change_nothing() {
     };
     let repair = |block, generation, run| StoreRequest::Repair {
         tag: TAG,
+        token: FIRST_TOKEN,
         ranges: Vec::new(),
         versions: vec![(VersionKey { block, generation: Generation(generation) }, run)],
     };
@@ -166,6 +167,12 @@ fn invalid_requests_are_refused_and_change_nothing() {
         StoreRequest::SetRecordCopy(EncodedRecordCopy(
             vec![0; EncodedRecordCopy::MAX_BYTES + 1].into(),
         )),
+        StoreRequest::SetLostRange {
+            tag: TAG,
+            token: FIRST_TOKEN,
+            range: LostRange { blocks: 0..u64::MAX, ..Default::default() },
+            is_lost: true,
+        },
         scan([0..5, 4..9], 1),
         scan([0..4, 5..9], 0),
         scan([0..4, 5..9], u32::MAX),

@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use super::driver::{ALL_BLOCKS, get_block};
+use super::driver::{ALL_BLOCKS, FIRST_TOKEN, get_block};
 use super::model::Model;
 
 pub struct Workload {
@@ -25,7 +25,7 @@ impl Workload {
 
     pub fn generate_request(&mut self, model: &Model, tag: Tag) -> StoreRequest {
         let ShardState { position, catalog, .. } = &model.state;
-        let snapshot = self.choose_snapshot();
+        let (snapshot, token) = (self.choose_snapshot(), FIRST_TOKEN);
         let view = *[View::Head, View::Snapshot(snapshot)].choose(&mut self.random).unwrap();
         let recent =
             Sequence(position.sequence.0.saturating_sub(self.random.random_range(0..9u64).pow(2)));
@@ -47,11 +47,16 @@ impl Workload {
                 tag,
                 keys: (0..9).map(|_| self.choose_key(catalog)).collect(),
             },
-            14 => StoreRequest::Repair { tag, ranges: self.choose_ranges(), versions: Vec::new() },
+            14 => StoreRequest::Repair {
+                tag,
+                token,
+                ranges: self.choose_ranges(),
+                versions: Vec::new(),
+            },
             15..18 if is_rare => {
                 let versions =
                     (0..5).map(|_| (self.choose_key(catalog), self.choose_run())).collect();
-                StoreRequest::Repair { tag, ranges: Vec::new(), versions }
+                StoreRequest::Repair { tag, token, ranges: Vec::new(), versions }
             }
             18..20 if is_rare => {
                 self.earlier_catalogs.push(catalog.clone());
@@ -79,6 +84,17 @@ impl Workload {
                     volume: VolumeId(self.random.random_range(2..5)),
                 }
             }
+            25..27 if is_rare => {
+                let max_length = *[5, 100, 1 << 30].choose(&mut self.random).unwrap();
+                let trims = (0..self.random.random_range(0..2))
+                    .map(|_| self.choose_key(catalog).generation);
+                let range = LostRange {
+                    trimmed_generations: trims.collect(),
+                    blocks: self.choose_range(max_length),
+                    stamp: recent,
+                };
+                StoreRequest::SetLostRange { tag, token, range, is_lost: self.random.random() }
+            }
             _ => {
                 let mutations =
                     (0..self.random.random_range(1..8)).map(|_| self.choose_mutation()).collect();
@@ -87,7 +103,7 @@ impl Workload {
         }
     }
 
-    fn choose_mutation(&mut self) -> Mutation {
+    pub fn choose_mutation(&mut self) -> Mutation {
         if self.random.random_range(0..100) < self.write_percent {
             return Mutation::Write { first_block: self.choose_block(), data: self.choose_data() };
         }
@@ -95,8 +111,7 @@ impl Workload {
             0..6 => return Mutation::Trim(self.choose_range(3)),
             6..9 => return Mutation::Trim(self.choose_range(40)),
             9 => return Mutation::Trim(self.choose_range(1 << 30)),
-            10 => return Mutation::MarkLost(self.choose_range(4)),
-            11..18 => CatalogChange::CreateSnapshot(self.choose_snapshot()),
+            10..18 => CatalogChange::CreateSnapshot(self.choose_snapshot()),
             18..21 => CatalogChange::DeleteSnapshot(self.choose_snapshot()),
             21..23 => CatalogChange::Revert(self.choose_snapshot()),
             _ => CatalogChange::AdvanceHead(Generation(self.random.random_range(0..20))),

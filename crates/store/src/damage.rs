@@ -1,0 +1,105 @@
+//! What queries have found wrong with the index, until a checkpoint has dealt with it.
+//!
+//! A query that cannot read an index object treats the object's range as lost, for its own answer only.
+//! The next checkpoint reads the object again and rewrites its partition. Only a checkpoint makes a
+//! loss permanent.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use pipevol_protocol::{BLOCK_SIZE, Checksum, RepairToken};
+
+use crate::Result;
+use crate::context::Context;
+use crate::directory::{ReadSource, build_io_error};
+use crate::disk::DiskError;
+use crate::index::Block;
+use crate::log::record::LogOperation;
+use crate::superblock::SUPERBLOCK_FILE;
+
+/// A sector is bad after this many more failed reads, each of which follows a successful read of the
+/// superblock. Random errors, at any rate, pass that test less than once in a million times.
+pub const READ_RETRY_COUNT: usize = 10;
+const MAX_INTACT_COPY_COUNT: usize = 256;
+
+/// The parts of the index that the next checkpoint rewrites.
+#[derive(Default)]
+pub struct Suspects {
+    /// One block of each partition.
+    pub blocks: BTreeSet<Block>,
+    pub has_bitmap: bool,
+}
+
+#[derive(Default)]
+pub struct DamageTracker {
+    pub suspects: Suspects,
+    /// An object has failed verification, and the damage count does not include it yet.
+    pub has_uncounted_damage: bool,
+    /// The cached payloads of objects that are bad on the device, by checksum.
+    intact_copies: BTreeMap<u64, Bytes>,
+    token: RepairToken,
+    /// A loss is in the log, and the index that has the damaged object is still the current one.
+    has_uncommitted_loss: bool,
+}
+
+impl DamageTracker {
+    pub fn needs_checkpoint(&self) -> bool {
+        !self.suspects.blocks.is_empty() || self.suspects.has_bitmap
+    }
+
+    pub fn keep_intact_copy(&mut self, checksum: Checksum, payload: Bytes) {
+        if self.intact_copies.len() < MAX_INTACT_COPY_COUNT {
+            self.intact_copies.insert(checksum.0, payload);
+        }
+    }
+
+    pub fn get_intact_copy(&self, checksum: Checksum) -> Option<Bytes> {
+        self.intact_copies.get(&checksum.0).cloned()
+    }
+
+    pub fn get_token(&self) -> Option<RepairToken> {
+        (!self.has_uncommitted_loss).then_some(self.token)
+    }
+
+    pub fn record_loss(&mut self) {
+        self.token = self.token.successor();
+        (self.has_uncommitted_loss, self.has_uncounted_damage) = (true, true);
+    }
+
+    pub fn finish_checkpoint(&mut self) {
+        self.has_uncommitted_loss = false;
+        if !self.needs_checkpoint() {
+            self.intact_copies.clear();
+        }
+    }
+}
+
+pub fn increment_damage_count(context: &Context) {
+    let count = context.contents.borrow().damage.count.saturating_add(1);
+    context.execute_operation(&LogOperation::SetDamageCount(count));
+}
+
+/// Fails the store unless the device returns its superblock. Nothing is given up while a whole disk
+/// is failing or absent, because it may return.
+pub async fn probe_disk(context: &Context) -> Result<()> {
+    let read = context.directory().start_read(SUPERBLOCK_FILE, 0, BLOCK_SIZE, ReadSource::Device);
+    let error =
+        read.await.map_or_else(Some, |bytes| bytes.is_empty().then_some(DiskError::NotFound));
+    error.map_or(Ok(()), |error| Err(build_io_error("read superblock", &error)))
+}
+
+/// Waits for `interval_count` retry intervals after a read has failed with `error`. Fails the store
+/// unless a bad sector can explain the error.
+pub async fn prepare_read_retry(
+    context: &Context,
+    error: &DiskError,
+    interval_count: usize,
+) -> Result<()> {
+    if *error != DiskError::Device {
+        return Err(build_io_error("read", error));
+    }
+    for _ in 0..interval_count {
+        context.scheduler.wait_for_retry().await;
+    }
+    probe_disk(context).await
+}
