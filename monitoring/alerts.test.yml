@@ -44,6 +44,18 @@ tests:
               summary: Node down sends no heartbeats.
               runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#node-down
 
+  - name: a recovery that ends by itself fires nothing, and one that waits does
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: pipevol_recovering_volumes, values: 0 1 0 2 2}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="PipevolMetadataRecovering"}', value: 1}
+
   - name: certificates with 29 and 81 days left, and orphans
     interval: 1m
     input_series:

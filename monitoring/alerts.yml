@@ -19,6 +19,14 @@ groups:
           summary: "Prometheus cannot scrape manager {{ $labels.instance }}."
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#manager-or-etcd-outage
 
+      - alert: PipevolMetadataRecovering
+        expr: max(pipevol_recovering_volumes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The metadata may be older than {{ $value }} volumes."
+          runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#recovery-mode
+
   - name: pipevol-nodes
     rules:
       - alert: PipevolNodeDown

@@ -70,7 +70,6 @@ impl Registration {
             pid: std::process::id(),
             data_dir: data_dir.into(),
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
-            has_exports: false,
         }
     }
 }
@@ -192,8 +191,7 @@ impl Shared {
         let mut backoff = Backoff::default();
         let mut logged_cause = None;
         loop {
-            let registration = self.build_registration();
-            let registered = self.post_json("agent/register", &registration, RESPONSE_TIMEOUT);
+            let registered = self.post_json("agent/register", &self.registration, RESPONSE_TIMEOUT);
             let error = match registered.await {
                 Ok(()) => {
                     tracing::info!("registered with the manager");
@@ -215,13 +213,6 @@ impl Shared {
             }
             sleep_until(backoff.record_failure(Instant::now()).into()).await;
         }
-    }
-
-    fn build_registration(&self) -> Registration {
-        let has_exports = self.assignments.borrow().as_ref().is_some_and(|assignments| {
-            assignments.volumes.iter().any(|volume| !volume.exports.is_empty())
-        });
-        Registration { has_exports, ..self.registration.clone() }
     }
 
     fn is_certificate_expired(&self) -> bool {
@@ -270,9 +261,9 @@ impl Shared {
     }
 
     async fn send_heartbeats(&self) -> ApiError {
-        let mut acknowledged_report = None;
+        let mut encoder = ReportEncoder::default();
         loop {
-            let heartbeat = self.build_heartbeat(acknowledged_report.as_ref());
+            let heartbeat = self.build_heartbeat(&mut encoder);
             let sent = self.post_json::<()>("agent/heartbeat", &heartbeat, RESPONSE_TIMEOUT);
             let result = sent.await;
             self.is_registered.store(result.is_ok(), Ordering::Relaxed);
@@ -281,26 +272,27 @@ impl Shared {
                 // Ending the session would close the poll, which the manager takes for a crash.
                 Err(ApiError { code: ErrorCode::Unavailable, .. }) => {
                     // The manager may have applied the unanswered report.
-                    acknowledged_report = None;
+                    encoder = ReportEncoder::default();
                     sleep(backoff::MAX_DELAY).await;
                     continue;
                 }
                 Err(error) => return error,
             }
             self.discard_events(heartbeat.first_event_index + heartbeat.events.len() as u64);
-            acknowledged_report = heartbeat.report.or(acknowledged_report);
+
             sleep(MIN_HEARTBEAT_INTERVAL).await;
             let _ = timeout(HEARTBEAT_INTERVAL, self.outbox_changed.notified()).await;
         }
     }
 
-    fn build_heartbeat(&self, acknowledged_report: Option<&NodeReport>) -> Heartbeat {
+    fn build_heartbeat(&self, encoder: &mut ReportEncoder) -> Heartbeat {
+        let assignments = self.assignments.borrow().clone().unwrap_or_default();
         let mut outbox = self.lock_outbox();
         outbox.sequence += 1;
         Heartbeat {
             incarnation: self.registration.incarnation,
             sequence: outbox.sequence,
-            report: (acknowledged_report != Some(&outbox.report)).then(|| outbox.report.clone()),
+            report: encoder.encode_report(outbox.report.clone(), &assignments.requested_copies),
             first_event_index: outbox.first_event_index,
             events: outbox.events.iter().take(MAX_HEARTBEAT_EVENTS).cloned().collect(),
         }
@@ -321,7 +313,17 @@ impl Shared {
             let version = self.assignments.borrow().as_ref().map(|current| current.version);
             let version = version.unwrap_or_default();
             match self.post_json("agent/assignments", &version, poll_timeout).await {
-                Ok(assignments) => drop(self.assignments.send_replace(Some(Arc::new(assignments)))),
+                Ok(assignments) => {
+                    self.assignments.send_replace(Some(Arc::new(assignments)));
+                    if self
+                        .assignments
+                        .borrow()
+                        .as_ref()
+                        .is_some_and(|new| !new.requested_copies.is_empty())
+                    {
+                        self.outbox_changed.notify_one();
+                    }
+                }
                 Err(ApiError { code: ErrorCode::Pending, .. }) => {}
                 Err(error) => return error,
             }

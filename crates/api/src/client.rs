@@ -214,6 +214,18 @@ impl Client {
         Ok(self.send_request(Method::GET, "backup", configure).await?.body)
     }
 
+    pub async fn get_recovery_plan(&self, query: &RecoveryQuery) -> Result<RecoveryPlan, ApiError> {
+        Ok(self.send_request(Method::GET, "recovery", |request| request.query(query)).await?.body)
+    }
+
+    /// Returns the plan for the volumes that stay in recovery mode.
+    pub async fn recover_metadata(
+        &self,
+        request: &RecoverRequest,
+    ) -> Result<RecoveryPlan, ApiError> {
+        self.send_json(Method::POST, "recovery", request).await
+    }
+
     /// For a client with a node's credential: whether that node was removed from the cluster.
     pub async fn is_credential_revoked(&self) -> bool {
         // The heartbeat belongs to no registration, so it changes nothing.

@@ -79,6 +79,28 @@ pub struct NodeInfo {
     /// The volumes that have their controller or a replica on this node.
     pub volume_count: usize,
     pub disks: Vec<DiskInfo>,
+    /// The node's directories that are not used, because another node's disk has the same id.
+    pub duplicate_disks: Vec<DuplicateDisk>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct DuplicateDisk {
+    pub id: DiskId,
+    pub path: PathBuf,
+    /// The node whose disk is in use.
+    pub owner: String,
+}
+
+impl fmt::Display for DuplicateDisk {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { path, owner, .. } = self;
+        write!(
+            formatter,
+            "{path:?} is a copy of a disk of node {owner}, and is not used; keep both while any \
+             volume is not healthy. To move the disk, restart {owner} without it, or run `pipevol \
+             node remove {owner}`"
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -140,6 +162,8 @@ pub struct ClusterStatus {
     pub controllers: NodeCounts,
     pub replicas: NodeCounts,
     pub volumes: VolumeCounts,
+    /// The volumes that wait for `metadata recover` or for reports, including those without a record.
+    pub recovering_volume_count: usize,
     /// Sums over the disks of the replica nodes that are up.
     pub capacity_bytes: u64,
     pub available_bytes: u64,
@@ -176,6 +200,9 @@ pub enum EventKind {
     ReplicaPlaced,
     ReplicaRemoved,
     PlacementRefused,
+    /// The metadata was restored, or a node has reported what it lacks.
+    RecoveryStarted,
+    RecoveryCompleted,
     #[serde(untagged)]
     Volume(VolumeEventKind),
 }
@@ -194,6 +221,8 @@ impl EventKind {
             Self::ReplicaPlaced,
             Self::ReplicaRemoved,
             Self::PlacementRefused,
+            Self::RecoveryStarted,
+            Self::RecoveryCompleted,
         ];
         kinds.into_iter().chain(VolumeEventKind::ALL.iter().copied().map(Self::Volume))
     }

@@ -13,7 +13,8 @@ use pipevol_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EventKind, FaultSettings, Frontend, IoCounters, IssuedCredential, NodeIdentity, VolumeLimits,
+    EventKind, Evidence, FaultSettings, Frontend, IoCounters, IssuedCredential, NodeIdentity,
+    VolumeLimits, VolumeMarker,
 };
 
 /// The most events in one heartbeat.
@@ -32,9 +33,6 @@ pub struct Registration {
     pub pid: u32,
     pub data_dir: PathBuf,
     pub core_count: usize,
-    /// The latest assignments that this process received include an export.
-    #[serde(default)]
-    pub has_exports: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,8 +71,14 @@ pub struct NodeReport {
     pub disks: Vec<DiskReport>,
     /// Replica nodes only. The length of `data_dirs`, which includes the disks that failed to open.
     pub configured_disk_count: Option<usize>,
+    /// Replica nodes only. One entry for each replica whose stores have been read.
+    pub stores: Vec<Evidence>,
+    /// Replica nodes only. `stores` lacks some replicas that existed when the process started.
+    pub is_inspecting_stores: bool,
     /// Controller nodes only.
     pub volumes: BTreeMap<VolumeId, VolumeReport>,
+    /// The node's [`VolumeMarker`]s. Absent if they have not changed since the previous report.
+    pub markers: Option<Vec<Evidence>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,9 +95,7 @@ pub struct DiskReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeReport {
     pub status: VolumeStatus,
-    /// The largest size that the controller has been assigned.
-    #[serde(default)]
-    pub size_bytes: u64,
+    pub evidence: Option<Evidence>,
     pub counters: IoCounters,
     pub exports: Vec<ExportReport>,
     /// The result of each finished query, for as long as the assignment lists that query.
@@ -139,8 +141,17 @@ pub struct AssignmentsVersion {
 #[serde(default)]
 pub struct Assignments {
     pub version: AssignmentsVersion,
-    /// For a controller node: the volumes to control. It stops all others.
+    /// For a controller node: the volumes to control. It stops all others, unless they are
+    /// [frozen](Self::is_frozen).
     pub volumes: Vec<VolumeAssignment>,
+    /// For a controller node: its volumes that are in recovery mode.
+    pub recovering_volumes: BTreeSet<VolumeId>,
+    /// The manager waits for the nodes' reports, and has omitted every volume and deletion.
+    pub is_warming_up: bool,
+    /// The volumes whose [`Evidence::copy`] the node must report.
+    pub requested_copies: BTreeSet<VolumeId>,
+    /// For a replica node: its disks that have the id of another node's disk. It must not serve them.
+    pub duplicate_disks: Vec<DiskId>,
     /// For a replica node: the stores to close and delete. An order is listed for as long as the
     /// node reports that store.
     pub deletions: Vec<ReplicaDeletion>,
@@ -151,6 +162,18 @@ pub struct Assignments {
 }
 
 impl Assignments {
+    /// Whether a controller node keeps its earlier assignment of `volume`, if it has one.
+    pub fn is_frozen(&self, volume: VolumeId) -> bool {
+        self.is_warming_up || self.recovering_volumes.contains(&volume)
+    }
+
+    /// Whether a replica node may serve this replica. A store that an order could still delete must
+    /// never acknowledge a write, and neither may a second copy of a disk.
+    pub fn permits_replica(&self, disk: DiskId, volume: VolumeId) -> bool {
+        !self.duplicate_disks.contains(&disk)
+            && self.deletions.iter().all(|order| (order.disk, order.volume) != (disk, volume))
+    }
+
     pub fn is_revoked(&self, node: &NodeIdentity) -> bool {
         self.min_serials.get(&node.name).is_some_and(|min_serial| node.serial < *min_serial)
     }
@@ -175,10 +198,12 @@ impl Renewal {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaDeletion {
     pub disk: DiskId,
     pub volume: VolumeId,
+    /// The disk keeps this in place of the replica.
+    pub marker: Option<VolumeMarker>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

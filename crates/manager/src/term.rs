@@ -91,10 +91,8 @@ impl Term {
     ) -> Result<T, ApiError> {
         let started_at = Instant::now();
         loop {
-            let result = self.call_rules(|rules, now| match rules.is_warming_up(now) {
-                true => Err(ErrorCode::Pending.with_message("the manager is waiting for nodes")),
-                false => call(rules, now),
-            });
+            let result = self
+                .call_rules(|rules, now| rules.require_warmed_up().and_then(|()| call(rules, now)));
             match result.await {
                 Err(ApiError { code: ErrorCode::Pending, .. })
                     if started_at.elapsed() < max_wait => {}

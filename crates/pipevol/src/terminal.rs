@@ -53,7 +53,7 @@ impl Table {
         print!("{}", self.render());
     }
 
-    fn render(&self) -> String {
+    pub fn render(&self) -> String {
         let render_row = |row: &Vec<String>| {
             let cells = row.iter().zip(&self.widths);
             let cells = cells.map(|(cell, width)| pad_str(cell, width + 2, Alignment::Left, None));

@@ -98,9 +98,6 @@ define_counter! {
     /// Version of a [`crate::Membership`], for compare-and-swap.
     #[derive(Serialize, Deserialize)]
     Revision(u64);
-    /// Counts the committed changes of a volume's healthy set.
-    #[derive(Serialize, Deserialize)]
-    SetVersion(u64);
     /// Orders the intents of one volume, starting at 1.
     #[derive(Serialize, Deserialize)]
     IntentId(u64);
@@ -134,6 +131,11 @@ impl Epoch {
         (self.0 >> u32::BITS) as u32
     }
 
+    /// The same in every epoch of one owner.
+    pub const fn random_id(self) -> u32 {
+        self.0 as u32
+    }
+
     #[must_use]
     pub const fn successor(self, random_id: u32) -> Self {
         Self::new(self.number().saturating_add(1), random_id)
@@ -142,7 +144,7 @@ impl Epoch {
 
 impl fmt::Display for Epoch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{:08x}", self.number(), self.0 as u32)
+        write!(formatter, "{}-{:08x}", self.number(), self.random_id())
     }
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockIndex, DiskId, Epoch, ExportId, IntentId, OwnerId, Position, Revision, Sequence,
-    SetVersion, VolumeDescription, VolumeId,
+    VolumeDescription, VolumeId,
 };
 
 /// Bounds [`Membership::history`].
@@ -36,8 +36,7 @@ pub struct Membership {
     pub history: Vec<RecordStamp>,
     /// Never empty.
     pub healthy_set: Vec<DiskId>,
-    #[serde(default)]
-    pub set_version: SetVersion,
+
     /// For each shard, a position that every member has had on stable storage. Empty until the
     /// first takeover of a new volume completes.
     pub watermarks: Vec<Position>,
@@ -54,9 +53,6 @@ pub struct Membership {
     /// For each shard, the block at which the scrub continues.
     #[serde(default)]
     pub scrub_cursors: Vec<BlockIndex>,
-    /// The record was restored or found to be old, so any replica may have the latest writes.
-    #[serde(default)]
-    pub is_restored: bool,
 }
 
 impl Membership {
@@ -76,19 +72,31 @@ impl Membership {
         RecordStamp { epoch: self.epoch, revision: self.revision }
     }
 
+    /// The last commit of the last epoch that served. No write was acknowledged under a later one.
+    pub fn get_served_stamp(&self) -> RecordStamp {
+        let epoch = self.watermarks.first().copied().unwrap_or_default().epoch;
+        self.iter_epoch_ends().find(|end| end.epoch == epoch).unwrap_or(epoch.into())
+    }
+
     /// Whether this membership is, or derives from, the one that `stamp` names. If the metadata
     /// store's membership does not, the metadata is old. An epoch before the history is superseded.
     pub fn supersedes(&self, stamp: RecordStamp) -> bool {
         let first_epoch = self.history.first().map_or(self.epoch, |first| first.epoch);
-        let mut ends = self.history.iter().copied().chain([self.get_stamp()]);
         stamp.epoch < first_epoch
-            || ends.any(|end| end.epoch == stamp.epoch && end.revision >= stamp.revision)
+            || self
+                .iter_epoch_ends()
+                .any(|end| end.epoch == stamp.epoch && end.revision >= stamp.revision)
     }
 
     pub fn begin_epoch(&mut self, epoch: Epoch, owner: OwnerId) {
         self.history.push(self.get_stamp());
         self.history.drain(..self.history.len().saturating_sub(MAX_HISTORY_LENGTH));
         (self.epoch, self.owner) = (epoch, owner);
+    }
+
+    /// The history, followed by this membership's own stamp.
+    pub fn iter_epoch_ends(&self) -> impl Iterator<Item = RecordStamp> {
+        self.history.iter().copied().chain([self.get_stamp()])
     }
 }
 
@@ -118,6 +126,27 @@ pub enum CommitOutcome {
 pub struct RecordCopy {
     pub membership: Membership,
     pub description: VolumeDescription,
+}
+
+impl RecordCopy {
+    pub fn get_version(&self) -> RecordVersion {
+        RecordVersion { stamp: self.membership.get_stamp(), description: self.description.version }
+    }
+}
+
+/// Orders the [`RecordCopy`]s of one history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordVersion {
+    pub stamp: RecordStamp,
+    /// See [`VolumeDescription::version`].
+    pub description: u64,
+}
+
+impl RecordVersion {
+    /// Whether a record with `membership` and `description_version` lacks this version, and so is old.
+    pub fn is_unrecorded(self, membership: &Membership, description_version: u64) -> bool {
+        !membership.supersedes(self.stamp) || self.description > description_version
+    }
 }
 
 /// A [`RecordCopy`] as JSON, so that it can gain a field without a new frame or store format. It is

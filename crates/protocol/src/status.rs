@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, IntentId, RecordStamp, Revision, SnapshotId};
+use crate::{DiskId, RecordStamp, Revision, SnapshotId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
@@ -35,9 +35,6 @@ pub struct VolumeStatus {
     /// The snapshots that any shard holds, in ascending order. Empty until a takeover completes.
     #[serde(default)]
     pub snapshots: Vec<SnapshotId>,
-    /// The highest intent id that the controller has started. Old metadata must not reuse it.
-    #[serde(default)]
-    pub last_intent: IntentId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +43,9 @@ pub struct ReplicaStatus {
     pub state: ReplicaState,
     /// Present while the replica is rebuilding.
     pub rebuild_percent: Option<u8>,
+    /// The replica is retiring and no member, and a member that stays has been checked.
+    #[serde(default)]
+    pub is_erasable: bool,
     pub statistics: ReplicaStatistics,
 }
 

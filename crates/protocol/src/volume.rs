@@ -31,10 +31,7 @@ pub struct VolumeSpec {
     /// Every replica. The controller rebuilds the active ones that are outside the healthy set.
     /// A manager removes a replica from this list only while it is outside the healthy set.
     pub replicas: Vec<ReplicaSpec>,
-    /// Every running node has had time to report its stores. A takeover waits for this before it
-    /// omits a member, and while [`Membership::is_restored`] is set.
-    #[serde(default)]
-    pub has_report_timeout_elapsed: bool,
+
     /// The oldest intent that is not complete.
     pub intent: Option<Intent>,
     /// While this exceeds [`crate::Membership::salvage_count`], a takeover accepts data loss and starts
@@ -67,13 +64,11 @@ pub enum ReplicaDirective {
     Active,
     /// As `Active`, but no rebuild may start yet, because the manager limits concurrent rebuilds.
     RebuildDeferred,
-    /// Remove the replica from the healthy set once `replica_count` others are in it.
+    /// Remove the replica from the healthy set once `replica_count` others are in it, and report
+    /// when it is [erasable](crate::ReplicaStatus::is_erasable).
     Retiring,
     /// The disk was found empty or its node was removed, so a takeover does not wait for it.
     Lost,
-    /// A node reports a store that the metadata does not list. It can prove that the metadata is old.
-    /// Only a salvage uses its data, because any replica node can report any store.
-    Orphan,
 }
 
 /// An operation that spans shards. It is complete once [`crate::Membership::completed_intent`] reaches

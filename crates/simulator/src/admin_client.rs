@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use pipevol_api::{ApiError, AttachRequest, CreateVolumeRequest, ErrorCode};
+use pipevol_api::{ApiError, AttachRequest, CreateVolumeRequest, ErrorCode, RecoverRequest};
 use pipevol_checker::OperationId;
 use pipevol_manager::rules::{
     Command, Manager, NodeAction, Operation, SnapshotAction, VolumeAction,
@@ -28,6 +28,10 @@ pub enum AdminRequest {
     Node(NodeId, NodeAction),
     Verify(VolumeId),
     ListSnapshots(VolumeId),
+    /// `metadata recover`, which skips the volumes with a loss unless `accepts_losses`.
+    RecoverMetadata {
+        accepts_losses: bool,
+    },
 }
 
 /// Only [`AdminRequest::Verify`] returns a report.
@@ -60,12 +64,21 @@ impl AdminRequest {
 
     /// Repeating the call with the same `id` executes the request once.
     fn poll_result(&self, manager: &mut Manager, now: Instant, id: u64) -> AdminResult {
+        manager.require_warmed_up()?;
         let operation = match self.clone() {
             Self::Verify(volume) => {
                 return manager.poll_verify(now, &get_volume_name(volume), id).map(Some);
             }
             Self::ListSnapshots(volume) => {
                 return manager.poll_snapshot_list(now, &get_volume_name(volume), id).map(|_| None);
+            }
+            Self::RecoverMetadata { accepts_losses } => {
+                let accepted_loss_digest =
+                    manager.get_recovery_plan(now, None)?.loss_digest.filter(|_| accepts_losses);
+                Operation::RecoverMetadata(RecoverRequest {
+                    accepted_loss_digest,
+                    preferred_node: None,
+                })
             }
             Self::CreateVolume(id, config) => {
                 let request = CreateVolumeRequest {
@@ -176,6 +189,13 @@ fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
         AdminRequest::CreateVolume(id, config) => checkers.register_volume(id, config.shard_count),
         AdminRequest::Volume(volume, VolumeAction::Salvage) => {
             checkers.losses.record_salvage(volume)
+        }
+        AdminRequest::RecoverMetadata { accepts_losses: true } => {
+            checkers
+                .observations
+                .list_volumes()
+                .into_iter()
+                .for_each(|volume| checkers.losses.record_salvage(volume));
         }
         AdminRequest::Snapshot(volume, _, SnapshotAction::Create) => {
             attempt.snapshot_creation = Some(checkers.history.model.begin_snapshot(volume));

@@ -11,6 +11,7 @@ use pipevol_protocol::{
 
 use super::Manager;
 use super::records::VolumeRecord;
+use super::validation::validate_proposal;
 
 impl Manager {
     /// The node's assignments, unless they still have `known_version`.
@@ -23,12 +24,14 @@ impl Manager {
         let node = &self.nodes[&identity.name];
         let version =
             AssignmentsVersion { term: self.options.term, counter: node.assignments_counter };
-        if version == known_version {
+        // The first report of a node may show that the records are old.
+        if version == known_version || !node.is_up() {
             return Ok(None);
         }
         let records = node.volumes.iter().map(|id| &self.volumes[id].record);
-        let volumes =
-            records.filter(|record| record.clone_source.is_none()).map(|record| VolumeAssignment {
+        let volumes = records
+            .filter(|record| record.clone_source.is_none() && !self.is_record_suspect(record.id))
+            .map(|record| VolumeAssignment {
                 name: record.name.clone(),
                 spec: self.build_spec(record),
                 membership: record.membership.clone(),
@@ -39,47 +42,59 @@ impl Manager {
         Ok(Some(Assignments {
             version,
             volumes: volumes.collect(),
+            recovering_volumes: self.recovery.list_frozen_volumes(self.get_view(), &identity.name),
+            is_warming_up: self.is_warming_up(),
+            requested_copies: self.recovery.list_requested_copies(&identity.name),
+            duplicate_disks: node.list_duplicate_disks().iter().map(|disk| disk.id).collect(),
             deletions: self.list_deletions(node),
             faults: node.record.faults,
             min_serials: self.min_serials.clone(),
         }))
     }
 
-    /// Needs no session, so that a commit to a new leader does not wait for a registration.
+    /// After the warm-up, the assigned controller needs no session to commit.
     pub fn handle_commit(
         &mut self,
         now: Instant,
         identity: &NodeIdentity,
         request: CommitRequest,
     ) -> Result<CommitOutcome, ApiError> {
-        let has_record = self.authorize_node(identity)?.is_some();
+        let is_up = self.authorize_node(identity)?.map(|node| node.is_up());
         if identity.role != NodeRole::Controller {
             return Err(ErrorCode::PermissionDenied
                 .with_message("only a controller node can commit a membership"));
         }
-        // With empty metadata, `NotAssigned` would stop a volume that a restore can continue.
-        if !has_record {
-            return Err(ErrorCode::Unavailable
-                .with_message(format!("the metadata has no record of node {}", identity.name)));
-        }
+        // Any outcome from old metadata could stop a volume that a recovery continues.
+        let create_pending_error =
+            || ErrorCode::Pending.with_message("the manager is waiting for the nodes' reports");
+        let is_up = is_up.ok_or_else(create_pending_error)?;
         // The controller acts on a refusal too, so no outcome may come from a deposed leader.
         self.write_queue.start_group();
         self.write_queue.require_transaction();
+        if self.recovery.is_frozen(self.get_view(), &identity.name, request.volume) {
+            return Ok(self.commit_during_recovery(&identity.name, &request));
+        }
         let CommitRequest { volume: id, expected, membership } = request;
         let record = self.volumes.get(&id).map(|volume| &volume.record);
         let Some(record) = record
             .filter(|record| record.controller == identity.name && record.clone_source.is_none())
         else {
-            return Ok(CommitOutcome::NotAssigned);
+            return is_up.then_some(CommitOutcome::NotAssigned).ok_or_else(create_pending_error);
         };
+        if self.is_warming_up()
+            && !(is_up
+                && self.recovery.excludes_successor(
+                    self.get_view(),
+                    id,
+                    &record.membership,
+                    &membership,
+                ))
+        {
+            return Err(create_pending_error());
+        }
         if record.membership.get_stamp() == expected {
-            validate_membership(record, &membership)?;
-            if membership
-                .healthy_set
-                .iter()
-                .all(|disk| self.may_be_member(record, &membership, *disk))
-            {
-                self.adopt_orphans(now, id, &membership.healthy_set);
+            validate_proposal(&record.membership, &membership, record.shard_count)?;
+            if membership.healthy_set.iter().all(|disk| record.is_placed(*disk)) {
                 self.swap_membership(now, id, membership);
             } else {
                 self.update_volume(id, |record| record.refused_revision = Some(expected.revision));
@@ -93,14 +108,14 @@ impl Manager {
         volume.record_last_available_time(now);
         let previous = &volume.record.membership;
         let has_same_members = previous.healthy_set == membership.healthy_set;
-        let served_epoch = previous.watermarks.first().copied().unwrap_or_default().epoch;
-        let has_same_mark = previous.is_restored == membership.is_restored;
+        let served_epoch = previous.get_served_stamp().epoch;
         if (previous.epoch, previous.owner) != (membership.epoch, membership.owner) {
             volume.record.takeover_revision = membership.revision;
         }
-        self.update_volume(id, |record| record.membership = membership);
+        volume.record.membership = membership;
+        self.write_queue.put_record(&self.volumes[&id].record);
         self.complete_intents(now, id, served_epoch);
-        if !has_same_members || !has_same_mark {
+        if !has_same_members {
             self.track_rebuilds(now, id);
             self.notify_controller(id);
             self.write_queue.start_group();
@@ -109,7 +124,7 @@ impl Manager {
     }
 
     fn build_spec(&self, record: &VolumeRecord) -> VolumeSpec {
-        let replicas = record.iter_disks().chain(self.iter_orphan_disks(record.id)).map(|disk| {
+        let replicas = record.iter_disks().map(|disk| {
             let node = &self.get_disk_node(disk).record;
             let directive = self.get_directive(record, disk);
             ReplicaSpec {
@@ -128,28 +143,9 @@ impl Manager {
             replicas: replicas.collect(),
             min_replica_count: record.min_replica_count,
             head_export: record.find_export(View::Head).map(|export| export.spec.id),
-            description: Default::default(),
-            has_report_timeout_elapsed: self.has_report_timeout_elapsed(),
+            description: self.volumes[&record.id].get_description().clone(),
             intent: record.intents.front().copied(),
             salvage_count: self.volumes[&record.id].salvage_count,
         }
     }
-}
-
-fn validate_membership(record: &VolumeRecord, membership: &Membership) -> Result<(), ApiError> {
-    let members = &membership.healthy_set;
-    let distinct_count = members.iter().collect::<std::collections::BTreeSet<_>>().len();
-    let problem = if membership.revision <= record.membership.revision {
-        "revision must exceed expected_revision"
-    } else if membership.epoch < record.membership.epoch {
-        // Otherwise a controller could keep a grant for an epoch that a later owner uses.
-        "epoch must not decrease"
-    } else if members.is_empty() || distinct_count != members.len() {
-        "healthy_set must be non-empty and without duplicates"
-    } else if membership.watermarks.len() > record.shard_count.into() {
-        "watermarks must have at most one position for each shard"
-    } else {
-        return Ok(());
-    };
-    Err(ErrorCode::InvalidArgument.with_message(format!("invalid membership: {problem}")))
 }

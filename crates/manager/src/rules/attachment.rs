@@ -11,7 +11,7 @@ use super::records::{ExportRecord, VolumeRecord};
 use super::state::Volume;
 use super::{Manager, Outcome};
 
-const MAX_EXPORTS_PER_VOLUME: usize = 64;
+pub(super) const MAX_EXPORTS_PER_VOLUME: usize = 64;
 const MAX_URI_LENGTH: usize = 2048;
 
 impl ExportRecord {
@@ -161,39 +161,39 @@ fn build_export_spec(
     let listen = request.listen.or(inherited.and_then(|spec| spec.listen));
     let requires_tls =
         request.tls || inherited.is_some_and(|spec| spec.requires_tls && spec.listen == listen);
-    if requires_tls && listen.is_none() {
-        return Err(ErrorCode::InvalidArgument.with_message("an export with TLS needs --listen"));
-    }
+
     let is_single_connection = request.single_connection
         || existing.is_some_and(|spec| spec.is_single_connection && spec.frontend == frontend);
-    if is_single_connection && frontend != Frontend::Nbd {
-        return Err(
-            ErrorCode::InvalidArgument.with_message("--single-connection needs the nbd frontend")
-        );
-    }
-    if let Some(address) = listen {
-        if !requires_tls && !address.ip().is_loopback() {
-            return Err(ErrorCode::InvalidArgument.with_message(format!(
-                "--listen {address} is not a loopback address, so it requires TLS; add --tls-dir DIR"
-            )));
-        }
-        if frontend != Frontend::Nbd || address.port() == 0 {
-            return Err(ErrorCode::InvalidArgument.with_message(format!(
-                "invalid --listen {address}: it needs the nbd frontend, and a port other than 0 so \
-                 that the URI survives a restart"
-            )));
-        }
-    }
     let snapshot = record.snapshots.iter().find(|snapshot| view == View::Snapshot(snapshot.id));
     let suffix = snapshot.map(|snapshot| format!("@{}", snapshot.name)).unwrap_or_default();
-    Ok(ExportSpec {
+    let spec = ExportSpec {
         id: existing.map_or(ExportId(0), |spec| spec.id),
-        name: format!("{}{suffix}", record.name),
+        // A recovered volume can have a new name, and its export keeps its URI.
+        name: existing.map_or_else(|| format!("{}{suffix}", record.name), |spec| spec.name.clone()),
         view,
         snapshot_size_bytes: snapshot.map(|snapshot| record.get_snapshot_size(snapshot)),
         frontend,
         listen,
         requires_tls,
         is_single_connection,
-    })
+    };
+    validate_export(&spec).map(|()| spec)
+}
+
+pub(super) fn validate_export(spec: &ExportSpec) -> Result<(), ApiError> {
+    let problem = match spec.listen {
+        _ if spec.is_single_connection && spec.frontend != Frontend::Nbd => {
+            "--single-connection needs the nbd frontend".into()
+        }
+        None if spec.requires_tls => "an export with TLS needs --listen".into(),
+        Some(address) if !spec.requires_tls && !address.ip().is_loopback() => format!(
+            "--listen {address} is not a loopback address, so it requires TLS; add --tls-dir DIR"
+        ),
+        Some(address) if spec.frontend != Frontend::Nbd || address.port() == 0 => format!(
+            "invalid --listen {address}: it needs the nbd frontend, and a port other than 0 so that \
+             the URI survives a restart"
+        ),
+        _ => return Ok(()),
+    };
+    Err(ErrorCode::InvalidArgument.with_message(problem))
 }

@@ -5,15 +5,15 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{
     ApiError, AttachRequest, Attachment, CreateVolumeRequest, DrainProgress, ErrorCode, Event,
-    EventKind, FaultSettings, NodeInfo, REQUEST_ID_HEADER, SnapshotInfo, UpdateVolumeRequest,
-    VolumeInfo,
+    EventKind, FaultSettings, NodeInfo, REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan,
+    SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
 };
 use pipevol_protocol::VolumeId;
 use serde::Serialize;
 use serde_json::Value;
 
+use super::Manager;
 use super::state::{Node, Volume};
-use super::{Manager, WARM_UP_DURATION};
 
 /// A request waits for an unavailable volume for its I/O timeout, within these bounds.
 const MIN_AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,6 +48,7 @@ pub enum Operation {
         node: String,
         action: NodeAction,
     },
+    RecoverMetadata(RecoverRequest),
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -96,6 +97,7 @@ pub enum Outcome {
     Snapshot(SnapshotInfo),
     Node(NodeInfo),
     Drain(DrainProgress),
+    Recovery(RecoveryPlan),
 }
 
 /// The text of the audit event, such as `volume db: update replica_count=2`. It omits random ids,
@@ -113,6 +115,9 @@ impl fmt::Display for Operation {
                 (format!("snapshot {volume}@{snapshot}"), serde_json::json!(action))
             }
             Self::Node { node, action } => (format!("node {node}"), serde_json::json!(action)),
+            Self::RecoverMetadata(request) => {
+                ("metadata".into(), serde_json::json!({ "recover": request }))
+            }
         };
         write!(formatter, "{subject}: {}", action.as_str().unwrap_or_default())?;
         for (verb, parameters) in iter_fields(&action) {
@@ -139,10 +144,11 @@ impl Manager {
             }
             None => {}
         }
+        self.require_warmed_up()?;
         self.write_queue.start_group();
         self.execute_operation(now, &command.operation).map_err(|error| match error.code {
             // The nodes of a new cluster may be about to register.
-            ErrorCode::PlacementRefused if now < self.started_at + WARM_UP_DURATION => {
+            ErrorCode::PlacementRefused if !self.warm_up.has_timed_out() => {
                 ErrorCode::Pending.with_message(error.message)
             }
             _ => error,
@@ -153,6 +159,7 @@ impl Manager {
                 (Some(volume.clone()), None)
             }
             Operation::Node { node, .. } => (None, Some(node.clone())),
+            Operation::RecoverMetadata(_) => (None, None),
         };
         let event = Event {
             volume,
@@ -167,6 +174,7 @@ impl Manager {
 
     /// The result of an accepted operation, or [`ErrorCode::Pending`] until its effect is complete.
     pub fn get_outcome(&self, now: Instant, operation: &Operation) -> Result<Outcome, ApiError> {
+        self.require_warmed_up()?;
         match operation {
             Operation::CreateVolume { request, .. } => {
                 self.get_creation_outcome(now, &request.name)
@@ -176,6 +184,9 @@ impl Manager {
                 self.get_snapshot_outcome(now, volume, snapshot, action)
             }
             Operation::Node { node, action } => self.get_node_outcome(node, action),
+            Operation::RecoverMetadata(_) => {
+                self.get_recovery_plan(now, None).map(Outcome::Recovery)
+            }
         }
     }
 
@@ -183,15 +194,29 @@ impl Manager {
         match operation {
             Operation::CreateVolume { id, request } => self.create_volume(now, *id, request),
             Operation::Volume { volume, action } => {
-                self.execute_volume_action(now, self.find_volume(volume)?.record.id, action)
+                let id = self.find_volume(volume)?.record.id;
+                self.require_recovered(
+                    now,
+                    id,
+                    matches!(action, VolumeAction::Detach | VolumeAction::Delete),
+                )?;
+                self.execute_volume_action(now, id, action)
             }
-            Operation::Snapshot { volume, snapshot, action } => self.execute_snapshot_action(
-                now,
-                self.find_volume(volume)?.record.id,
-                snapshot,
-                action,
-            ),
+            Operation::Snapshot { volume, snapshot, action } => {
+                let id = self.find_volume(volume)?.record.id;
+                self.require_recovered(now, id, matches!(action, SnapshotAction::Detach))?;
+                self.execute_snapshot_action(now, id, snapshot, action)
+            }
             Operation::Node { node, action } => self.execute_node_action(now, node, action),
+            Operation::RecoverMetadata(request) => self.recover_metadata(now, request),
+        }
+    }
+
+    /// Gives [`ErrorCode::Pending`] while running nodes may appear to be down.
+    pub fn require_warmed_up(&self) -> Result<(), ApiError> {
+        match self.is_warming_up() {
+            true => Err(ErrorCode::Pending.with_message("the manager is waiting for nodes")),
+            false => Ok(()),
         }
     }
 

@@ -11,7 +11,7 @@ use super::records::{NodeMode, VolumeRecord};
 impl Manager {
     /// An attached volume never moves by itself, because its clients are on its controller's host.
     pub(super) fn relocate_detached_volume(&mut self, now: Instant, id: VolumeId) {
-        if !self.volumes[&id].record.exports.is_empty() {
+        if !self.volumes[&id].record.exports.is_empty() || self.is_record_suspect(id) {
             return;
         }
         match self.choose_controller() {

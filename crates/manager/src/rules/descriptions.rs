@@ -89,7 +89,12 @@ impl Manager {
 
     pub fn get_status(&self) -> ClusterStatus {
         let (cluster_id, leader) = (self.options.cluster_id, self.options.name.clone());
-        let mut status = ClusterStatus { cluster_id, leader, ..ClusterStatus::default() };
+        let mut status = ClusterStatus {
+            cluster_id,
+            leader,
+            recovering_volume_count: self.recovery.count_volumes(),
+            ..ClusterStatus::default()
+        };
         for node in self.nodes.values().filter(|node| !node.record.is_removed()) {
             let counts = match node.record.role {
                 NodeRole::Manager => &mut status.managers,
@@ -121,12 +126,16 @@ impl Manager {
     pub(super) fn is_healthy(&self, volume: &Volume) -> bool {
         let states = volume.record.iter_disks().map(|disk| self.get_replica_state(volume, disk));
         volume.get_status().is_some_and(|status| status.state == VolumeState::Healthy)
+            && !self.recovery.is_recovering(volume.record.id)
             && states.filter(|state| *state == ReplicaState::Healthy).count()
                 >= volume.record.replica_count.into()
     }
 
     fn get_volume_state(&self, volume: &Volume) -> VolumeState {
-        if volume.record.has_failed_export() {
+        if self.recovery.is_recovering(volume.record.id) {
+            let is_serving = self.recovery.is_serving(self.get_view(), volume.record.id);
+            if is_serving { VolumeState::Degraded } else { VolumeState::Unavailable }
+        } else if volume.record.has_failed_export() {
             VolumeState::Unavailable
         } else if self.is_healthy(volume) {
             VolumeState::Healthy
@@ -154,6 +163,9 @@ impl Manager {
     pub(super) fn explain_volume_state(&self, volume: &Volume) -> String {
         let record = &volume.record;
         let (name, controller) = (&record.name, &record.controller);
+        if self.recovery.is_recovering(record.id) {
+            return self.recovery.explain_state(self.get_view(), record.id).unwrap_or_default();
+        }
         if let Some(source) = record.clone_source {
             return format!("it is being cloned from volume {}", self.volumes[&source].record.name);
         }
@@ -205,7 +217,9 @@ impl Manager {
             name: record.name.clone(),
             size_bytes: record.size_bytes,
             state,
-            reason: (state != VolumeState::Healthy).then(|| self.explain_volume_state(volume)),
+            reason: (state != VolumeState::Healthy)
+                .then(|| self.explain_volume_state(volume))
+                .or_else(|| self.recovery.explain_state(self.get_view(), record.id)),
             eviction_count: record.membership.eviction_count,
             uri: record.find_export(View::Head).and_then(|export| export.uri.clone()),
             controller: record.controller.clone(),
@@ -275,6 +289,7 @@ impl Manager {
             version: node.software_version.clone(),
             certificate_expires_at_ms: node.certificate_expires_at_ms,
             volume_count,
+            duplicate_disks: node.list_duplicate_disks().to_vec(),
             disks: disks
                 .filter(|disk| !disk.record.is_lost)
                 .map(|disk| self.describe_disk(disk))

@@ -2,12 +2,12 @@
 
 use std::time::Instant;
 
-use pipevol_api::{DiskReport, EventKind};
+use pipevol_api::{DiskReport, DuplicateDisk, EventKind};
 use pipevol_protocol::DiskId;
 
 use super::Manager;
 use super::records::DiskRecord;
-use super::state::Disk;
+use super::state::{Disk, Node};
 
 impl Manager {
     pub(super) fn apply_disk_reports(
@@ -62,27 +62,44 @@ impl Manager {
         }
     }
 
-    /// Another node that reports the disk, as happens when a data directory is copied.
+    /// Whether `disk` is out of reach, and another node waits to use a disk with its id.
+    pub(super) fn has_duplicate(&self, disk: &Disk) -> bool {
+        let mut duplicates = self.nodes.values().flat_map(Node::list_duplicate_disks);
+        !disk.is_reachable() && duplicates.any(|duplicate| duplicate.id == disk.record.id)
+    }
+
+    /// A copy of a data directory has the id of the original, which may be newer. So a disk changes its
+    /// node only once the recorded one runs without it, or is removed.
     fn find_other_owner(&self, name: &str, id: DiskId) -> Option<&str> {
-        let disk = self.disks.get(&id)?;
-        (disk.is_reachable() && disk.record.node != name).then_some(&disk.record.node)
+        let disk =
+            self.disks.get(&id).filter(|disk| disk.record.node != name && !disk.record.is_lost)?;
+        (disk.is_reachable() || !self.get_disk_node(id).is_up()).then_some(&disk.record.node)
     }
 
     fn track_disk_conflict(&mut self, now: Instant, name: &str, reports: &[DiskReport]) {
-        let message = reports.iter().find_map(|report| {
-            let owner = self.find_other_owner(name, report.id)?;
-            Some(format!(
-                "disk {:?} on node {name} is ignored because node {owner} has a disk with the same \
-                 id; if it is a copy, empty the directory",
-                report.path
-            ))
-        });
+        let duplicates =
+            Vec::from_iter(reports.iter().filter_map(|DiskReport { id, path, .. }| {
+                Some(DuplicateDisk {
+                    id: *id,
+                    path: path.clone(),
+                    owner: self.find_other_owner(name, *id)?.into(),
+                })
+            }));
         let Some(session) = &mut self.get_node_mut(name).session else { return };
-        let is_new = session.conflicting_disks.is_none();
-        session.conflicting_disks = message.is_some().then(|| reports.to_vec());
-        if let Some(message) = message.filter(|_| is_new) {
+        session.conflicting_disks = (!duplicates.is_empty()).then(|| reports.to_vec());
+        let previous = std::mem::replace(&mut session.duplicate_disks, duplicates.clone());
+        if previous != duplicates {
+            self.notify_node(name);
+        }
+        for duplicate in duplicates.iter().filter(|duplicate| !previous.contains(duplicate)) {
             self.write_queue.start_group();
-            self.record_event(now, EventKind::DiskError, None, Some(name), message);
+            self.record_event(
+                now,
+                EventKind::DiskError,
+                None,
+                Some(name),
+                format!("node {name}: {duplicate}"),
+            );
         }
     }
 
@@ -100,6 +117,7 @@ impl Manager {
             self.mark_displaced_disks_lost(now, &record);
         }
         self.store_disk(record);
+        self.recovery.handle_moved_disk(name);
         if was_lost == Some(true) {
             let message = format!("lost disk {id} is back at {path:?} on node {name}");
             self.record_event(now, EventKind::DiskReturned, None, Some(name), message);
@@ -148,6 +166,5 @@ impl Manager {
             self.withdraw_deletions(id);
         }
         self.rank_disk(id);
-        self.index_unplaced_stores(id);
     }
 }

@@ -10,18 +10,21 @@ mod event_log;
 mod joins;
 mod node_commands;
 mod observation;
-mod old_metadata;
+
 mod placement;
 mod queries;
 mod rebalance;
 mod rebuilds;
 mod records;
+mod recovery;
 mod repair;
 mod sessions;
 mod snapshots;
 mod state;
 mod tombstones;
+mod validation;
 mod volume_commands;
+mod warm_up;
 mod write_queue;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,11 +38,13 @@ pub use self::commands::{Command, NodeAction, Operation, Outcome, SnapshotAction
 pub use self::descriptions::Page;
 use self::event_log::EventLog;
 use self::rebuilds::Rebuild;
-use self::records::Record;
 pub use self::records::{DecodeError, Records, contains_volumes, prepare_restored_records};
+use self::records::{Record, StoredRecord};
+use self::recovery::Recovery;
 pub use self::sessions::SessionId;
 use self::state::{Disk, Node, Volume};
 use self::tombstones::Tombstone;
+use self::warm_up::WarmUp;
 use self::write_queue::WriteQueue;
 pub use self::write_queue::{MAX_BATCH_BYTES, MAX_BATCH_WRITES, WriteBatch, Writes, split_writes};
 
@@ -50,8 +55,6 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SCHEDULING_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_SCHEDULING_INTERVAL: Duration = Duration::from_millis(50);
 const SCHEDULING_INTERVAL_PER_REBUILD: Duration = Duration::from_micros(10);
-/// Running nodes find a new leader within this time.
-const WARM_UP_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct ManagerOptions {
@@ -77,7 +80,7 @@ pub struct ManagerOptions {
 /// - send [`Self::get_assignments`] to each node that [`Self::poll_changed_node`] names.
 pub struct Manager {
     options: ManagerOptions,
-    started_at: Instant,
+
     swept_at: Instant,
     scheduled_at: Instant,
     needs_scheduling: bool,
@@ -91,8 +94,7 @@ pub struct Manager {
     volumes: BTreeMap<VolumeId, Box<Volume>>,
     volume_ids: BTreeMap<String, VolumeId>,
     tombstones: BTreeMap<(DiskId, VolumeId), Tombstone>,
-    /// The unplaced stores of existing volumes that nodes have reported in this term.
-    unplaced_stores: BTreeSet<(VolumeId, DiskId)>,
+
     /// One for each placed replica outside its volume's healthy set.
     rebuilds: BTreeMap<(VolumeId, DiskId), Rebuild>,
     /// Rebuilds that have lost their admission. Each counts toward the limits until its controller
@@ -110,10 +112,8 @@ pub struct Manager {
     repair_queue: BTreeSet<(usize, VolumeId)>,
     /// The volumes that wait for a disk or a controller node to become eligible.
     blocked_volumes: BTreeSet<VolumeId>,
-    /// The stored nodes that have sent no report in this term.
-    unreported_nodes: BTreeSet<String>,
-    /// The nodes whose registration this term has refused because they have no record.
-    refused_controllers: BTreeSet<String>,
+    warm_up: WarmUp,
+    recovery: Recovery,
     changed_nodes: BTreeSet<String>,
 }
 
@@ -125,7 +125,6 @@ impl Manager {
         now: Instant,
     ) -> Result<Self, DecodeError> {
         let mut manager = Self {
-            started_at: now,
             swept_at: now,
             scheduled_at: now,
             ending_rebuilds: BTreeMap::new(),
@@ -139,7 +138,7 @@ impl Manager {
             volumes: BTreeMap::new(),
             volume_ids: BTreeMap::new(),
             tombstones: BTreeMap::new(),
-            unplaced_stores: BTreeSet::new(),
+
             rebuilds: BTreeMap::new(),
             min_serials: BTreeMap::new(),
             standby_addresses: BTreeMap::new(),
@@ -147,16 +146,28 @@ impl Manager {
             controllers_by_load: BTreeSet::new(),
             repair_queue: BTreeSet::new(),
             blocked_volumes: BTreeSet::new(),
-            unreported_nodes: BTreeSet::new(),
-            refused_controllers: BTreeSet::new(),
+            warm_up: WarmUp::default(),
+            recovery: Recovery::default(),
             changed_nodes: BTreeSet::new(),
         };
         for record in records::decode_records(records)? {
+            // Release 0.1.0 stored a recovery as a flag in the volume's record, which the next write drops.
+            if let Record::Recovery(recovery) = &record
+                && !records.contains_key(&recovery.get_key())
+            {
+                manager.write_queue.put_record(recovery);
+            }
             manager.load_record(now, record);
         }
         let name = manager.options.name.clone();
         let message = format!("manager {name} is the leader");
         manager.record_event(now, EventKind::LeaderElected, None, Some(&name), message);
+        if let volume_count @ 1.. = manager.recovery.count_volumes() {
+            let message = format!(
+                "volumes in recovery mode: {volume_count}; start every node, then see `pipevol metadata recover`"
+            );
+            manager.record_event(now, EventKind::RecoveryStarted, None, None, message);
+        }
         Ok(manager)
     }
 
@@ -164,7 +175,7 @@ impl Manager {
         match record {
             Record::Node(record) => {
                 if !record.is_removed() {
-                    self.unreported_nodes.insert(record.name.clone());
+                    self.warm_up.expect_report(&record.name, record.role);
                 }
                 let name = record.name.clone();
                 self.nodes.insert(name.clone(), Node::new(record, now));
@@ -177,6 +188,7 @@ impl Manager {
                 self.rank_disk(id);
             }
             Record::Volume(record) => self.insert_volume(now, *record),
+            Record::Recovery(record) => self.recovery.load_record(record),
             Record::Tombstone(record) => {
                 self.tombstones.insert((record.disk, record.volume), Tombstone::new(record));
             }
@@ -202,19 +214,23 @@ impl Manager {
             return;
         }
         if let Some(delay) = now.checked_duration_since(self.swept_at + SWEEP_INTERVAL) {
-            let had_timeout_elapsed = self.has_report_timeout_elapsed();
             self.swept_at = now;
+            self.warm_up.record_sweep();
+            self.end_warm_up_if_due(now);
+            self.advance_recovery(now, true);
             self.expire_sessions(now, delay);
             self.expire_queries(now);
-            self.age_rebuilds();
-            self.mark_unconfigured_disks_lost(now);
-            self.sweep_tombstones(now);
-            self.sweep_unplaced_stores();
-            self.refresh_specs(self.has_report_timeout_elapsed() != had_timeout_elapsed);
-            self.rebalance_replicas(now);
+            if !self.is_warming_up() {
+                self.age_rebuilds();
+                self.mark_unconfigured_disks_lost(now);
+                self.sweep_tombstones(now);
+                self.rebalance_replicas(now);
+            }
         }
-        self.drain_repair_queue(now);
-        self.admit_rebuilds(now);
+        if !self.is_warming_up() {
+            self.drain_repair_queue(now);
+            self.admit_rebuilds(now);
+        }
         (self.scheduled_at, self.needs_scheduling) = (now, false);
     }
 
@@ -232,9 +248,24 @@ impl Manager {
         self.changed_nodes.pop_first()
     }
 
-    /// Whether running nodes may still appear to be down because the term has just started.
-    pub fn is_warming_up(&self, now: Instant) -> bool {
-        !self.unreported_nodes.is_empty() && now < self.started_at + WARM_UP_DURATION
+    /// Whether the term has just started, and the manager waits for reports before it acts on its records.
+    fn is_warming_up(&self) -> bool {
+        self.warm_up.is_active()
+    }
+
+    fn end_warm_up_if_due(&mut self, now: Instant) {
+        if self.warm_up.poll_end() {
+            self.advance_recovery(now, true);
+            Vec::from_iter(self.volumes.keys().copied())
+                .into_iter()
+                .for_each(|id| self.notify_controller(id));
+            self.notify_all_nodes();
+        }
+    }
+
+    /// Whether the volume's record may be old, so that nothing may be decided from it.
+    fn is_record_suspect(&self, id: VolumeId) -> bool {
+        self.is_warming_up() || self.recovery.is_recovering(id)
     }
 
     pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use pipevol_api::{ApiError, DrainProgress, ErrorCode, FaultSettings, NodeRole};
 
-use super::records::{NodeMode, VolumeRecord};
+use super::records::{DeletionCause, NodeMode, VolumeRecord};
 use super::state::Node;
 use super::{Manager, NodeAction, Outcome};
 
@@ -94,32 +94,31 @@ impl Manager {
 
     fn remove_node(&mut self, now: Instant, name: &str) {
         self.end_session(now, name);
-        self.unreported_nodes.remove(name);
+        self.warm_up.record_report(name);
+        self.apply_evidence(now, name, Vec::new(), Some(Vec::new()));
         self.update_node(name, |record| record.min_serial = record.serial + 1);
         self.set_node_mode(name, NodeMode::Removed);
         self.nodes[name].disks.clone().into_iter().for_each(|disk| self.mark_disk_lost(disk));
         // Every node learns of the revocation.
-        for name in Vec::from_iter(self.nodes.keys().cloned()) {
-            self.notify_node(&name);
-        }
+        self.notify_all_nodes();
     }
 
     fn delete_orphans(&mut self, now: Instant, name: &str) {
         for disk in self.nodes[name].disks.clone() {
             for volume in self.list_orphans(&self.disks[&disk]) {
                 self.write_queue.start_group();
-                self.create_tombstone(now, disk, volume);
+                self.create_tombstone(now, disk, volume, DeletionCause::Orphan);
             }
         }
     }
 
-    /// The volumes that have a member on `node`, and no reachable member elsewhere.
+    /// The volumes that have a member on `node`, and no reachable member or copy of it elsewhere.
     fn list_last_copies(&self, node: &Node) -> Vec<&VolumeRecord> {
         let is_last_copy = |record: &&VolumeRecord| {
             let members = record.membership.healthy_set.iter().map(|disk| &self.disks[disk]);
             let (local, remote): (Vec<_>, Vec<_>) =
                 members.partition(|disk| disk.record.node == node.record.name);
-            local.iter().any(|disk| !disk.record.is_lost)
+            local.iter().any(|disk| !disk.record.is_lost && !self.has_duplicate(disk))
                 && !remote.iter().any(|disk| disk.is_reachable())
         };
         self.list_node_volumes(node)
@@ -149,8 +148,8 @@ impl Manager {
         }
         self.find_controller_refusal_reason(node).or_else(|| {
             Some(format!(
-                "it holds the last healthy replica of volume {}; wait until another replica is \
-                 healthy, drain the node, or salvage or delete the volume",
+                "it holds the last healthy replica of volume {}; start and drain the node, or wait until \
+                 another replica is healthy. If its data is gone for good, see `pipevol volume show`",
                 self.list_last_copies(node).first()?.name
             ))
         })

@@ -38,6 +38,7 @@ impl Manager {
         query_id: u64,
     ) -> Result<VerifyReport, ApiError> {
         let volume = self.find_volume(name)?;
+        self.require_recovered(now, volume.record.id, false)?;
         self.require_available(now, volume)?;
         let reason = match self.poll_query(
             now,
@@ -63,6 +64,7 @@ impl Manager {
         let id = volume.record.id;
         let mut usage = None;
         if volume.is_available()
+            && !self.recovery.is_recovering(id)
             && !volume.record.snapshots.is_empty()
             && let QueryResult::Usage(entries) =
                 self.poll_query(now, id, Query { id: query_id, kind: QueryKind::Usage })?

@@ -146,7 +146,10 @@ impl Manager {
 
     fn can_rebuild(&self, id: VolumeId, disk: DiskId) -> bool {
         self.disks.get(&disk).is_some_and(Disk::is_reachable)
-            && self.volumes.get(&id).is_some_and(|volume| volume.is_available())
+            && self.volumes.get(&id).is_some_and(|volume| {
+                volume.is_available() && !self.list_surplus_replicas(&volume.record).contains(&disk)
+            })
+            && !self.recovery.is_recovering(id)
     }
 
     /// The rebuilds that may run, each with its new `active_at`. Those that are under way

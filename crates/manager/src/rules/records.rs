@@ -1,4 +1,5 @@
-//! What the metadata store holds: one JSON value for each node, disk, volume, tombstone and event.
+//! What the metadata store holds: one JSON value for each node, disk, volume, recovery, tombstone
+//! and event.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
@@ -7,12 +8,10 @@ use pipevol_api::{
     Event, ExportSpec, FailureDomain, FaultSettings, NodeRole, Registration, VolumeLimits,
 };
 use pipevol_protocol::{
-    CatalogChange, DiskId, Intent, IntentAction, Membership, Revision, SnapshotId, View, VolumeId,
+    CatalogChange, DiskId, Intent, IntentAction, Membership, RecordStamp, Revision, SnapshotId,
+    View, VolumeDescription, VolumeId,
 };
 use serde::{Deserialize, Serialize};
-
-/// More ids than a volume allocates between a backup and its restore.
-const RESTORED_ID_GAP: u64 = 1 << 32;
 
 /// The keys and values of the metadata store.
 pub type Records = BTreeMap<String, String>;
@@ -78,6 +77,40 @@ pub(super) struct TombstoneRecord {
     pub created_at_ms: u64,
     /// The node may have received the order, in this term or an earlier one.
     pub was_ordered: bool,
+    #[serde(default)]
+    pub cause: DeletionCause,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum DeletionCause {
+    /// The volume continues on other disks.
+    #[default]
+    Surplus,
+    /// Holds the last stamp of the volume.
+    DeletedVolume(RecordStamp),
+    /// The store of a clone that was never completed.
+    UnfinishedClone,
+    /// An operator deletes a store that the metadata does not list.
+    Orphan,
+}
+
+/// Puts a volume in recovery mode.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RecoveryRecord {
+    pub volume: VolumeId,
+    /// The volume's record is from a backup, so only an operator ends the mode.
+    pub is_restored: bool,
+    /// The newest commit that a node has reported and the volume's record lacks.
+    pub newest_stamp: RecordStamp,
+    /// What the serving controller has committed since the mode began.
+    pub adopted_membership: Option<Membership>,
+}
+
+impl RecoveryRecord {
+    fn for_restored_volume(volume: VolumeId) -> Self {
+        Self { volume, is_restored: true, ..Self::default() }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -95,9 +128,9 @@ pub(super) struct VolumeRecord {
     pub controller: String,
     /// In order of placement.
     pub replicas: Vec<ReplicaRecord>,
-    /// The disks with an orphan that the volume has served without. A takeover ignores them.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub obsolete_orphans: BTreeSet<DiskId>,
+    /// Increases with each change other than a commit.
+    #[serde(default)]
+    pub description_version: u64,
     pub membership: Membership,
     /// The revision that named the current owner. A status below it is from an earlier owner.
     pub takeover_revision: Revision,
@@ -150,6 +183,13 @@ pub(super) struct SnapshotRecord {
 }
 
 impl VolumeRecord {
+    /// The record without what a commit changes. Stores keep it, so its fields must stay decodable.
+    pub fn encode_description(&self) -> VolumeDescription {
+        let (membership, takeover_revision) = Default::default();
+        let json = Self { membership, takeover_revision, ..self.clone() }.encode_value();
+        VolumeDescription { version: self.description_version, json }
+    }
+
     pub fn get_next_id(&self) -> u64 {
         self.last_id.max(self.membership.completed_intent.0).saturating_add(1)
     }
@@ -217,6 +257,12 @@ impl StoredRecord for VolumeRecord {
     }
 }
 
+impl StoredRecord for RecoveryRecord {
+    fn get_key(&self) -> String {
+        format!("recoveries/{}", self.volume)
+    }
+}
+
 impl StoredRecord for TombstoneRecord {
     fn get_key(&self) -> String {
         format!("tombstones/{}/{}", self.disk, self.volume)
@@ -233,6 +279,7 @@ pub(super) enum Record {
     Node(NodeRecord),
     Disk(DiskRecord),
     Volume(Box<VolumeRecord>),
+    Recovery(RecoveryRecord),
     Tombstone(TombstoneRecord),
     Event(Event),
 }
@@ -256,14 +303,28 @@ pub(super) fn decode_records(records: &Records) -> Result<Vec<Record>, DecodeErr
                     && volume.membership.healthy_set.iter().all(|disk| volume.is_placed(*disk))
             }
             Record::Tombstone(tombstone) => disk_ids.contains(&tombstone.disk),
-            Record::Event(_) => true,
+            Record::Recovery(_) | Record::Event(_) => true,
         };
         if !has_valid_references {
             return Err(create_error("it refers to a node or disk that has no record".into()));
         }
+        if let Record::Volume(volume) = &record
+            && has_restore_flag(value)
+        {
+            let recovery = RecoveryRecord::for_restored_volume(volume.id);
+            decoded.extend(
+                (!records.contains_key(&recovery.get_key())).then_some(Record::Recovery(recovery)),
+            );
+        }
         decoded.push(record);
     }
     Ok(decoded)
+}
+
+/// Release 0.1.0 marked a restored volume in its membership. A quote within a JSON string is escaped,
+/// so only that field matches.
+fn has_restore_flag(volume_json: &str) -> bool {
+    volume_json.contains(r#""is_restored":true"#)
 }
 
 fn decode_record(key: &str, value: &str) -> serde_json::Result<Record> {
@@ -271,31 +332,25 @@ fn decode_record(key: &str, value: &str) -> serde_json::Result<Record> {
         Some("nodes") => serde_json::from_str(value).map(Record::Node),
         Some("disks") => serde_json::from_str(value).map(Record::Disk),
         Some("volumes") => serde_json::from_str(value).map(Record::Volume),
+        Some("recoveries") => serde_json::from_str(value).map(Record::Recovery),
         Some("tombstones") => serde_json::from_str(value).map(Record::Tombstone),
         Some("events") => serde_json::from_str(value).map(Record::Event),
         _ => Err(serde::de::Error::custom("unknown key prefix")),
     }
 }
 
-/// Validates a backup, and cancels the requests that were incomplete when it was taken. They may
-/// have completed since, and nobody waits for their result.
+/// Validates a backup, and puts every volume in recovery mode. A clone that was unfinished is dropped:
+/// if it has been used since, it is recovered from its stores.
 pub fn prepare_restored_records(mut records: Records) -> Result<Records, DecodeError> {
-    for record in decode_records(&records)? {
-        let Record::Volume(original) = record else { continue };
-        if original.clone_source.is_some() {
-            records.remove(&original.get_key());
-            continue;
-        }
-        let mut volume = original.clone();
-        volume
-            .snapshots
-            .retain(|snapshot| !original.is_pending(CatalogChange::CreateSnapshot(snapshot.id)));
-        volume.intents.retain(|intent| {
-            matches!(intent.action, IntentAction::ChangeCatalog(CatalogChange::DeleteSnapshot(_)))
-        });
-        volume.membership.is_restored = true;
-        volume.last_id += RESTORED_ID_GAP;
-        records.insert(volume.get_key(), volume.encode_value());
+    let decoded = decode_records(&records)?;
+    records.retain(|key, _| !key.starts_with("recoveries/"));
+    for record in decoded {
+        let Record::Volume(volume) = record else { continue };
+        let recovery = RecoveryRecord::for_restored_volume(volume.id);
+        match volume.clone_source {
+            Some(_) => records.remove(&volume.get_key()),
+            None => records.insert(recovery.get_key(), recovery.encode_value()),
+        };
     }
     Ok(records)
 }

@@ -10,7 +10,7 @@ use pipevol_api::{ApiError, EventKind};
 use pipevol_protocol::{DiskId, ReplicaDirective, VolumeId};
 
 use super::Manager;
-use super::records::{NodeMode, ReplicaRecord, VolumeRecord};
+use super::records::{DeletionCause, NodeMode, ReplicaRecord, VolumeRecord};
 
 /// Bounds the time for which one pass delays commits and heartbeats.
 const MAX_REPAIRS_PER_PASS: usize = 256;
@@ -42,6 +42,11 @@ impl Manager {
     }
 
     pub(super) fn repair_volume(&mut self, now: Instant, id: VolumeId) {
+        if self.is_warming_up() {
+            return self.queue_repair(id);
+        } else if self.recovery.is_recovering(id) {
+            return;
+        }
         self.needs_scheduling = true;
         self.blocked_volumes.remove(&id);
         let mode = self.nodes[&self.volumes[&id].record.controller].record.mode;
@@ -55,8 +60,8 @@ impl Manager {
         self.set_placement_refusal(now, id, refusal);
         self.remove_surplus_replicas(now, id);
         let record = &self.volumes[&id].record;
-        if record.membership.healthy_set.len() > record.replica_count.into() {
-            // The choice of the retiring members may have changed.
+        if record.replicas.len() > record.replica_count.into() {
+            // The choice of the retiring replicas may have changed.
             self.notify_controller(id);
         }
     }
@@ -89,16 +94,10 @@ impl Manager {
     }
 
     pub(super) fn get_directive(&self, record: &VolumeRecord, disk: DiskId) -> ReplicaDirective {
-        if !record.is_placed(disk) {
-            ReplicaDirective::Orphan
+        if self.list_surplus_replicas(record).contains(&disk) {
+            ReplicaDirective::Retiring
         } else if self.disks[&disk].record.is_lost {
-            // The disk may have returned since an old record was written. Only its node can tell.
-            let node = self.get_disk_node(disk);
-            if record.membership.is_restored && !node.is_up() && !node.record.is_removed() {
-                ReplicaDirective::RebuildDeferred
-            } else {
-                ReplicaDirective::Lost
-            }
+            ReplicaDirective::Lost
         } else if self.is_rebuild_deferred(record.id, disk) {
             ReplicaDirective::RebuildDeferred
         } else if record.is_member(disk) && self.is_retiring(record, disk) {
@@ -136,7 +135,6 @@ impl Manager {
     ) {
         self.remove_tombstone(disk, id);
         self.reconfigure_volume(now, id, |record| {
-            record.obsolete_orphans.remove(&disk);
             record.replicas.push(ReplicaRecord::new(disk));
         });
         let node = self.disks[&disk].record.node.clone();
@@ -163,12 +161,19 @@ impl Manager {
         }
     }
 
+    /// Even a stale replica may have the only intact copy of a block, until the controller has checked
+    /// a member that stays.
     fn remove_surplus_replicas(&mut self, now: Instant, id: VolumeId) {
-        while let Some(disk) = self.find_surplus_replica(&self.volumes[&id].record) {
+        let volume = &self.volumes[&id];
+        let mut disks = self.list_surplus_replicas(&volume.record);
+        disks.retain(|disk| {
+            volume.get_replica_status(*disk).is_some_and(|status| status.is_erasable)
+        });
+        for disk in disks {
             self.reconfigure_volume(now, id, |record| {
                 record.replicas.retain(|replica| replica.disk != disk)
             });
-            self.create_tombstone(now, disk, id);
+            self.create_tombstone(now, disk, id, DeletionCause::Surplus);
             let node = self.disks[&disk].record.node.clone();
             let name = &self.volumes[&id].record.name;
             let message = format!("volume {name} no longer needs its replica on node {node}");
@@ -178,14 +183,18 @@ impl Manager {
 
     /// A degraded volume keeps its stale replicas, which may still return or be salvaged. If its
     /// replacements fail too, it drops the newest of them, which have the least data.
-    fn find_surplus_replica(&self, record: &VolumeRecord) -> Option<DiskId> {
+    pub(super) fn list_surplus_replicas(&self, record: &VolumeRecord) -> Vec<DiskId> {
         let replica_count = usize::from(record.replica_count);
         let is_degraded = self.count_copies(record) < replica_count;
         let max_placed_count = if is_degraded { 2 * replica_count } else { replica_count };
         if record.replicas.len() <= max_placed_count {
-            return None;
+            return Vec::new();
         }
         let retained = self.select_retained_disks(record);
-        record.iter_disks().rfind(|disk| !record.is_member(*disk) && !retained.contains(disk))
+        let candidates = record
+            .iter_disks()
+            .rev()
+            .filter(|disk| !record.is_member(*disk) && !retained.contains(disk));
+        candidates.take(record.replicas.len() - max_placed_count).collect()
     }
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    ApiError, DiskReport, ErrorCode, EventKind, FaultSettings, Heartbeat, MAX_HEARTBEAT_EVENTS,
-    NodeEvent, NodeIdentity, NodeReport, NodeRole, Registration, VolumeReport, validate_name,
+    ApiError, DiskReport, DuplicateDisk, ErrorCode, EventKind, Evidence, EvidenceKind,
+    FaultSettings, Heartbeat, MAX_HEARTBEAT_EVENTS, NodeEvent, NodeIdentity, NodeReport, NodeRole,
+    Registration, VolumeReport, validate_name,
 };
 use pipevol_protocol::{VolumeId, define_counter};
 
@@ -16,6 +17,7 @@ use super::records::{NodeMode, NodeRecord};
 use super::state::Node;
 
 const MAX_DISKS_PER_NODE: usize = 64;
+const MAX_EVIDENCE_COUNT: usize = 1 << 17;
 const MAX_REPLACED_INCARNATIONS: usize = 8;
 const MAX_PATH_LENGTH: usize = 4096;
 const MAX_EVENT_MESSAGE_LENGTH: usize = 1024;
@@ -30,13 +32,15 @@ pub(super) struct Session {
     heard_at: Instant,
     sequence: u64,
     pub has_reported: bool,
+    pub has_inspected_stores: bool,
     /// Absent until the node has applied assignments of this term.
     pub applied_counter: Option<u64>,
     pub allows_fault_injection: bool,
     /// The node reports a disk for each entry of its `data_dirs`.
     pub reports_all_disks: bool,
-    /// The latest disk reports, kept while another node reports one of the same disks.
+    /// The latest disk reports, kept while one of the disks belongs to another node.
     pub conflicting_disks: Option<Vec<DiskReport>>,
+    pub duplicate_disks: Vec<DuplicateDisk>,
 }
 
 impl Manager {
@@ -49,11 +53,7 @@ impl Manager {
         self.validate_registration(identity, &registration)?;
         self.write_queue.start_group();
         let name = &identity.name;
-        if registration.has_exports && !self.nodes.contains_key(name) {
-            return Err(self.refuse_unknown_controller(now, name));
-        }
-        // A change of `has_exports` must not rewrite the node's record.
-        self.store_registration(now, identity, Registration { has_exports: false, ..registration });
+        self.store_registration(now, identity, registration);
         self.end_session(now, name);
         let node = self.get_node_mut(name);
         node.session_count += 1;
@@ -61,10 +61,12 @@ impl Manager {
             heard_at: now,
             sequence: 0,
             has_reported: false,
+            has_inspected_stores: false,
             applied_counter: None,
             allows_fault_injection: false,
             reports_all_disks: false,
             conflicting_disks: None,
+            duplicate_disks: Vec::new(),
         });
         Ok(())
     }
@@ -77,7 +79,7 @@ impl Manager {
         heartbeat: Heartbeat,
     ) -> Result<(), ApiError> {
         self.get_session_id(identity)?;
-        validate_heartbeat(&heartbeat)?;
+        validate_heartbeat(&heartbeat, identity.role)?;
         let name = &identity.name;
         let node = self.get_node_mut(name);
         let is_current = node.record.registration.incarnation == heartbeat.incarnation;
@@ -228,19 +230,6 @@ impl Manager {
         registration.rack.iter().try_for_each(|rack| validate_name("rack", rack))
     }
 
-    /// Node records are never deleted, so this metadata is not the one that assigned the node's
-    /// exports. Its assignments would close them all.
-    fn refuse_unknown_controller(&mut self, now: Instant, name: &str) -> ApiError {
-        let message = format!(
-            "node {name} serves exports, but the metadata has no record of it, so the metadata is \
-             empty or old; run `pipevol metadata restore`, or restart the node to close its exports"
-        );
-        if self.refused_controllers.insert(name.into()) {
-            self.record_event(now, EventKind::NodeDown, None, Some(name), message.clone());
-        }
-        ErrorCode::FailedPrecondition.with_message(message)
-    }
-
     fn store_registration(
         &mut self,
         now: Instant,
@@ -290,7 +279,7 @@ impl Manager {
         }
     }
 
-    fn apply_report(&mut self, now: Instant, identity: &NodeIdentity, report: NodeReport) {
+    fn apply_report(&mut self, now: Instant, identity: &NodeIdentity, mut report: NodeReport) {
         let name = &identity.name;
         let applied = report.applied_version;
         let applied_counter = (applied.term == self.options.term).then_some(applied.counter);
@@ -301,18 +290,36 @@ impl Manager {
         node.certificate_expires_at_ms = report.certificate_expires_at_ms;
         let session = node.session.as_mut().expect("a heartbeat has a session");
         session.applied_counter = applied_counter;
+        session.has_inspected_stores = !report.is_inspecting_stores;
         session.allows_fault_injection = report.allows_fault_injection;
         session.reports_all_disks = report.configured_disk_count == Some(report.disks.len());
         if !std::mem::replace(&mut session.has_reported, true) {
             node.state_changed_at = now;
-            self.unreported_nodes.remove(name);
+            self.notify_node(name);
             self.update_node_eligibility(name);
         }
         match identity.role {
-            NodeRole::Controller => self.apply_volume_reports(now, name, report.volumes),
-            NodeRole::Replica => self.apply_disk_reports(now, name, report.disks),
+            NodeRole::Controller => {
+                let evidence =
+                    report.volumes.values_mut().filter_map(|volume| volume.evidence.take());
+                self.apply_evidence(now, name, evidence.collect(), report.markers);
+                self.apply_volume_reports(now, name, report.volumes);
+            }
+            NodeRole::Replica => {
+                self.apply_disk_reports(now, name, report.disks);
+                self.apply_evidence(now, name, report.stores, report.markers);
+            }
             NodeRole::Manager => {}
         }
+        if !self.warm_up.has_reported(name) && self.is_report_complete(name) {
+            self.warm_up.record_report(name);
+            self.end_warm_up_if_due(now);
+        }
+    }
+
+    pub(super) fn is_report_complete(&self, name: &str) -> bool {
+        self.nodes[name].has_inspected_stores()
+            && self.recovery.list_requested_copies(name).is_empty()
     }
 
     /// Reports about volumes that are not assigned to the node are ignored.
@@ -328,6 +335,9 @@ impl Manager {
             let was_available = volume.is_available();
             volume.record_last_available_time(now);
             let previous = volume.observation.take();
+            let previous_stamp =
+                previous.as_ref().and_then(|previous| previous.report.status.unrecorded_stamp);
+            let stamp = reports.get(&id).and_then(|report| report.status.unrecorded_stamp);
             let is_first_report = previous.is_none() && reports.contains_key(&id);
             volume.observation =
                 reports.remove(&id).map(|report| Observation::new(now, previous, report));
@@ -335,12 +345,25 @@ impl Manager {
                 volume.last_available_at = now;
             }
             self.needs_scheduling |= was_available != volume.is_available();
+            if stamp != previous_stamp
+                && stamp.is_some_and(|stamp| self.volumes[&id].record.membership.supersedes(stamp))
+            {
+                // The controller waits for the current membership.
+                self.notify_controller(id);
+            }
+            if self.is_record_suspect(id) {
+                continue;
+            }
             self.write_queue.start_group();
             self.record_export_states(id);
             self.clear_ended_salvage(id);
-            self.adopt_reported_size(now, id);
-            self.adopt_reported_intent_id(id);
-            self.adopt_reported_snapshots(now, id);
+            self.name_unlisted_snapshots(now, id);
+            if self.volumes[&id]
+                .get_status()
+                .is_some_and(|status| status.replicas.iter().any(|replica| replica.is_erasable))
+            {
+                self.repair_volume(now, id);
+            }
         }
     }
 
@@ -366,9 +389,30 @@ impl Manager {
     }
 }
 
-fn validate_heartbeat(heartbeat: &Heartbeat) -> Result<(), ApiError> {
+fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiError> {
     require_at_most("events", heartbeat.events.len(), MAX_HEARTBEAT_EVENTS)?;
-    let disks = heartbeat.report.as_ref().map_or(&[][..], |report| &report.disks);
+    let Some(NodeReport { disks, stores, volumes, markers, .. }) = &heartbeat.report else {
+        return Ok(());
+    };
+    let controllers = volumes.values().filter_map(|volume| volume.evidence.as_ref());
+    let evidence = stores.iter().chain(controllers).chain(markers.iter().flatten());
+    require_at_most("evidence entries", evidence.clone().count(), MAX_EVIDENCE_COUNT)?;
+    let fits_role = |Evidence { kind, disk, .. }: &Evidence| match (role, kind) {
+        (
+            NodeRole::Replica,
+            EvidenceKind::Store | EvidenceKind::Departure | EvidenceKind::Deletion,
+        ) => disk.is_some(),
+        (
+            NodeRole::Controller,
+            EvidenceKind::Assignment | EvidenceKind::Controller | EvidenceKind::Departure,
+        ) => disk.is_none(),
+        _ => false,
+    };
+    require_at_most(
+        "evidence entries of another role",
+        evidence.filter(|entry| !fits_role(entry)).count(),
+        0,
+    )?;
     require_at_most("disks", disks.len(), MAX_DISKS_PER_NODE)?;
     disks.iter().try_for_each(|disk| {
         require_at_most("bytes in a disk path", disk.path.as_os_str().len(), MAX_PATH_LENGTH)

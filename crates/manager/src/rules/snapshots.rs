@@ -10,7 +10,7 @@ use pipevol_protocol::{
     VolumeId,
 };
 
-use super::records::{ReplicaRecord, SnapshotRecord, VolumeRecord};
+use super::records::{DeletionCause, ReplicaRecord, SnapshotRecord, VolumeRecord};
 use super::{Manager, Outcome, SnapshotAction, VolumeAction};
 
 const MAX_PENDING_INTENTS: usize = 64;
@@ -55,7 +55,7 @@ impl VolumeRecord {
         }
         Err(ErrorCode::FailedPrecondition.with_message(format!(
             "the replicas do not hold snapshot {0}@{name}, so nothing was changed; it was lost in \
-             a salvage or deleted after a metadata backup, so run `pipevol snapshot delete {0}@{name}`",
+             a salvage or a recovery, so run `pipevol snapshot delete {0}@{name}`",
             self.name
         )))
     }
@@ -170,8 +170,8 @@ impl Manager {
         }
     }
 
-    /// Applies the intents that the stored membership completes. After a restore there can be
-    /// several, because the controller continued after the backup. `epoch` is the last one that had
+    /// Applies the intents that the stored membership completes. After a recovery there can be
+    /// several, because a store's description lags behind its membership. `epoch` is the last one that had
     /// served before this commit. A higher fence on a clone's store thus proves that the record is old.
     pub(super) fn complete_intents(&mut self, now: Instant, id: VolumeId, epoch: Epoch) {
         let completed_id = self.volumes[&id].record.membership.completed_intent;
@@ -217,18 +217,9 @@ impl Manager {
         }
     }
 
-    /// An old record would reuse the id of an earlier intent, and the new one would not be executed.
-    pub(super) fn adopt_reported_intent_id(&mut self, id: VolumeId) {
-        let volume = &self.volumes[&id];
-        let last_id = volume.get_status().map_or(0, |status| status.last_intent.0);
-        if last_id >= volume.record.get_next_id() {
-            self.update_volume(id, |record| record.last_id = last_id);
-        }
-    }
-
-    /// Names the snapshots that only the replicas know after a restore or a salvage, so that an
-    /// operator can use or delete them.
-    pub(super) fn adopt_reported_snapshots(&mut self, now: Instant, id: VolumeId) {
+    /// Names the snapshots that only the replicas know, so that an operator can use or delete them. A
+    /// salvage can bring back a deleted one, and the stores of release 0.1.0 know no names.
+    pub(super) fn name_unlisted_snapshots(&mut self, now: Instant, id: VolumeId) {
         let volume = &self.volumes[&id];
         let record = &volume.record;
         let status =
@@ -313,6 +304,7 @@ impl Manager {
         let source = &self.volumes[&source_id].record;
         let snapshot = source.find_ready_snapshot(snapshot_name)?;
         self.validate_new_volume(id, name)?;
+        self.require_available(now, &self.volumes[&source_id])?;
         let record = VolumeRecord {
             id,
             name: name.into(),
@@ -339,11 +331,22 @@ impl Manager {
 
     /// The clone is placed on every disk of its source. Those outside the healthy set may hold a store
     /// from an interrupted attempt or, if this record is old, the clone's latest writes.
-    fn complete_clone(&mut self, now: Instant, source_id: VolumeId, id: VolumeId, epoch: Epoch) {
+    pub(super) fn complete_clone(
+        &mut self,
+        now: Instant,
+        source_id: VolumeId,
+        id: VolumeId,
+        epoch: Epoch,
+    ) {
         let source = &self.volumes[&source_id].record;
         let disks = Vec::from_iter(source.iter_disks());
         if !self.volumes.contains_key(&id) {
-            return disks.into_iter().for_each(|disk| self.create_tombstone(now, disk, id));
+            for disk in disks {
+                if !self.tombstones.contains_key(&(disk, id)) {
+                    self.create_tombstone(now, disk, id, DeletionCause::UnfinishedClone);
+                }
+            }
+            return;
         }
         let healthy_set = source.membership.healthy_set.clone();
         self.get_volume_mut(id).last_available_at = now;

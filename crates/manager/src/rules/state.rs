@@ -1,10 +1,13 @@
 //! Nodes, disks and volumes in memory: each stored record with its reports and indexes.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use pipevol_api::{ApiError, DiskReport, ErrorCode, NodeRole, VolumeReport};
-use pipevol_protocol::{DiskId, ReplicaStatus, VolumeId, VolumeState, VolumeStatus};
+use pipevol_api::{ApiError, DiskReport, DuplicateDisk, ErrorCode, NodeRole, VolumeReport};
+use pipevol_protocol::{
+    DiskId, ReplicaStatus, VolumeDescription, VolumeId, VolumeState, VolumeStatus,
+};
 
 use super::Manager;
 use super::observation::Observation;
@@ -57,6 +60,14 @@ impl Node {
 
     pub fn is_up(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.has_reported)
+    }
+
+    pub fn has_inspected_stores(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.has_inspected_stores)
+    }
+
+    pub fn list_duplicate_disks(&self) -> &[DuplicateDisk] {
+        self.session.as_ref().map_or(&[], |session| &session.duplicate_disks)
     }
 
     pub fn accepts_volumes(&self) -> bool {
@@ -115,6 +126,8 @@ impl Disk {
 
 pub(super) struct Volume {
     pub record: VolumeRecord,
+    /// Every assignment to the volume's node repeats it.
+    description: OnceCell<VolumeDescription>,
     /// From the current session of the volume's controller node.
     pub observation: Option<Observation>,
     /// When the volume was last available, or last got a new chance to become so.
@@ -131,6 +144,10 @@ pub(super) struct Volume {
 }
 
 impl Volume {
+    pub fn get_description(&self) -> &VolumeDescription {
+        self.description.get_or_init(|| self.record.encode_description())
+    }
+
     /// The report of the current owner.
     pub fn get_report(&self) -> Option<&VolumeReport> {
         let report = &self.observation.as_ref()?.report;
@@ -149,12 +166,12 @@ impl Volume {
         self.get_status().is_some_and(|status| status.state != VolumeState::Unavailable)
     }
 
-    /// A status at another revision may mean that the metadata is older than the volume.
+    /// Whether the controller serves, and its status reflects the latest commit.
     pub fn is_serving_from_record(&self) -> bool {
-        let membership = &self.record.membership;
         self.is_available()
-            && !membership.is_restored
-            && self.get_status().is_some_and(|status| status.revision == membership.revision)
+            && self
+                .get_status()
+                .is_some_and(|status| status.revision == self.record.membership.revision)
     }
 
     /// Call this before a change that may make the volume unavailable.
@@ -229,6 +246,12 @@ impl Manager {
         node.assignments_counter
     }
 
+    pub(super) fn notify_all_nodes(&mut self) {
+        for name in Vec::from_iter(self.nodes.keys().cloned()) {
+            self.notify_node(&name);
+        }
+    }
+
     pub(super) fn notify_controller(&mut self, id: VolumeId) {
         let controller = self.volumes[&id].record.controller.clone();
         self.get_volume_mut(id).assignments_counter = self.notify_node(&controller);
@@ -241,6 +264,7 @@ impl Manager {
         self.index_placement(&record, true);
         let volume = Volume {
             salvage_count: 0,
+            description: OnceCell::new(),
             record,
             observation: None,
             last_available_at: now,
@@ -267,7 +291,10 @@ impl Manager {
 
     /// Stores a change that leaves the size, controller, replicas and healthy set as they are.
     pub(super) fn update_volume(&mut self, id: VolumeId, update: impl FnOnce(&mut VolumeRecord)) {
-        update(&mut self.get_volume_mut(id).record);
+        let Volume { record, description, .. } = self.get_volume_mut(id);
+        description.take();
+        update(record);
+        record.description_version += 1;
         self.write_queue.put_record(&self.volumes[&id].record);
     }
 

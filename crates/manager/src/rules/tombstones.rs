@@ -4,11 +4,11 @@
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use pipevol_api::ReplicaDeletion;
+use pipevol_api::{ReplicaDeletion, VolumeMarker};
 use pipevol_protocol::{DiskId, VolumeId};
 
 use super::Manager;
-use super::records::{TombstoneRecord, VolumeRecord};
+use super::records::{DeletionCause, TombstoneRecord, VolumeRecord};
 use super::state::{Disk, Node};
 
 /// A tombstone lasts until its store has been absent for this long, because a controller that is
@@ -28,6 +28,11 @@ impl Tombstone {
     pub fn new(record: TombstoneRecord) -> Self {
         Self { record, is_ordered: false, deleted_since: None }
     }
+
+    /// Whether the metadata has had a record of the volume. If it has none now, the volume was deleted.
+    pub fn had_record(&self) -> bool {
+        matches!(self.record.cause, DeletionCause::Surplus | DeletionCause::DeletedVolume(_))
+    }
 }
 
 fn get_disk_range(disk: DiskId) -> RangeInclusive<(DiskId, VolumeId)> {
@@ -35,9 +40,15 @@ fn get_disk_range(disk: DiskId) -> RangeInclusive<(DiskId, VolumeId)> {
 }
 
 impl Manager {
-    pub(super) fn create_tombstone(&mut self, now: Instant, disk: DiskId, volume: VolumeId) {
+    pub(super) fn create_tombstone(
+        &mut self,
+        now: Instant,
+        disk: DiskId,
+        volume: VolumeId,
+        cause: DeletionCause,
+    ) {
         let created_at_ms = self.get_unix_time_ms(now);
-        let record = TombstoneRecord { disk, volume, created_at_ms, was_ordered: false };
+        let record = TombstoneRecord { disk, volume, created_at_ms, was_ordered: false, cause };
         self.write_queue.put_record(&record);
         self.tombstones.insert((disk, volume), Tombstone::new(record));
         self.order_deletion_if_safe(disk, volume);
@@ -57,12 +68,14 @@ impl Manager {
     }
 
     /// Whether a message about the volume's earlier replica on `disk` could still affect a new
-    /// one: a deletion order, or a duplicate of a refused commit that adds it to the healthy set.
+    /// one: a deletion order, or a duplicate of a refused commit that adds it to the healthy set. A
+    /// store that contradicts the record must not be replaced either.
     pub(super) fn is_reuse_blocked(&self, record: &VolumeRecord, disk: DiskId) -> bool {
-        self.tombstones.get(&(disk, record.id)).is_some_and(|tombstone| {
-            (tombstone.record.was_ordered && !self.is_store_deleted(disk, record.id))
-                || record.refused_revision == Some(record.membership.revision)
-        })
+        self.recovery.keeps_store(self.get_view(), disk, record.id)
+            || self.tombstones.get(&(disk, record.id)).is_some_and(|tombstone| {
+                (tombstone.record.was_ordered && !self.is_store_deleted(disk, record.id))
+                    || record.refused_revision == Some(record.membership.revision)
+            })
     }
 
     pub(super) fn list_deletions(&self, node: &Node) -> Vec<ReplicaDeletion> {
@@ -70,9 +83,22 @@ impl Manager {
             node.disks.iter().flat_map(|disk| self.tombstones.range(get_disk_range(*disk)));
         tombstones
             .filter(|((disk, volume), tombstone)| {
-                tombstone.is_ordered && self.disks[disk].reports_store(*volume)
+                tombstone.is_ordered
+                    && self.disks[disk].reports_store(*volume)
+                    && !self.recovery.keeps_store(self.get_view(), *disk, *volume)
             })
-            .map(|(&(disk, volume), _)| ReplicaDeletion { disk, volume })
+            .map(|(&(disk, volume), tombstone)| {
+                let marker = match (self.volumes.get(&volume), tombstone.record.cause) {
+                    (Some(volume), _) => {
+                        Some(VolumeMarker::for_departure(&volume.record.membership))
+                    }
+                    (None, DeletionCause::DeletedVolume(stamp)) => {
+                        Some(VolumeMarker::Deletion(stamp))
+                    }
+                    (None, _) => None,
+                };
+                ReplicaDeletion { disk, volume, marker }
+            })
             .collect()
     }
 
@@ -84,11 +110,12 @@ impl Manager {
         self.list_node_volumes(node).len() + undeleted.count()
     }
 
-    /// The stores on `disk` that are neither placed nor awaiting deletion.
+    /// The stores on `disk` that are not placed, and await neither deletion nor a recovery.
     pub(super) fn list_orphans(&self, disk: &Disk) -> Vec<VolumeId> {
         let is_orphan = |id: &VolumeId| {
             !self.tombstones.contains_key(&(disk.record.id, *id))
                 && self.volumes.get(id).is_none_or(|volume| volume.record.clone_source.is_none())
+                && !self.recovery.keeps_store(self.get_view(), disk.record.id, *id)
         };
         disk.iter_unplaced_stores().filter(is_orphan).collect()
     }
@@ -132,6 +159,12 @@ impl Manager {
     }
 
     fn order_deletion_if_safe(&mut self, disk: DiskId, id: VolumeId) {
+        if self.recovery.keeps_store(self.get_view(), disk, id)
+            || !self.get_disk_node(disk).has_inspected_stores()
+        {
+            self.get_tombstone_mut(disk, id).is_ordered = false;
+            return;
+        }
         if self.tombstones[&(disk, id)].is_ordered || !self.disks[&disk].reports_store(id) {
             return;
         }

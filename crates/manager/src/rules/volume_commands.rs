@@ -12,7 +12,7 @@ use pipevol_protocol::{
     VolumeId,
 };
 
-use super::records::{ReplicaRecord, VolumeRecord};
+use super::records::{DeletionCause, ReplicaRecord, VolumeRecord};
 use super::{Manager, Outcome, VolumeAction};
 
 const IO_TIMEOUT_RANGE_MS: RangeInclusive<u64> = 100..=86_400_000;
@@ -137,15 +137,6 @@ impl Manager {
         }
     }
 
-    /// A restored record lacks any growth after its backup, which the controller still knows.
-    pub(super) fn adopt_reported_size(&mut self, now: Instant, id: VolumeId) {
-        let volume = &self.volumes[&id];
-        let size_bytes = volume.get_report().map_or(0, |report| report.size_bytes);
-        if (volume.record.size_bytes + 1..=MAX_VOLUME_BYTES).contains(&size_bytes) {
-            self.reconfigure_volume(now, id, |record| record.size_bytes = round_size(size_bytes));
-        }
-    }
-
     fn change_settings(
         &mut self,
         now: Instant,
@@ -198,12 +189,19 @@ impl Manager {
             let code = if is_starting { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
             return create_error(code, &self.explain_volume_state(volume));
         }
-        let orphans = self.iter_orphan_disks(id).filter(|_| record.membership.is_restored);
+
         // Otherwise the first replica to return would win, however old it is.
-        if !record.iter_disks().chain(orphans).any(|disk| self.disks[&disk].is_reachable()) {
+        if !record.iter_disks().any(|disk| self.disks[&disk].is_reachable()) {
             let problem =
                 "none of its replica nodes is up; start every one that still exists first";
             return create_error(ErrorCode::FailedPrecondition, problem);
+        }
+        // A salvage can change a snapshot, and an unfinished clone would mix stores of both contents.
+        for clone in Vec::from_iter(record.iter_pending_clones()) {
+            if self.volumes.contains_key(&clone) {
+                tracing::debug!("salvage cancels an unfinished clone");
+                self.remove_volume(clone);
+            }
         }
         let volume = self.get_volume_mut(id);
         volume.last_available_at = now;
@@ -227,8 +225,10 @@ impl Manager {
         // An unfinished clone may have stores on any disk of its source.
         let disks: Vec<DiskId> =
             self.volumes[&record.clone_source.unwrap_or(id)].record.iter_disks().collect();
+        let cause = DeletionCause::DeletedVolume(record.membership.get_stamp());
         self.remove_volume(id);
-        disks.into_iter().for_each(|disk| self.create_tombstone(now, disk, id));
+        self.cancel_recovery(now, id);
+        disks.into_iter().for_each(|disk| self.create_tombstone(now, disk, id, cause));
         Ok(())
     }
 }
@@ -241,7 +241,7 @@ fn update_limit<T: Copy + Into<u64>>(limit: &mut Option<T>, requested: Option<T>
     *limit = requested.or(*limit).filter(|value| (*value).into() != 0);
 }
 
-fn validate_settings(
+pub(super) fn validate_settings(
     size_bytes: Option<u64>,
     replica_count: Option<u8>,
     io_timeout_ms: Option<u64>,
@@ -251,7 +251,10 @@ fn validate_settings(
     validate_range("I/O timeout in milliseconds", io_timeout_ms, IO_TIMEOUT_RANGE_MS)
 }
 
-fn validate_min_replica_count(min_replica_count: u8, replica_count: u8) -> Result<(), ApiError> {
+pub(super) fn validate_min_replica_count(
+    min_replica_count: u8,
+    replica_count: u8,
+) -> Result<(), ApiError> {
     let parameter = "minimum replica count (--min-replicas), which the replica count limits,";
     validate_range(parameter, Some(min_replica_count), 1..=replica_count.into())
 }

@@ -39,6 +39,12 @@ pub fn build_router() -> Router<Arc<Server>> {
         "POST /v1/join-tokens",
         create_join_token,
     );
+    router.add_read("getRecoveryPlan", "GET /v1/recovery", |read: Read<RecoveryQuery>| {
+        read.rules.get_recovery_plan(read.now, read.input.preferred_node.as_deref())
+    });
+    router.add_command::<_, RecoveryPlan>("recoverMetadata", "POST /v1/recovery", |_, request| {
+        Operation::RecoverMetadata(request)
+    });
     add_volume_routes(&mut router);
     add_snapshot_routes(&mut router);
     add_node_routes(&mut router);

@@ -31,6 +31,7 @@ struct ClusterMetrics {
     /// Absent on a standby.
     progress: Option<StoreProgress>,
     event_counts: Vec<(EventKind, u64)>,
+    recovering_volume_count: Option<usize>,
     nodes: Vec<NodeInfo>,
     volumes: Vec<VolumeInfo>,
     statistics: Vec<VolumeStatistics>,
@@ -44,6 +45,9 @@ pub async fn get_metrics(
         Ok(term) => ClusterMetrics {
             progress: Some(term.get_progress()),
             event_counts: term.call_rules(|rules, _| Ok(rules.get_event_counts())).await?,
+            recovering_volume_count: Some(
+                term.call_rules(|rules, _| Ok(rules.count_recovering_volumes())).await?,
+            ),
             nodes: list_all(&term, |rules, _, query| rules.list_nodes(query)).await?,
             volumes: list_all(&term, |rules, _, query| rules.list_volumes(query)).await?,
             statistics: list_all(&term, Manager::list_volume_statistics).await?,
@@ -103,6 +107,10 @@ mod tables {
             |store| store.transaction_count),
         ("metadata_written_bytes", "Keys and values written in this term", Counter,
             |store| store.written_bytes),
+    ];
+    pub const RECOVERY: &[Metric<usize>] = &[
+        ("recovering_volumes", "Volumes that are newer than the metadata, or may be", Gauge,
+            |count| *count as u64),
     ];
     pub const EVENTS: &[Metric<u64>] = &[
         ("events", "Events in this term", Counter, |count| *count),
@@ -172,6 +180,11 @@ impl ClusterMetrics {
         let counts = self.event_counts.iter();
         let counts = counts.map(|(kind, count)| (vec![("kind", get_variant_name(kind))], count));
         encode_table(encoder, tables::EVENTS, counts)?;
+        encode_table(
+            encoder,
+            tables::RECOVERY,
+            self.recovering_volume_count.iter().map(|count| (vec![], count)),
+        )?;
         encode_table(
             encoder,
             tables::STORE,

@@ -165,11 +165,12 @@ fn build_volume_report() -> VolumeReport {
         disk: DiskId(1),
         state: ReplicaState::Healthy,
         rebuild_percent: None,
+        is_erasable: false,
         statistics: Default::default(),
     };
     let status = VolumeStatus {
         unrecorded_stamp: None,
-        last_intent: Default::default(),
+
         snapshots: Vec::new(),
         state: VolumeState::Healthy,
         reason: None,
@@ -178,7 +179,13 @@ fn build_volume_report() -> VolumeReport {
     };
     let mut counters = IoCounters::default();
     counters.write.record_request(4096, Duration::from_micros(1500), false);
-    VolumeReport { status, size_bytes: 0, counters, exports: Vec::new(), query_results: Vec::new() }
+    VolumeReport {
+        status,
+        evidence: None,
+        counters,
+        exports: Vec::new(),
+        query_results: Vec::new(),
+    }
 }
 
 /// Succeeds only if the stored membership has the preceding revision.
@@ -270,7 +277,15 @@ async fn backup_migrates_the_embedded_store_to_etcd() {
     config.etcd = Some(etcd.config.clone());
     restore_backup(config, backup).await.unwrap();
     deployment.start_manager(0).await;
-    commit_revision(&controller, volume, 2).await;
+    let admin = deployment.create_admin();
+    assert_eq!(admin.get_status().await.unwrap().recovering_volume_count, 1);
+    assert_eq!(admin.recover_metadata(&Default::default()).await.unwrap().volumes, []);
+    let request =
+        CommitRequest { volume, expected: Default::default(), membership: Default::default() };
+    let outcome = controller.commit_membership(&request).await.unwrap().outcome;
+    assert!(
+        matches!(outcome, CommitOutcome::Current(stored) if stored.history[0].revision == Revision(1))
+    );
 }
 
 #[tokio::test]

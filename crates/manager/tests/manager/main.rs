@@ -5,6 +5,7 @@ mod etcd_cluster;
 mod fleet;
 mod metadata_store;
 mod random_faults;
+mod recovery;
 mod repair;
 mod scale;
 mod volume_commands;

@@ -213,24 +213,33 @@ fn empty_metadata_leaves_the_outcome_of_a_commit_unknown() {
     let VolumeAssignment { spec, membership, .. } = node.assignments.volumes[0].clone();
     let request = CommitRequest { volume: spec.id, expected: membership.get_stamp(), membership };
     let result = fleet.manager.handle_commit(fleet.now, &node.identity, request);
-    assert_refused(result, Unavailable, "no record of node c0");
+    assert_refused(result, Pending, "waiting for the nodes' reports");
 }
 
 #[test]
-fn empty_or_old_metadata_deletes_no_store() {
-    let mut fleet = Fleet::new(1, 3, 3);
-    fleet.create_volume("old", 3).unwrap();
-    let old_records = fleet.records.clone();
-    fleet.create_volume("new", 3).unwrap();
-    for (records, orphan_count) in [(Records::new(), 2), (old_records, 1)] {
-        fleet.records = records;
-        fleet.restart_manager();
-        fleet.run_seconds(100);
-        assert_eq!(fleet.count_stores("r0"), 2);
-        assert_eq!(fleet.manager.get_node("r0").unwrap().disks[0].orphans.len(), orphan_count);
-    }
-    fleet.change_node("r0", NodeAction::DeleteOrphans).unwrap();
-    assert_eq!(["r0", "r1"].map(|node| fleet.count_stores(node)), [1, 2]);
+fn copy_of_a_disk_replaces_the_original_only_after_the_removal_of_its_node() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    fleet.create_volume("db", 1).unwrap();
+    fleet.stop_node("r0");
+    fleet.add_node("r1", NodeRole::Replica, 1);
+    fleet.swap_disk("r1", fleet.nodes["r0"].report.disks[0].clone());
+    fleet.restart_manager();
+    fleet.run_seconds(20);
+    assert_eq!(fleet.list_replica_nodes("db"), ["r0"]);
+    assert_eq!(fleet.manager.get_node("r1").unwrap().duplicate_disks[0].owner, "r0");
+    assert_eq!(fleet.nodes["r1"].assignments.duplicate_disks.len(), 1);
+
+    fleet.change_node("r0", NodeAction::Remove).unwrap();
+    fleet.run_seconds(3);
+    fleet.get_node_mut("r0").identity.serial += 1;
+    fleet.start_node("r0");
+    fleet.run_seconds(3);
+    fleet.assert_converged();
+    assert_eq!(fleet.list_replica_nodes("db"), ["r1"]);
+    assert_eq!(
+        ["r0", "r1"].map(|node| fleet.nodes[node].assignments.duplicate_disks.len()),
+        [1, 0]
+    );
 }
 
 #[test]

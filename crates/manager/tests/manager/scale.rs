@@ -42,6 +42,7 @@ fn fleet_places_evenly_and_repairs_a_lost_rack_across_a_failover() {
         assert!((55..=65).contains(&count), "a node has {count} replicas, expected about 60");
     }
 
+    let backup = fleet.records.clone();
     let write_count = fleet.manager.get_write_count();
     measure_phase(&mut fleet, "idle", |fleet| fleet.run_seconds(5));
     assert_eq!(fleet.manager.get_write_count(), write_count, "heartbeats reached the store");
@@ -52,6 +53,11 @@ fn fleet_places_evenly_and_repairs_a_lost_rack_across_a_failover() {
     measure_phase(&mut fleet, "load", Fleet::restart_manager);
     measure_phase(&mut fleet, "repair", |fleet| fleet.run_seconds(20));
     fleet.assert_converged();
+    if std::env::var_os("PIPEVOL_SERVER_COUNT").is_some() {
+        measure_phase(&mut fleet, "restore", |fleet| fleet.restore_backup(backup));
+        measure_phase(&mut fleet, "recover", |fleet| drop(fleet.recover_metadata()));
+        fleet.assert_converged();
+    }
     let stored_bytes: usize =
         fleet.records.iter().map(|(key, value)| key.len() + value.len()).sum();
     println!("store: {} keys, {} KiB", fleet.records.len(), stored_bytes >> 10);

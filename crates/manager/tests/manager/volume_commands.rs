@@ -2,7 +2,6 @@ use pipevol_api::ErrorCode::*;
 use pipevol_api::*;
 use pipevol_manager::rules::{
     Command, Manager, NodeAction, Operation, Outcome, SnapshotAction, VolumeAction,
-    prepare_restored_records,
 };
 use pipevol_protocol::*;
 
@@ -287,29 +286,56 @@ fn deleted_clone_keeps_its_stores_until_its_source_has_finished_cloning() {
 }
 
 #[test]
-fn one_commit_completes_every_intent_that_finished_after_a_backup() {
-    let mut fleet = create_fleet();
-    for name in ["a", "b"] {
-        fleet.change_snapshot("db", name, SnapshotAction::Create).unwrap();
-    }
-    for name in ["a", "b"] {
-        let (volume, action) = ("db".into(), SnapshotAction::Delete);
-        fleet
-            .submit_operation(Operation::Snapshot { volume, snapshot: name.into(), action })
-            .unwrap();
-    }
-    let backup = fleet.records.clone();
-    let get_membership =
-        |fleet: &Fleet| fleet.nodes["c0"].assignments.volumes[0].membership.clone();
-    let expected = get_membership(&fleet).get_stamp();
-    fleet.run_seconds(3);
-    let volume = fleet.get_volume("db").id;
-    let request = CommitRequest { volume, expected, membership: get_membership(&fleet) };
-    fleet.records = prepare_restored_records(backup).unwrap();
+fn clone_waits_for_a_controller_node_that_is_slow_to_find_a_new_leader() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    fleet.create_volume("db", 3).unwrap();
+    fleet.change_snapshot("db", "s", SnapshotAction::Create).unwrap();
+    fleet.get_node_mut("c0").is_running = false;
     fleet.restart_manager();
-    assert_eq!(fleet.get_volume("db").snapshot_count, 2);
-    fleet.manager.handle_commit(fleet.now, &fleet.nodes["c0"].identity, request).unwrap();
-    assert_eq!(fleet.get_volume("db").snapshot_count, 0);
+    let action = SnapshotAction::Clone { id: VolumeId(999), name: "copy".into() };
+    let operation = Operation::Snapshot { volume: "db".into(), snapshot: "s".into(), action };
+    let command = Command { request_id: None, actor: "test".into(), operation };
+    for _ in 0..8 {
+        assert_eq!(fleet.manager.handle_command(fleet.now, &command).unwrap_err().code, Pending);
+        fleet.run_seconds(1);
+    }
+    fleet.get_node_mut("c0").is_running = true;
+    fleet.execute_operation(command.operation).unwrap();
+}
+
+#[test]
+fn salvage_cancels_an_unfinished_clone() {
+    let mut fleet = create_fleet();
+    fleet.change_snapshot("db", "s", SnapshotAction::Create).unwrap();
+    let action = SnapshotAction::Clone { id: VolumeId(999), name: "copy".into() };
+    fleet
+        .submit_operation(Operation::Snapshot { volume: "db".into(), snapshot: "s".into(), action })
+        .unwrap();
+    ["r0", "r1", "r2"].iter().for_each(|node| fleet.stop_node(node));
+    fleet.run_seconds(1);
+    fleet
+        .submit_operation(Operation::Volume { volume: "db".into(), action: VolumeAction::Salvage })
+        .unwrap();
+    ["r0", "r1", "r2"].iter().for_each(|node| fleet.start_node(node));
+    fleet.run_seconds(5);
+    assert_refused(fleet.manager.get_volume("copy"), NotFound, "copy");
+    assert_eq!(["r0", "r1", "r2"].map(|node| fleet.count_stores(node)), [1; 3]);
+}
+
+#[test]
+fn attach_replaces_an_export_that_has_lost_a_write() {
+    let mut fleet = create_fleet();
+    let uri = attach_volume(&mut fleet, None, false).unwrap();
+    let get_export = |fleet: &Fleet| fleet.nodes["c0"].assignments.volumes[0].exports[0].id;
+    let min_export = get_export(&fleet).successor();
+    let commit = build_commit(&fleet, |membership| membership.min_export = min_export);
+    send_commit(&mut fleet, "c0", &commit).unwrap();
+    let volume = fleet.get_volume("db");
+    assert_eq!(volume.state, VolumeState::Unavailable);
+    assert!(volume.reason.unwrap().contains("pipevol volume attach db"));
+    assert_eq!(attach_volume(&mut fleet, None, false).unwrap(), uri);
+    assert!(get_export(&fleet) >= min_export);
+    fleet.assert_converged();
 }
 
 #[test]
@@ -353,31 +379,6 @@ fn faults_are_acknowledged_and_end_with_the_process() {
     fleet.start_node("r0");
     fleet.run_seconds(1);
     assert_eq!(fleet.nodes["r0"].assignments.faults, FaultSettings::default());
-}
-
-#[test]
-fn restored_backup_does_not_repeat_a_revert() {
-    let mut fleet = create_fleet();
-    fleet.change_snapshot("db", "s", SnapshotAction::Create).unwrap();
-    fleet
-        .submit_operation(Operation::Snapshot {
-            volume: "db".into(),
-            snapshot: "s".into(),
-            action: SnapshotAction::Revert,
-        })
-        .unwrap();
-    let completed_intent = fleet.nodes["c0"].assignments.volumes[0].membership.completed_intent;
-    fleet.records = prepare_restored_records(fleet.records.clone()).unwrap();
-    fleet.restart_manager();
-    fleet.run_seconds(3);
-    fleet.assert_converged();
-    assert_eq!(
-        fleet.nodes["c0"].assignments.volumes[0].membership.completed_intent,
-        completed_intent
-    );
-
-    fleet.records.remove("nodes/r0");
-    assert!(prepare_restored_records(fleet.records).unwrap_err().key.starts_with("disks/"));
 }
 
 #[test]

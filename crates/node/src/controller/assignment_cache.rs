@@ -1,25 +1,23 @@
 //! What this node keeps on disk: its exports, so that they listen after a restart without a manager,
-//! and the set versions that it has seen, which expose a rollback of the metadata store.
+//! and the markers of its volumes, which expose old metadata.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use pipevol_api::VolumeAssignment;
+use pipevol_api::{Assignments, VolumeAssignment};
 use pipevol_files::replace_private_file;
-use pipevol_protocol::{ClusterId, Membership, RecordStamp, VolumeId, VolumeSpec};
+use pipevol_protocol::{ClusterId, Membership, VolumeSpec};
+use pipevol_supervision::{AssignmentTracker, VolumeMarkers};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "exports.json";
-/// Beyond this, the versions of volumes that are no longer assigned are dropped.
-const MAX_VERSION_COUNT: usize = 1024;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct CacheContents {
     cluster_id: ClusterId,
     volumes: Vec<VolumeAssignment>,
     #[serde(default)]
-    stamps: BTreeMap<VolumeId, RecordStamp>,
+    markers: VolumeMarkers,
 }
 
 /// The managers hold the same data, so a failure to read or write the cache is only logged.
@@ -35,7 +33,7 @@ impl AssignmentCache {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(?path, %error, "ignoring the cached exports");
             }
-            CacheContents { cluster_id, volumes: Vec::new(), stamps: BTreeMap::new() }
+            CacheContents { cluster_id, volumes: Vec::new(), markers: VolumeMarkers::default() }
         });
         Self { path, contents }
     }
@@ -45,26 +43,23 @@ impl AssignmentCache {
         &self.contents.volumes
     }
 
-    pub fn get_known_stamp(&self, volume: VolumeId) -> RecordStamp {
-        self.contents.stamps.get(&volume).copied().unwrap_or_default()
+    pub fn get_markers(&self) -> &VolumeMarkers {
+        &self.contents.markers
     }
 
-    pub async fn store_volumes(&mut self, volumes: &[VolumeAssignment]) {
-        let attached = volumes.iter().filter(|volume| !volume.exports.is_empty());
-        let mut contents = CacheContents {
+    pub async fn store_volumes(&mut self, tracker: &AssignmentTracker, assignments: &Assignments) {
+        let attached =
+            tracker.get_assignments().values().filter(|volume| !volume.exports.is_empty());
+        // The manager sends no assignment for a volume in recovery mode.
+        let frozen = self.contents.volumes.iter().filter(|volume| {
+            assignments.is_frozen(volume.spec.id)
+                && !tracker.get_assignments().contains_key(&volume.spec.id)
+        });
+        let contents = CacheContents {
             cluster_id: self.contents.cluster_id,
-            volumes: attached.map(strip_replication_state).collect(),
-            stamps: volumes
-                .iter()
-                .map(|volume| (volume.spec.id, self.select_newer_version(volume)))
-                .collect(),
+            volumes: attached.chain(frozen).map(strip_replication_state).collect(),
+            markers: tracker.get_markers().clone(),
         };
-        // Old metadata can assign a volume to this node again.
-        for (volume, version) in &self.contents.stamps {
-            if contents.stamps.len() < MAX_VERSION_COUNT && *version > RecordStamp::default() {
-                contents.stamps.entry(*volume).or_insert(*version);
-            }
-        }
         if contents == self.contents {
             return;
         }
@@ -75,10 +70,6 @@ impl AssignmentCache {
             Ok(()) => self.contents = contents,
             Err(error) => tracing::error!(path = ?self.path, %error, "cannot cache the exports"),
         }
-    }
-
-    fn select_newer_version(&self, volume: &VolumeAssignment) -> RecordStamp {
-        self.get_known_stamp(volume.spec.id).max(volume.membership.get_stamp())
     }
 }
 
@@ -95,7 +86,7 @@ fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
     VolumeAssignment {
         spec: VolumeSpec {
             replicas: Vec::new(),
-            has_report_timeout_elapsed: false,
+
             intent: None,
             salvage_count: 0,
             description: Default::default(),
@@ -104,5 +95,18 @@ fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
         membership: Membership::default(),
         queries: Vec::new(),
         ..volume.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exports_of_release_0_1_0_load() {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/release-0.1.0");
+        let cache =
+            AssignmentCache::load(&directory, "23f22e70aaafefafb8dd7b45cb5009da".parse().unwrap());
+        assert_eq!(cache.list_volumes()[0].exports[0].name, "db");
     }
 }

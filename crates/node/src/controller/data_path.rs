@@ -58,7 +58,7 @@ impl DataPath {
     pub fn start(context: &NodeContext, assignment: &VolumeAssignment) -> io::Result<Self> {
         let (report_sender, reports) = mpsc::unbounded_channel();
         let mut data_path = Self {
-            authorization: LinkAuthorization::new(context, assignment.spec.id),
+            authorization: LinkAuthorization::new(context),
             volume: assignment.spec.id,
             shards: Vec::new(),
             event_loops: context.event_loops.clone(),

@@ -5,40 +5,48 @@ use std::sync::{Arc, Mutex};
 
 use pipevol_api::{Assignments, NodeRole, Subject, TlsCredential};
 use pipevol_io::{LinkTarget, lock_mutex};
-use pipevol_protocol::{DiskId, VolumeId};
+use pipevol_protocol::{DiskId, ReplicaSpec};
 use tokio::sync::watch;
 
 use super::NodeContext;
 
-/// Clones share the grant. Building a target needs no manager.
+/// Clones share the grant and the replicas. Building a target needs no manager.
 #[derive(Clone)]
 pub struct LinkAuthorization {
-    volume: VolumeId,
+    replicas: Arc<Mutex<Vec<ReplicaSpec>>>,
     credential: TlsCredential,
     assignments: watch::Receiver<Option<Arc<Assignments>>>,
     grant: Arc<Mutex<Vec<u8>>>,
 }
 
 impl LinkAuthorization {
-    pub(super) fn new(context: &NodeContext, volume: VolumeId) -> Self {
+    pub(super) fn new(context: &NodeContext) -> Self {
         let assignments = context.agent.subscribe_assignments();
-        Self { volume, credential: context.credential.clone(), assignments, grant: Arc::default() }
+        Self {
+            replicas: Arc::default(),
+            credential: context.credential.clone(),
+            assignments,
+            grant: Arc::default(),
+        }
     }
 
     pub fn set_grant(&self, grant: Vec<u8>) {
         *lock_mutex(&self.grant) = grant;
     }
 
+    pub fn set_replicas(&self, replicas: &[ReplicaSpec]) {
+        *lock_mutex(&self.replicas) = replicas.to_vec();
+    }
+
     pub fn build_target(&self, disk: DiskId, address: SocketAddr) -> LinkTarget {
-        let (id, assignments) =
-            (self.volume, self.assignments.borrow().clone().unwrap_or_default());
+        let assignments = self.assignments.borrow().clone().unwrap_or_default();
+        let replicas = lock_mutex(&self.replicas).clone();
         let holds_disk = move |subject: &Subject| {
             let Subject::Node(node) = subject else { return false };
-            let volumes = assignments.volumes.iter().filter(|volume| volume.spec.id == id);
-            let mut replicas = volumes.flat_map(|volume| &volume.spec.replicas);
+
             node.role == NodeRole::Replica
                 && !assignments.is_revoked(node)
-                && replicas.any(|replica| replica.disk == disk && replica.node == node.name)
+                && replicas.iter().any(|replica| replica.disk == disk && replica.node == node.name)
         };
         let tls = Arc::new(self.credential.build_client_config(holds_disk));
         LinkTarget { address, tls, grant: lock_mutex(&self.grant).clone() }

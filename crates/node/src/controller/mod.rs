@@ -82,8 +82,13 @@ pub async fn run_controller(
         shard_limits.scrub_interval = Duration::from_millis(interval_ms);
     }
     let credential = TlsCredential::load(&cluster.credential_file)?;
+    let cache = AssignmentCache::load(data_dir, cluster.id);
+    let report = NodeReport {
+        markers: Some(cache.get_markers().list_evidence(None)),
+        ..NodeReport::default()
+    };
     let context = NodeContext {
-        agent: NodeAgent::start(node, cluster, &credential, data_dir, NodeReport::default())?,
+        agent: NodeAgent::start(node, cluster, &credential, data_dir, report)?,
         event_loops: EventLoopPool::new(config.event_loop_count).into(),
         connector: LinkConnector::new(cluster.encrypt_loopback),
         credential,
@@ -91,7 +96,7 @@ pub async fn run_controller(
         socket_dir,
     };
     let _health_server = start_health_server(config.health_listen, &context.agent).await?;
-    let mut supervisor = Supervisor::start(context, AssignmentCache::load(data_dir, cluster.id));
+    let mut supervisor = Supervisor::start(context, cache);
     let result = tokio::select! {
         () = shutdown => Ok(()),
         () = supervisor.follow_assignments() => Ok(()),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use pipevol_api::{Assignments, AssignmentsVersion, NodeAgent, VolumeAssignment};
 use pipevol_io::lock_mutex;
 use pipevol_protocol::VolumeId;
+use pipevol_supervision::AssignmentTracker;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tracing::Instrument;
@@ -46,8 +47,7 @@ impl Drop for VersionGuard {
 pub struct Supervisor {
     context: Arc<NodeContext>,
     cache: AssignmentCache,
-    /// Empty until a manager has answered.
-    assignments: Arc<Assignments>,
+    tracker: AssignmentTracker,
     pending_versions: PendingVersions,
     /// One entry for each element of `tasks`.
     volumes: BTreeMap<VolumeId, mpsc::UnboundedSender<VolumeUpdate>>,
@@ -60,8 +60,8 @@ impl Supervisor {
         let cached_volumes = cache.list_volumes().to_vec();
         let mut supervisor = Self {
             context: Arc::new(context),
+            tracker: AssignmentTracker::new(cache.get_markers().clone()),
             cache,
-            assignments: Arc::default(),
             pending_versions: Arc::default(),
             volumes: BTreeMap::new(),
             tasks: JoinSet::new(),
@@ -91,54 +91,45 @@ impl Supervisor {
     }
 
     async fn apply_assignments(&mut self, assignments: Arc<Assignments>) {
+        let updates = self.tracker.apply_assignments(&assignments, self.volumes.keys().copied());
+        let markers = self.tracker.get_markers().list_evidence(None);
+        self.context.agent.update_report_lazily(|report| report.markers = Some(markers));
         // An export is reported only once it would return after a restart.
-        self.cache.store_volumes(&assignments.volumes).await;
-        for assignment in &assignments.volumes {
-            if !self.volumes.contains_key(&assignment.spec.id) {
-                self.start_volume(assignment);
-            }
-        }
+        self.cache.store_volumes(&self.tracker, &assignments).await;
         let (version, pending_versions) = (assignments.version, self.pending_versions.clone());
         lock_mutex(&pending_versions).push_back((version, false));
         let agent = self.context.agent.clone();
         let guard = Arc::new(VersionGuard { agent, version, pending_versions });
-        let [previous, current] = [&self.assignments, &assignments].map(|assignments| {
-            BTreeMap::from_iter(assignments.volumes.iter().map(|volume| (volume.spec.id, volume)))
-        });
-        // A new leader may have older metadata, which even an unchanged volume must see.
-        let is_new_term = version.term != self.assignments.version.term;
-        for (volume, sender) in &self.volumes {
-            let assignment = current.get(volume).copied();
-            if is_new_term || assignment != previous.get(volume).copied() {
-                // If the task has ended, `handle_task_exit` updates its successor.
-                let _ = sender.send(VolumeUpdate {
-                    assignment: assignment.cloned(),
-                    guard: Some(guard.clone()),
-                });
-            }
+        for (volume, assignment) in updates {
+            self.send_update(volume, VolumeUpdate { assignment, guard: Some(guard.clone()) });
         }
-        self.assignments = assignments;
     }
 
     fn handle_task_exit(&mut self, volume: VolumeId) {
         self.volumes.remove(&volume);
-        if let Some(assignment) = self.find_assignment(volume) {
-            self.start_volume(&assignment);
-            let _ = self.volumes[&volume]
-                .send(VolumeUpdate { assignment: Some(assignment), guard: None });
+        if let Some(assignment) = self.tracker.get_assignments().get(&volume) {
+            self.send_update(
+                volume,
+                VolumeUpdate { assignment: Some(assignment.clone()), guard: None },
+            );
         }
     }
 
-    fn find_assignment(&self, volume: VolumeId) -> Option<VolumeAssignment> {
-        self.assignments.volumes.iter().find(|assignment| assignment.spec.id == volume).cloned()
+    fn send_update(&mut self, volume: VolumeId, update: VolumeUpdate) {
+        if let (Some(assignment), false) = (&update.assignment, self.volumes.contains_key(&volume))
+        {
+            self.start_volume(assignment);
+        }
+        // If the task has ended, `handle_task_exit` updates its successor.
+        let _ = self.volumes[&volume].send(update);
     }
 
     fn start_volume(&mut self, assignment: &VolumeAssignment) {
         let volume = assignment.spec.id;
         let _span = tracing::info_span!("volume", name = assignment.name).entered();
         let (sender, updates) = mpsc::unbounded_channel();
-        let stamp = self.cache.get_known_stamp(volume);
-        let task = VolumeTask::new(self.context.clone(), assignment.clone(), stamp, updates);
+
+        let task = VolumeTask::new(self.context.clone(), assignment.clone(), updates);
         self.volumes.insert(volume, sender);
         self.tasks.spawn(supervise_volume(volume, task).in_current_span());
     }

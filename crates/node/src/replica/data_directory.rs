@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity.0, identity.1   magic (8) | version (4) | cluster id (16) | disk id (16) | XXH3-64 (8)
+//! markers.json
 //! volumes/<volume id>/<shard>/
 //! ```
 //!
@@ -17,9 +18,12 @@ use bytes::{Buf, BufMut};
 use pipevol_api::{DiskEngineName, ReplicaConfig};
 use pipevol_files::{create_private_directory, replace_private_file, sync_directory};
 use pipevol_io::{Disk, DiskEngine, DiskOptions, ignore_not_found};
-use pipevol_protocol::{Checksum, ClusterId, DiskId};
+use pipevol_protocol::{
+    Checksum, ClusterId, DiskId, MAX_SHARD_COUNT, ShardIndex, ShardKey, VolumeId,
+};
 use rustix::process::{Resource, getrlimit};
 
+use super::marker_file::MarkerFile;
 use super::witness::{WitnessDirectory, WitnessRoot};
 use crate::directory::try_lock_file;
 
@@ -43,8 +47,8 @@ pub enum DataDirectoryError {
     #[error("its format version {0} is not supported by this release")]
     UnknownFormat(u32),
     #[error(
-        "it holds volumes, but both identity files are missing or damaged; restore one of them, or \
-         empty the directory to use it as a new disk"
+        "it holds volumes, but both identity files are missing or damaged; restore one of them. Keep \
+         the directory until every volume is healthy, because it may hold the only current copies"
     )]
     IdentityLost,
 }
@@ -60,6 +64,7 @@ pub(super) struct DataDirectory {
     pub path: PathBuf,
     pub disk: Arc<Disk>,
     pub witnesses: WitnessDirectory,
+    pub markers: MarkerFile,
     _locks: [File; 2],
 }
 
@@ -80,7 +85,22 @@ impl DataDirectory {
         let disk = Disk::open(&path.join(VOLUMES_DIRECTORY_NAME), build_disk_options(config))?;
         let (engine, direct_io) = (disk.get_engine(), disk.uses_direct_io());
         tracing::info!(disk = %id, ?path, ?engine, direct_io, "opened a disk");
-        Ok(Self { id, path, disk, witnesses, _locks: [lock, witness_lock] })
+        let markers = MarkerFile::load(&path, id);
+        Ok(Self { id, path, disk, witnesses, markers, _locks: [lock, witness_lock] })
+    }
+
+    /// Blocks. An unreadable directory counts as empty, since its stores would not open.
+    pub fn list_stores(&self, volume: VolumeId) -> Vec<ShardKey> {
+        let entries = fs::read_dir(self.path.join(VOLUMES_DIRECTORY_NAME).join(volume.to_string()));
+        let shards = entries
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        shards
+            .filter(|shard| *shard < MAX_SHARD_COUNT)
+            .map(|shard| ShardKey { volume, shard: ShardIndex(shard) })
+            .collect()
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pipevol_api::{NodeAgent, ReplicaDeletion};
-use pipevol_protocol::VolumeId;
+use pipevol_protocol::{DiskId, VolumeId};
 use tokio::task::JoinSet;
 
 use super::disk_monitor::DiskMonitor;
@@ -12,13 +12,14 @@ use super::run_blocking;
 
 #[derive(Default)]
 pub(super) struct RunningDeletions {
-    orders: BTreeSet<ReplicaDeletion>,
-    tasks: JoinSet<ReplicaDeletion>,
+    orders: BTreeSet<(DiskId, VolumeId)>,
+    /// Each returns its replica, and whether that is deleted.
+    tasks: JoinSet<((DiskId, VolumeId), bool)>,
 }
 
 impl RunningDeletions {
-    pub fn contains(&self, order: &ReplicaDeletion) -> bool {
-        self.orders.contains(order)
+    pub fn contains(&self, disk: DiskId, volume: VolumeId) -> bool {
+        self.orders.contains(&(disk, volume))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -33,20 +34,23 @@ impl RunningDeletions {
         agent: NodeAgent,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) {
-        self.orders.insert(order);
+        let replica = (order.disk, order.volume);
+        self.orders.insert(replica);
         self.tasks.spawn(async move {
             shutdown.await;
-            delete_replica(monitor, order.volume, agent).await;
-            order
+            (replica, delete_replica(monitor, order, agent).await)
         });
     }
 
-    /// Never completes while no deletion is running. Cancelling it loses no result.
-    pub async fn join_next(&mut self) {
+    /// Returns the replica, unless its deletion failed. Never completes while no deletion is running.
+    /// Cancelling it loses no result.
+    pub async fn join_next(&mut self) -> Option<(DiskId, VolumeId)> {
         let Some(result) = self.tasks.join_next().await else {
             return std::future::pending().await;
         };
-        self.orders.remove(&result.expect("a deletion task panicked"));
+        let (replica, is_deleted) = result.expect("a deletion task panicked");
+        self.orders.remove(&replica);
+        is_deleted.then_some(replica)
     }
 
     pub async fn join_all(&mut self) {
@@ -56,17 +60,29 @@ impl RunningDeletions {
 }
 
 /// After a failure the volume stays in the inventory, so the manager keeps its order.
-async fn delete_replica(monitor: Arc<DiskMonitor>, volume: VolumeId, agent: NodeAgent) {
+async fn delete_replica(
+    monitor: Arc<DiskMonitor>,
+    order: ReplicaDeletion,
+    agent: NodeAgent,
+) -> bool {
+    let ReplicaDeletion { volume, marker, .. } = order;
     let Some(_locks) = monitor.directory_locks.try_lock_for_deletion(volume) else {
-        return tracing::info!(%volume, "deferred a deletion until the clone has been created");
+        tracing::info!(%volume, "deferred a deletion until the clone has been created");
+        return false;
     };
     let (disk, reporter) = (monitor.clone(), agent.clone());
     let deleted = run_blocking(move || {
+        let store_marker =
+            |marker: &_| disk.directory.markers.store_marker(volume, marker, &reporter);
+        let unstored_marker = marker.filter(|marker| !store_marker(marker));
         disk.directory.witnesses.delete_volume(volume)?;
         disk.directory.disk.delete_volume(volume)?;
+        // A full disk has room for the marker now.
+        unstored_marker.as_ref().map(store_marker);
         disk.refresh_report(&reporter)
     });
-    match deleted.await {
+    let result = deleted.await;
+    match &result {
         Ok(()) => tracing::info!(%volume, disk = %monitor.directory.id, "deleted a replica"),
         Err(error) => {
             monitor.report_error(
@@ -78,4 +94,5 @@ async fn delete_replica(monitor: Arc<DiskMonitor>, volume: VolumeId, agent: Node
     }
     // Stores that were full can continue.
     monitor.request_measurement();
+    result.is_ok()
 }

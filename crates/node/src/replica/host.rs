@@ -10,16 +10,17 @@ use pipevol_api::{
     StallKind, TlsCredential,
 };
 use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall};
-use pipevol_protocol::{DiskId, Frame, Refusal, Response, ShardKey};
+use pipevol_protocol::{DiskId, Frame, Refusal, Response, ShardKey, StoreSummary};
 use pipevol_replication::ReplicaShardConfig;
 use pipevol_store::{FreeSpaceStrategy, IndexCache, StoreTuning};
-use tokio::sync::oneshot;
+use pipevol_supervision::StoreInventory;
+use tokio::sync::{mpsc, oneshot};
 
 use super::ReplicaError;
 use super::deletions::RunningDeletions;
 use super::disk_monitor::DiskMonitor;
 use super::link_authorization::authorize_link;
-use super::shard_task::{ShardMessage, ShardTask};
+use super::shard_task::{ShardMessage, ShardTask, SummarySender};
 use super::witness::WitnessFile;
 
 pub(super) struct ReplicaHost {
@@ -33,6 +34,9 @@ pub(super) struct ReplicaHost {
     credential: TlsCredential,
     assignments: Arc<Assignments>,
     running_deletions: RunningDeletions,
+    inventory: StoreInventory,
+    summary_sender: SummarySender,
+    summaries: mpsc::UnboundedReceiver<(DiskId, ShardKey, Option<StoreSummary>)>,
 }
 
 struct ShardHandle {
@@ -47,8 +51,10 @@ impl ReplicaHost {
         disks: Vec<Arc<DiskMonitor>>,
         agent: NodeAgent,
         credential: TlsCredential,
+        inventory: StoreInventory,
     ) -> Self {
-        Self {
+        let (summary_sender, summaries) = mpsc::unbounded_channel();
+        let mut host = Self {
             event_loops: EventLoopPool::new(config.event_loop_count),
             disks: disks.into_iter().map(|monitor| (monitor.directory.id, monitor)).collect(),
             shards: BTreeMap::new(),
@@ -63,7 +69,16 @@ impl ReplicaHost {
             credential,
             assignments: Arc::default(),
             running_deletions: RunningDeletions::default(),
+            inventory,
+            summary_sender,
+            summaries,
+        };
+        for (disk, key) in host.inventory.list_uninspected_stores() {
+            if !host.send_to_shard(disk, key, ShardMessage::Inspect) {
+                let _ = host.summary_sender.send((disk, key, None));
+            }
         }
+        host
     }
 
     pub fn route_link(&mut self, link: AcceptedLink) {
@@ -81,17 +96,21 @@ impl ReplicaHost {
         if !self.disks.contains_key(&disk) {
             return Link::refuse_stream(stream, build_refusal(Refusal::UnknownDisk));
         }
-        // A store that an order could still delete must never acknowledge a write.
-        let deletion = ReplicaDeletion { disk, volume: key.volume };
-        if self.running_deletions.contains(&deletion)
-            || self.assignments.deletions.contains(&deletion)
+        if self.assignments.permits_replica(disk, key.volume)
+            && !self.running_deletions.contains(disk, key.volume)
         {
-            return;
+            self.send_to_shard(disk, key, ShardMessage::AddLink(stream, Box::new(frame)));
         }
-        match self.find_or_start_shard(disk, key) {
-            Ok(handle) => handle.mailbox.send(ShardMessage::AddLink(stream, Box::new(frame))),
-            Err(error) => tracing::warn!(%disk, ?key, %error, "cannot start a replica shard"),
-        }
+    }
+
+    /// Returns whether the shard's task is running.
+    fn send_to_shard(&mut self, disk: DiskId, key: ShardKey, message: ShardMessage) -> bool {
+        let result = self.find_or_start_shard(disk, key).map(|handle| handle.mailbox.send(message));
+        result
+            .inspect_err(
+                |error| tracing::warn!(%disk, ?key, %error, "cannot start a replica shard"),
+            )
+            .is_ok()
     }
 
     fn find_or_start_shard(&mut self, disk: DiskId, key: ShardKey) -> io::Result<&ShardHandle> {
@@ -111,7 +130,14 @@ impl ReplicaHost {
         };
         let (activity, guard) = oneshot::channel();
         let mailbox = self.event_loops.spawn_task(key.volume, |context, _| {
-            Ok(ShardTask::new(context, config, monitor, witness, guard))
+            Ok(ShardTask::new(
+                context,
+                config,
+                monitor,
+                witness,
+                self.summary_sender.clone(),
+                guard,
+            ))
         })?;
         self.shards.insert((disk, key), ShardHandle { mailbox, activity });
         Ok(&self.shards[&(disk, key)])
@@ -123,6 +149,9 @@ impl ReplicaHost {
 
     pub fn apply_assignments(&mut self, assignments: Arc<Assignments>) {
         self.set_faults(assignments.faults);
+        let duplicates =
+            self.shards.iter().filter(|((disk, _), _)| assignments.duplicate_disks.contains(disk));
+        duplicates.for_each(|(_, handle)| handle.mailbox.send(ShardMessage::CloseLinks));
         self.assignments = assignments;
         self.start_deletions();
         self.report_applied_version();
@@ -148,22 +177,45 @@ impl ReplicaHost {
 
     /// Starts each deletion that is ordered and not running.
     pub fn start_deletions(&mut self) {
-        for &deletion @ ReplicaDeletion { disk, volume } in &self.assignments.deletions {
+        for deletion @ &ReplicaDeletion { disk, volume, .. } in &self.assignments.deletions {
             let Some(monitor) = self.disks.get(&disk).cloned() else { continue };
-            if self.running_deletions.contains(&deletion) {
+            if self.running_deletions.contains(disk, volume) {
                 continue;
             }
             let shards =
                 self.shards.extract_if(.., |(id, key), _| *id == disk && key.volume == volume);
             let (handles, agent) = (shards.map(|(_, handle)| handle).collect(), self.agent.clone());
-            self.running_deletions.start_deletion(deletion, monitor, agent, stop_tasks(handles));
+            self.running_deletions.start_deletion(
+                deletion.clone(),
+                monitor,
+                agent,
+                stop_tasks(handles),
+            );
         }
     }
 
-    /// See [`RunningDeletions::join_next`].
-    pub async fn finish_next_deletion(&mut self) {
-        self.running_deletions.join_next().await;
-        self.report_applied_version();
+    /// Reports the next summaries of stores, or the end of a deletion. Cancel safe.
+    pub async fn report_next_change(&mut self) {
+        let (summary, deletion) = tokio::select! {
+            summary = self.summaries.recv() => (summary, None),
+            replica = self.running_deletions.join_next() => (None, Some(replica)),
+        };
+        // The last summaries of a deleted replica must not restore its entry.
+        for (disk, key, summary) in
+            summary.into_iter().chain(std::iter::from_fn(|| self.summaries.try_recv().ok()))
+        {
+            self.inventory.handle_summary(disk, key, summary);
+        }
+        if let Some((disk, volume)) = deletion.flatten() {
+            self.inventory.remove_replica(disk, volume);
+        }
+        let mut has_inspection_ended = false;
+        self.agent.update_report_lazily(|report| {
+            has_inspection_ended = self.inventory.fill_report(report)
+        });
+        if deletion.is_some() || has_inspection_ended {
+            self.report_applied_version();
+        }
     }
 
     fn report_applied_version(&self) {

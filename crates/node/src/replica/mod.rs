@@ -8,6 +8,7 @@ mod deletions;
 mod disk_monitor;
 mod host;
 mod link_authorization;
+mod marker_file;
 mod shard_task;
 mod space_reserve;
 mod witness;
@@ -23,6 +24,7 @@ use pipevol_api::{
     allow_role,
 };
 use pipevol_io::LinkListener;
+use pipevol_supervision::StoreInventory;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
@@ -62,12 +64,24 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
     let tls = credential.build_server_config(allow_role(NodeRole::Controller));
     let mut listener = LinkListener::bind(address, tls, config.cluster.encrypt_loopback)
         .map_err(|cause| ReplicaError::Listen { address, cause })?;
-    let report = NodeReport {
+    let inventory = StoreInventory::new(disks.iter().flat_map(|disk| {
+        let keys = disk
+            .get_report()
+            .volumes
+            .into_iter()
+            .flat_map(|volume| disk.directory.list_stores(volume));
+        keys.map(|key| (disk.directory.id, key))
+    }));
+    let mut report = NodeReport {
+        markers: Some(
+            disks.iter().flat_map(|disk| disk.directory.markers.list_evidence()).collect(),
+        ),
         allows_fault_injection: config.fault_injection,
         configured_disk_count: Some(config.data_dirs.len()),
         disks: disks.iter().map(|disk| disk.get_report()).collect(),
         ..NodeReport::default()
     };
+    inventory.fill_report(&mut report);
     let agent =
         NodeAgent::start(&config.node, &config.cluster, &credential, &config.data_dirs[0], report)?;
     for error in disk_errors {
@@ -84,7 +98,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
         monitors.spawn(disk.clone().run_measurements(agent.clone(), space_measured.clone()));
     }
     let mut assignments = agent.subscribe_assignments();
-    let mut host = ReplicaHost::new(&config, disks, agent, credential);
+    let mut host = ReplicaHost::new(&config, disks, agent, credential, inventory);
     let mut retry_timer = tokio::time::interval(DELETION_RETRY_INTERVAL);
     let mut shutdown = std::pin::pin!(shutdown);
     loop {
@@ -95,7 +109,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
                 let latest = assignments.borrow_and_update().clone();
                 host.apply_assignments(latest.unwrap_or_default());
             }
-            () = host.finish_next_deletion() => {}
+            () = host.report_next_change() => {}
             _ = retry_timer.tick() => host.start_deletions(),
             () = space_measured.notified() => host.refresh_shards(),
         }

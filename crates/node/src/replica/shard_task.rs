@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_io::{Context, DiskQueue, Link, LinkError, Stream, Task, Turn};
-use pipevol_protocol::{Frame, Request, Response};
+use pipevol_protocol::{DiskId, Frame, Request, Response, ShardKey, StoreSummary};
 use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
 use pipevol_store::disk::DiskOperation;
+use tokio::sync::mpsc;
 
 use super::disk_monitor::DiskMonitor;
 use super::witness::WitnessFile;
@@ -21,21 +22,28 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// How long a closed link may take to send its last frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A store sends one summary for each commit. It is absent if the store did not open.
+pub(super) type SummarySender = mpsc::UnboundedSender<(DiskId, ShardKey, Option<StoreSummary>)>;
+
 pub(super) enum ShardMessage {
     /// A new link with its `Open` frame.
     AddLink(Stream, Box<Frame<Request>>),
     /// Read the disk's free space and injected faults again.
     Refresh,
+    Inspect,
+    CloseLinks,
     Stop,
 }
 
 pub(super) struct ShardTask {
+    key: ShardKey,
     shard: ReplicaShard,
     links: BTreeMap<LinkId, LinkEntry>,
     last_link_id: LinkId,
     witness: Option<WitnessFile>,
     disk_queue: DiskQueue,
     monitor: Arc<DiskMonitor>,
+    summaries: SummarySender,
     context: Context,
 }
 
@@ -80,11 +88,14 @@ impl ShardTask {
         config: ReplicaShardConfig,
         monitor: Arc<DiskMonitor>,
         witness: Option<WitnessFile>,
+        summaries: SummarySender,
         guard: impl Send + Sync + 'static,
     ) -> Self {
         Self {
             disk_queue: DiskQueue::new(context, monitor.directory.disk.clone(), config.key, guard),
+            key: config.key,
             shard: ReplicaShard::new(config),
+            summaries,
             links: BTreeMap::new(),
             last_link_id: LinkId::default(),
             witness,
@@ -133,7 +144,10 @@ impl ShardTask {
                         witness.store_witness(position);
                     }
                 }
-                ReplicaAction::PublishSummary(_) => {}
+                ReplicaAction::PublishSummary(summary) => {
+                    let _ =
+                        self.summaries.send((self.monitor.directory.id, self.key, summary.ok()));
+                }
                 ReplicaAction::Send { link, frame } => self.queue_response(link, frame),
                 ReplicaAction::Close { link } => {
                     if let Some(entry) = self.links.get_mut(&link) {
@@ -195,6 +209,12 @@ impl Task for ShardTask {
         match message {
             ShardMessage::AddLink(stream, frame) => self.add_link(now, stream, *frame),
             ShardMessage::Refresh => self.report_available_bytes(now),
+            ShardMessage::Inspect => self.shard.inspect_store(now),
+            ShardMessage::CloseLinks => {
+                std::mem::take(&mut self.links)
+                    .into_keys()
+                    .for_each(|id| self.shard.handle_link_closed(id));
+            }
             ShardMessage::Stop => self.shard.stop(now),
         }
     }

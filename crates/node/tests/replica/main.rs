@@ -172,7 +172,7 @@ async fn deletion_removes_only_the_ordered_replica() {
         |report: &pipevol_api::NodeReport| [0, 1].map(|index| report.disks[index].volumes.len());
     fixture.wait_for_report(|report| count_volumes(report) == [1, 2]).await;
 
-    let deletion = ReplicaDeletion { disk, volume: VOLUME };
+    let deletion = ReplicaDeletion { disk, volume: VOLUME, marker: None };
     let report =
         fixture.change_assignments(|assignments| assignments.deletions.push(deletion)).await;
     assert_eq!(report.disks[1].volumes, [NEIGHBOR].into());
@@ -221,7 +221,7 @@ async fn idle_store_learns_that_its_disk_is_full_and_that_it_has_space_again() {
     let segment = fs::File::create(directory.join("0.segment")).unwrap();
     rustix::fs::fallocate(segment, rustix::fs::FallocateFlags::empty(), 0, 256 << 20).unwrap();
     wait_for_progress(&mut link, |progress| progress.space.is_full).await;
-    let deletion = ReplicaDeletion { disk, volume: NEIGHBOR };
+    let deletion = ReplicaDeletion { disk, volume: NEIGHBOR, marker: None };
     fixture.change_assignments(|assignments| assignments.deletions.push(deletion)).await;
     wait_for_progress(&mut link, |progress| !progress.space.is_full).await;
 }

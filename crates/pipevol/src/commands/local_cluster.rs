@@ -140,7 +140,7 @@ fn start_nodes(cluster: &LocalCluster, mut names: Vec<String>) -> Result<Vec<Str
         cluster.stop_node(&name)?;
         eprintln!(
             "{name} was removed from the cluster and stays stopped. To add it as a new node, \
-             delete {} and run `pipevol up` again.",
+             move {} away and run `pipevol up` again.",
             cluster.get_data_dir(&name).display()
         );
     }

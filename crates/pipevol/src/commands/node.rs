@@ -107,8 +107,8 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
             let orphan_count = disks.iter().map(|disk| disk.orphans.len()).sum();
             let orphans = format_count(orphan_count, "orphaned replica");
             confirmation.confirm(&format!(
-                "Delete {orphans} on {node}? If the metadata was lost or restored from a backup, \
-                 they may be the only copies of their volumes."
+                "Delete {orphans} on {node}? If the metadata was ever lost or restored, they may hold \
+                 writes that no other replica has."
             ))?;
             client.delete_orphans(&node).await?;
             context.print_message(&format!("Ordered the deletion of {orphans} on {node}"))

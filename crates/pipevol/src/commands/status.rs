@@ -8,7 +8,7 @@ use pipevol_api::{
 use pipevol_protocol::VolumeState;
 
 use super::Context;
-use crate::terminal::{Table, format_optional};
+use crate::terminal::{Table, format_count, format_optional};
 
 const MAX_PROBLEM_COUNT: usize = 20;
 
@@ -42,7 +42,11 @@ async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[S
     let nodes = client.list_nodes().await?;
     let (down_nodes, up_nodes): (Vec<_>, Vec<_>) =
         nodes.iter().partition(|node| node.state == NodeState::Down);
-    let mut problems = Vec::from_iter(down_nodes.into_iter().filter_map(find_node_problem));
+    let mut problems = Vec::from_iter((status.recovering_volume_count > 0).then(|| {
+let volumes = format_count(status.recovering_volume_count, "volume");
+["metadata".into(), "recovering".into(), format!("it may be older than {volumes}; start every node, then see `pipevol metadata recover`")]
+}));
+    problems.extend(down_nodes.into_iter().filter_map(find_node_problem));
     if status.volumes.degraded + status.volumes.unavailable > 0 {
         let mut volumes = client.list_volumes().await?;
         volumes.retain(|volume| volume.state != VolumeState::Healthy);
@@ -60,6 +64,8 @@ fn find_node_problem(node: &NodeInfo) -> Option<[String; 3]> {
     let NodeInfo { name, state, host, disks, .. } = node;
     let reason = if *state == NodeState::Down {
         format!("no heartbeat; check its process on host {host}")
+    } else if let Some(duplicate) = node.duplicate_disks.first() {
+        duplicate.to_string()
     } else if let Some(disk) = disks.iter().find(|disk| disk.capacity_bytes == 0) {
         format!("it runs without its disk {:?}; check the mount and its log", disk.path)
     } else if *state == NodeState::Draining {

@@ -17,6 +17,7 @@ mod managers;
 mod monitoring;
 mod nbd;
 mod rebuild;
+mod recovery;
 mod replica_faults;
 mod rollback;
 mod security;

@@ -1,6 +1,8 @@
-//! Managers and their metadata fail.
+//! Managers fail, and apply settings.
 
 use std::fs::File;
+use std::io::Write;
+use std::net::TcpStream;
 use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
@@ -73,120 +75,66 @@ fn no_write_is_acknowledged_until_an_eviction_is_known_to_be_committed() {
 }
 
 #[test]
-fn exports_keep_serving_while_the_metadata_is_empty() {
+fn writes_wait_while_fewer_than_min_replicas_are_healthy() {
     let cluster = TestCluster::start();
-    let volume = cluster.create_volume();
-    let backup = format!("\u{feff}{}", cluster.run_command("metadata backup -"));
-    std::fs::write(cluster.get_directory().join("backup.json"), backup).unwrap();
-    let mut client = BlockClient::connect(&volume.uri).unwrap();
-    cluster.wipe_node("manager-1");
-    cluster.start_nodes(&["manager-1"]).unwrap();
-    for node in ["manager-1", "controller-1"] {
-        wait_until(
-            || cluster.read_log_tail(node, 40).unwrap(),
-            |log| log.contains("run `pipevol metadata restore`"),
-        );
-    }
-    client.write_at(DATA.start, &[1; 4096]).unwrap();
-    assert_eq!(cluster.run_command("events").matches("has no record of it").count(), 1);
-
-    cluster.stop_node("manager-1").unwrap();
     cluster
-        .run_command("metadata restore backup.json --manager-config nodes/manager-1/config.toml");
-    cluster.start_stopped_nodes();
-    client.write_at(DATA.start + 4096, &[2; 4096]).unwrap();
-    assert_eq!(read_block(&volume.uri, DATA.start).unwrap(), [1; 4096]);
-    volume.assert_converged();
-}
-
-#[test]
-fn empty_metadata_deletes_nothing_and_a_backup_restores_the_volumes() {
-    let cluster = TestCluster::start();
-    let volume = cluster.create_volume();
-    cluster.run_command("snapshot create db@old");
-    cluster.run_command("metadata backup backup.json");
-    cluster.build_command("metadata backup backup.json").expect_failure("exists");
-    volume.start_load().stop_without_errors();
-    let orphan = cluster.create_named_volume("orphan", "--size 1G");
-    let list_orphans =
-        || cluster.build_command("node show replica-1").expect_json()["disks"][0]["orphans"].take();
-
-    cluster.wipe_node("manager-1");
-    // Only a restarted controller accepts the assignments of empty metadata.
-    cluster.kill_node("controller-1").unwrap();
-    cluster.start_stopped_nodes();
-    assert_eq!(cluster.build_command("volume list").expect_json(), json!([]));
-    wait_until(list_orphans, |orphans| orphans.as_array().map(Vec::len) == Some(2));
-
-    cluster.stop_node("manager-1").unwrap();
-    let restore_backup = || {
-        let flags = "--manager-config nodes/manager-1/config.toml";
-        cluster.run_command(&format!("metadata restore backup.json {flags}"));
-        cluster.start_stopped_nodes();
-    };
-    restore_backup();
-    assert_eq!(cluster.run_command("volume attach db"), volume.uri);
-    wait_until(list_orphans, |orphans| orphans.as_array().map(Vec::len) == Some(1));
-    cluster.run_command("node delete-orphans replica-1 --yes");
-    orphan.wait_for_replica_deletion("replica-1");
-    assert!(orphan.get_replica_directory("replica-2").exists());
-    volume.assert_converged();
-
-    // This time the controller keeps running, and knows of the changes after the backup.
-    cluster.run_command("volume resize db --size 2G");
-    cluster.run_command("snapshot delete db@old --yes");
-    cluster.run_command("snapshot create db@new");
-    cluster.wipe_node("manager-1");
-    restore_backup();
-    wait_until(|| volume.get_info().size_bytes, |size_bytes| *size_bytes == 2 << 30);
-    write_pattern(&volume.uri, 2047 * MIB..2048 * MIB, Pattern(1));
-    wait_until(|| cluster.run_command("snapshot list db"), |table| table.contains("recovered-"));
-    cluster.run_command("volume detach db");
-    for arguments in ["snapshot revert db@old --yes", "volume clone db@old copy"] {
-        cluster.build_command(arguments).expect_failure("do not hold snapshot db@old");
-    }
-    cluster.build_command("volume show copy").expect_failure("does not exist");
-    for snapshot in block_on(cluster.client.list_snapshots("db")).unwrap() {
-        cluster.run_command(&format!("snapshot delete db@{} --yes", snapshot.name));
-    }
-    assert_eq!(cluster.build_command("snapshot list db").expect_json(), json!([]));
-}
-
-#[test]
-fn old_metadata_promotes_no_stale_replica() {
-    let cluster = TestCluster::start();
-    let volume = cluster.create_volume();
-    write_pattern(&volume.uri, DATA, Pattern(1));
-    cluster.save_disk_image("manager-1");
+        .build_command("volume create db --size 1G --min-replicas 4")
+        .expect_failure("must be from 1 to 3");
+    let volume = cluster.create_named_volume("db", "--size 1G --min-replicas 2");
+    cluster.build_command("volume set db --replicas 1").expect_failure("--min-replicas");
     cluster.kill_node("replica-1").unwrap();
-    write_pattern(&volume.uri, DATA, Pattern(2));
-    cluster.kill_all_nodes().unwrap();
-    cluster.restore_disk_image("manager-1");
-    cluster.run_command("up --detach --only manager-1,controller-1,replica-1");
-    volume.assert_waits_for_node("replica-2");
-    cluster.start_stopped_nodes();
-    assert_pattern(&volume.uri, DATA, Pattern(2));
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    cluster.kill_node("replica-2").unwrap();
+    assert_eq!(volume.wait_for_reason("writes wait").min_replica_count, 2);
+    assert_pattern(&volume.uri, DATA, Pattern(1));
+    cluster.run_command("volume set db --io-timeout 1s");
+    let block = DATA.end..DATA.end + BLOCK_BYTES;
+    assert_errno(try_write_pattern(&volume.uri, block.clone(), Pattern(2)), Errno::IO);
+
+    cluster.run_command("volume set db --io-timeout 30s --min-replicas 1");
+    write_pattern(&volume.uri, block.clone(), Pattern(3));
+    cluster.run_command("volume set db --min-replicas 3");
+    std::thread::scope(|scope| {
+        scope.spawn(|| write_pattern(&volume.uri, DATA, Pattern(4)));
+        cluster.start_stopped_nodes();
+    });
+    assert_pattern(&volume.uri, block, Pattern(3));
     volume.assert_converged();
 }
 
-/// The two stale replicas prove a process crash, so only the controller node's record exposes them.
 #[test]
-fn old_metadata_promotes_no_pair_of_stale_replicas() {
+fn unknown_parameter_and_reused_idempotency_key_are_refused() {
     let cluster = TestCluster::start();
-    let volume = cluster.create_volume();
-    write_pattern(&volume.uri, DATA, Pattern(1));
-    cluster.save_disk_image("manager-1");
-    ["replica-1", "replica-2"].into_iter().for_each(|node| cluster.kill_node(node).unwrap());
-    write_pattern(&volume.uri, DATA, Pattern(2));
-    // This returns once the controller node has applied the assignments with both evictions.
-    cluster.run_command("volume set db --max-iops 1000000");
-    cluster.kill_all_nodes().unwrap();
-    cluster.restore_disk_image("manager-1");
-    cluster.run_command("up --detach --only manager-1,controller-1,replica-1,replica-2");
-    volume.assert_waits_for_node("replica-3");
-    cluster.start_stopped_nodes();
-    assert_pattern(&volume.uri, DATA, Pattern(2));
-    volume.assert_converged();
+    let send_request = |request_line: &str, key: &str, body: &str| {
+        let mut stream =
+            TcpStream::connect(cluster.get_node("manager-1").unwrap().address).unwrap();
+        let (token, length) = (cluster.get_admin_token(), body.len());
+        write!(stream, "{request_line} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n").unwrap();
+        write!(stream, "Idempotency-Key: {key}\r\nContent-Length: {length}\r\n\r\n{body}").unwrap();
+        std::io::read_to_string(stream).unwrap()
+    };
+    let create_volume = |name: &str| {
+        send_request(
+            "POST /v1/volumes",
+            "key",
+            &json!({"name": name, "size_bytes": MIB}).to_string(),
+        )
+    };
+    wait_until(|| create_volume("db"), |response| response.contains("200 OK"));
+    assert_contains(create_volume("db"), "200 OK");
+    for (response, cause) in [
+        (create_volume("other"), "was used for another request"),
+        (send_request("DELETE /v1/volumes/db?dry_run=true", "a", ""), "unknown field `dry_run`"),
+        (
+            send_request("DELETE /v1/volumes/db", "b", r#"{"dry_run":true}"#),
+            "unknown field `dry_run`",
+        ),
+        (send_request("GET /v1/backup?volume=db", "c", ""), "unknown field `volume`"),
+    ] {
+        assert!(response.contains("400 Bad Request") && response.contains(cause), "{response}");
+    }
+    let volumes = block_on(cluster.client.list_volumes()).unwrap();
+    assert_eq!(Vec::from_iter(volumes.iter().map(|volume| &volume.name)), ["db"]);
 }
 
 fn format_url(port: &PortReservation) -> String {

@@ -138,8 +138,7 @@ impl VolumeContext {
     fn check_stamp(&mut self, disk: DiskId, stamp: RecordStamp) {
         if !self.committer.membership.supersedes(stamp) {
             tracing::debug!("replica knows of a commit that the membership lacks");
-            let tracker = self.get_tracker(disk);
-            tracker.unrecorded_stamp = tracker.unrecorded_stamp.max(Some(stamp));
+            self.get_tracker(disk).unrecorded_stamp = Some(stamp);
         }
     }
 

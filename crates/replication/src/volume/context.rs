@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use pipevol_protocol::{
-    BlockIndex, DiskId, Position, RecordStamp, ReplicaSpec, ShardIndex, VolumeEvent,
-    VolumeEventKind, VolumeSpec,
+    BlockIndex, DiskId, Position, RecordStamp, ReplicaDirective, ReplicaSpec, ShardIndex,
+    VolumeEvent, VolumeEventKind, VolumeSpec,
 };
 
 use super::VolumeAction;
@@ -21,16 +21,16 @@ pub(super) struct VolumeContext {
     pub trackers: BTreeMap<DiskId, ReplicaTracker>,
     pub last_attempt: AttemptId,
     pub shard_statuses: Vec<ShardStatus>,
-    /// The commits that this node knew of when the controller started.
-    node_stamps: [RecordStamp; 2],
+    /// A conflict can replace the membership that the controller started with by an older one.
+    initial_stamp: RecordStamp,
     pub wake_time: Option<Instant>,
     pub actions: VecDeque<VolumeAction>,
 }
 
 impl VolumeContext {
-    pub fn new(spec: VolumeSpec, committer: Committer, known_stamp: RecordStamp) -> Self {
+    pub fn new(spec: VolumeSpec, committer: Committer) -> Self {
         Self {
-            node_stamps: [known_stamp, committer.membership.get_stamp()],
+            initial_stamp: committer.membership.get_stamp(),
             shard_statuses: vec![ShardStatus::default(); spec.shard_count.into()],
             spec,
             committer,
@@ -43,11 +43,17 @@ impl VolumeContext {
 
     /// A commit that this node or a replica knows of, and that the membership lacks.
     pub fn find_unrecorded_stamp(&self) -> Option<RecordStamp> {
-        let trackers =
-            self.spec.replicas.iter().filter_map(|replica| self.trackers.get(&replica.disk));
+        let replicas =
+            self.spec.replicas.iter().filter(|replica| replica.directive != ReplicaDirective::Lost);
+        let trackers = replicas.filter_map(|replica| self.trackers.get(&replica.disk));
         let stamps =
-            trackers.filter_map(|tracker| tracker.unrecorded_stamp).chain(self.node_stamps);
+            trackers.filter_map(|tracker| tracker.unrecorded_stamp).chain([self.initial_stamp]);
         stamps.filter(|stamp| !self.committer.membership.supersedes(*stamp)).max()
+    }
+
+    pub fn has_unrecorded_stamp(&self, disk: DiskId) -> bool {
+        let stamp = self.trackers.get(&disk).and_then(|tracker| tracker.unrecorded_stamp);
+        stamp.is_some_and(|stamp| !self.committer.membership.supersedes(stamp))
     }
 
     /// Returns whether `deadline` has passed, and otherwise sets a timer for it.

@@ -240,9 +240,7 @@ impl VolumeController {
         let needed_count = match member.directive {
             ReplicaDirective::Retiring => usize::from(self.context.spec.replica_count).max(1),
             ReplicaDirective::Lost => 1,
-            ReplicaDirective::Active
-            | ReplicaDirective::RebuildDeferred
-            | ReplicaDirective::Orphan => return,
+            ReplicaDirective::Active | ReplicaDirective::RebuildDeferred => return,
         };
         let remaining =
             self.iter_working_members().filter(|other| other.directive != member.directive);
@@ -295,7 +293,7 @@ impl VolumeController {
     fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {
         let disk = replica.disk;
         match replica.directive {
-            ReplicaDirective::Retiring | ReplicaDirective::Lost | ReplicaDirective::Orphan => {
+            ReplicaDirective::Retiring | ReplicaDirective::Lost => {
                 return self.context.cancel_attempt(disk);
             }
             ReplicaDirective::Active => self.context.open_replica_if_due(now, replica, true),
@@ -305,6 +303,7 @@ impl VolumeController {
         let Some(attempt) = self.context.get_attempt(disk) else { return };
         let rebuild_at = attempt.stage_started_at + rebuild_delay;
         let (stage, command) = match attempt.stage {
+            _ if self.context.has_unrecorded_stamp(disk) => return,
             Stage::Opened if attempt.stores.iter().flatten().any(|store| store.is_full) => {
                 return self.handle_full_target(now, disk);
             }

@@ -63,12 +63,6 @@ impl VolumeController {
         }
     }
 
-    pub(super) fn get_last_intent_id(&self) -> IntentId {
-        self.intent
-            .as_ref()
-            .map_or(self.context.committer.membership.completed_intent, |intent| intent.id)
-    }
-
     pub(super) fn clear_completed_intent(&mut self) {
         self.intent
             .take_if(|intent| intent.id <= self.context.committer.membership.completed_intent);

@@ -15,11 +15,12 @@ mod status;
 mod takeover;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    CatalogChange, CommitOutcome, CommitRequest, EncodedRecordCopy, ExportId, IntentAction,
-    Membership, OwnerId, RecordCopy, RecordStamp, ReplicaSpec, ShardIndex, SnapshotId,
+    CatalogChange, CommitOutcome, CommitRequest, DiskId, EncodedRecordCopy, ExportId, IntentAction,
+    Membership, OwnerId, RecordCopy, ReplicaDirective, ReplicaSpec, ShardIndex, SnapshotId,
     VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
 };
 pub use queries::VerifyError;
@@ -70,8 +71,9 @@ pub struct VolumeController {
     phase: Phase,
     /// What the shards were last sent.
     policy: ClientPolicy,
-    record_copy: RecordCopy,
+    record_copy: Arc<RecordCopy>,
     erasure_guard: ErasureGuard,
+    erasable_replicas: Vec<DiskId>,
     intent: Option<RunningIntent>,
     verifications: Aggregates<VerifyReport>,
     usage_queries: Aggregates<BTreeMap<SnapshotId, u64>>,
@@ -81,21 +83,15 @@ pub struct VolumeController {
 }
 
 impl VolumeController {
-    /// `owner` must be random. `membership` may be out of date. `known_stamp` is the latest commit
-    /// that this node has seen, possibly before it restarted.
-    pub fn new(
-        owner: OwnerId,
-        spec: VolumeSpec,
-        membership: Membership,
-        known_stamp: RecordStamp,
-        now: Instant,
-    ) -> Self {
+    /// `owner` must be random. `membership` may be out of date.
+    pub fn new(owner: OwnerId, spec: VolumeSpec, membership: Membership, now: Instant) -> Self {
         let committer = Committer::new(spec.id, owner, membership, now);
         let mut controller = Self {
-            context: VolumeContext::new(spec, committer, known_stamp),
+            context: VolumeContext::new(spec, committer),
             phase: Phase::TakingOver(Takeover::new(now, None).into()),
             policy: ClientPolicy::default(),
-            record_copy: RecordCopy::default(),
+            record_copy: Arc::default(),
+            erasable_replicas: Vec::new(),
             erasure_guard: ErasureGuard::default(),
             intent: None,
             verifications: BTreeMap::new(),
@@ -120,6 +116,12 @@ impl VolumeController {
         {
             takeover.handle_salvage_request(now, &mut self.context);
         }
+        // A recovered record can have an export that old metadata had fenced. A successor serves it.
+        if spec.head_export != self.context.spec.head_export
+            && spec.head_export.is_some_and(|export| export < self.policy.min_export)
+        {
+            self.relinquish_volume();
+        }
         self.context.spec = spec;
         self.advance(now);
     }
@@ -130,11 +132,10 @@ impl VolumeController {
         let is_newer = recorded.get_stamp() > own.get_stamp()
             && recorded.supersedes(own.get_stamp())
             && recorded.owner != self.context.committer.owner;
-        let is_awaited =
-            self.context.find_unrecorded_stamp().is_some() && self.context.committer.is_idle();
+        let is_idle = self.context.committer.is_idle();
         match (self.has_served(), &mut self.phase) {
             (true, _) if is_newer => self.relinquish_volume(),
-            (false, Phase::TakingOver(takeover)) if is_newer && is_awaited => {
+            (false, Phase::TakingOver(takeover)) if is_newer && is_idle => {
                 self.context.committer.membership = recorded.clone();
                 takeover.restart(&mut self.context, now);
             }
@@ -244,7 +245,7 @@ impl VolumeController {
     }
 
     /// What this controller knows of the record, for a manager with old metadata.
-    pub fn get_record_copy(&self) -> &RecordCopy {
+    pub fn get_record_copy(&self) -> &Arc<RecordCopy> {
         &self.record_copy
     }
 
@@ -270,6 +271,7 @@ impl VolumeController {
             Phase::Stopped => return self.fail_queries("the controller has stopped"),
             _ => {}
         }
+        self.update_erasable_replicas(now);
         self.report_outage();
         self.context
             .actions
@@ -279,7 +281,8 @@ impl VolumeController {
         }
     }
 
-    fn has_served(&self) -> bool {
+    /// Whether this controller has completed a takeover, or has stopped.
+    pub fn has_served(&self) -> bool {
         !matches!(&self.phase, Phase::TakingOver(takeover) if !takeover.has_served())
     }
 
@@ -301,10 +304,10 @@ impl VolumeController {
         if (membership, &spec.description)
             != (&self.record_copy.membership, &self.record_copy.description)
         {
-            self.record_copy = RecordCopy {
+            self.record_copy = Arc::new(RecordCopy {
                 membership: membership.clone(),
                 description: spec.description.clone(),
-            };
+            });
             self.context.broadcast_command(Command::SetRecordCopy(EncodedRecordCopy::new(
                 &self.record_copy,
             )));
@@ -312,6 +315,20 @@ impl VolumeController {
         if std::mem::replace(&mut self.policy, policy) != policy {
             self.context.broadcast_command(Command::Configure(policy));
         }
+    }
+
+    /// The manager deletes the store of a retiring replica that has left the healthy set.
+    fn update_erasable_replicas(&mut self, now: Instant) {
+        let VolumeContext { spec, committer, .. } = &self.context;
+        let retired = spec.replicas.iter().filter(|replica| {
+            replica.directive == ReplicaDirective::Retiring
+                && !committer.may_be_member(replica.disk)
+                && matches!(self.phase, Phase::Serving)
+        });
+        self.erasable_replicas = retired.map(|replica| replica.disk).collect();
+        let members = committer.membership.healthy_set.clone();
+        self.erasable_replicas
+            .retain(|_| self.erasure_guard.permits_erasure(now, &mut self.context, &members));
     }
 
     fn start_serving(&mut self) {

@@ -75,6 +75,8 @@ pub(super) fn select_healthy_set(
         count_members(if is_unwritten { Continuity::Unproven } else { Continuity::Uninterrupted })
             >= 1
             || count_members(Continuity::ProcessCrash) >= 2
+// A controller that has served can send every other acknowledged write again.
+|| (has_served && iter_current(index, true).any(|member| !member.store.lacks_released_writes))
     });
     let unreached = replicas.iter().filter(|replica| replica.is_member && replica.stores.is_none());
     let unreached = Vec::from_iter(unreached.map(|replica| replica.disk));

@@ -38,7 +38,7 @@ impl VolumeController {
             }
         };
         let replicas =
-            self.iter_placed_replicas().map(|replica| self.get_replica_status(replica.disk));
+            self.context.spec.replicas.iter().map(|replica| self.get_replica_status(replica.disk));
         let snapshots = self.context.shard_statuses.iter().flat_map(|status| &status.snapshots);
         VolumeStatus {
             state,
@@ -47,16 +47,7 @@ impl VolumeController {
             unrecorded_stamp: self.context.find_unrecorded_stamp(),
             replicas: replicas.collect(),
             snapshots: BTreeSet::from_iter(snapshots.copied()).into_iter().collect(),
-            last_intent: self.get_last_intent_id(),
         }
-    }
-
-    fn iter_placed_replicas(&self) -> impl Iterator<Item = &ReplicaSpec> {
-        self.context
-            .spec
-            .replicas
-            .iter()
-            .filter(|replica| replica.directive != ReplicaDirective::Orphan)
     }
 
     /// Why requests stall until something outside this controller changes.
@@ -81,7 +72,7 @@ impl VolumeController {
                 Some(SelectionError::NoCurrentMember) => {
                     let nodes = self.context.join_node_names(members);
                     return Some(format!(
-                        "the data on {nodes} is missing, damaged or old; mount or restore the original disks. If they are gone for good, {SALVAGE_ADVICE}"
+                        "the data on {nodes} is missing, damaged or old; mount the original disks. If they are gone for good, {SALVAGE_ADVICE}"
                     ));
                 }
                 None => true,
@@ -101,7 +92,7 @@ impl VolumeController {
     fn describe_degradation(&self) -> Option<String> {
         let members = &self.context.committer.membership.healthy_set;
         let is_short = members.len() < self.context.spec.replica_count.into();
-        let replicas = self.iter_placed_replicas();
+        let replicas = self.context.spec.replicas.iter();
         let causes: Vec<_> = replicas
             .filter_map(|replica| {
                 match (members.contains(&replica.disk), self.find_failure(replica.disk)) {
@@ -132,6 +123,9 @@ impl VolumeController {
             self.context.get_attempt(replica.disk).map(|attempt| attempt.stage),
             replica.directive,
         ) {
+            _ if self.context.has_unrecorded_stamp(replica.disk) => {
+                format!("the replica on {node} is kept unchanged, because {RECOVERY_ADVICE}")
+            }
             (Some(stage), _) if stage >= Stage::Rebuilding => format!("{node} is rebuilding"),
             (Some(Stage::Opened), ReplicaDirective::Active) => {
                 format!("{node} has failed repeatedly, and is rebuilt once it stays connected")
@@ -193,6 +187,7 @@ impl VolumeController {
             }
             _ => (ReplicaState::Stale, None),
         };
-        ReplicaStatus { disk, state, rebuild_percent, statistics }
+        let is_erasable = self.erasable_replicas.contains(&disk);
+        ReplicaStatus { disk, state, rebuild_percent, is_erasable, statistics }
     }
 }

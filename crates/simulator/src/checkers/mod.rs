@@ -219,10 +219,7 @@ impl Checkers {
             return Ok(());
         }
         tracing::trace!("committed for {volume:?}: {membership:?}");
-        if membership.is_restored && !self.was_metadata_replaced {
-            return CheckerKind::Staleness
-                .report_violation(format!("the current metadata of {volume:?} was marked as old"));
-        }
+
         self.observations.record_membership(self.now, volume, membership.clone());
         let previous = previous.as_ref().unwrap_or(&membership);
         let added =

@@ -1,12 +1,14 @@
 //! A node's connection to the manager: registration, heartbeats and assignments.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
     Assignments, AssignmentsVersion, HEARTBEAT_INTERVAL, Heartbeat, NodeReport, Registration,
+    ReportEncoder,
 };
-use pipevol_protocol::ClusterId;
+use pipevol_protocol::{ClusterId, VolumeId};
 
 use crate::environment::{Environment, Turn};
 use crate::message::{Endpoint, Message, NodeId, Route};
@@ -22,7 +24,8 @@ pub(super) struct Agent {
     heartbeat_count: u64,
     next_send_at: Instant,
     applied_version: AssignmentsVersion,
-    sent_report: Option<NodeReport>,
+    requested_copies: BTreeSet<VolumeId>,
+    encoder: ReportEncoder,
 }
 
 impl Agent {
@@ -41,13 +44,13 @@ impl Agent {
                 pid: 1,
                 data_dir: "data".into(),
                 core_count: 1,
-                has_exports: false,
             },
             is_registered: false,
             heartbeat_count: 0,
             next_send_at: now,
             applied_version: AssignmentsVersion::default(),
-            sent_report: None,
+            requested_copies: BTreeSet::new(),
+            encoder: ReportEncoder::default(),
         }
     }
 
@@ -58,10 +61,12 @@ impl Agent {
             match message {
                 _ if turn.route.connection != self.route.connection => {}
                 Message::Registered => {
-                    (self.is_registered, self.sent_report, self.next_send_at) = (true, None, now);
+                    (self.is_registered, self.next_send_at) = (true, now);
+                    self.encoder = ReportEncoder::default();
                 }
                 Message::Assignments(assignments) => {
                     self.applied_version = assignments.version;
+                    self.requested_copies.clone_from(&assignments.requested_copies);
                     self.next_send_at = self.next_send_at.min(now + URGENT_HEARTBEAT_DELAY);
                     latest = Some(*assignments);
                 }
@@ -98,12 +103,12 @@ impl Agent {
 
     fn build_heartbeat(&mut self, report: NodeReport) -> Message {
         let report = NodeReport { applied_version: self.applied_version, ..report };
-        let has_changed = self.sent_report.as_ref() != Some(&report);
+
         self.heartbeat_count += 1;
         Message::Heartbeat(Box::new(Heartbeat {
             incarnation: self.registration.incarnation,
             sequence: self.heartbeat_count,
-            report: has_changed.then(|| self.sent_report.insert(report).clone()),
+            report: self.encoder.encode_report(report, &self.requested_copies),
             first_event_index: 0,
             events: Vec::new(),
         }))

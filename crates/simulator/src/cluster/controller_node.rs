@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use pipevol_api::{NodeReport, VolumeAssignment};
+use pipevol_api::NodeReport;
 use pipevol_protocol::{OwnerId, VolumeId};
+use pipevol_supervision::AssignmentTracker;
 
 use super::Context;
 use super::agent::Agent;
@@ -20,7 +21,7 @@ pub(super) struct ControllerProcess {
     pub tasks: BTreeMap<OwnerId, VolumeTask>,
     node: NodeId,
     agent: Agent,
-    assignments: Vec<VolumeAssignment>,
+    tracker: AssignmentTracker,
     restart_times: BTreeMap<VolumeId, Instant>,
     is_stopping: bool,
 }
@@ -32,7 +33,9 @@ impl ControllerProcess {
             tasks: BTreeMap::new(),
             node,
             agent: Agent::start(&mut context.environment, node, address),
-            assignments: Vec::new(),
+            tracker: AssignmentTracker::new(
+                context.controller_markers.entry(node).or_default().clone(),
+            ),
             restart_times: BTreeMap::new(),
             is_stopping: false,
         }
@@ -83,18 +86,26 @@ impl ControllerProcess {
 
     fn run_control_turn(&mut self, context: &mut Context, turn: Turn) {
         let now = context.environment.read_clock(self.node);
-        let update = self.agent.receive_assignments(now, turn).map(|update| update.volumes);
-        if let Some(assignments) = self.is_stopping.then(Vec::new).or(update) {
-            self.assignments = assignments;
-            for task in self.tasks.values_mut() {
-                let assignment = self.assignments.iter().find(|next| next.spec.id == task.volume);
+        let mut updates = BTreeMap::new();
+        if let Some(assignments) =
+            self.agent.receive_assignments(now, turn).filter(|_| !self.is_stopping)
+        {
+            updates = self
+                .tracker
+                .apply_assignments(&assignments, self.tasks.values().map(|task| task.volume));
+            context.controller_markers.insert(self.node, self.tracker.get_markers().clone());
+        }
+        for task in self.tasks.values_mut() {
+            if let Some(assignment) =
+                self.is_stopping.then_some(None).or(updates.remove(&task.volume))
+            {
                 task.apply_assignment(context, assignment);
             }
         }
         self.restart_times.retain(|_, restart_at| now < *restart_at);
-        for assignment in &self.assignments {
-            let volume = assignment.spec.id;
-            if !self.restart_times.contains_key(&volume)
+        for (&volume, assignment) in self.tracker.get_assignments() {
+            if !self.is_stopping
+                && !self.restart_times.contains_key(&volume)
                 && self.tasks.values().all(|task| task.volume != volume)
             {
                 let owner = OwnerId(context.environment.allocate_id().into());
@@ -104,7 +115,12 @@ impl ControllerProcess {
         let next_restart_at = self.restart_times.values().copied().min();
         context.environment.set_timer(Endpoint::for_control(self.node), next_restart_at);
         self.agent.send_heartbeat_if_due(&mut context.environment, || NodeReport {
-            volumes: self.tasks.values().map(|task| (task.volume, task.build_report())).collect(),
+            volumes: self
+                .tasks
+                .values()
+                .filter_map(|task| Some((task.volume, task.build_report()?)))
+                .collect(),
+            markers: Some(self.tracker.get_markers().list_evidence(None)),
             ..NodeReport::default()
         });
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use pipevol_protocol::{DiskId, ShardKey};
 use pipevol_store::disk::{DiskOperation, DiskRequest, DiskRequestId, DiskResult, FileKind};
 use pipevol_store::memory_disk::{MemoryDisk, PendingRequest};
+use pipevol_supervision::VolumeMarkers;
 use rand::Rng;
 
 use super::Context;
@@ -34,11 +35,16 @@ pub struct DiskFaults {
 pub struct DiskImage {
     pub id: DiskId,
     pub files: MemoryDisk,
+    pub markers: VolumeMarkers,
 }
 
 impl DiskImage {
     pub(super) fn create_empty(environment: &mut Environment) -> Self {
-        Self { id: DiskId(environment.allocate_id().into()), files: MemoryDisk::default() }
+        Self {
+            id: DiskId(environment.allocate_id().into()),
+            files: MemoryDisk::default(),
+            markers: VolumeMarkers::default(),
+        }
     }
 }
 

@@ -204,7 +204,7 @@ impl Cluster {
     pub fn limit_free_space(&mut self, node: NodeId, available_bytes: Option<u64>) {
         tracing::trace!("fault: {node} has {available_bytes:?} bytes available");
         let (replica, context) = self.get_replica(node);
-        let DiskImage { id, files } = &mut replica.disk.image;
+        let DiskImage { id, files, .. } = &mut replica.disk.image;
         if available_bytes.is_some() {
             context.checkers.observe_fault(*id, DiskFault::Full);
         }
@@ -216,7 +216,7 @@ impl Cluster {
     pub fn damage_file(&mut self, node: NodeId, key: ShardKey, file: FileId, damage: Damage) {
         tracing::trace!("fault: {damage:?} in {file:?} of {key:?} on {node}");
         let (replica, context) = self.get_replica(node);
-        let DiskImage { id, files } = &mut replica.disk.image;
+        let DiskImage { id, files, .. } = &mut replica.disk.image;
         match damage {
             Damage::FlipBit { bit_offset } => files.flip_bit(key, file, bit_offset),
             Damage::Truncate { size_bytes } => files.truncate_file(key, file, size_bytes),

@@ -9,11 +9,12 @@ use pipevol_protocol::{ClusterId, CommitOutcome, CommitRequest, Membership, Volu
 use rand::Rng;
 
 use super::Context;
-use crate::checkers::CheckResult;
+use crate::checkers::{CheckResult, CheckerKind};
 use crate::environment::Turn;
 use crate::message::{Endpoint, Machine, Message, NodeId, Route};
 use crate::random::RandomExt;
 
+const START_UNIX_TIME_MS: u64 = 1_700_000_000_000;
 const STORE_LATENCY: Duration = Duration::from_micros(500);
 
 /// An effect that waits until the writes before it are stored.
@@ -44,7 +45,7 @@ impl ManagerNode {
             name: NodeId::Manager.to_string(),
             term: context.environment.allocate_id(),
             policy: self.policy.clone(),
-            unix_time_ms: context.environment.now.as_millis() as u64,
+            unix_time_ms: START_UNIX_TIME_MS + context.environment.now.as_millis() as u64,
         };
         let now = context.environment.read_clock(NodeId::Manager);
         self.process = Some(ManagerProcess {
@@ -82,6 +83,10 @@ impl ManagerNode {
             }
         }
         process.rules.handle_timeout(now);
+        if process.rules.count_recovering_volumes() > 0 && !context.checkers.was_metadata_replaced {
+            return CheckerKind::Staleness
+                .report_violation("current metadata was taken for old".into());
+        }
         while let Some(name) = process.rules.poll_changed_node() {
             process.queue_assignments(&name);
         }

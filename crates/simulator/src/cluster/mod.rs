@@ -19,11 +19,10 @@ use std::time::{Duration, Instant};
 use pipevol_api::ManagerPolicy;
 use pipevol_checker::{OperationId, Request};
 use pipevol_manager::rules::{Manager, Records};
-use pipevol_protocol::{
-    Membership, Operation, RecordStamp, VolumeEventKind, VolumeId, VolumeStatus,
-};
+use pipevol_protocol::{Membership, Operation, VolumeEventKind, VolumeId, VolumeStatus};
 use pipevol_replication::{ClientId, ShardLimits};
 use pipevol_store::StoreTuning;
+use pipevol_supervision::VolumeMarkers;
 use rand::{Rng, SeedableRng};
 
 pub use self::client_socket::Transport;
@@ -90,7 +89,7 @@ struct Context {
     checkers: Checkers,
     listeners: BTreeMap<SocketAddr, NodeId>,
     /// What each controller node keeps on its disk.
-    known_stamps: BTreeMap<(NodeId, VolumeId), RecordStamp>,
+    controller_markers: BTreeMap<NodeId, VolumeMarkers>,
     commit_faults: CommitFaults,
     completions: Vec<Completion>,
     volume_events: Vec<VolumeEventKind>,
@@ -146,7 +145,7 @@ impl Cluster {
             environment,
             checkers,
             listeners: replicas.values().map(|replica| (replica.address, replica.node)).collect(),
-            known_stamps: BTreeMap::new(),
+            controller_markers: BTreeMap::new(),
             commit_faults: CommitFaults::default(),
             completions: Vec::new(),
             volume_events: Vec::new(),
@@ -228,7 +227,7 @@ impl Cluster {
     pub fn get_volume_status(&self, volume: VolumeId) -> Option<VolumeStatus> {
         let owner = self.get_membership(volume).owner;
         let task = self.controllers.values().find_map(|process| process.tasks.get(&owner))?;
-        Some(task.controller.get_status())
+        Some(task.driver.get_controller()?.get_status())
     }
 
     pub fn get_disk(&self, node: NodeId) -> &DiskImage {
@@ -282,10 +281,7 @@ impl Cluster {
 
     /// Calls the manager's rules as an API request does. Returns `None` if the manager is down or
     /// the result depends on writes that are not stored yet.
-    pub(crate) fn call_manager<T>(
-        &mut self,
-        call: impl FnOnce(&mut Manager, Instant) -> T,
-    ) -> Option<T> {
+    pub fn call_manager<T>(&mut self, call: impl FnOnce(&mut Manager, Instant) -> T) -> Option<T> {
         let environment = &mut self.context.environment;
         let is_running = environment.get_host(NodeId::Manager).state == HostState::Running;
         let process = self.manager.process.as_mut();

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use pipevol_api::{DiskReport, NodeReport, ReplicaDeletion};
-use pipevol_protocol::{DiskId, Frame, Refusal, Request, Response, ShardKey, VolumeId};
+use pipevol_api::{Assignments, DiskReport, NodeReport, ReplicaDeletion};
+use pipevol_protocol::{DiskId, Frame, Refusal, Request, Response, ShardKey};
 use pipevol_replication::{
     DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
 };
 use pipevol_store::IndexCache;
+use pipevol_supervision::StoreInventory;
 use rand::Rng;
 
 use super::Context;
@@ -35,14 +36,18 @@ pub(super) struct ReplicaProcess {
     shards: BTreeMap<ShardKey, ReplicaShard>,
     /// The route to the controller of each link.
     links: BTreeMap<LinkId, Route>,
-    /// The orders in the latest assignments. Like the daemon, the process opens none of these stores.
-    deletions: Vec<ReplicaDeletion>,
-    undeleted_volumes: Vec<VolumeId>,
+    assignments: Assignments,
+    pending_deletions: Vec<ReplicaDeletion>,
+    inventory: StoreInventory,
     is_stopping: bool,
 }
 
 impl ReplicaNode {
     pub fn start_process(&mut self, context: &mut Context) {
+        let DiskImage { id, files, .. } = &self.disk.image;
+        let inventory =
+            StoreInventory::new(files.list_directories().into_iter().map(|key| (*id, key)));
+        let stores = inventory.list_uninspected_stores();
         self.process = Some(ReplicaProcess {
             agent: Agent::start(&mut context.environment, self.node, self.address),
 
@@ -50,10 +55,16 @@ impl ReplicaNode {
             directory_locks: DirectoryLocks::default(),
             shards: BTreeMap::new(),
             links: BTreeMap::new(),
-            deletions: Vec::new(),
-            undeleted_volumes: Vec::new(),
+            assignments: Assignments::default(),
+            pending_deletions: Vec::new(),
+            inventory,
             is_stopping: false,
         });
+        let now = context.environment.read_clock(self.node);
+        for (_, key) in stores {
+            self.find_or_start_shard(context, key).inspect_store(now);
+            self.execute_actions(context, key);
+        }
     }
 
     /// Returns the open connections.
@@ -134,10 +145,18 @@ impl ReplicaNode {
         if process.is_stopping {
             return None;
         }
-        if process.deletions.contains(&ReplicaDeletion { disk: request.disk, volume: key.volume }) {
+        if !process.assignments.permits_replica(request.disk, key.volume) {
             tracing::debug!("connection reached a replica whose deletion is ordered");
             return None;
         }
+        let link = LinkId(context.environment.allocate_id());
+        process.links.insert(link, reply_route);
+        self.find_or_start_shard(context, key);
+        Some(link)
+    }
+
+    fn find_or_start_shard(&mut self, context: &mut Context, key: ShardKey) -> &mut ReplicaShard {
+        let process = self.process.as_mut().expect("the process is running");
         process.shards.entry(key).or_insert_with(|| {
             ReplicaShard::new(ReplicaShardConfig {
                 key,
@@ -145,12 +164,13 @@ impl ReplicaNode {
                 cache: process.cache.clone(),
                 directory_locks: process.directory_locks.clone(),
                 random_seed: context.environment.random.random(),
-                witness: self.witnesses.get(&(request.disk, key)).copied().unwrap_or_default(),
+                witness: self
+                    .witnesses
+                    .get(&(self.disk.image.id, key))
+                    .copied()
+                    .unwrap_or_default(),
             })
-        });
-        let link = LinkId(context.environment.allocate_id());
-        process.links.insert(link, reply_route);
-        Some(link)
+        })
     }
 
     fn execute_actions(&mut self, context: &mut Context, key: ShardKey) {
@@ -180,7 +200,12 @@ impl ReplicaNode {
                     }
                 }
                 ReplicaAction::Disk(request) => self.disk.start_request(environment, key, request),
-                ReplicaAction::PublishSummary(_) => {}
+                ReplicaAction::PublishSummary(summary) => {
+                    if !process.inventory.list_uninspected_stores().is_empty() {
+                        process.agent.request_heartbeat(environment);
+                    }
+                    process.inventory.handle_summary(disk, key, summary.ok());
+                }
                 ReplicaAction::RecordWitness(witness) => {
                     self.witnesses.insert((disk, key), witness);
                 }
@@ -195,26 +220,28 @@ impl ReplicaNode {
         let now = context.environment.read_clock(self.node);
         let keys = Vec::from_iter(process.shards.keys().copied());
         if let Some(assignments) = process.agent.receive_assignments(now, turn) {
-            process.deletions.clone_from(&assignments.deletions);
-            let deletions = assignments.deletions.iter();
-            let own_deletions = deletions.filter(|deletion| deletion.disk == self.disk.image.id);
-            process.undeleted_volumes = own_deletions.map(|deletion| deletion.volume).collect();
+            process.pending_deletions.clone_from(&assignments.deletions);
+            process.pending_deletions.retain(|deletion| deletion.disk == self.disk.image.id);
+            process.assignments = assignments;
         }
-        for volume in std::mem::take(&mut process.undeleted_volumes) {
-            self.delete_replica(context, volume);
+        for deletion in std::mem::take(&mut process.pending_deletions) {
+            self.delete_replica(context, deletion);
         }
         keys.into_iter().for_each(|key| self.execute_actions(context, key));
         if let Some(process) = &mut self.process {
             let image = &self.disk.image;
-            process.agent.send_heartbeat_if_due(&mut context.environment, || build_report(image));
+            process.agent.send_heartbeat_if_due(&mut context.environment, || {
+                build_report(image, &process.inventory)
+            });
         }
     }
 
-    fn delete_replica(&mut self, context: &mut Context, volume: VolumeId) {
+    fn delete_replica(&mut self, context: &mut Context, deletion: ReplicaDeletion) {
+        let volume = deletion.volume;
         let Some(process) = &mut self.process else { return };
         if process.directory_locks.try_lock_for_deletion(volume).is_none() {
             tracing::debug!("deletion waits for an unfinished clone");
-            return process.undeleted_volumes.push(volume);
+            return process.pending_deletions.push(deletion);
         }
         tracing::debug!(node = %self.node, ?volume, "manager ordered the deletion of a replica");
         let environment = &mut context.environment;
@@ -229,14 +256,19 @@ impl ReplicaNode {
         process.shards.retain(|key, _| key.volume != volume);
         self.witnesses.retain(|(_, key), _| key.volume != volume);
         self.disk.interrupt_requests(&mut environment.random, |key| key.volume == volume);
-        let files = &mut self.disk.image.files;
+        process.inventory.remove_replica(deletion.disk, volume);
+        let DiskImage { files, markers, .. } = &mut self.disk.image;
+        deletion.marker.into_iter().for_each(|marker| markers.set_marker(volume, marker));
         for key in files.list_directories().into_iter().filter(|key| key.volume == volume) {
             files.delete_directory(key);
         }
     }
 }
 
-fn build_report(DiskImage { id, files }: &DiskImage) -> NodeReport {
+fn build_report(
+    DiskImage { id, files, markers }: &DiskImage,
+    inventory: &StoreInventory,
+) -> NodeReport {
     let disk = DiskReport {
         id: *id,
         path: "data".into(),
@@ -244,5 +276,11 @@ fn build_report(DiskImage { id, files }: &DiskImage) -> NodeReport {
         available_bytes: files.get_available_bytes(),
         volumes: files.list_directories().into_iter().map(|key| key.volume).collect(),
     };
-    NodeReport { disks: vec![disk], ..NodeReport::default() }
+    let mut report = NodeReport {
+        disks: vec![disk],
+        markers: Some(markers.list_evidence(Some(*id))),
+        ..NodeReport::default()
+    };
+    inventory.fill_report(&mut report);
+    report
 }

@@ -1,16 +1,14 @@
-//! Drives one run of one volume's [`VolumeController`], and owns its shards and clients.
+//! Runs one volume's [`VolumeDriver`], and owns its shards and clients.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use pipevol_api::{
-    ExportReport, ExportSpec, ExportState, Query, QueryKind, QueryResult, VolumeAssignment,
-    VolumeReport,
-};
+use pipevol_api::{ExportReport, ExportSpec, ExportState, VolumeAssignment, VolumeReport};
 use pipevol_protocol::{
     CommitRequest, ExportId, OwnerId, ShardIndex, ShardKey, VolumeEvent, VolumeEventKind, VolumeId,
 };
-use pipevol_replication::{ClientId, VolumeAction, VolumeController};
+use pipevol_replication::ClientId;
+use pipevol_supervision::{DriverAction, VolumeDriver};
 use rand::Rng;
 
 use super::Context;
@@ -30,7 +28,7 @@ struct PendingCommit {
 
 pub(super) struct VolumeTask {
     pub volume: VolumeId,
-    pub controller: VolumeController,
+    pub driver: VolumeDriver,
     pub clients: BTreeMap<ClientId, ClientTask>,
     pub has_urgent_report: bool,
     node: NodeId,
@@ -38,9 +36,6 @@ pub(super) struct VolumeTask {
     shards: BTreeMap<ShardIndex, ShardTask>,
     export_ids: Vec<ExportId>,
     pending_commit: Option<PendingCommit>,
-    /// `None` while the query runs.
-    query_results: BTreeMap<u64, Option<QueryResult>>,
-    is_stopping: bool,
 }
 
 impl VolumeTask {
@@ -50,15 +45,14 @@ impl VolumeTask {
         owner: OwnerId,
         assignment: &VolumeAssignment,
     ) -> Self {
-        let VolumeAssignment { spec, membership, .. } = assignment;
-        let (now, limits) = (context.environment.read_clock(node), context.config.shard_limits);
+        let (spec, limits) = (&assignment.spec, context.config.shard_limits);
         let shards = (0..spec.shard_count).map(ShardIndex).map(|shard| {
             (shard, ShardTask::new(node, owner, ShardKey { volume: spec.id, shard }, limits))
         });
-        let stamp = context.known_stamps.get(&(node, spec.id)).copied().unwrap_or_default();
+
         let mut task = Self {
             volume: spec.id,
-            controller: VolumeController::new(owner, spec.clone(), membership.clone(), stamp, now),
+            driver: VolumeDriver::new(owner, assignment.clone()),
             clients: BTreeMap::new(),
             has_urgent_report: false,
             node,
@@ -66,10 +60,8 @@ impl VolumeTask {
             shards: shards.collect(),
             export_ids: Vec::new(),
             pending_commit: None,
-            query_results: BTreeMap::new(),
-            is_stopping: false,
         };
-        task.apply_assignment(context, Some(assignment));
+        task.apply_assignment(context, Some(assignment.clone()));
         task
     }
 
@@ -85,22 +77,9 @@ impl VolumeTask {
     pub fn apply_assignment(
         &mut self,
         context: &mut Context,
-        assignment: Option<&VolumeAssignment>,
+        assignment: Option<VolumeAssignment>,
     ) {
-        let now = context.environment.read_clock(self.node);
-        if let Some(assignment) = assignment.filter(|_| !self.is_stopping) {
-            let stamp = context.known_stamps.entry((self.node, self.volume)).or_default();
-            *stamp = assignment.membership.get_stamp().max(*stamp);
-            self.retain_exports(context, &assignment.exports);
-            self.open_exports(context, assignment);
-            self.controller.handle_spec(now, assignment.spec.clone());
-            self.controller.handle_recorded_membership(now, &assignment.membership);
-            self.start_queries(now, &assignment.queries);
-        } else {
-            self.is_stopping = true;
-            self.retain_exports(context, &[]);
-            self.controller.stop(now);
-        }
+        self.driver.handle_update(assignment);
         self.execute_actions(context);
     }
 
@@ -115,19 +94,13 @@ impl VolumeTask {
         }
     }
 
-    pub fn build_report(&self) -> VolumeReport {
+    pub fn build_report(&self) -> Option<VolumeReport> {
         let build_export =
             |&id| ExportReport { id, state: ExportState::Listening { uri: "uri".into() } };
-        let results = self.query_results.iter();
-        VolumeReport {
-            status: self.controller.get_status(),
-            size_bytes: 0,
-            counters: Default::default(),
+        Some(VolumeReport {
             exports: self.export_ids.iter().map(build_export).collect(),
-            query_results: results
-                .filter_map(|(id, result)| Some((*id, result.clone()?)))
-                .collect(),
-        }
+            ..self.driver.build_report()?
+        })
     }
 
     pub fn run_turn(&mut self, context: &mut Context, turn: Turn) -> CheckResult {
@@ -152,7 +125,8 @@ impl VolumeTask {
         Ok(())
     }
 
-    fn open_exports(&mut self, context: &mut Context, assignment: &VolumeAssignment) {
+    fn open_exports(&mut self, context: &mut Context) {
+        let assignment = self.driver.get_assignment();
         let spec = &assignment.spec;
         self.clients.values_mut().for_each(|client| client.set_head_size(spec.size_bytes));
         for export in &assignment.exports {
@@ -166,25 +140,13 @@ impl VolumeTask {
         }
     }
 
-    fn start_queries(&mut self, now: Instant, queries: &[Query]) {
-        self.query_results.retain(|id, _| queries.iter().any(|query| query.id == *id));
-        self.controller.retain_queries(|id| self.query_results.contains_key(&id));
-        for &Query { id, kind } in queries {
-            self.query_results.entry(id).or_insert_with(|| {
-                match kind {
-                    QueryKind::Verify => self.controller.start_verify(now, id),
-                    QueryKind::Usage => self.controller.start_usage_query(now, id),
-                }
-                None
-            });
-        }
-    }
-
     fn handle_messages(&mut self, now: Instant, Turn { route, messages }: Turn) {
+        let controller =
+            self.driver.get_controller_mut().expect("a task starts with an assignment");
         for message in messages {
             let outcome = match (message, route.from.machine) {
                 (Message::ShardReport(report), Machine::Shard(_, shard)) => {
-                    self.controller.handle_report(now, shard, report);
+                    controller.handle_report(now, shard, report);
                     continue;
                 }
                 (Message::CommitOutcome(outcome), _) => Some(*outcome),
@@ -194,34 +156,29 @@ impl VolumeTask {
             if self.pending_commit.take_if(|commit| commit.connection == route.connection).is_some()
             {
                 self.has_urgent_report |= outcome.is_some();
-                self.controller.handle_commit_result(now, outcome);
+                controller.handle_commit_result(now, outcome);
             }
         }
         if self.pending_commit.take_if(|commit| commit.deadline <= now).is_some() {
-            self.controller.handle_commit_result(now, None);
-        }
-        if self.controller.poll_timeout().is_some_and(|deadline| deadline <= now) {
-            self.controller.handle_timeout(now);
+            controller.handle_commit_result(now, None);
         }
     }
 
     fn execute_actions(&mut self, context: &mut Context) {
-        while let Some(action) = self.controller.poll_action() {
+        let now = context.environment.read_clock(self.node);
+        while let Some(action) = self.driver.poll_action(now, false) {
             match action {
-                VolumeAction::Command { shard, command } => {
+                DriverAction::RetainExports => {
+                    self.retain_exports(context, &self.driver.get_assignment().exports.clone())
+                }
+                DriverAction::OpenExports => self.open_exports(context),
+                DriverAction::Command { shard, command } => {
                     self.send_to_shard(context, shard, Message::ShardCommand(command));
                 }
-                VolumeAction::Commit(request) => self.send_commit(context, request),
-                VolumeAction::Event(event) => self.record_event(context, event),
-                VolumeAction::Verified { id, result } => {
-                    let failure = |error| QueryResult::Failed(format!("{error}"));
-                    self.finish_query(id, result.map_or_else(failure, QueryResult::Verified));
-                }
-                VolumeAction::Usage { id, snapshots } => {
-                    self.finish_query(id, QueryResult::Usage(snapshots));
-                }
-                VolumeAction::Stopped => {
-                    self.is_stopping = true;
+                DriverAction::Commit(request) => self.send_commit(context, request),
+                DriverAction::Event(event) => self.record_event(context, event),
+                DriverAction::QueryFinished => self.has_urgent_report = true,
+                DriverAction::Stopped { .. } => {
                     self.retain_exports(context, &[]);
                     for shard in self.shards.keys() {
                         self.send_to_shard(context, *shard, Message::ShardExit);
@@ -231,7 +188,7 @@ impl VolumeTask {
         }
         let commit_deadline = self.pending_commit.as_ref().map(|commit| commit.deadline);
         context.environment.set_timer(self.get_endpoint(), commit_deadline);
-        context.environment.set_timer(self.get_endpoint(), self.controller.poll_timeout());
+        context.environment.set_timer(self.get_endpoint(), self.driver.poll_timeout());
     }
 
     fn send_commit(&mut self, context: &mut Context, request: CommitRequest) {
@@ -257,11 +214,6 @@ impl VolumeTask {
             context.checkers.observe_takeover(self.volume, self.owner);
         }
         context.volume_events.push(event.kind);
-        self.has_urgent_report = true;
-    }
-
-    fn finish_query(&mut self, id: u64, result: QueryResult) {
-        self.query_results.entry(id).and_modify(|entry| *entry = Some(result));
         self.has_urgent_report = true;
     }
 

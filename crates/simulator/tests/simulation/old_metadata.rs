@@ -1,17 +1,86 @@
 //! A backup or an unmarked copy of the metadata must neither promote a stale replica nor repeat a
 //! request that has completed since.
 
-use pipevol_api::{AttachRequest, UpdateVolumeRequest};
+use std::time::Instant;
+
+use pipevol_api::{AttachRequest, UpdateVolumeRequest, VolumeInfo};
 use pipevol_manager::rules::{
-    NodeAction, Records, SnapshotAction, VolumeAction, prepare_restored_records,
+    Manager, NodeAction, Records, SnapshotAction, VolumeAction, prepare_restored_records,
 };
-use pipevol_protocol::{OperationError, Output, SnapshotId, View, VolumeEventKind, VolumeState};
+use pipevol_protocol::{
+    OperationError, Output, SnapshotId, View, VolumeEventKind, VolumeId, VolumeState,
+};
 use pipevol_store::disk::FileKind;
+use rand::prelude::*;
 
 use crate::support::*;
 
 fn back_up_metadata(simulation: &Simulation) -> Records {
     prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap()
+}
+
+fn call_manager<T>(
+    simulation: &mut Simulation,
+    call: impl Fn(&mut Manager, Instant) -> T,
+) -> CheckResult<T> {
+    let mut result = None;
+    simulation.wait_until(SECOND, "the manager", |simulation| {
+        result = simulation.cluster.call_manager(&call);
+        result.is_some()
+    })?;
+    Ok(result.unwrap())
+}
+
+fn describe_volume(simulation: &mut Simulation, volume: VolumeId) -> CheckResult<VolumeInfo> {
+    call_manager(simulation, |manager, _| {
+        manager.get_volume(&format!("volume-{}", volume.0)).unwrap()
+    })
+}
+
+/// Asserts that no volume stays in recovery mode.
+fn recover_metadata(simulation: &mut Simulation, accepts_losses: bool) -> CheckResult {
+    simulation.run_for(SECOND)?;
+    simulation.execute_command(AdminRequest::RecoverMetadata { accepts_losses })?;
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(call_manager(simulation, |manager, _| manager.count_recovering_volumes())?, 0);
+    Ok(())
+}
+
+fn restart_from_metadata(
+    simulation: &mut Simulation,
+    records: Records,
+    is_controller_alive: bool,
+) -> CheckResult {
+    if !is_controller_alive {
+        simulation.kill_all_nodes()?;
+    }
+    simulation.cluster.restore_metadata(records)?;
+    simulation.cluster.remove_all_faults();
+    Ok(())
+}
+
+/// Asserts that no takeover completes, even after a recovery that accepts no loss.
+fn assert_waits_for_node(
+    simulation: &mut Simulation,
+    volume: VolumeId,
+    node: NodeId,
+) -> CheckResult {
+    let watermarks = simulation.cluster.get_membership(volume).watermarks;
+    simulation.run_for(6 * SECOND)?;
+    simulation.execute_command(AdminRequest::RecoverMetadata { accepts_losses: false })?;
+    simulation.run_for(10 * SECOND)?;
+    let VolumeInfo { state, reason, .. } = describe_volume(simulation, volume)?;
+    assert!(
+        reason.as_ref().is_some_and(
+            |reason| reason.contains("recovery mode") && reason.contains(&node.to_string())
+        ),
+        "{reason:?}"
+    );
+    assert_eq!(
+        (state, simulation.cluster.get_membership(volume).watermarks),
+        (VolumeState::Unavailable, watermarks)
+    );
+    Ok(())
 }
 
 #[test]
@@ -24,21 +93,21 @@ fn takeover_after_a_metadata_restore_waits_for_every_replica() -> CheckResult {
     simulation.cluster.restore_metadata(backup)?;
     // The backup lists both stale replicas as members, and both prove a process crash.
     simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
-    simulation.wait_for_members(&REPLICAS)?;
-    simulation.assert_unavailable()?;
-
+    assert_waits_for_node(&mut simulation, VOLUME, REPLICAS[2])?;
     simulation.cluster.start_node(REPLICAS[2]);
+    recover_metadata(&mut simulation, false)?;
     assert_eq!(simulation.read_block(0)?, expected);
     simulation.check_recovery()
 }
 
 /// Restarts the cluster from an unmarked copy of the metadata, without its newest replica. The
-/// volume must wait for that replica, also after `controller` has restarted.
+/// volume must wait for that replica, also after `controller` and the manager have restarted.
 fn assert_old_metadata_is_detected(
     mut simulation: Simulation,
     copy: Records,
     controller: NodeId,
 ) -> CheckResult {
+    let is_restored = copy.keys().any(|key| key.starts_with("recoveries/"));
     simulation.reduce_members(&REPLICAS[2..])?;
     let expected = write_durable_block(&mut simulation)?;
     simulation.kill_all_nodes()?;
@@ -47,12 +116,18 @@ fn assert_old_metadata_is_detected(
     simulation.run_for(SECOND)?;
     simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(controller)));
     for _ in 0..2 {
-        simulation.run_for(10 * SECOND)?;
-        simulation.assert_unavailable()?;
-        simulation.cluster.kill_node(controller)?;
-        simulation.cluster.start_node(controller);
+        assert_waits_for_node(&mut simulation, VOLUME, REPLICAS[2])?;
+        for node in [controller, NodeId::Manager] {
+            simulation.cluster.kill_node(node)?;
+            simulation.cluster.start_node(node);
+        }
     }
     simulation.cluster.start_node(REPLICAS[2]);
+    if is_restored {
+        recover_metadata(&mut simulation, false)?;
+    }
+    simulation.run_for(5 * SECOND)?;
+    simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(controller)))?;
     assert_eq!(simulation.read_block(0)?, expected);
     simulation.check_recovery()
 }
@@ -126,7 +201,7 @@ fn assert_damage_rolls_nothing_back(
     simulation.start_nodes(&REPLICAS);
     simulation.start_nodes(&[NodeId::Manager, controller, OTHER_CONTROLLER]);
     simulation.cluster.set_errors_forbidden(false);
-    simulation.run_for(SECOND)?;
+    recover_metadata(&mut simulation, false)?;
     if controller != CONTROLLER {
         simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(controller)));
     }
@@ -149,8 +224,9 @@ fn salvage_after_a_metadata_restore_keeps_no_incomplete_snapshot() -> CheckResul
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(backup)?;
     simulation.start_nodes(&[REPLICAS[0], NodeId::Manager, CONTROLLER]);
+    recover_metadata(&mut simulation, true)?;
     simulation.run_for(5 * SECOND)?;
-    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    assert_eq!(simulation.cluster.count_events(VolumeEventKind::VolumeSalvaged), 1);
     assert_eq!(simulation.cluster.get_volume_status(VOLUME).unwrap().snapshots, []);
     Ok(())
 }
@@ -242,7 +318,7 @@ fn salvage_that_was_pending_at_a_copy_of_the_metadata_is_not_repeated() -> Check
     simulation.start_nodes(&[REPLICAS[0], NodeId::Manager, CONTROLLER]);
     simulation.run_for(10 * SECOND)?;
     assert_eq!(simulation.cluster.count_events(VolumeEventKind::VolumeSalvaged), salvage_count);
-    simulation.assert_unavailable()
+    assert_waits_for_node(&mut simulation, VOLUME, REPLICAS[1])
 }
 
 #[test]
@@ -257,7 +333,7 @@ fn old_metadata_reuses_no_intent_id_of_a_running_controller() -> CheckResult {
     simulation.cluster.start_node(NodeId::Manager);
     simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
     let snapshots = simulation.cluster.get_volume_status(VOLUME).unwrap().snapshots;
-    assert_eq!(snapshots, [SnapshotId(completed_intent.successor().0)]);
+    assert!(matches!(snapshots[..], [SnapshotId(id)] if id > completed_intent.0), "{snapshots:?}");
     simulation.check_recovery()
 }
 
@@ -275,17 +351,8 @@ fn replica_that_moved_after_a_backup_is_adopted() -> CheckResult {
         let backup = back_up_metadata(&simulation);
         drain_node(&mut simulation, old_node)?;
         let expected = write_durable_block(&mut simulation)?;
-        if !is_controller_alive {
-            simulation.kill_all_nodes()?;
-        }
-        simulation.cluster.restore_metadata(backup)?;
-        simulation.cluster.remove_all_faults();
-        simulation.run_for(10 * SECOND)?;
-        if !is_controller_alive {
-            // Every recorded member is empty, so only an operator can tell that no copy is absent.
-            assert_eq!(simulation.get_state(), Some(VolumeState::Unavailable));
-            simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
-        }
+        restart_from_metadata(&mut simulation, backup, is_controller_alive)?;
+        recover_metadata(&mut simulation, false)?;
         assert!(simulation.read_block(0)? == expected);
         simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
         simulation.check_recovery()?;
@@ -299,7 +366,7 @@ fn replica_that_was_placed_after_an_unmarked_copy_prevents_a_promotion() -> Chec
     let mut simulation = start_used_volume(config)?;
     let copy = simulation.cluster.get_metadata().clone();
     let old_members = simulation.cluster.list_member_nodes(VOLUME);
-    // None of the old members keeps any evidence: one stops, and the others are emptied.
+    // None of the old members keeps a newer store: one stops, and the others are emptied.
     simulation.cluster.kill_node(old_members[0])?;
     simulation.execute_command(AdminRequest::Node(old_members[0], NodeAction::Drain))?;
     old_members[1..].iter().try_for_each(|node| drain_node(&mut simulation, *node))?;
@@ -310,12 +377,10 @@ fn replica_that_was_placed_after_an_unmarked_copy_prevents_a_promotion() -> Chec
     simulation.start_nodes(&[NodeId::Manager, OTHER_CONTROLLER]);
     simulation.run_for(SECOND)?;
     simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)));
-    simulation.run_for(2 * SECOND)?;
+    simulation.run_for(20 * SECOND)?;
     simulation.start_nodes(&simulation.cluster.list_replica_nodes());
     simulation.run_for(10 * SECOND)?;
-    let reason = simulation.cluster.get_volume_status(VOLUME).unwrap().reason;
-    assert!(reason.as_ref().is_some_and(|reason| reason.contains("metadata is old")), "{reason:?}");
-    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?;
     assert!(simulation.read_block(0)? == expected, "a stale replica was promoted");
     simulation.check_recovery()
 }
@@ -330,9 +395,10 @@ fn clone_that_is_pending_in_old_metadata_is_not_created_again() -> CheckResult {
     simulation.run_for(5 * SECOND)?;
     simulation.execute_command(AdminRequest::for_attach(CLONE, Some(CONTROLLER)))?;
     simulation.execute_requests(CLONE, View::Head, &[build_write(0)])?;
-    let expected = simulation.execute_requests(CLONE, View::Head, &[build_read(0)])?;
+
     // A new store of the clone would start at the source's position, and outrank the others.
     simulation.run_requests(100)?;
+    let expected = simulation.execute_requests(CLONE, View::Head, &[build_read(0)])?;
     restart_from_copy(&mut simulation, copy, CONTROLLER)?;
     simulation.cluster.start_node(OTHER_CONTROLLER);
     simulation.run_for(5 * SECOND)?;
@@ -385,9 +451,7 @@ fn tombstone_in_a_backup_hides_no_replica_that_was_placed_again() -> CheckResult
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(backup)?;
     simulation.cluster.remove_all_faults();
-    simulation.wait_for_members(&[second_node])?;
-    simulation.assert_unavailable()?;
-    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    recover_metadata(&mut simulation, false)?;
     assert!(simulation.read_block(0)? == expected, "a stale replica was promoted");
     simulation.check_recovery()
 }
@@ -409,8 +473,7 @@ fn orphan_that_returns_after_a_salvage_stops_no_later_takeover() -> CheckResult 
     simulation.cluster.restore_metadata(backup)?;
     simulation.cluster.restore_disk(old_node, old_image)?;
     simulation.start_nodes(&[old_node, NodeId::Manager, CONTROLLER]);
-    simulation.run_for(10 * SECOND)?;
-    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    recover_metadata(&mut simulation, true)?;
     let expected = write_durable_block(&mut simulation)?;
     simulation.cluster.remove_all_faults();
     simulation.run_for(3 * SECOND)?;
@@ -442,12 +505,302 @@ fn clone_that_is_pending_in_old_metadata_waits_for_its_last_member() -> CheckRes
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(copy)?;
     simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
-    simulation.run_for(10 * SECOND)?;
-    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
-    simulation.run_for(10 * SECOND)?;
-    assert_eq!(
-        simulation.cluster.get_volume_status(CLONE).unwrap().state,
-        VolumeState::Unavailable
-    );
+    assert_waits_for_node(&mut simulation, CLONE, REPLICAS[2])?;
     simulation.check_recovery()
+}
+
+#[test]
+fn manager_with_empty_metadata_deletes_no_replica() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let records = simulation.cluster.get_metadata().clone();
+    simulation.cluster.restore_metadata(Records::new())?;
+    simulation.cluster.start_node(NodeId::Manager);
+    simulation.run_for(200 * SECOND)?;
+    for node in REPLICAS {
+        assert_eq!(simulation.cluster.get_disk(node).files.list_directories().len(), 2);
+    }
+    simulation.cluster.restore_metadata(records)?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn manager_with_old_metadata_promotes_no_stale_replica() -> CheckResult {
+    for is_controller_alive in [true, false] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        simulation.reduce_members(&REPLICAS[..1])?;
+        let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+        simulation.check_recovery()?;
+        // The only member that the backup knows becomes stale.
+        simulation.reduce_members(&REPLICAS[1..])?;
+        simulation.run_requests(100)?;
+        simulation.run_for(2 * SECOND)?;
+        restart_from_metadata(&mut simulation, backup, is_controller_alive)?;
+        recover_metadata(&mut simulation, false)?;
+        simulation.read_regions(VOLUME, View::Head)?;
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn manager_with_old_metadata_deletes_no_replica_that_was_placed_later() -> CheckResult {
+    for is_controller_alive in [false, true] {
+        let config = ClusterConfig { replica_node_count: 4, ..Default::default() };
+        let mut simulation = start_used_volume(config)?;
+        let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
+        let nodes = simulation.cluster.list_replica_nodes();
+        let update = UpdateVolumeRequest { replica_count: Some(4), ..Default::default() };
+        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+        simulation.wait_for_members(&nodes)?;
+        simulation.run_with_load(2 * SECOND)?;
+        restart_from_metadata(&mut simulation, backup, is_controller_alive)?;
+        recover_metadata(&mut simulation, false)?;
+        simulation.run_with_load(10 * SECOND)?;
+        for node in nodes {
+            assert_eq!(simulation.cluster.get_disk(node).files.list_directories().len(), 2);
+        }
+        simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn volume_without_a_record_is_created_from_its_replicas() -> CheckResult {
+    for is_controller_alive in [false, true] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let request = prepare_clone(&mut simulation)?;
+        simulation.execute_command(request)?;
+        let expected = write_durable_block(&mut simulation)?;
+        let client = simulation.get_client().id;
+        restart_from_metadata(&mut simulation, Records::new(), is_controller_alive)?;
+        if is_controller_alive {
+            simulation.run_with_load(5 * SECOND)?;
+            simulation.reduce_members(&REPLICAS[1..])?;
+        }
+        recover_metadata(&mut simulation, false)?;
+        assert!(is_controller_alive || simulation.read_block(0)? == expected);
+        assert_eq!(describe_volume(&mut simulation, VOLUME)?.snapshot_count, 1);
+        simulation.check_recovery()?;
+        assert_eq!(simulation.get_client().id == client, is_controller_alive);
+    }
+    Ok(())
+}
+
+#[test]
+fn old_metadata_never_shrinks_a_volume() -> CheckResult {
+    for is_controller_alive in [false, true] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let copy = simulation.cluster.get_metadata().clone();
+        let update = UpdateVolumeRequest { size_bytes: Some(6 << 20), ..Default::default() };
+        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+        simulation.write_stripes(6)?;
+        if is_controller_alive {
+            restart_from_metadata(&mut simulation, copy, true)?;
+            simulation.run_for(3 * SECOND)?;
+        } else {
+            restart_from_copy(&mut simulation, copy, OTHER_CONTROLLER)?;
+        }
+        assert_eq!(
+            [
+                describe_volume(&mut simulation, VOLUME)?.size_bytes,
+                simulation.get_client().size_bytes
+            ],
+            [6 << 20; 2]
+        );
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn deleted_volume_neither_returns_from_a_leftover_store_nor_keeps_its_record() -> CheckResult {
+    for has_backup in [false, true] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let records = if has_backup { back_up_metadata(&simulation) } else { Records::new() };
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        for action in [VolumeAction::Detach, VolumeAction::Delete] {
+            simulation.execute_command(AdminRequest::Volume(VOLUME, action))?;
+        }
+        simulation.run_for(3 * SECOND)?;
+        restart_from_metadata(&mut simulation, records, false)?;
+        recover_metadata(&mut simulation, true)?;
+        let status = call_manager(&mut simulation, |manager, _| manager.get_status())?;
+        assert_eq!((status.volumes, status.recovering_volume_count), Default::default());
+    }
+    Ok(())
+}
+
+#[test]
+fn cut_off_controller_cannot_evict_the_member_of_its_successor() -> CheckResult {
+    let mut stalled_count = 0;
+    for seed in 0..6 {
+        let mut simulation = start_used_volume(ClusterConfig { seed, ..Default::default() })?;
+        let backup = back_up_metadata(&simulation);
+        simulation.cluster.set_errors_forbidden(false);
+        let old_client = simulation.get_client();
+        let cuts = simulation.cluster.partition_network(&[CONTROLLER, REPLICAS[0], REPLICAS[1]]);
+        simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?;
+        let expected = write_durable_block(&mut simulation)?;
+        [OTHER_CONTROLLER, REPLICAS[2]]
+            .into_iter()
+            .try_for_each(|node| simulation.cluster.cut_power(node))?;
+        simulation.cluster.restore_metadata(backup)?;
+        simulation.cluster.start_node(NodeId::Manager);
+        let is_manager_link =
+            |(from, to): &(NodeId, NodeId)| [from, to].contains(&&NodeId::Manager);
+        simulation.cluster.remove_cuts(&Vec::from_iter(cuts.into_iter().filter(is_manager_link)));
+        simulation.cluster.submit_request(&old_client, build_read(0));
+        simulation.run_for(20 * SECOND)?;
+        assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[2..]);
+        // In some runs, a delayed assignment from the lost manager stops the controller.
+        stalled_count += simulation.cluster.count_outstanding_requests();
+        simulation.cluster.remove_all_faults();
+        recover_metadata(&mut simulation, false)?;
+        assert!(simulation.read_block(0)? == expected);
+        simulation.check_recovery()?;
+    }
+    assert_ne!(stalled_count, 0);
+    Ok(())
+}
+
+/// Every node that knows of the later history is down when the old metadata starts to serve.
+#[test]
+fn forked_history_is_reported_and_kept_until_the_operator_gives_it_up() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let copy = simulation.cluster.get_metadata().clone();
+    [CONTROLLER, REPLICAS[0], REPLICAS[1]]
+        .into_iter()
+        .try_for_each(|node| simulation.cluster.kill_node(node))?;
+    simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
+    write_durable_block(&mut simulation)?;
+
+    let rebuild_count = simulation.cluster.count_events(VolumeEventKind::RebuildStarted);
+    simulation.cluster.remove_all_faults();
+    simulation.run_with_load(20 * SECOND)?;
+    simulation.wait_for_replies()?;
+    assert_eq!(simulation.cluster.count_events(VolumeEventKind::RebuildStarted), rebuild_count);
+    assert!(describe_volume(&mut simulation, VOLUME)?.reason.unwrap().contains("recovery mode"));
+    simulation.reduce_members(&REPLICAS[1..2])?;
+    let expected = write_durable_block(&mut simulation)?;
+    recover_metadata(&mut simulation, true)?;
+    assert!(simulation.read_block(0)? == expected);
+    simulation.check_recovery()
+}
+
+#[test]
+fn recovery_that_accepts_no_loss_keeps_a_salvaged_history_on_an_unreported_node() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.reduce_members(&REPLICAS[2..])?;
+    let backup = back_up_metadata(&simulation);
+    [CONTROLLER, REPLICAS[2]]
+        .into_iter()
+        .try_for_each(|node| simulation.cluster.kill_node(node))?;
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation
+        .execute_admin_request(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?
+        .unwrap_err();
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.start_nodes(&[REPLICAS[2], NodeId::Manager]);
+    recover_metadata(&mut simulation, false)?;
+
+    simulation.start_nodes(&[REPLICAS[0], OTHER_CONTROLLER]);
+    assert!(simulation.read_block(0)? == expected);
+    simulation.check_recovery()
+}
+
+#[test]
+fn stale_replica_is_deleted_only_after_a_member_was_checked() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.reduce_members(&REPLICAS[1..])?;
+    assert_reaches_path("members are checked before a copy is erased", || {
+        let update = UpdateVolumeRequest { replica_count: Some(2), ..Default::default() };
+        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+        simulation.run_for(5 * SECOND)
+    })?;
+    assert_eq!(describe_volume(&mut simulation, VOLUME)?.replicas.len(), 2);
+    simulation.check_recovery()
+}
+
+/// Changes the healthy set, the placement, the controller or the snapshots.
+fn apply_random_change(simulation: &mut Simulation, random: &mut SmallRng) -> CheckResult {
+    let members = simulation.cluster.list_member_nodes(VOLUME);
+    let member = *members.choose(random).unwrap();
+    match random.random_range(0..7) {
+        0 | 1 if members.len() > 1 => simulation.cluster.kill_node(member)?,
+        2 => {
+            let controller = [CONTROLLER, OTHER_CONTROLLER].choose(random).copied();
+            simulation.execute_command(AdminRequest::for_attach(VOLUME, controller))?;
+        }
+        3 => {
+            let name = simulation.cluster.get_time().as_millis().to_string();
+            simulation.execute_snapshot_action(&name, SnapshotAction::Create)?;
+        }
+        4 => {
+            // The drain of a last replica is refused while no other node is up.
+            simulation.start_admin_request(AdminRequest::Node(member, NodeAction::Drain));
+            simulation.run_for(3 * SECOND)?;
+            simulation.execute_command(AdminRequest::Node(member, NodeAction::Uncordon))?;
+        }
+        _ => simulation.cluster.remove_all_faults(),
+    }
+    simulation.run_requests(20)?;
+    simulation.run_for(3 * SECOND)
+}
+
+#[test]
+fn metadata_from_any_earlier_time_is_recovered_without_a_loss() -> CheckResult {
+    let seed_count = std::env::var("PIPEVOL_SEED_COUNT").map_or(12, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut simulation =
+            start_used_volume(ClusterConfig { seed, replica_node_count: 5, ..Default::default() })?;
+        let mut copies = vec![Records::new()];
+        for _ in 0..2 {
+            for _ in 0..6 {
+                copies.push(simulation.cluster.get_metadata().clone());
+                apply_random_change(&mut simulation, &mut random)?;
+            }
+            let copy = copies.choose(&mut random).unwrap().clone();
+            let is_restored = copy.is_empty() || random.random();
+            simulation.workload.add_requests(20);
+            simulation.run_for(MILLISECOND)?;
+            let mut nodes = simulation.cluster.list_nodes();
+            nodes
+                .iter()
+                .filter(|_| random.random())
+                .try_for_each(|node| simulation.cluster.kill_node(*node))?;
+            simulation.cluster.restore_metadata(if is_restored {
+                prepare_restored_records(copy).unwrap()
+            } else {
+                copy
+            })?;
+            // Only a restore is safe while every node that knows better is down.
+            nodes.shuffle(&mut random);
+            for node in nodes {
+                simulation.cluster.start_node(node);
+                simulation.run_for(
+                    random.random_range(0..if is_restored { 2000 } else { 300 }) * MILLISECOND,
+                )?;
+            }
+            if is_restored {
+                recover_metadata(&mut simulation, false)?;
+            }
+            simulation.run_for(5 * SECOND)?;
+            assert_eq!(
+                call_manager(&mut simulation, |manager, _| manager.count_recovering_volumes())?,
+                0
+            );
+            simulation.run_requests(20)?;
+        }
+        simulation.check_recovery()?;
+    }
+    Ok(())
 }

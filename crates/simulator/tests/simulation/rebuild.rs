@@ -368,10 +368,12 @@ fn reconciliation_survives_the_loss_of_a_source_with_an_uncommitted_snapshot() -
             simulation.start_admin_request(create);
             simulation.run_with_load(200 * MILLISECOND)?;
             simulation.kill_all_nodes()?;
-            simulation.start_nodes(&[NodeId::Manager, CONTROLLER, REPLICAS[1], REPLICAS[2]]);
+            simulation.start_nodes(&[NodeId::Manager, OTHER_CONTROLLER]);
+            simulation.start_nodes(&REPLICAS);
+            simulation.run_for(100 * MILLISECOND)?;
             // The source answers last, and one of its two targets never receives its catalog.
-            simulation.cluster.start_node(REPLICAS[0]);
             simulation.cluster.pause_node(REPLICAS[0]);
+            simulation.cluster.start_node(CONTROLLER);
             simulation.run_for(1500 * MILLISECOND)?;
             simulation.cluster.pause_node(REPLICAS[2]);
             simulation.cluster.start_node(REPLICAS[0]);

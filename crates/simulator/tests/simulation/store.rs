@@ -2,10 +2,8 @@
 
 use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
-use pipevol_manager::rules::{
-    NodeAction, Records, SnapshotAction, VolumeAction, prepare_restored_records,
-};
-use pipevol_protocol::{OperationError, View, VolumeEventKind, VolumeId};
+use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
+use pipevol_protocol::{OperationError, VolumeEventKind, VolumeId};
 use pipevol_store::disk::{FileInfo, FileKind};
 
 use crate::support::*;
@@ -302,73 +300,6 @@ fn deletion_of_an_unfinished_clone_does_not_fail_its_source() -> CheckResult {
     let directories = simulation.cluster.get_disk(REPLICAS[0]).files.list_directories();
     assert!(directories.iter().all(|key| key.volume == VOLUME), "{directories:?}");
     simulation.check_recovery()
-}
-
-#[test]
-fn manager_with_empty_metadata_deletes_no_replica() -> CheckResult {
-    let mut simulation = start_used_volume(ClusterConfig::default())?;
-    let records = simulation.cluster.get_metadata().clone();
-    simulation.cluster.restore_metadata(Records::new())?;
-    simulation.cluster.start_node(NodeId::Manager);
-    simulation.run_for(200 * SECOND)?;
-    for node in REPLICAS {
-        assert_eq!(simulation.cluster.get_disk(node).files.list_directories().len(), 2);
-    }
-    simulation.cluster.restore_metadata(records)?;
-    simulation.check_recovery()
-}
-
-#[test]
-fn manager_with_old_metadata_promotes_no_stale_replica() -> CheckResult {
-    for is_controller_alive in [true, false] {
-        let mut simulation = start_used_volume(ClusterConfig::default())?;
-        simulation.reduce_members(&REPLICAS[..1])?;
-        let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
-        simulation.check_recovery()?;
-        // The only member that the backup knows becomes stale.
-        simulation.reduce_members(&REPLICAS[1..])?;
-        simulation.run_requests(100)?;
-        simulation.run_for(2 * SECOND)?;
-        if !is_controller_alive {
-            simulation.kill_all_nodes()?;
-        }
-        simulation.cluster.restore_metadata(backup)?;
-        simulation.cluster.remove_all_faults();
-        let path = match is_controller_alive {
-            true => "metadata store has an old membership",
-            false => "takeover adopts a replica from outside the healthy set",
-        };
-        assert_reaches_path(path, || simulation.run_for(5 * SECOND))?;
-        simulation.read_regions(VOLUME, View::Head)?;
-        simulation.check_recovery()?;
-    }
-    Ok(())
-}
-
-#[test]
-fn manager_with_old_metadata_deletes_no_replica_that_was_placed_later() -> CheckResult {
-    for is_controller_alive in [false, true] {
-        let config = ClusterConfig { replica_node_count: 4, ..Default::default() };
-        let mut simulation = start_used_volume(config)?;
-        let backup = prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap();
-        let nodes = simulation.cluster.list_replica_nodes();
-        let update = UpdateVolumeRequest { replica_count: Some(4), ..Default::default() };
-        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
-        simulation.wait_for_members(&nodes)?;
-        simulation.run_with_load(2 * SECOND)?;
-        if !is_controller_alive {
-            simulation.kill_all_nodes()?;
-        }
-        simulation.cluster.restore_metadata(backup)?;
-        simulation.cluster.remove_all_faults();
-        simulation.run_with_load(10 * SECOND)?;
-        for node in nodes {
-            assert_eq!(simulation.cluster.get_disk(node).files.list_directories().len(), 2);
-        }
-        simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
-        simulation.check_recovery()?;
-    }
-    Ok(())
 }
 
 #[test]

@@ -244,6 +244,9 @@ impl Scenario for Simulation {
 
     fn assert_unavailable(&mut self) -> CheckResult {
         let healthy_set = self.cluster.get_membership(VOLUME).healthy_set;
+        self.wait_until(10 * SECOND, "an export", |simulation| {
+            simulation.find_client(VOLUME, View::Head).is_some()
+        })?;
         self.run_for(2 * SECOND)?;
         let completion_count = self.cluster.list_completions().len();
         self.submit_request(build_read(0));

@@ -19,10 +19,28 @@ impl Fleet {
         for node in
             self.nodes.values_mut().filter(|node| node.is_running && (is_due || node.has_changed))
         {
+            let report = node.has_changed.then(|| {
+                let keys = node
+                    .report
+                    .disks
+                    .iter()
+                    .flat_map(|disk| disk.volumes.iter().map(|id| (disk.id, *id)));
+                let stores = keys.map(|key @ (disk, id)| {
+                    Evidence::from_copy(
+                        id,
+                        Some(disk),
+                        EvidenceKind::Store,
+                        self.record_copies.get(&key).cloned(),
+                    )
+                });
+                NodeReport { stores: stores.collect(), ..node.report.clone() }
+            });
             let heartbeat = Heartbeat {
                 incarnation: node.registration.incarnation,
                 sequence: self.step_count,
-                report: node.has_changed.then(|| node.report.clone()),
+                report: report.and_then(|report| {
+                    node.encoder.encode_report(report, &node.assignments.requested_copies)
+                }),
                 first_event_index: 0,
                 events: Vec::new(),
             };
@@ -34,6 +52,7 @@ impl Fleet {
                     .handle_registration(self.now, &node.identity, node.registration.clone())
                     .is_ok()
             {
+                node.encoder = ReportEncoder::default();
                 registered_names.push(node.identity.name.clone());
             }
         }
@@ -41,12 +60,13 @@ impl Fleet {
     }
 
     pub fn deliver_assignments(&mut self, name: &str) {
-        let node = &self.nodes[name];
+        let Some(node) = self.nodes.get(name) else { return };
         let assignments = self.manager.get_assignments(&node.identity, node.assignments.version);
         let Some(assignments) = assignments.ok().flatten().filter(|_| node.is_running) else {
             return;
         };
         for deletion in &assignments.deletions {
+            self.record_copies.remove(&(deletion.disk, deletion.volume));
             self.store_writes();
             let record = self.records.get(&format!("volumes/{}", deletion.volume));
             assert!(
@@ -57,7 +77,10 @@ impl Fleet {
         let node = self.get_node_mut(name);
         for disk in &mut node.report.disks {
             disk.volumes.retain(|volume| {
-                !assignments.deletions.contains(&ReplicaDeletion { disk: disk.id, volume: *volume })
+                assignments
+                    .deletions
+                    .iter()
+                    .all(|order| (order.disk, order.volume) != (disk.id, *volume))
             });
         }
         node.report
@@ -87,7 +110,18 @@ impl Fleet {
                     volume.membership = stored;
                 }
             }
-            let report = self.build_volume_report(&node, volume);
+            let copy = Arc::new(RecordCopy {
+                membership: volume.membership.clone(),
+                description: volume.spec.description.clone(),
+            });
+            self.store_record_copy(volume.spec.id, &copy);
+            let evidence = Some(Evidence::from_copy(
+                volume.spec.id,
+                None,
+                EvidenceKind::Controller,
+                Some(copy),
+            ));
+            let report = VolumeReport { evidence, ..self.build_volume_report(&node, volume) };
             node.has_changed |= node.report.volumes.get(&volume.spec.id) != Some(&report);
             node.report.volumes.insert(volume.spec.id, report);
         }
@@ -100,7 +134,10 @@ impl Fleet {
     fn advance_membership(&mut self, node: &mut FakeNode, volume: &VolumeAssignment) -> Membership {
         let (spec, mut membership) = (&volume.spec, volume.membership.clone());
         if !node.report.volumes.contains_key(&spec.id) {
-            membership.epoch = membership.epoch.successor(0);
+            let owner = node.registration.incarnation;
+            membership.begin_epoch(membership.epoch.successor(owner as u32), OwnerId(owner.into()));
+            membership.watermarks =
+                vec![Position { epoch: membership.epoch, sequence: Sequence(1) }];
         }
         let is_usable = |replica: &&ReplicaSpec| {
             replica.directive != ReplicaDirective::Lost
@@ -140,6 +177,15 @@ impl Fleet {
         membership
     }
 
+    fn store_record_copy(&mut self, volume: VolumeId, copy: &Arc<RecordCopy>) {
+        for disk in &copy.membership.healthy_set {
+            if let Some(name) = self.running_disks.get(disk) {
+                let previous = self.record_copies.insert((*disk, volume), copy.clone());
+                self.nodes.get_mut(name).unwrap().has_changed |= previous.as_ref() != Some(copy);
+            }
+        }
+    }
+
     fn create_store(&mut self, id: DiskId, volume: VolumeId) {
         let node = self.nodes.get_mut(&self.running_disks[&id]).unwrap();
         let disk = node.report.disks.iter_mut().find(|disk| disk.id == id).unwrap();
@@ -158,7 +204,17 @@ impl Fleet {
                 false if is_healthy(&disk) => ReplicaState::Healthy,
                 false => ReplicaState::Stale,
             };
-            ReplicaStatus { disk, state, rebuild_percent: None, statistics: Default::default() }
+            let is_retiring = |replica: &ReplicaSpec| {
+                (replica.disk, replica.directive) == (disk, ReplicaDirective::Retiring)
+            };
+            let is_erasable = volume.spec.replicas.iter().any(is_retiring);
+            ReplicaStatus {
+                disk,
+                state,
+                rebuild_percent: None,
+                is_erasable,
+                statistics: Default::default(),
+            }
         });
         let state = match replica_count {
             0 => VolumeState::Unavailable,
@@ -184,14 +240,14 @@ impl Fleet {
         VolumeReport {
             status: VolumeStatus {
                 unrecorded_stamp: None,
-                last_intent: Default::default(),
+
                 snapshots: Vec::new(),
                 state,
                 reason: None,
                 revision: volume.membership.revision,
                 replicas: replicas.collect(),
             },
-            size_bytes: volume.spec.size_bytes,
+            evidence: None,
             counters: IoCounters::default(),
             exports: exports.collect(),
             query_results: query_results.collect(),

@@ -3,6 +3,7 @@
 mod fake_nodes;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_api::*;
@@ -20,6 +21,7 @@ pub struct FakeNode {
     pub assignments: Assignments,
     pub is_running: bool,
     has_changed: bool,
+    encoder: ReportEncoder,
     /// The step at which each running rebuild ends.
     pub rebuilds: BTreeMap<(VolumeId, DiskId), u64>,
 }
@@ -37,6 +39,8 @@ pub struct Fleet {
     running_disks: BTreeMap<DiskId, String>,
     /// The controller nodes that may have work to do.
     active_controllers: BTreeSet<String>,
+    /// What each store holds.
+    pub record_copies: BTreeMap<(DiskId, VolumeId), Arc<RecordCopy>>,
 }
 
 impl Fleet {
@@ -71,6 +75,7 @@ impl Fleet {
             last_id: 0,
             running_disks: BTreeMap::new(),
             active_controllers: BTreeSet::new(),
+            record_copies: BTreeMap::new(),
         };
         (0..controller_count)
             .for_each(|index| fleet.add_node(&format!("c{index}"), NodeRole::Controller, 0));
@@ -102,6 +107,7 @@ impl Fleet {
             assignments: Assignments::default(),
             is_running: false,
             has_changed: true,
+            encoder: ReportEncoder::default(),
             rebuilds: BTreeMap::new(),
         };
         self.nodes.insert(name.into(), node);

@@ -76,6 +76,11 @@ impl TestCluster {
     /// unsynced writes.
     pub fn simulate_reboot(&self) {
         self.kill_all_nodes().unwrap();
+        self.delete_witnesses();
+    }
+
+    /// Every replica node must be stopped.
+    pub fn delete_witnesses(&self) {
         fs::remove_dir_all(self.witness_directory.path().join("root")).unwrap();
     }
 

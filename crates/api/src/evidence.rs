@@ -1,0 +1,121 @@
+//! What nodes know of the volumes' records. It exposes old metadata, and recovers it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use pipevol_protocol::{DiskId, RecordCopy, RecordStamp, RecordVersion, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeReport;
+
+/// Further copies wait until the manager has received these, and no longer asks for them.
+const MAX_REPORTED_DESCRIPTION_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EvidenceKind {
+    /// The stores of one replica.
+    Store,
+    /// The volume is assigned to this controller node, or its controller is taking over.
+    Assignment,
+    /// A running controller that has completed its takeover.
+    Controller,
+    /// The volume has left this disk or controller node.
+    Departure,
+    /// The volume was deleted.
+    Deletion,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    pub volume: VolumeId,
+    /// Absent on a controller node.
+    pub disk: Option<DiskId>,
+    pub kind: EvidenceKind,
+    /// The version of the node's copy of the record. It is the default if the node has none.
+    pub version: RecordVersion,
+    /// A commit that the node knows only by name: a store's fence, or what a controller has met.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub observed_stamp: Option<RecordStamp>,
+    /// Sent only while [`crate::Assignments::requested_copies`] lists the volume.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<Arc<RecordCopy>>,
+}
+
+impl Evidence {
+    pub fn from_copy(
+        volume: VolumeId,
+        disk: Option<DiskId>,
+        kind: EvidenceKind,
+        copy: Option<Arc<RecordCopy>>,
+    ) -> Self {
+        let version = copy.as_deref().map(RecordCopy::get_version).unwrap_or_default();
+        Self { volume, disk, kind, version, observed_stamp: None, copy }
+    }
+}
+
+/// What a disk or a controller node stores about a volume, also after the volume has left it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VolumeMarker {
+    Assignment(Arc<RecordCopy>),
+    /// The copy has no description.
+    Departure(Arc<RecordCopy>),
+    /// Holds the volume's last stamp.
+    Deletion(RecordStamp),
+}
+
+impl VolumeMarker {
+    pub fn for_departure(membership: &pipevol_protocol::Membership) -> Self {
+        Self::Departure(RecordCopy { membership: membership.clone(), ..Default::default() }.into())
+    }
+
+    pub fn to_evidence(&self, volume: VolumeId, disk: Option<DiskId>) -> Evidence {
+        let build =
+            |kind, copy: Option<&Arc<_>>| Evidence::from_copy(volume, disk, kind, copy.cloned());
+        match self {
+            Self::Assignment(copy) => build(EvidenceKind::Assignment, Some(copy)),
+            Self::Departure(copy) => build(EvidenceKind::Departure, Some(copy)),
+            &Self::Deletion(stamp) => Evidence {
+                version: RecordVersion { stamp, description: 0 },
+                ..build(EvidenceKind::Deletion, None)
+            },
+        }
+    }
+}
+
+/// Reduces the reports of one session to what the manager lacks.
+#[derive(Default)]
+pub struct ReportEncoder {
+    previous: Option<NodeReport>,
+}
+
+impl ReportEncoder {
+    /// Returns [`crate::Heartbeat::report`]. If that heartbeat fails, continue with a new encoder.
+    pub fn encode_report(
+        &mut self,
+        mut report: NodeReport,
+        requested_copies: &BTreeSet<VolumeId>,
+    ) -> Option<NodeReport> {
+        let controllers = report.volumes.values_mut().filter_map(|volume| volume.evidence.as_mut());
+        let markers = report.markers.iter_mut().flatten();
+        let mut description_bytes = 0;
+        for Evidence { volume, copy, .. } in
+            report.stores.iter_mut().chain(controllers).chain(markers)
+        {
+            copy.take_if(|_| {
+                !requested_copies.contains(volume)
+                    || description_bytes > MAX_REPORTED_DESCRIPTION_BYTES
+            });
+            description_bytes += copy.as_ref().map_or(0, |copy| copy.description.json.len());
+        }
+        if self.previous.as_ref() == Some(&report) {
+            return None;
+        }
+        let previous = self.previous.replace(report.clone());
+        if previous.is_some_and(|previous| previous.markers == report.markers) {
+            report.markers = None;
+        }
+        Some(report)
+    }
+}

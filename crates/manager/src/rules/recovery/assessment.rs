@@ -1,0 +1,306 @@
+//! Finds the newest history of one volume in its record and the nodes' claims.
+//!
+//! Two successive healthy sets have a member in common, which receives the later membership before
+//! any further write. So if every member of a set reports its data and no later membership, no later
+//! one has served, unless a salvage started it.
+
+use std::collections::BTreeSet;
+
+use pipevol_api::{EvidenceKind, RecoveryAction};
+use pipevol_protocol::{DiskId, Epoch, Membership, RecordStamp, Revision, VolumeId};
+
+use super::ClusterView;
+use super::evidence::Claim;
+use super::trust::SortedClaims;
+use crate::rules::records::{RecoveryRecord, VolumeRecord};
+
+pub(super) struct Assessment<'a> {
+    pub view: ClusterView<'a>,
+    pub id: VolumeId,
+    pub record: Option<&'a VolumeRecord>,
+    stored: Option<&'a RecoveryRecord>,
+    pub claims: SortedClaims<'a>,
+    /// The last known membership of each history.
+    branches: Vec<&'a Membership>,
+    /// That of the history to continue, or the default if none is known.
+    pub membership: Membership,
+    /// The newest record in that history. Its own membership has no meaning.
+    pub description: Option<&'a VolumeRecord>,
+    has_preferred_store: bool,
+}
+
+/// Whether `membership` derives from every commit of `other` under which a write was acknowledged.
+/// Takeovers that never served do not count, so old metadata can attempt them without a fork.
+fn covers_writes(membership: &Membership, other: &Membership) -> bool {
+    membership.supersedes(other.get_served_stamp())
+}
+
+impl<'a> Assessment<'a> {
+    pub fn new(
+        view: ClusterView<'a>,
+        id: VolumeId,
+        claims: Vec<&'a Claim>,
+        stored: Option<&'a RecoveryRecord>,
+        preferred_node: Option<&str>,
+    ) -> Self {
+        let record = view.find_record(id);
+        let claims = SortedClaims::new(view, record, claims, preferred_node);
+        let recorded =
+            record.filter(|record| record.clone_source.is_none()).map(|record| &record.membership);
+        let adopted = stored.and_then(|stored| stored.adopted_membership.as_ref());
+        let known = Vec::from_iter(
+            claims
+                .trusted
+                .iter()
+                .filter_map(|claim| claim.get_membership())
+                .chain(adopted)
+                .chain(recorded),
+        );
+        let mut branches = known.clone();
+        branches.retain(|branch| {
+            let stamp = branch.get_stamp();
+            !known.iter().any(|other| other.get_stamp() > stamp && other.supersedes(stamp))
+        });
+
+        let preferred = claims
+            .trusted
+            .iter()
+            .find(|claim| preferred_node == Some(&claim.node) && claim.has_record_copy());
+        let newest = branches.iter().copied().max_by_key(|branch| {
+            (
+                preferred.is_some_and(|claim| branch.supersedes(claim.evidence.version.stamp)),
+                branches.iter().all(|other| covers_writes(branch, other)),
+                // After a fork, clients have last used the history of the record.
+                recorded.is_some_and(|recorded| covers_writes(branch, recorded)),
+                recorded != Some(branch),
+                branch.get_stamp(),
+            )
+        });
+        let (membership, has_preferred_store) =
+            (newest.cloned().unwrap_or_default(), preferred.is_some());
+        let mut assessment = Self {
+            view,
+            id,
+            record,
+            stored,
+            claims,
+            branches,
+            membership,
+            description: None,
+            has_preferred_store,
+        };
+        let newest = assessment.iter_descriptions().max_by_key(|(description, membership)| {
+            (membership.get_served_stamp(), description.description_version)
+        });
+        assessment.description = newest.map(|(description, _)| description).or(record);
+        assessment
+    }
+
+    /// The versions of the record in the history that continues.
+    pub fn iter_descriptions(&self) -> impl Iterator<Item = (&'a VolumeRecord, &'a Membership)> {
+        let copies = self
+            .iter_claims()
+            .filter_map(|claim| claim.description.as_deref().zip(claim.get_membership()));
+        let versions = copies.chain(self.record.map(|record| (record, &record.membership)));
+        versions.filter(|(_, membership)| covers_writes(&self.membership, membership))
+    }
+
+    pub fn is_record_old(&self) -> bool {
+        self.iter_claims().any(|claim| claim.contradicts(self.record))
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.stored.is_some_and(|stored| stored.is_restored)
+    }
+
+    /// Release 0.1.0 served the volume last, so its stores do not know their healthy set.
+    pub fn lacks_record_copies(&self) -> bool {
+        (Epoch(1)..Epoch::new(1, 0)).contains(&self.membership.get_served_stamp().epoch)
+    }
+
+    /// The newest commit that the record lacks.
+    pub fn get_newest_stamp(&self) -> RecordStamp {
+        let is_unrecorded = |stamp: &RecordStamp| {
+            self.record.is_none_or(|record| !record.membership.supersedes(*stamp))
+        };
+        self.iter_stamps().filter(is_unrecorded).max().unwrap_or_default()
+    }
+
+    /// The known commits that are not in the history that continues.
+    pub fn iter_other_stamps(&self) -> impl Iterator<Item = RecordStamp> {
+        self.iter_stamps().filter(|stamp| !self.membership.supersedes(*stamp))
+    }
+
+    /// A volume that has been used since, under old metadata, does not count as deleted.
+    pub fn is_deleted(&self) -> bool {
+        self.iter_deletion_claims().next().is_some() && !self.has_preferred_store
+    }
+
+    pub fn iter_stores(&self) -> impl Iterator<Item = &'a Claim> {
+        self.iter_claims().filter(|claim| claim.get_store_disk().is_some())
+    }
+
+    /// The disks with data of the volume, current or stale.
+    pub fn list_holders(&self) -> Vec<DiskId> {
+        let expects_copy = self.membership.get_served_stamp().epoch.number() > 0;
+        let stores = self.iter_stores().filter(|claim| claim.has_record_copy() || !expects_copy);
+        stores.filter_map(Claim::get_store_disk).collect()
+    }
+
+    /// The members that may know of a later membership.
+    pub fn list_missing_members(&self) -> BTreeSet<DiskId> {
+        let holders = self.list_holders();
+        let is_unwritten = self.membership.watermarks.is_empty();
+        let branches =
+            self.branches.iter().filter(|branch| covers_writes(branch, &self.membership));
+        let placed = self
+            .record
+            .filter(|_| self.lacks_record_copies())
+            .into_iter()
+            .flat_map(VolumeRecord::iter_disks);
+        let members = branches.flat_map(|branch| branch.healthy_set.iter().copied()).chain(placed);
+        members
+            .filter(|disk| !(holders.contains(disk) || (is_unwritten && self.is_inspected(disk))))
+            .collect()
+    }
+
+    /// Whether another history may have acknowledged writes.
+    pub fn has_fork(&self) -> bool {
+        self.iter_other_stamps().any(|stamp| self.may_have_served(stamp))
+    }
+
+    /// The nodes whose claims a rewrite would give up.
+    pub fn list_conflicting_nodes(&self) -> BTreeSet<&'a str> {
+        let forked = self
+            .iter_claims()
+            .filter(|claim| claim.iter_stamps().any(|stamp| self.may_have_served(stamp)));
+        let untrusted = self.claims.untrusted.iter().copied().filter(|claim| {
+            let is_covered = claim.iter_stamps().all(|stamp| self.membership.supersedes(stamp));
+            (claim.contradicts(self.record) && !is_covered)
+                || (self.lacks_record_copies() && claim.get_store_disk().is_some())
+        });
+        forked.chain(untrusted).map(|claim| claim.node.as_str()).collect()
+    }
+
+    /// The node on which the owner of [`Self::membership`] serves, unless it has a successor.
+    pub fn find_serving_node(&self) -> Option<&'a str> {
+        let is_forked = |stamp| {
+            self.branches
+                .iter()
+                .any(|branch| branch.supersedes(stamp) && !covers_writes(branch, &self.membership))
+        };
+        let has_successor = self
+            .iter_stamps()
+            .any(|stamp| stamp.epoch > self.membership.epoch && !is_forked(stamp));
+
+        // A controller node's own word must not get it a grant.
+        let stored = self
+            .iter_stores()
+            .max_by_key(|claim| (claim.description.is_some(), claim.evidence.version));
+        let descriptions =
+            self.record.into_iter().chain(stored.and_then(|claim| claim.description.as_deref()));
+        let claim = self.iter_claims().find(|claim| {
+            claim.evidence.kind == EvidenceKind::Controller
+                && self.membership.supersedes(claim.evidence.version.stamp)
+                && claim.evidence.version.stamp.epoch.random_id()
+                    == self.membership.epoch.random_id()
+                && descriptions.clone().any(|description| description.controller == claim.node)
+                && self.view.nodes[&claim.node].is_up()
+        });
+        claim.filter(|_| !has_successor && !self.is_deleted()).map(|claim| claim.node.as_str())
+    }
+
+    pub fn is_serving_owner(&self, name: &str) -> bool {
+        self.find_serving_node() == Some(name)
+    }
+
+    pub fn get_action(&self) -> RecoveryAction {
+        let missing_members = self.list_missing_members();
+        let has_member =
+            self.membership.healthy_set.iter().any(|disk| !missing_members.contains(disk));
+        let has_vanished = self.iter_stores().next().is_none()
+            && self.list_conflicting_nodes().is_empty()
+            && (self.record.is_none()
+                || missing_members.iter().all(|disk| self.is_inspected(disk)));
+        match self.record {
+            _ if self.is_deleted() || (has_vanished && !has_member) => RecoveryAction::Remove,
+            _ if self.description.is_none()
+                || self.branches.is_empty()
+                || (!has_member && self.list_holders().is_empty()) =>
+            {
+                RecoveryAction::Wait
+            }
+            Some(_) => RecoveryAction::Update,
+            None => RecoveryAction::Create,
+        }
+    }
+
+    /// Whether no report can make the assessment conclusive.
+    pub fn needs_operator(&self) -> bool {
+        self.record.is_none() || self.is_restored() || self.lacks_record_copies()
+    }
+
+    /// Whether the record can be rewritten with proof that nothing is given up.
+    pub fn is_conclusive(&self) -> bool {
+        if self.needs_operator() || self.view.warm_up.is_active() {
+            return false;
+        }
+        if self.is_deleted() {
+            let has_deleted = |disk: &DiskId| {
+                self.iter_deletion_claims().any(|claim| claim.evidence.disk == Some(*disk))
+            };
+            return self.membership.healthy_set.iter().all(has_deleted);
+        }
+        let version = self.description.map_or(0, |description| description.description_version);
+        self.is_known_to_listed_node()
+            && self.iter_claims().all(|claim| {
+                !claim.lacks_copy(self.record) || claim.evidence.version.description <= version
+            })
+            && self.get_action() == RecoveryAction::Update
+            && self.list_missing_members().is_empty()
+            && !self.has_fork()
+    }
+
+    /// An unlisted node could otherwise choose the volume's controller or members by itself.
+    pub fn is_known_to_listed_node(&self) -> bool {
+        let listed = self.claims.trusted[..self.claims.listed_count].iter();
+        let adopted = self.stored.and_then(|stored| stored.adopted_membership.as_ref());
+        let memberships = listed.clone().filter_map(|claim| claim.get_membership()).chain(adopted);
+        let mut memberships = memberships.chain(self.record.map(|record| &record.membership));
+        let mut descriptions =
+            listed.filter_map(|claim| claim.description.as_deref()).chain(self.record);
+        let selected = self.description.map(VolumeRecord::encode_description);
+        memberships.any(|membership| *membership == self.membership)
+            && descriptions.any(|description| Some(description.encode_description()) == selected)
+    }
+
+    fn iter_claims(&self) -> impl Iterator<Item = &'a Claim> {
+        self.claims.trusted.iter().copied()
+    }
+
+    fn is_inspected(&self, disk: &DiskId) -> bool {
+        let disk = self.view.disks.get(disk).filter(|disk| disk.is_reachable());
+        disk.is_some_and(|disk| self.view.nodes[&disk.record.node].has_inspected_stores())
+    }
+
+    fn iter_deletion_claims(&self) -> impl Iterator<Item = &'a Claim> {
+        self.iter_claims().filter(|claim| {
+            claim.evidence.kind == EvidenceKind::Deletion
+                && claim.evidence.version.stamp >= self.membership.get_served_stamp()
+        })
+    }
+
+    fn iter_stamps(&self) -> impl Iterator<Item = RecordStamp> {
+        self.iter_claims()
+            .flat_map(Claim::iter_stamps)
+            .chain(self.stored.map(|stored| stored.newest_stamp))
+    }
+
+    /// A fence alone proves no write: the members would know of an epoch that served.
+    fn may_have_served(&self, stamp: RecordStamp) -> bool {
+        let is_covered = |branch: &&Membership| {
+            branch.supersedes(stamp) && covers_writes(&self.membership, branch)
+        };
+        stamp.revision > Revision(0) && !self.branches.iter().any(is_covered)
+    }
+}

@@ -1,0 +1,277 @@
+//! Applies the results of [`Recovery`](super::Recovery) to the manager's records, nodes and events.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use pipevol_api::{
+    ApiError, ErrorCode, Event, EventKind, Evidence, MAX_NAME_LENGTH, RecoverRequest,
+    RecoveryAction, RecoveryPlan,
+};
+use pipevol_protocol::{CommitOutcome, CommitRequest, IntentAction, VolumeId};
+
+use super::rewrite::{Rewrite, RewriteOptions};
+use super::{ClusterView, Diagnosis};
+use crate::rules::Manager;
+use crate::rules::records::VolumeRecord;
+
+/// How long a plan waits for a node that has registered to complete its report.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Manager {
+    /// Gives [`ErrorCode::Pending`] while running nodes may be about to report.
+    pub fn get_recovery_plan(
+        &self,
+        now: Instant,
+        preferred_node: Option<&str>,
+    ) -> Result<RecoveryPlan, ApiError> {
+        if self.is_collecting_reports(now) {
+            return Err(
+                ErrorCode::Pending.with_message("the manager is collecting the nodes' reports")
+            );
+        }
+        preferred_node.map(|name| self.find_node(name)).transpose()?;
+        Ok(self.recovery.build_plan(self.get_view(), preferred_node))
+    }
+
+    /// See [`pipevol_api::ClusterStatus::recovering_volume_count`].
+    pub fn count_recovering_volumes(&self) -> usize {
+        self.recovery.count_volumes()
+    }
+
+    pub(in crate::rules) fn recover_metadata(
+        &mut self,
+        now: Instant,
+        request: &RecoverRequest,
+    ) -> Result<(), ApiError> {
+        let RecoverRequest { preferred_node, accepted_loss_digest } = request;
+        let plan = self.get_recovery_plan(now, preferred_node.as_deref())?;
+        if accepted_loss_digest
+            .as_ref()
+            .zip(plan.loss_digest)
+            .is_some_and(|(accepted, digest)| *accepted != digest)
+        {
+            return Err(ErrorCode::FailedPrecondition.with_message(
+                "the losses differ from the accepted ones, so nothing was changed; run `pipevol metadata recover` again",
+            ));
+        }
+        for volume in plan
+            .volumes
+            .iter()
+            .filter(|volume| volume.loss.is_none() || accepted_loss_digest.is_some())
+        {
+            self.end_recovery(now, volume.id, Some(request), volume.loss.as_deref());
+        }
+        Ok(())
+    }
+
+    pub(in crate::rules) fn commit_during_recovery(
+        &mut self,
+        name: &str,
+        request: &CommitRequest,
+    ) -> CommitOutcome {
+        if !self.recovery.is_recovering(request.volume) {
+            return CommitOutcome::Recovering;
+        }
+        let outcome = self.recovery.plan_commit(self.get_view(), name, request);
+        if let CommitOutcome::Current(membership) = &outcome {
+            tracing::debug!("serving controller commits during a recovery");
+            self.recovery.adopt_membership(request.volume, membership, &mut self.write_queue);
+        }
+        outcome
+    }
+
+    pub(in crate::rules) fn get_view(&self) -> ClusterView<'_> {
+        let Self { nodes, disks, volumes, tombstones, warm_up, .. } = self;
+        ClusterView { nodes, disks, volumes, tombstones, warm_up }
+    }
+
+    /// `markers` is absent if they have not changed.
+    pub(in crate::rules) fn apply_evidence(
+        &mut self,
+        now: Instant,
+        name: &str,
+        current: Vec<Evidence>,
+        markers: Option<Vec<Evidence>>,
+    ) {
+        let changed_volumes =
+            self.recovery.evidence.update_node(&self.volumes, name, current, markers);
+        self.recovery.changed_volumes.extend(changed_volumes);
+        self.advance_recovery(now, false);
+    }
+
+    /// Starts and ends the recovery of the volumes with new evidence, and with `includes_all`, of each
+    /// that could end by itself.
+    pub(in crate::rules) fn advance_recovery(&mut self, now: Instant, includes_all: bool) {
+        let mut volumes = std::mem::take(&mut self.recovery.changed_volumes);
+        if includes_all {
+            let records = self.recovery.records.values().filter(|record| !record.is_restored);
+            volumes.extend(
+                records.map(|record| record.volume).filter(|id| self.volumes.contains_key(id)),
+            );
+        }
+        for id in volumes {
+            self.write_queue.start_group();
+            self.set_diagnosis(now, id, self.recovery.diagnose_volume(self.get_view(), id));
+            if self.recovery.is_recovering(id)
+                && self.recovery.assess_volume(self.get_view(), id, None).is_conclusive()
+            {
+                self.end_recovery(now, id, None, None);
+            }
+        }
+    }
+
+    fn is_collecting_reports(&self, now: Instant) -> bool {
+        !self.warm_up.has_timed_out()
+            || self.nodes.iter().any(|(name, node)| {
+                node.session.is_some()
+                    && !self.is_report_complete(name)
+                    && (!node.is_up() || now - node.state_changed_at < REPORT_TIMEOUT)
+            })
+    }
+
+    fn set_diagnosis(&mut self, now: Instant, id: VolumeId, diagnosis: Diagnosis) {
+        let (view, is_current) = (self.get_view(), matches!(diagnosis, Diagnosis::Current));
+        let claims = self
+            .recovery
+            .evidence
+            .iter_claims(view, id)
+            .filter(|claim| !is_current && claim.lacks_copy(view.find_record(id)));
+        let names = BTreeSet::from_iter(claims.map(|claim| claim.node.clone()));
+        let mut changed_nodes = self.recovery.evidence.request_copies(id, &names);
+        if self.recovery.apply_diagnosis(
+            id,
+            diagnosis,
+            self.volumes.contains_key(&id),
+            &mut self.write_queue,
+        ) {
+            let view = self.get_view();
+            changed_nodes.extend(
+                self.recovery.evidence.iter_claims(view, id).map(|claim| claim.node.clone()),
+            );
+            changed_nodes.extend(view.find_record(id).map(|record| record.controller.clone()));
+            if let Some(reason) = self.recovery.explain_state(view, id) {
+                let name = self.recovery.assess_volume(view, id, None).get_name();
+                self.record_event(
+                    now,
+                    EventKind::RecoveryStarted,
+                    Some(id),
+                    None,
+                    format!("volume {name}: {reason}"),
+                );
+            }
+        }
+        for name in changed_nodes {
+            self.notify_node(&name);
+        }
+    }
+
+    /// `request` is absent if the recovery ends by itself.
+    fn end_recovery(
+        &mut self,
+        now: Instant,
+        id: VolumeId,
+        request: Option<&RecoverRequest>,
+        loss: Option<&str>,
+    ) {
+        let preferred_node = request.and_then(|request| request.preferred_node.as_deref());
+        let assessment = self.recovery.assess_volume(self.get_view(), id, preferred_node);
+        let (action, mut name) = (assessment.get_action(), assessment.get_name());
+        let (unix_time_ms, term) = (self.get_unix_time_ms(now), self.options.term);
+        let accepts_losses = request.is_some_and(|request| request.accepted_loss_digest.is_some());
+        let options = RewriteOptions { accepts_losses, unix_time_ms, term };
+        let rewrite = assessment.build_rewrite(options, self.choose_controller().ok());
+        self.write_queue.start_group();
+        let mut message = match (action, rewrite) {
+            (RecoveryAction::Remove, _) => {
+                self.discard_old_record(now, id, None);
+                self.recovery.abandoned_volumes.insert(id);
+                format!("volume {name} no longer exists, so its record was removed")
+            }
+            (RecoveryAction::Wait, _) | (_, None) => return,
+            (_, Some(rewrite)) => {
+                self.install_record(now, rewrite);
+                let previous_name =
+                    std::mem::replace(&mut name, self.volumes[&id].record.name.clone());
+                let note = if name == previous_name {
+                    String::new()
+                } else {
+                    format!(" as {name}, because its name is taken")
+                };
+                format!("volume {previous_name} is recovered{note}")
+            }
+        };
+        message.extend(loss.map(|loss| format!("; this gave up {loss}")));
+        self.set_diagnosis(now, id, Diagnosis::Current);
+        self.recovery.changed_volumes.insert(id);
+        let event = self.build_event(now, EventKind::RecoveryCompleted, None, None, message);
+        self.event_log.append_event(Event { volume: Some(name), ..event }, &mut self.write_queue);
+    }
+
+    fn install_record(&mut self, now: Instant, Rewrite { mut record, needs_salvage }: Rewrite) {
+        let id = record.id;
+        self.discard_old_record(now, id, Some(&record));
+        self.recovery.abandoned_volumes.remove(&id);
+        if self.volume_ids.contains_key(&record.name) {
+            let suffix = format!("-{id}");
+            record.name.truncate(MAX_NAME_LENGTH - suffix.len());
+            record.name += &suffix;
+        }
+        record.iter_disks().for_each(|disk| self.remove_tombstone(disk, id));
+        let (epoch, salvage_count) =
+            (record.membership.get_served_stamp().epoch, record.membership.salvage_count);
+        self.write_queue.put_record(&record);
+        self.insert_volume(now, record);
+        self.get_volume_mut(id).salvage_count = if needs_salvage { salvage_count + 1 } else { 0 };
+        self.complete_intents(now, id, epoch);
+        self.queue_repair(id);
+    }
+
+    /// The unfinished clones that `successor` lacks were completed under the lost metadata. They get
+    /// the old record's epoch, which precedes all of their own, so that their stores can correct them.
+    fn discard_old_record(&mut self, now: Instant, id: VolumeId, successor: Option<&VolumeRecord>) {
+        let Some(record) = self.volumes.get(&id).map(|volume| volume.record.clone()) else {
+            return;
+        };
+        for clone in record.iter_pending_clones() {
+            if successor
+                .is_none_or(|successor| successor.iter_pending_clones().all(|other| other != clone))
+            {
+                self.complete_clone(now, id, clone, record.membership.get_served_stamp().epoch);
+            }
+        }
+        if let Some(source) = record.clone_source {
+            self.reconfigure_volume(now, source, |source| {
+                source.intents.retain(|intent| !matches!(intent.action, IntentAction::Clone { volume, .. } if volume == id));
+            });
+        }
+        self.remove_volume(id);
+    }
+
+    /// Refuses a request for a volume in recovery mode. One of which nothing is left can be removed.
+    pub(in crate::rules) fn require_recovered(
+        &self,
+        now: Instant,
+        id: VolumeId,
+        is_removal: bool,
+    ) -> Result<(), ApiError> {
+        if !self.recovery.is_recovering(id) {
+            return Ok(());
+        }
+        let (volume, assessment) =
+            (&self.volumes[&id], self.recovery.assess_volume(self.get_view(), id, None));
+        if is_removal && assessment.get_action() == RecoveryAction::Wait {
+            return Ok(());
+        }
+        let may_end_soon = !assessment.needs_operator() && self.is_collecting_reports(now);
+        let code = if may_end_soon { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
+        Err(code.with_message(format!(
+            "volume {} accepts no request: {}",
+            volume.record.name,
+            self.explain_volume_state(volume)
+        )))
+    }
+
+    pub(in crate::rules) fn cancel_recovery(&mut self, now: Instant, id: VolumeId) {
+        self.set_diagnosis(now, id, Diagnosis::Current);
+    }
+}

@@ -1,0 +1,239 @@
+//! The latest evidence from each node in this term. It outlasts the node's session.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pipevol_api::{Evidence, EvidenceKind};
+use pipevol_protocol::{DiskId, Membership, RecordStamp, RecordVersion, VolumeId};
+
+use super::ClusterView;
+use crate::rules::records::VolumeRecord;
+use crate::rules::state::Volume;
+use crate::rules::validation::{
+    MAX_COUNTER, decode_description, is_plausible_stamp, validate_membership,
+};
+
+/// Bounds the memory that one node's report can take.
+const MAX_DESCRIPTION_BYTES_PER_NODE: usize = 64 << 20;
+
+/// Evidence that has passed validation.
+pub(super) struct Claim {
+    pub node: String,
+    pub evidence: Evidence,
+    /// Decoded from the copy. Its membership is the default.
+    pub description: Option<Box<VolumeRecord>>,
+    /// The node has sent a copy that failed validation, and is not asked again.
+    has_invalid_copy: bool,
+}
+
+impl Claim {
+    fn new(node: &str, mut evidence: Evidence, record: Option<&VolumeRecord>) -> Option<Self> {
+        let description = evidence
+            .copy
+            .as_ref()
+            .and_then(|copy| decode_description(&copy.description, evidence.volume, record))
+            .map(Box::new);
+        let shard_count = description.as_deref().or(record).map(|record| record.shard_count);
+        let invalid_copy = evidence.copy.take_if(|copy| {
+            copy.get_version() != evidence.version
+                || (description.is_none() && !copy.description.json.is_empty())
+                || validate_membership(&copy.membership, shard_count).is_err()
+        });
+        let claim = Self {
+            node: node.into(),
+            evidence,
+            description,
+            has_invalid_copy: invalid_copy.is_some(),
+        };
+        let is_plausible = claim.iter_stamps().all(|stamp| is_plausible_stamp(stamp, record));
+        (is_plausible && claim.evidence.version.description <= MAX_COUNTER).then_some(claim)
+    }
+
+    pub fn iter_stamps(&self) -> impl Iterator<Item = RecordStamp> + use<> {
+        self.evidence.observed_stamp.into_iter().chain([self.evidence.version.stamp])
+    }
+
+    pub fn get_membership(&self) -> Option<&Membership> {
+        Some(&self.evidence.copy.as_ref()?.membership)
+    }
+
+    pub fn get_store_disk(&self) -> Option<DiskId> {
+        self.evidence.disk.filter(|_| self.evidence.kind == EvidenceKind::Store)
+    }
+
+    /// Whether the node has a copy of the record. An empty or damaged store has none.
+    pub fn has_record_copy(&self) -> bool {
+        self.evidence.kind != EvidenceKind::Deletion
+            && self.evidence.version != RecordVersion::default()
+    }
+
+    /// Whether current metadata could not have `record`, or could not lack it.
+    pub fn contradicts(&self, record: Option<&VolumeRecord>) -> bool {
+        let Evidence { kind, version, observed_stamp, .. } = self.evidence;
+        let Some(record @ VolumeRecord { membership, .. }) = record else {
+            return self.has_record_copy() && kind != EvidenceKind::Departure;
+        };
+        // The store of an unfinished clone has the fence of its source.
+        let observed_stamp = observed_stamp.filter(|_| record.clone_source.is_none());
+        version.is_unrecorded(membership, record.description_version)
+            || observed_stamp.is_some_and(|stamp| !membership.supersedes(stamp))
+            || (kind == EvidenceKind::Deletion && version.stamp >= membership.get_served_stamp())
+    }
+
+    /// Whether the node has a copy that is newer than `record`, and has not sent it.
+    pub fn lacks_copy(&self, record: Option<&VolumeRecord>) -> bool {
+        let is_older = |record: &VolumeRecord| {
+            self.evidence.version.is_unrecorded(&record.membership, record.description_version)
+        };
+        self.has_record_copy()
+            && self.evidence.copy.is_none()
+            && !self.has_invalid_copy
+            && record.is_none_or(is_older)
+    }
+
+    fn is_repeated_by(&self, evidence: &Evidence) -> bool {
+        let get_fields =
+            |evidence: &Evidence| (evidence.kind, evidence.version, evidence.observed_stamp);
+        get_fields(&self.evidence) == get_fields(evidence)
+            && (evidence.copy.is_none() || self.evidence.copy.is_some())
+    }
+}
+
+type Volumes = BTreeMap<VolumeId, Box<Volume>>;
+type Claims = BTreeMap<(VolumeId, Option<DiskId>), Claim>;
+
+#[derive(Default)]
+struct NodeEvidence {
+    /// From its stores and running controllers.
+    current: Claims,
+    markers: Claims,
+    requested_copies: BTreeSet<VolumeId>,
+}
+
+impl NodeEvidence {
+    fn iter_claims(&self, id: VolumeId) -> impl Iterator<Item = &Claim> {
+        let range = (id, None)..=(id, Some(DiskId(u128::MAX)));
+        self.current.range(range.clone()).chain(self.markers.range(range)).map(|(_, claim)| claim)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct EvidenceTable {
+    nodes: BTreeMap<String, NodeEvidence>,
+    /// The nodes that have a claim about each volume.
+    claimants: BTreeSet<(VolumeId, String)>,
+}
+
+impl EvidenceTable {
+    /// Returns the volumes whose claims have changed.
+    pub fn update_node(
+        &mut self,
+        volumes: &Volumes,
+        name: &str,
+        current: Vec<Evidence>,
+        markers: Option<Vec<Evidence>>,
+    ) -> Vec<VolumeId> {
+        let node = self.nodes.entry(name.into()).or_default();
+        let mut changed_volumes = replace_claims(volumes, name, &mut node.current, current);
+        if let Some(markers) = markers {
+            changed_volumes.extend(replace_claims(volumes, name, &mut node.markers, markers));
+        }
+        for &id in &changed_volumes {
+            if node.iter_claims(id).next().is_some() {
+                self.claimants.insert((id, name.into()));
+            } else {
+                self.claimants.remove(&(id, name.into()));
+                node.requested_copies.remove(&id);
+            }
+        }
+        changed_volumes
+    }
+
+    /// Omits the claims from a copy of another node's disk.
+    pub fn iter_claims<'a>(
+        &'a self,
+        view: ClusterView<'a>,
+        id: VolumeId,
+    ) -> impl Iterator<Item = &'a Claim> {
+        let claimants =
+            self.claimants.range((id, String::new())..).take_while(move |(other, _)| *other == id);
+        claimants.flat_map(move |(_, name)| self.nodes[name].iter_claims(id)).filter(move |claim| {
+            claim.evidence.disk.is_none_or(|disk| {
+                view.disks.get(&disk).is_some_and(|disk| disk.record.node == claim.node)
+            })
+        })
+    }
+
+    pub fn iter_volumes(&self, name: &str) -> impl Iterator<Item = VolumeId> {
+        self.iter_node_evidence(name).map(|evidence| evidence.volume)
+    }
+
+    pub fn iter_controlled_volumes(&self, name: &str) -> impl Iterator<Item = VolumeId> {
+        let is_controlled = |evidence: &&Evidence| {
+            matches!(evidence.kind, EvidenceKind::Assignment | EvidenceKind::Controller)
+        };
+        self.iter_node_evidence(name).filter(is_controlled).map(|evidence| evidence.volume)
+    }
+
+    pub fn list_requested_copies(&self, name: &str) -> BTreeSet<VolumeId> {
+        self.nodes.get(name).map(|node| node.requested_copies.clone()).unwrap_or_default()
+    }
+
+    /// Asks exactly the nodes in `names` for their copies, and returns those whose request has changed.
+    pub fn request_copies(&mut self, id: VolumeId, names: &BTreeSet<String>) -> Vec<String> {
+        let claimants =
+            self.claimants.range((id, String::new())..).take_while(|(other, _)| *other == id);
+        let mut changed_nodes = Vec::from_iter(claimants.map(|(_, name)| name.clone()));
+        changed_nodes.retain(|name| {
+            let requests = &mut self.nodes.entry(name.clone()).or_default().requested_copies;
+            if names.contains(name) { requests.insert(id) } else { requests.remove(&id) }
+        });
+        changed_nodes
+    }
+
+    fn iter_node_evidence(&self, name: &str) -> impl Iterator<Item = &Evidence> {
+        let claims = self
+            .nodes
+            .get(name)
+            .into_iter()
+            .flat_map(|node| node.current.values().chain(node.markers.values()));
+        claims.map(|claim| &claim.evidence)
+    }
+}
+
+/// Returns the volumes whose claims have changed.
+fn replace_claims(
+    volumes: &Volumes,
+    name: &str,
+    claims: &mut Claims,
+    entries: Vec<Evidence>,
+) -> Vec<VolumeId> {
+    let mut previous_claims = std::mem::take(claims);
+    let copies = previous_claims.values().filter_map(|claim| claim.evidence.copy.as_ref());
+    let description_bytes: usize = copies.map(|copy| copy.description.json.len()).sum();
+    let mut changed_volumes = Vec::new();
+    for evidence in entries {
+        let key @ (id, _) = (evidence.volume, evidence.disk);
+        let claim = match previous_claims.remove(&key) {
+            Some(claim) if claim.is_repeated_by(&evidence) => Some(claim),
+            _ => {
+                changed_volumes.push(id);
+                let copy = evidence
+                    .copy
+                    .clone()
+                    .filter(|_| description_bytes <= MAX_DESCRIPTION_BYTES_PER_NODE);
+                Claim::new(
+                    name,
+                    Evidence { copy, ..evidence },
+                    volumes.get(&id).map(|volume| &volume.record),
+                )
+            }
+        };
+        let Some(claim) = claim else {
+            tracing::debug!(node = name, volume = %id, "ignored invalid evidence");
+            continue;
+        };
+        claims.insert(key, claim);
+    }
+    changed_volumes.extend(previous_claims.into_keys().map(|(id, _)| id));
+    changed_volumes
+}

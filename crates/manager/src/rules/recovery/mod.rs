@@ -1,0 +1,238 @@
+//! Recovery mode: what the manager does when a volume's record is, or may be, older than the volume.
+//!
+//! Nodes report [`evidence`]. An [`assessment`] of one volume's evidence finds its newest history, and
+//! says what a [`rewrite`] of the record would give up. [`Recovery`] owns the evidence and the volumes
+//! in question, and [`driver`] applies its results to the manager's records.
+
+mod assessment;
+mod driver;
+mod evidence;
+mod plan;
+mod rewrite;
+mod trust;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pipevol_api::EvidenceKind;
+use pipevol_protocol::{CommitOutcome, CommitRequest, DiskId, Membership, RecordStamp, VolumeId};
+
+use self::assessment::Assessment;
+use self::evidence::{Claim, EvidenceTable};
+use super::records::{RecoveryRecord, VolumeRecord};
+use super::state::{Disk, Node, Volume};
+use super::tombstones::Tombstone;
+use super::validation::validate_proposal;
+use super::warm_up::WarmUp;
+use super::write_queue::WriteQueue;
+
+/// The part of the manager's state that recovery reads.
+#[derive(Clone, Copy)]
+pub(super) struct ClusterView<'a> {
+    nodes: &'a BTreeMap<String, Node>,
+    disks: &'a BTreeMap<DiskId, Disk>,
+    volumes: &'a BTreeMap<VolumeId, Box<Volume>>,
+    tombstones: &'a BTreeMap<(DiskId, VolumeId), Tombstone>,
+    warm_up: &'a WarmUp,
+}
+
+impl<'a> ClusterView<'a> {
+    fn find_record(self, id: VolumeId) -> Option<&'a VolumeRecord> {
+        Some(&self.volumes.get(&id)?.record)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    evidence: EvidenceTable,
+    /// The volumes in recovery mode. That of a volume without a record is stored only once it has a commit.
+    records: BTreeMap<VolumeId, RecoveryRecord>,
+    /// The other volumes that a node contradicts. It cannot show that it ever held them, so they continue.
+    disputed_volumes: BTreeSet<VolumeId>,
+    /// Volumes without a record or a store, whose controllers an operator has given up.
+    abandoned_volumes: BTreeSet<VolumeId>,
+    /// The volumes to assess again.
+    changed_volumes: BTreeSet<VolumeId>,
+}
+
+impl Recovery {
+    pub fn load_record(&mut self, record: RecoveryRecord) {
+        self.records.insert(record.volume, record);
+    }
+
+    pub fn is_recovering(&self, id: VolumeId) -> bool {
+        self.records.contains_key(&id)
+    }
+
+    pub fn count_volumes(&self) -> usize {
+        self.records.len() + self.disputed_volumes.len()
+    }
+
+    /// Whether the store may hold writes that the record lacks, so that nothing may replace it.
+    pub fn keeps_store(&self, view: ClusterView, disk: DiskId, id: VolumeId) -> bool {
+        let is_disputing = |claim: &Claim| {
+            claim.evidence.disk == Some(disk) && claim.contradicts(view.find_record(id))
+        };
+        self.is_recovering(id)
+            || (self.disputed_volumes.contains(&id)
+                && self.evidence.iter_claims(view, id).any(is_disputing))
+    }
+
+    /// Whether controller node `name` keeps the volume as it has it.
+    pub fn is_frozen(&self, view: ClusterView, name: &str, id: VolumeId) -> bool {
+        self.is_recovering(id)
+            || (self.disputed_volumes.contains(&id) && !view.nodes[name].volumes.contains(&id))
+    }
+
+    pub fn list_frozen_volumes(&self, view: ClusterView, name: &str) -> BTreeSet<VolumeId> {
+        let volumes = self
+            .evidence
+            .iter_controlled_volumes(name)
+            .chain(view.nodes[name].volumes.iter().copied());
+        volumes.filter(|id| self.is_frozen(view, name, *id)).collect()
+    }
+
+    pub fn list_requested_copies(&self, name: &str) -> BTreeSet<VolumeId> {
+        self.evidence.list_requested_copies(name)
+    }
+
+    /// The evidence on a disk counts only while its record names that node.
+    pub fn handle_moved_disk(&mut self, name: &str) {
+        self.changed_volumes.extend(self.evidence.iter_volumes(name));
+    }
+
+    /// Whether a later owner, of which old metadata would not know, cannot have served without the
+    /// members of `proposal`. It would have fenced a member, and its own node would know of it.
+    pub fn excludes_successor(
+        &self,
+        view: ClusterView,
+        id: VolumeId,
+        current: &Membership,
+        proposal: &Membership,
+    ) -> bool {
+        let is_removed = |disk: &DiskId| !proposal.healthy_set.contains(disk);
+        let is_eviction =
+            proposal.epoch == current.epoch && current.healthy_set.iter().any(is_removed);
+        let mut members =
+            current.healthy_set.iter().filter(|disk| !is_eviction || is_removed(disk));
+        let are_controllers_known = view.find_record(id).is_some() || view.warm_up.has_timed_out();
+        members.all(|disk| {
+            self.evidence.iter_claims(view, id).any(|claim| claim.get_store_disk() == Some(*disk))
+        }) || (are_controllers_known && view.warm_up.have_controllers_reported())
+    }
+
+    /// A serving controller's membership is adopted, and it commits to that until the record is rewritten.
+    fn plan_commit(&self, view: ClusterView, name: &str, request: &CommitRequest) -> CommitOutcome {
+        let CommitRequest { volume: id, expected, membership: proposal } = request;
+        let assessment = self.assess_volume(view, *id, None);
+        let current = &assessment.membership;
+        let Some(description) = assessment.description.filter(|_| {
+            assessment.is_serving_owner(name)
+                && current.supersedes(*expected)
+                && self.excludes_successor(view, *id, current, proposal)
+        }) else {
+            return CommitOutcome::Recovering;
+        };
+        let is_placed =
+            |disk: &DiskId| description.is_placed(*disk) || current.healthy_set.contains(disk);
+        let is_swapped = current.get_stamp() == *expected
+            && validate_proposal(current, proposal, description.shard_count).is_ok()
+            && proposal.healthy_set.iter().all(is_placed);
+        match is_swapped {
+            true if proposal.owner != current.owner => CommitOutcome::Recovering,
+            true => CommitOutcome::Current(proposal.clone()),
+            false => CommitOutcome::Current(current.clone()),
+        }
+    }
+
+    fn adopt_membership(
+        &mut self,
+        id: VolumeId,
+        membership: &Membership,
+        write_queue: &mut WriteQueue,
+    ) {
+        if let Some(record) = self.records.get_mut(&id) {
+            record.adopted_membership = Some(membership.clone());
+            write_queue.put_record(record);
+        }
+    }
+
+    fn iter_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.records.keys().chain(&self.disputed_volumes).copied()
+    }
+
+    fn assess_volume<'a>(
+        &'a self,
+        view: ClusterView<'a>,
+        id: VolumeId,
+        preferred_node: Option<&str>,
+    ) -> Assessment<'a> {
+        let claims = self.evidence.iter_claims(view, id).collect();
+        Assessment::new(view, id, claims, self.records.get(&id), preferred_node)
+    }
+
+    fn diagnose_volume(&self, view: ClusterView, id: VolumeId) -> Diagnosis {
+        let record = view.find_record(id);
+        let is_contradicted = self.evidence.iter_claims(view, id).any(|claim| {
+            claim.contradicts(record)
+                && (claim.evidence.kind == EvidenceKind::Store
+                    || !self.abandoned_volumes.contains(&id))
+        });
+        let is_stored = self
+            .records
+            .get(&id)
+            .is_some_and(|stored| record.is_some() || stored.adopted_membership.is_some());
+        if !is_contradicted && !is_stored {
+            return Diagnosis::Current;
+        }
+        let assessment = self.assess_volume(view, id, None);
+        let proves_deletion =
+            |(key, tombstone): (&(_, _), &Tombstone)| key.1 == id && tombstone.had_record();
+        match record {
+            None if assessment.is_deleted() || view.tombstones.iter().any(proves_deletion) => {
+                Diagnosis::Current
+            }
+            Some(_) if !is_stored && !assessment.is_record_old() => Diagnosis::Disputed,
+            _ => Diagnosis::Old { newest_stamp: assessment.get_newest_stamp() },
+        }
+    }
+
+    /// Returns whether the volume has entered another of the states that [`Diagnosis`] distinguishes.
+    fn apply_diagnosis(
+        &mut self,
+        id: VolumeId,
+        diagnosis: Diagnosis,
+        has_record: bool,
+        write_queue: &mut WriteQueue,
+    ) -> bool {
+        let previous = (self.records.remove(&id), self.disputed_volumes.remove(&id));
+        match (diagnosis, &previous.0) {
+            (Diagnosis::Old { newest_stamp }, stored) => {
+                let record = RecoveryRecord {
+                    volume: id,
+                    newest_stamp,
+                    ..stored.clone().unwrap_or_default()
+                };
+                if has_record && stored.as_ref() != Some(&record) {
+                    write_queue.put_record(&record);
+                }
+                self.records.insert(id, record);
+            }
+            (diagnosis, stored) => {
+                stored.iter().for_each(|stored| write_queue.delete_record(stored));
+                self.disputed_volumes
+                    .extend(matches!(diagnosis, Diagnosis::Disputed).then_some(id));
+            }
+        }
+        (previous.0.is_some(), previous.1)
+            != (self.is_recovering(id), self.disputed_volumes.contains(&id))
+    }
+}
+
+enum Diagnosis {
+    Current,
+    Disputed,
+    /// See [`RecoveryRecord::newest_stamp`].
+    Old {
+        newest_stamp: RecordStamp,
+    },
+}

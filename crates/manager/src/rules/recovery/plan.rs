@@ -1,0 +1,139 @@
+//! Describes a recovery to operators.
+
+use pipevol_api::{RecoveryAction, RecoveryPlan, VolumeRecovery};
+use pipevol_protocol::{Checksum, DiskId, VolumeId};
+
+use super::assessment::Assessment;
+use super::{ClusterView, Recovery};
+
+impl Recovery {
+    /// Lists the volumes in the order of their recovery, in which a removal frees its name first.
+    pub(super) fn build_plan(
+        &self,
+        view: ClusterView,
+        preferred_node: Option<&str>,
+    ) -> RecoveryPlan {
+        let describe = |id| self.assess_volume(view, id, preferred_node).describe_recovery();
+        let mut volumes = Vec::from_iter(self.iter_volumes().map(describe));
+        volumes.sort_by(|first, second| {
+            (first.action, &first.name).cmp(&(second.action, &second.name))
+        });
+        let losses = volumes
+            .iter()
+            .filter_map(|volume| Some(format!("{} {}\n", volume.id, volume.loss.as_ref()?)));
+
+        let records = view.nodes.values().map(|node| &node.record);
+        let records = records
+            .filter(|node| node.role != pipevol_api::NodeRole::Manager && !node.is_removed());
+        let (reported_nodes, unreported_nodes): (_, Vec<_>) =
+            records.map(|node| node.name.clone()).partition(|name| view.warm_up.has_reported(name));
+        // After a salvage, even a node outside the newest known healthy set can have later writes.
+        let losses = String::from_iter(
+            losses.chain(unreported_nodes.iter().map(|name| format!("{name}\n"))),
+        );
+        let loss_digest = (!losses.is_empty())
+            .then(|| format!("{:016x}", Checksum::compute(losses.as_bytes()).0));
+        RecoveryPlan { reported_nodes, unreported_nodes, volumes, loss_digest }
+    }
+
+    pub fn is_serving(&self, view: ClusterView, id: VolumeId) -> bool {
+        let node = self.assess_volume(view, id, None).find_serving_node();
+        let volume = &view.volumes[&id];
+        // The manager has a status only from the node in the record.
+        node.is_some_and(|node| node != volume.record.controller || volume.is_available())
+    }
+
+    /// Why the volume waits for a recovery, and what to do.
+    pub fn explain_state(&self, view: ClusterView, id: VolumeId) -> Option<String> {
+        if !self.is_recovering(id) && !self.disputed_volumes.contains(&id) {
+            return None;
+        }
+        let assessment = self.assess_volume(view, id, None);
+        let mut reasons = vec![String::from(match assessment.record {
+            None => "it has no record in the metadata, so it is in recovery mode",
+            _ if assessment.is_restored() => "it is in recovery mode after a metadata restore",
+            _ if self.is_recovering(id) => {
+                "it is in recovery mode, because the metadata is older than the volume"
+            }
+            _ => "a node that its record does not list contradicts the metadata",
+        })];
+        let missing_members = assessment.list_node_names(assessment.list_missing_members());
+        if self.is_recovering(id) && !missing_members.is_empty() {
+            reasons.push(format!("it waits for the replicas on {}", missing_members.join(", ")));
+        }
+        reasons.push("start every node, then see `pipevol metadata recover`".into());
+        Some(reasons.join("; "))
+    }
+}
+
+impl Assessment<'_> {
+    pub fn get_name(&self) -> String {
+        self.record
+            .or(self.description)
+            .map_or_else(|| self.id.to_string(), |record| record.name.clone())
+    }
+
+    fn describe_recovery(&self) -> VolumeRecovery {
+        let claims = self.claims.trusted.iter().chain(&self.claims.untrusted);
+        let action = self.get_action();
+        let missing_members =
+            self.list_missing_members().into_iter().filter(|_| action != RecoveryAction::Remove);
+        VolumeRecovery {
+            id: self.id,
+            name: self.get_name(),
+            action,
+            store_nodes: self.list_node_names(claims.filter_map(|claim| claim.get_store_disk())),
+            missing_members: self.list_node_names(missing_members),
+            loss: self.describe_loss(action),
+        }
+    }
+
+    fn describe_loss(&self, action: RecoveryAction) -> Option<String> {
+        let missing_members = self.list_missing_members();
+        let missing_nodes = self.list_node_names(missing_members.iter().copied()).join(", ");
+        let mut losses = Vec::new();
+        match action {
+            RecoveryAction::Wait => return None,
+            RecoveryAction::Remove if !self.is_deleted() => {
+                return Some("the volume, of which no node reports a replica".into());
+            }
+            RecoveryAction::Remove => {
+                let mut members = self.list_holders();
+                members.retain(|disk| self.membership.healthy_set.contains(disk));
+                let nodes = self.list_node_names(members).join(", ");
+                return (!nodes.is_empty()).then(|| format!("the volume, which a node reports as deleted; its replicas on {nodes} become orphans"));
+            }
+            _ if missing_members.is_empty()
+                || (self.keeps_controller() && self.list_conflicting_nodes().is_empty()) => {}
+            _ if self.membership.healthy_set.iter().all(|disk| missing_members.contains(disk)) => {
+                losses.push(format!("the flushed writes that are only on {missing_nodes}; every reported replica is stale"));
+            }
+            _ => losses.push(format!("any writes that are only on {missing_nodes}")),
+        }
+        let conflicting_nodes = Vec::from_iter(self.list_conflicting_nodes());
+        if !conflicting_nodes.is_empty() {
+            losses.push(format!(
+                "the writes of another history, known to {}; --prefer-node keeps that one instead",
+                conflicting_nodes.join(", ")
+            ));
+        } else if self.has_fork() {
+            losses.push("the writes of another history".into());
+        }
+        if action == RecoveryAction::Update && !self.is_known_to_listed_node() {
+            losses.push("the recorded history, for one that only unlisted nodes report".into());
+        }
+        (!losses.is_empty()).then(|| losses.join("; and "))
+    }
+
+    fn list_node_names(&self, disks: impl IntoIterator<Item = DiskId>) -> Vec<String> {
+        let get_name = |id| {
+            self.view
+                .disks
+                .get(&id)
+                .map_or_else(|| format!("unknown disk {id}"), |disk| disk.record.node.clone())
+        };
+        let mut names = Vec::from_iter(disks.into_iter().map(get_name));
+        names.sort();
+        names
+    }
+}

@@ -1,0 +1,138 @@
+//! Builds the record that ends a volume's recovery.
+
+use std::collections::BTreeSet;
+
+use pipevol_api::NodeRole;
+use pipevol_protocol::{Checksum, Epoch, IntentAction, Membership, OwnerId, RecordStamp, Revision};
+
+use super::assessment::Assessment;
+use crate::rules::records::{ReplicaRecord, VolumeRecord};
+
+pub(super) struct Rewrite {
+    pub record: VolumeRecord,
+    /// No member has reported, so the takeover starts from the best stale replica.
+    pub needs_salvage: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct RewriteOptions {
+    /// An operator gives up every history that is unreported or conflicts.
+    pub accepts_losses: bool,
+    pub unix_time_ms: u64,
+    pub term: u64,
+}
+
+impl Assessment<'_> {
+    /// Whether the serving controller is known to be current, so that its epoch continues.
+    pub fn keeps_controller(&self) -> bool {
+        let has_disk_records =
+            self.membership.healthy_set.iter().all(|disk| self.view.disks.contains_key(disk));
+        self.find_serving_node().is_some()
+            && self.iter_other_stamps().next().is_none()
+            && (self.list_missing_members().is_empty()
+                || (has_disk_records && self.view.warm_up.have_controllers_reported()))
+    }
+
+    /// Returns `None` if neither the volume's controller node nor `spare_controller` exists.
+    pub fn build_rewrite(
+        &self,
+        options: RewriteOptions,
+        spare_controller: Option<String>,
+    ) -> Option<Rewrite> {
+        let mut record = self.description?.clone();
+        let node = self.view.nodes.get(&record.controller).map(|node| &node.record);
+        if node.is_none_or(|node| node.role != NodeRole::Controller || node.is_removed()) {
+            (record.controller, record.exports) = (spare_controller?, Vec::new());
+        }
+        let sizes = self.iter_descriptions().map(|(description, _)| description).chain(self.record);
+        record.size_bytes =
+            sizes.fold(record.size_bytes, |size_bytes, other| size_bytes.max(other.size_bytes));
+        record.name = self.record.map_or(record.name, |recorded| recorded.name.clone());
+
+        // Neither counter advances by 1,000 each second, so the time is above any value that is unknown.
+        let claims = self.claims.trusted.iter().chain(&self.claims.untrusted);
+        let versions = claims.map(|claim| claim.evidence.version.description);
+        let versions = versions.chain(self.record.map(|recorded| recorded.description_version));
+        record.description_version = versions.fold(options.unix_time_ms, u64::max) + 1;
+        let recorded_id = self.record.map_or(0, |recorded| recorded.last_id);
+        record.last_id = record.last_id.max(recorded_id).max(options.unix_time_ms);
+
+        let (membership, needs_salvage) = self.build_membership(options);
+        let is_new_epoch = membership.epoch != self.membership.epoch;
+        record.takeover_revision = if is_new_epoch { membership.revision } else { Revision(0) };
+        (record.membership, record.refused_revision, record.clone_source) =
+            (membership, None, None);
+        record.replicas.retain(|replica| self.view.disks.contains_key(&replica.disk));
+        for disk in record.membership.healthy_set.clone() {
+            record.replicas.extend((!record.is_placed(disk)).then(|| ReplicaRecord::new(disk)));
+        }
+        // A clone that is complete or unknown is recovered from its own stores.
+        record.intents.retain(|intent| match intent.action {
+            IntentAction::Clone { volume, .. } => {
+                let clone = self.view.find_record(volume);
+                intent.id > record.membership.completed_intent
+                    && clone.is_some_and(|clone| clone.clone_source == Some(self.id))
+            }
+            IntentAction::ChangeCatalog(_) => true,
+        });
+        Some(Rewrite { record, needs_salvage })
+    }
+
+    /// Also returns [`Rewrite::needs_salvage`].
+    fn build_membership(&self, options: RewriteOptions) -> (Membership, bool) {
+        let mut membership = self.membership.clone();
+        let has_conflict = self.has_fork() || !self.list_conflicting_nodes().is_empty();
+        if self.keeps_controller() && !(options.accepts_losses && has_conflict) {
+            return (membership, false);
+        }
+        let missing_members = self.list_missing_members();
+        membership.healthy_set.retain(|disk| !missing_members.contains(disk));
+        let dropped_count = self.membership.healthy_set.len() - membership.healthy_set.len();
+        let recorded_count = self.record.map_or(0, |record| record.membership.eviction_count);
+        membership.eviction_count =
+            membership.eviction_count.max(recorded_count) + dropped_count as u64;
+        let needs_salvage = membership.healthy_set.is_empty();
+        if needs_salvage || self.lacks_record_copies() {
+            membership.healthy_set = self.list_holders();
+        }
+
+        let has_unreported_node =
+            self.view.nodes.keys().any(|name| !self.view.warm_up.has_reported(name));
+        let abandons_others = options.accepts_losses
+            && (has_conflict || has_unreported_node || !missing_members.is_empty());
+        let mut stamps =
+            BTreeSet::from_iter(self.iter_other_stamps().chain(membership.iter_epoch_ends()));
+        let recorded =
+            self.record.into_iter().flat_map(|record| record.membership.iter_epoch_ends());
+        stamps.extend(recorded.filter(|stamp| !membership.supersedes(*stamp)));
+        let mut min_epoch = Epoch::default();
+        if abandons_others {
+            stamps.extend(self.claims.untrusted.iter().flat_map(|claim| claim.iter_stamps()));
+            // No volume has had a takeover for each second since 1970.
+            min_epoch = Epoch::new(u32::try_from(options.unix_time_ms / 1000).unwrap_or(0), 0);
+        }
+        let seed =
+            [self.id.0, options.term.into(), options.unix_time_ms.into()].map(u128::to_le_bytes);
+        let random_id = Checksum::compute(seed.as_flattened()).0 as u32;
+        let epoch = stamps
+            .iter()
+            .fold(min_epoch, |epoch, stamp| epoch.max(stamp.epoch))
+            .successor(random_id);
+        begin_epoch_after(&mut membership, stamps, epoch);
+        if abandons_others {
+            membership.history.clear();
+        }
+        (membership, needs_salvage)
+    }
+}
+
+/// Starts `epoch`, without an owner, as the successor of all of `stamps`.
+fn begin_epoch_after(membership: &mut Membership, stamps: BTreeSet<RecordStamp>, epoch: Epoch) {
+    let revision = stamps.iter().map(|stamp| stamp.revision).max().unwrap_or_default().successor();
+    let mut ends = Vec::from_iter(stamps.into_iter().rev());
+    ends.dedup_by_key(|stamp| stamp.epoch);
+    membership.history =
+        ends.into_iter().take(pipevol_protocol::MAX_HISTORY_LENGTH).rev().collect();
+    (membership.epoch, membership.owner, membership.revision) =
+        (epoch, OwnerId::default(), revision);
+}

@@ -1,0 +1,283 @@
+use std::sync::Arc;
+
+use pipevol_api::ErrorCode::*;
+use pipevol_api::*;
+use pipevol_manager::rules::{Operation, *};
+use pipevol_protocol::*;
+
+use crate::fleet::{Fleet, assert_refused};
+
+impl Fleet {
+    pub fn replace_metadata(&mut self, records: Records) {
+        self.records = records;
+        self.restart_manager();
+        self.run_seconds(5);
+    }
+
+    pub fn restore_backup(&mut self, backup: Records) {
+        self.replace_metadata(prepare_restored_records(backup).unwrap());
+    }
+
+    /// Accepts every loss, and returns the plan.
+    pub fn recover_metadata(&mut self) -> Vec<VolumeRecovery> {
+        let plan = self.get_recovery_plan();
+        let request =
+            RecoverRequest { accepted_loss_digest: plan.loss_digest, preferred_node: None };
+        self.execute_operation(Operation::RecoverMetadata(request)).unwrap();
+        self.run_seconds(3);
+        plan.volumes
+    }
+
+    fn get_recovery_plan(&mut self) -> RecoveryPlan {
+        self.poll_manager(|manager, now| manager.get_recovery_plan(now, None)).unwrap()
+    }
+
+    fn list_volume_names(&self) -> Vec<String> {
+        self.manager
+            .list_volumes(&PageQuery::default())
+            .items
+            .into_iter()
+            .map(|volume| volume.name)
+            .collect()
+    }
+
+    /// Makes `node` report a store with a changed copy of the record of `db`.
+    fn forge_store(&mut self, node: &str, change: impl FnOnce(&mut RecordCopy)) {
+        let id = self.get_volume("db").id;
+        let mut copy = RecordCopy::clone(self.record_copies.values().next().unwrap());
+        change(&mut copy);
+        let disk = &mut self.get_node_mut(node).report.disks[0];
+        disk.volumes.insert(id);
+        let key = (disk.id, id);
+        self.record_copies.insert(key, Arc::new(copy));
+        self.run_seconds(3);
+    }
+}
+
+/// Volume `db` is on `r0` to `r2`, and has never been on `r3`.
+fn create_fleet() -> Fleet {
+    let mut fleet = Fleet::new(1, 3, 3);
+    fleet.create_volume("db", 3).unwrap();
+    fleet.add_node("r3", NodeRole::Replica, 3);
+    fleet.run_seconds(1);
+    fleet
+}
+
+#[test]
+fn empty_or_old_metadata_deletes_no_store_and_recovers_every_volume() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    fleet.create_volume("old", 3).unwrap();
+    let old_records = fleet.records.clone();
+    fleet.create_volume("new", 3).unwrap();
+    for (records, missing_count) in [(Records::new(), 2), (old_records, 1)] {
+        fleet.replace_metadata(records);
+        fleet.change_node("r0", NodeAction::DeleteOrphans).unwrap();
+        fleet.run_seconds(100);
+        assert_eq!(
+            (fleet.count_stores("r0"), fleet.manager.count_recovering_volumes()),
+            (2, missing_count)
+        );
+        assert!(fleet.recover_metadata().iter().all(|volume| volume.loss.is_none()));
+        assert_eq!(fleet.list_volume_names(), ["new", "old"]);
+        fleet.assert_converged();
+    }
+}
+
+#[test]
+fn store_without_a_record_copy_is_an_orphan_until_an_operator_deletes_it() {
+    let mut fleet = Fleet::new(1, 2, 2);
+    for node in ["r0", "r1"] {
+        fleet.get_node_mut(node).report.disks[0].volumes.insert(VolumeId(999));
+    }
+    fleet.run_seconds(100);
+    assert_eq!(fleet.manager.get_node("r0").unwrap().disks[0].orphans, [VolumeId(999)]);
+    fleet.change_node("r0", NodeAction::DeleteOrphans).unwrap();
+    assert_eq!(["r0", "r1"].map(|node| fleet.count_stores(node)), [0, 1]);
+}
+
+#[test]
+fn recovered_volume_whose_name_is_taken_gets_its_id_as_a_suffix() {
+    let mut fleet = create_fleet();
+    let id = fleet.get_volume("db").id;
+    fleet.replace_metadata(Records::new());
+    fleet.create_volume("db", 1).unwrap();
+    fleet.recover_metadata();
+    assert_eq!(fleet.list_volume_names(), ["db".into(), format!("db-{id}")]);
+    fleet.assert_converged();
+}
+
+#[test]
+fn requests_that_finished_after_a_backup_are_not_repeated() {
+    let mut fleet = create_fleet();
+    for name in ["a", "b"] {
+        fleet.change_snapshot("db", name, SnapshotAction::Create).unwrap();
+    }
+    for (name, action) in [
+        ("a", SnapshotAction::Revert),
+        ("a", SnapshotAction::Delete),
+        ("b", SnapshotAction::Delete),
+    ] {
+        fleet
+            .submit_operation(Operation::Snapshot {
+                volume: "db".into(),
+                snapshot: name.into(),
+                action,
+            })
+            .unwrap();
+    }
+    let backup = fleet.records.clone();
+    fleet.run_seconds(3);
+    fleet.restore_backup(backup);
+    assert_eq!(fleet.get_volume("db").snapshot_count, 2);
+    assert_refused(
+        fleet.change_snapshot("db", "c", SnapshotAction::Create),
+        FailedPrecondition,
+        "metadata recover",
+    );
+    fleet.execute_operation(Operation::RecoverMetadata(Default::default())).unwrap();
+    fleet.deliver_assignments("c0");
+    assert_eq!(
+        (
+            fleet.get_volume("db").snapshot_count,
+            fleet.nodes["c0"].assignments.volumes[0].spec.intent
+        ),
+        (0, None)
+    );
+
+    fleet.records.remove("nodes/r0");
+    assert!(prepare_restored_records(fleet.records).unwrap_err().key.starts_with("disks/"));
+}
+
+#[test]
+fn loss_is_accepted_only_as_it_was_shown_and_the_mode_outlasts_the_leader() {
+    let mut fleet = create_fleet();
+    ["c0", "r0", "r1"].iter().for_each(|node| fleet.stop_node(node));
+    fleet.restore_backup(fleet.records.clone());
+    let plan = fleet.get_recovery_plan();
+    assert_eq!(plan.unreported_nodes, ["c0", "r0", "r1"]);
+    assert_eq!(plan.volumes[0].missing_members, ["r0", "r1"]);
+    fleet.execute_operation(Operation::RecoverMetadata(Default::default())).unwrap();
+
+    fleet.start_node("r1");
+    fleet.restart_manager();
+    let request = RecoverRequest { accepted_loss_digest: plan.loss_digest, preferred_node: None };
+    assert_refused(
+        fleet.execute_operation(Operation::RecoverMetadata(request)),
+        FailedPrecondition,
+        "losses differ",
+    );
+    assert_eq!(fleet.recover_metadata()[0].missing_members, ["r0"]);
+    assert_eq!(fleet.manager.count_recovering_volumes(), 0);
+}
+
+#[test]
+fn volume_without_a_reported_replica_waits_and_can_be_deleted() {
+    let mut fleet = create_fleet();
+    ["r0", "r1", "r2"].iter().for_each(|node| fleet.stop_node(node));
+    fleet.restore_backup(fleet.records.clone());
+    assert_eq!(fleet.recover_metadata()[0].action, RecoveryAction::Wait);
+    assert!(
+        fleet.get_volume("db").reason.unwrap().contains("waits for the replicas on r0, r1, r2")
+    );
+    fleet.change_volume("db", VolumeAction::Delete).unwrap();
+    fleet.run_seconds(3);
+    assert_eq!(fleet.manager.count_recovering_volumes(), 0);
+}
+
+#[test]
+fn node_that_never_held_a_volume_is_reported_and_stalls_nothing() {
+    let mut fleet = create_fleet();
+    let disk = fleet.nodes["r3"].report.disks[0].id;
+    fleet.forge_store("r3", |copy| {
+        copy.membership = Membership {
+            epoch: Epoch::new(50, 7777),
+            revision: Revision(99),
+            ..Membership::for_new_volume(vec![disk])
+        };
+    });
+    assert!(fleet.get_volume("db").reason.unwrap().contains("contradicts the metadata"));
+    ["c0", "r0"].iter().for_each(|node| fleet.stop_node(node));
+    fleet.start_node("c0");
+    fleet.restart_manager();
+    fleet.change_snapshot("db", "s", SnapshotAction::Create).unwrap();
+    fleet.run_seconds(30);
+    assert_eq!(
+        fleet.list_replica_nodes("db"),
+        ["r0", "r1", "r2"],
+        "the disputed store must be kept"
+    );
+    assert!(fleet.recover_metadata()[0].loss.as_ref().unwrap().contains("known to r3"));
+    assert_eq!(fleet.manager.count_recovering_volumes(), 0);
+}
+
+#[test]
+fn claim_of_only_an_unlisted_node_waits_for_the_operator() {
+    let mut fleet = create_fleet();
+    let disk = fleet.nodes["r3"].report.disks[0].id;
+    fleet.forge_store("r3", |copy| {
+        (copy.membership.revision, copy.membership.healthy_set) = (Revision(99), vec![disk]);
+    });
+    fleet.run_seconds(10);
+    assert_eq!(fleet.list_replica_nodes("db"), ["r0", "r1", "r2"]);
+    assert!(
+        fleet.get_recovery_plan().volumes[0].loss.as_ref().unwrap().contains("only unlisted nodes")
+    );
+}
+
+#[test]
+fn report_beyond_the_bounds_changes_no_record() {
+    let changes: [fn(&mut RecordCopy); 5] = [
+        |copy| copy.membership.epoch = Epoch(u64::MAX),
+        |copy| copy.membership.revision = Revision(u64::MAX),
+        |copy| copy.description.version = u64::MAX,
+        |copy| (copy.membership.revision, copy.membership.salvage_count) = (Revision(99), u64::MAX),
+        |copy| {
+            copy.membership.revision = Revision(99);
+            copy.description.json =
+                copy.description.json.replace("1073741824", "1152921504606846976");
+        },
+    ];
+    for change in changes {
+        let mut fleet = create_fleet();
+        let key = format!("volumes/{}", fleet.get_volume("db").id);
+        let record = fleet.records[&key].clone();
+        fleet.forge_store("r0", change);
+        assert_eq!(fleet.records[&key], record);
+        fleet.recover_metadata();
+        let VolumeAssignment { spec, membership, .. } = &fleet.nodes["c0"].assignments.volumes[0];
+        let counters = [
+            membership.epoch.number().into(),
+            membership.revision.0,
+            membership.salvage_count,
+            spec.description.version,
+        ];
+        assert!(
+            spec.size_bytes == 1 << 30 && counters.iter().all(|counter| *counter < 1 << 20),
+            "{counters:?}"
+        );
+    }
+}
+
+/// Release 0.1.0 wrote both files. The second holds the records that its restore of the first left.
+#[test]
+fn records_and_backups_of_release_0_1_0_load() {
+    let [backup, restored] = [
+        include_str!("../fixtures/release-0.1.0/backup.json"),
+        include_str!("../fixtures/release-0.1.0/restored.json"),
+    ]
+    .map(|json| serde_json::from_str::<MetadataBackup>(json).unwrap().records);
+    for (records, recovering_count) in
+        [(backup.clone(), 0), (prepare_restored_records(backup).unwrap(), 2), (restored, 2)]
+    {
+        let mut fleet = Fleet::new(0, 0, 1);
+        fleet.replace_metadata(records);
+        assert_eq!(fleet.list_volume_names(), ["copy", "db"]);
+        assert_eq!(fleet.manager.count_recovering_volumes(), recovering_count);
+        let volume = fleet.get_volume("db");
+        assert_eq!(
+            (volume.snapshot_count, volume.min_replica_count, volume.limits.max_iops),
+            (1, 1, Some(5000))
+        );
+        assert!(volume.uri.is_some());
+    }
+}

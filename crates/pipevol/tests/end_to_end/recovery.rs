@@ -1,0 +1,232 @@
+//! The metadata is old or lost, or a disk is copied.
+
+use std::fs;
+use std::ops::Range;
+
+use pipevol::block_on;
+use pipevol_bench::BlockClient;
+use pipevol_protocol::{ReplicaState, VolumeState};
+
+use crate::harness::*;
+
+const DATA: Range<u64> = LOAD_BYTES..LOAD_BYTES + MIB;
+
+/// Leaves the manager stopped.
+fn restore_backup(cluster: &TestCluster) {
+    cluster.wipe_node("manager-1");
+    cluster
+        .run_command("metadata restore backup.json --manager-config nodes/manager-1/config.toml");
+}
+
+/// Runs `metadata recover` if `status` asks for it.
+fn recover_metadata(cluster: &TestCluster, flags: &str) {
+    if cluster.run_command("status").contains("pipevol metadata recover") {
+        cluster.run_command(&format!("metadata recover --yes {flags}"));
+    }
+}
+
+/// Without a completed takeover, the volume answers no read.
+#[track_caller]
+fn assert_waits_for_replica(volume: &TestVolume, node: &str) {
+    let info = wait_until(
+        || volume.get_info(),
+        |info| {
+            info.state != VolumeState::Unavailable
+                || info
+                    .reason
+                    .as_ref()
+                    .is_some_and(|reason| reason.contains("recovery mode") && reason.contains(node))
+        },
+    );
+    assert_eq!(info.state, VolumeState::Unavailable, "stale replicas serve: {info:?}");
+}
+
+#[test]
+fn replica_of_an_abandoned_history_rejoins_with_identical_data() {
+    let cluster = TestCluster::start_with_options("replica_count = 4");
+    let volume = cluster.create_volume_without_node("replica-4");
+    let write_blocks = |count, pattern| {
+        for offset in DATA.step_by(BLOCK_BYTES as usize).take(count) {
+            write_pattern(&volume.uri, offset..offset + BLOCK_BYTES, pattern);
+        }
+    };
+    cluster.run_command("metadata backup backup.json");
+    cluster.run_command("volume set db --replicas 4");
+    volume.wait_for_members(&["replica-1", "replica-2", "replica-3", "replica-4"]);
+    // Only replica-4 sees the second epoch.
+    cluster.kill_nodes(&["controller-1", "replica-1", "replica-2", "replica-3"]).unwrap();
+    cluster.start_nodes(&["controller-1"]).unwrap();
+    write_blocks(10, Pattern(1));
+    cluster.kill_all_nodes().unwrap();
+    restore_backup(&cluster);
+    cluster.run_command("up --detach --only manager-1,controller-1,replica-1,replica-2,replica-3");
+    recover_metadata(&cluster, "");
+    write_blocks(20, Pattern(2));
+
+    cluster.start_stopped_nodes();
+    cluster.run_command("volume set db --replicas 4");
+    volume.assert_converged();
+    cluster.kill_nodes(&REPLICAS).unwrap();
+    assert_pattern(&volume.uri, DATA.start..DATA.start + 20 * BLOCK_BYTES, Pattern(2));
+}
+
+#[test]
+fn copied_manager_directory_promotes_no_stale_replica() {
+    let cluster = TestCluster::start_with_options("controller_count = 2");
+    let volume = cluster.create_volume();
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    cluster.save_disk_image("manager-1");
+    cluster.kill_nodes(&["controller-1", "replica-1", "replica-2"]).unwrap();
+    let uri = cluster.run_command("volume attach db --node controller-2 --force");
+    write_pattern(&uri, DATA, Pattern(2));
+    // This returns once controller-2 has stored the membership, which is then the only evidence.
+    cluster.run_command("volume set db --max-iops 1000000");
+    cluster.kill_all_nodes().unwrap();
+    cluster.restore_disk_image("manager-1");
+    cluster.run_command("up --detach --only manager-1,controller-2,replica-1,replica-2");
+    cluster.start_nodes(&["controller-1"]).unwrap();
+    assert_waits_for_replica(&volume, "replica-3");
+
+    cluster.start_stopped_nodes();
+    assert_pattern(&uri, DATA, Pattern(2));
+    assert_eq!(volume.wait_for_state(VolumeState::Healthy).uri, Some(uri));
+}
+
+#[test]
+fn restored_volume_waits_for_a_replica_that_the_backup_does_not_list() {
+    let cluster = TestCluster::start_with_options("replica_count = 4");
+    let volume = cluster.create_volume_without_node("replica-4");
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    cluster.run_command("metadata backup backup.json");
+    cluster.build_command("metadata backup backup.json").expect_failure("exists");
+    cluster.run_command("volume set db --replicas 4");
+    volume.assert_converged();
+    cluster.kill_nodes(&REPLICAS).unwrap();
+    write_pattern(&volume.uri, DATA, Pattern(2));
+    cluster.run_command("volume set db --io-timeout 700ms");
+    cluster.kill_all_nodes().unwrap();
+    restore_backup(&cluster);
+    cluster.run_command("up --detach --only manager-1,controller-1,replica-1,replica-2,replica-3");
+    assert_waits_for_replica(&volume, "replica-4");
+    cluster
+        .build_command("metadata recover")
+        .expect_failure("flushed writes that are only on replica-4");
+    recover_metadata(&cluster, "--skip-losses");
+    assert_errno(read_block(&volume.uri, DATA.start), rustix::io::Errno::IO);
+
+    cluster.start_stopped_nodes();
+    recover_metadata(&cluster, "--skip-losses");
+    cluster.run_command("volume set db --io-timeout 30s");
+    volume.wait_for_state(VolumeState::Healthy);
+    assert_pattern(&volume.uri, DATA, Pattern(2));
+    volume.assert_converged();
+}
+
+#[test]
+fn volume_serves_after_a_restore_with_an_unlisted_member_down_and_the_others_rebooted() {
+    let cluster = TestCluster::start_with_options("replica_count = 4");
+    let volume = cluster.create_volume_without_node("replica-4");
+    cluster.run_command("metadata backup backup.json");
+    cluster.run_command("node drain replica-3");
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    let mut client = BlockClient::connect(&volume.uri).unwrap();
+    cluster.kill_node("manager-1").unwrap();
+    cluster.kill_nodes(&["replica-1", "replica-2", "replica-3", "replica-4"]).unwrap();
+    cluster.delete_witnesses();
+    restore_backup(&cluster);
+    cluster.run_command("up --detach --only manager-1,replica-1,replica-2,replica-3");
+    recover_metadata(&cluster, "");
+    assert!(client.read_at(DATA.start, MIB as u32).unwrap() == Pattern(1).generate_bytes(DATA));
+    write_pattern(&volume.uri, DATA, Pattern(2));
+    cluster.start_stopped_nodes();
+    volume.assert_converged();
+}
+
+#[test]
+fn volumes_are_recovered_from_their_replicas_with_an_old_backup_or_none() {
+    let cluster = TestCluster::start();
+    let deleted = cluster.create_volume();
+    let backup = format!("\u{feff}{}", cluster.run_command("metadata backup -"));
+    fs::write(cluster.get_directory().join("backup.json"), backup).unwrap();
+    cluster.run_command("volume detach db");
+    cluster.run_command("volume delete db --yes");
+    REPLICAS.into_iter().for_each(|node| deleted.wait_for_replica_deletion(node));
+    let volume = cluster.create_volume();
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    for arguments in [
+        "snapshot create db@old",
+        "snapshot create db@new",
+        "snapshot delete db@old --yes",
+        "volume set db --max-iops 900000",
+        "volume resize db --size 2G",
+    ] {
+        cluster.run_command(arguments);
+    }
+    let end = 2047 * MIB..2048 * MIB;
+    write_pattern(&volume.uri, end.clone(), Pattern(2));
+    let assert_recovered = || {
+        recover_metadata(&cluster, "--skip-losses");
+        let info = volume.get_info();
+        assert_eq!(
+            (info.size_bytes, info.limits.max_iops, info.snapshot_count),
+            (2 << 30, Some(900_000), 1)
+        );
+        assert_eq!(block_on(cluster.client.list_volumes()).unwrap().len(), 1);
+        assert_eq!(cluster.run_command("volume attach db"), volume.uri);
+        assert_pattern(&volume.uri, end.clone(), Pattern(2));
+        assert_pattern(&cluster.run_command("snapshot attach db@new"), DATA, Pattern(1));
+        volume.assert_converged();
+    };
+
+    cluster.kill_all_nodes().unwrap();
+    cluster.wipe_node("controller-1");
+    restore_backup(&cluster);
+    cluster.start_stopped_nodes();
+    assert_recovered();
+
+    // This time the controller keeps serving, and evicts a replica while the metadata is empty.
+    let load = volume.start_load();
+    cluster.wipe_node("manager-1");
+    cluster.start_stopped_nodes();
+    cluster.kill_node("replica-1").unwrap();
+    load.wait_for_progress();
+    recover_metadata(&cluster, "--skip-losses");
+    cluster.start_stopped_nodes();
+    load.stop_without_errors();
+    assert_recovered();
+}
+
+#[test]
+fn copy_of_a_disk_does_not_displace_the_original() {
+    // Another host has its own witnesses.
+    let witnesses = tempfile::tempdir_in("/dev/shm").unwrap();
+    let options = format!(
+        "replica_count = 2\noverrides.replica-2.witness_dir = {:?}",
+        witnesses.path().join("root")
+    );
+    let cluster = TestCluster::start_with_options(&options);
+    cluster.run_command("node cordon replica-2");
+    let volume = cluster.create_named_volume("db", "--size 1G --replicas 1");
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    let copy_disk = || {
+        cluster.stop_node("replica-1").unwrap();
+        cluster.wipe_node("replica-2");
+        let paths = ["replica-1", "replica-2"].map(|node| cluster.get_data_dir(node));
+        build_command("cp", "--archive --sparse=always").args(paths).expect_success();
+    };
+    copy_disk();
+    cluster.start_nodes(&["replica-1"]).unwrap();
+    write_pattern(&volume.uri, DATA, Pattern(2));
+    cluster.kill_nodes(&["replica-1", "manager-1"]).unwrap();
+    cluster.run_command("up --detach --only manager-1,replica-2");
+    cluster.start_stopped_nodes();
+    assert_eq!(volume.get_info().replicas[0].node, "replica-1");
+    assert_contains(cluster.run_command("status"), "is a copy of a disk of node replica-1");
+    assert_pattern(&volume.uri, DATA, Pattern(2));
+
+    copy_disk();
+    cluster.start_nodes(&["replica-2"]).unwrap();
+    cluster.run_command("node remove replica-1 --yes");
+    assert_pattern(&volume.uri, DATA, Pattern(2));
+    wait_until(|| volume.list_nodes(ReplicaState::Healthy), |nodes| nodes == &["replica-2"]);
+}

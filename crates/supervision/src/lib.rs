@@ -1,0 +1,18 @@
+//! What nodes do with their assignments and report to the manager, without I/O. The daemons and the
+//! simulator both run it.
+//!
+//! A controller node passes its assignments through an [`AssignmentTracker`] to one
+//! [`VolumeDriver`] for each volume. A replica node keeps a [`StoreInventory`], and
+//! [`VolumeMarkers`] on each disk.
+
+mod assignment_tracker;
+mod markers;
+mod store_inventory;
+#[cfg(test)]
+mod tests;
+mod volume_driver;
+
+pub use assignment_tracker::AssignmentTracker;
+pub use markers::VolumeMarkers;
+pub use store_inventory::StoreInventory;
+pub use volume_driver::{DriverAction, VolumeDriver};

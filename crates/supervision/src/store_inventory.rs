@@ -1,0 +1,67 @@
+//! What the stores of a replica node know of their volumes' records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use pipevol_api::{Evidence, EvidenceKind, NodeReport};
+use pipevol_protocol::{DiskId, Epoch, RecordCopy, ShardIndex, ShardKey, StoreSummary, VolumeId};
+
+#[derive(Default)]
+struct Replica {
+    uninspected_shards: BTreeSet<ShardIndex>,
+    /// The fence and the record copy of each store that has opened.
+    summaries: BTreeMap<ShardIndex, (Epoch, Option<Arc<RecordCopy>>)>,
+}
+
+#[derive(Default)]
+pub struct StoreInventory {
+    replicas: BTreeMap<(DiskId, VolumeId), Replica>,
+}
+
+impl StoreInventory {
+    /// `stores` are those that exist when the process starts.
+    pub fn new(stores: impl IntoIterator<Item = (DiskId, ShardKey)>) -> Self {
+        let mut inventory = Self::default();
+        for (disk, ShardKey { volume, shard }) in stores {
+            inventory.replicas.entry((disk, volume)).or_default().uninspected_shards.insert(shard);
+        }
+        inventory
+    }
+
+    /// The caller must inspect each.
+    pub fn list_uninspected_stores(&self) -> Vec<(DiskId, ShardKey)> {
+        let stores = self.replicas.iter().flat_map(|(&(disk, volume), replica)| {
+            replica.uninspected_shards.iter().map(move |&shard| (disk, ShardKey { volume, shard }))
+        });
+        stores.collect()
+    }
+
+    /// `summary` is absent if the store did not open.
+    pub fn handle_summary(&mut self, disk: DiskId, key: ShardKey, summary: Option<StoreSummary>) {
+        let replica = self.replicas.entry((disk, key.volume)).or_default();
+        if let Some(StoreSummary { fence_epoch, record_copy }) = summary {
+            replica.summaries.insert(key.shard, (fence_epoch, record_copy.decode().map(Arc::new)));
+        }
+        replica.uninspected_shards.remove(&key.shard);
+    }
+
+    pub fn remove_replica(&mut self, disk: DiskId, volume: VolumeId) {
+        self.replicas.remove(&(disk, volume));
+    }
+
+    /// Returns whether this completes `report`, for which a manager may be waiting.
+    pub fn fill_report(&self, report: &mut NodeReport) -> bool {
+        let inspected =
+            self.replicas.iter().filter(|(_, replica)| replica.uninspected_shards.is_empty());
+        report.stores = Vec::from_iter(inspected.map(|(&(disk, volume), replica)| {
+            let copies = replica.summaries.values().filter_map(|(_, copy)| copy.clone());
+            let copy = copies.max_by_key(|copy| copy.get_version());
+            Evidence {
+                observed_stamp: replica.summaries.values().map(|(fence, _)| (*fence).into()).max(),
+                ..Evidence::from_copy(volume, Some(disk), EvidenceKind::Store, copy)
+            }
+        }));
+        let is_inspecting = report.stores.len() < self.replicas.len();
+        std::mem::replace(&mut report.is_inspecting_stores, is_inspecting) && !is_inspecting
+    }
+}

@@ -1,0 +1,193 @@
+//! One run of one volume's controller: applies its assignments in a safe order, and builds its report.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use pipevol_api::{
+    Evidence, EvidenceKind, Query, QueryKind, QueryResult, VolumeAssignment, VolumeReport,
+};
+use pipevol_protocol::{CommitRequest, OwnerId, ShardIndex, VolumeEvent};
+use pipevol_replication::{ShardCommand, VolumeAction, VolumeController};
+
+/// The exports and settings are those of [`VolumeDriver::get_assignment`].
+pub enum DriverAction {
+    /// Close every other export, and drain its clients.
+    RetainExports,
+    /// Open the exports, and give the size and limits to their clients.
+    OpenExports,
+    Command {
+        shard: ShardIndex,
+        command: ShardCommand,
+    },
+    /// See [`VolumeAction::Commit`].
+    Commit(CommitRequest),
+    Event(VolumeEvent),
+    /// The report has a new query result.
+    QueryFinished,
+    /// See [`VolumeAction::Stopped`].
+    Stopped {
+        was_requested: bool,
+    },
+}
+
+pub struct VolumeDriver {
+    owner: OwnerId,
+    assignment: VolumeAssignment,
+    controller: Option<VolumeController>,
+    /// `None` while the query runs.
+    query_results: BTreeMap<u64, Option<QueryResult>>,
+    has_pending_update: bool,
+    is_stopping: bool,
+    actions: VecDeque<DriverAction>,
+}
+
+impl VolumeDriver {
+    /// `owner` must be random. `assignment` may come from a cache, so the controller starts only
+    /// with the first update.
+    pub fn new(owner: OwnerId, assignment: VolumeAssignment) -> Self {
+        let (controller, query_results, has_pending_update, is_stopping, actions) =
+            Default::default();
+        Self {
+            owner,
+            assignment,
+            controller,
+            query_results,
+            has_pending_update,
+            is_stopping,
+            actions,
+        }
+    }
+
+    pub fn get_assignment(&self) -> &VolumeAssignment {
+        &self.assignment
+    }
+
+    pub fn get_controller(&self) -> Option<&VolumeController> {
+        self.controller.as_ref()
+    }
+
+    /// Takes the shards' reports and the results of commits.
+    pub fn get_controller_mut(&mut self) -> Option<&mut VolumeController> {
+        self.controller.as_mut()
+    }
+
+    /// `None` stops the controller, whatever follows.
+    pub fn handle_update(&mut self, assignment: Option<VolumeAssignment>) {
+        match assignment.filter(|_| !self.is_stopping) {
+            Some(assignment) => self.assignment = assignment,
+            None => {
+                self.is_stopping = true;
+                self.assignment.exports.clear();
+            }
+        }
+        self.has_pending_update = true;
+        self.actions.push_back(DriverAction::RetainExports);
+    }
+
+    pub fn has_applied_updates(&self) -> bool {
+        !self.has_pending_update && !self.is_stopping
+    }
+
+    /// When [`Self::poll_action`] must be called again.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.controller.as_ref()?.poll_timeout()
+    }
+
+    /// `is_draining` says that a client of a closed export remains. An update waits for it, because
+    /// the new specification may hold a revert, which no write of that client may follow.
+    pub fn poll_action(&mut self, now: Instant, is_draining: bool) -> Option<DriverAction> {
+        if self.actions.is_empty() && !is_draining && std::mem::take(&mut self.has_pending_update) {
+            self.apply_update(now);
+        }
+        self.collect_actions(now);
+        self.actions.pop_front()
+    }
+
+    /// The caller adds the counters and the exports.
+    pub fn build_report(&self) -> Option<VolumeReport> {
+        let controller = self.controller.as_ref()?;
+        let (status, copy) = (controller.get_status(), controller.get_record_copy().clone());
+        let is_serving = controller.has_served() && !self.is_stopping;
+        let kind = if is_serving { EvidenceKind::Controller } else { EvidenceKind::Assignment };
+        let evidence = Evidence::from_copy(self.assignment.spec.id, None, kind, Some(copy));
+        let results =
+            self.query_results.iter().filter_map(|(id, result)| Some((*id, result.clone()?)));
+        Some(VolumeReport {
+            evidence: Some(Evidence { observed_stamp: status.unrecorded_stamp, ..evidence }),
+            status,
+            counters: Default::default(),
+            exports: Vec::new(),
+            query_results: results.collect(),
+        })
+    }
+
+    fn apply_update(&mut self, now: Instant) {
+        match &mut self.controller {
+            _ if !self.is_stopping => self.apply_assignment(now),
+            Some(controller) => controller.stop(now),
+            None => self.actions.push_back(DriverAction::Stopped { was_requested: true }),
+        }
+    }
+
+    fn apply_assignment(&mut self, now: Instant) {
+        let VolumeAssignment { spec, membership, queries, .. } = &self.assignment;
+        let controller = self.controller.get_or_insert_with(|| {
+            VolumeController::new(self.owner, spec.clone(), membership.clone(), now)
+        });
+        controller.handle_spec(now, spec.clone());
+        controller.handle_recorded_membership(now, membership);
+        self.query_results.retain(|id, _| queries.iter().any(|query| query.id == *id));
+        controller.retain_queries(|id| self.query_results.contains_key(&id));
+        for &Query { id, kind } in queries {
+            self.query_results.entry(id).or_insert_with(|| {
+                match kind {
+                    QueryKind::Verify => controller.start_verify(now, id),
+                    QueryKind::Usage => controller.start_usage_query(now, id),
+                }
+                None
+            });
+        }
+        // The stores must receive a new size before any write beyond the old one.
+        self.collect_actions(now);
+        if !self.is_stopping {
+            self.actions.push_back(DriverAction::OpenExports);
+        }
+    }
+
+    fn collect_actions(&mut self, now: Instant) {
+        let Some(controller) = &mut self.controller else { return };
+        if self.actions.is_empty()
+            && controller.poll_timeout().is_some_and(|deadline| deadline <= now)
+        {
+            controller.handle_timeout(now);
+        }
+        let mut finish_query = |id, result| {
+            self.query_results.entry(id).and_modify(|entry| *entry = Some(result));
+            DriverAction::QueryFinished
+        };
+        while let Some(action) = controller.poll_action() {
+            self.actions.push_back(match action {
+                VolumeAction::Command { shard, command } => {
+                    DriverAction::Command { shard, command }
+                }
+                VolumeAction::Commit(request) => DriverAction::Commit(request),
+                VolumeAction::Event(event) => DriverAction::Event(event),
+                VolumeAction::Verified { id, result: Ok(report) } => {
+                    finish_query(id, QueryResult::Verified(report))
+                }
+                VolumeAction::Verified { id, result: Err(error) } => {
+                    finish_query(id, QueryResult::Failed(error.to_string()))
+                }
+                VolumeAction::Usage { id, snapshots } => {
+                    finish_query(id, QueryResult::Usage(snapshots))
+                }
+                VolumeAction::Stopped => {
+                    self.assignment.exports.clear();
+                    DriverAction::Stopped {
+                        was_requested: std::mem::replace(&mut self.is_stopping, true),
+                    }
+                }
+            });
+        }
+    }
+}
