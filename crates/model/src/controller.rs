@@ -1,6 +1,8 @@
 //! The state of one run of a controller.
 
-use crate::state::{Content, MAX_SHARD_COUNT, Record, Set};
+use crate::content::{Content, MAX_SHARD_COUNT};
+use crate::metadata::Record;
+use crate::set::Set;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Phase {
@@ -22,7 +24,8 @@ pub struct Proposal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PendingWrite {
-    pub id: u8,
+    /// One new write, or all that a takeover sends again.
+    pub ids: Set,
     /// The replicas that have reported the write, whether or not they still hold it.
     pub holders: Set,
 }
@@ -30,15 +33,22 @@ pub struct PendingWrite {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Controller {
     pub phase: Phase,
-    pub epoch: u8,
-    /// The latest healthy set that the controller knows to be committed.
-    pub members: Set,
+    /// The latest record that the controller knows to be committed.
+    pub record: Record,
     pub proposal: Option<Proposal>,
     pub links: Set,
-    /// A lease never expires unless a takeover waits for it, which is the worst case.
-    pub leases: Set,
+    /// The replicas that have answered a ping since any controller last acknowledged a write. A read that
+    /// arrived then is owed the most.
+    pub confirmed: Set,
     /// The acknowledged prefix. During reconciliation, the content that the epoch starts with.
     pub committed: Content,
+    /// The replicas that have synced `committed`, until it is released.
+    pub synced: Set,
+    /// The prefix that the controller can no longer send again, and the replicas that have synced it.
+    pub released: Content,
+    pub released_holders: Set,
+    /// What the controller had acknowledged before it took over from itself, until that is restored.
+    pub previous: Content,
     /// The prefix that every required replica has synced.
     pub durable: Content,
     pub pending: [Option<PendingWrite>; MAX_SHARD_COUNT],
@@ -49,11 +59,15 @@ impl Controller {
         self.phase == Phase::Serving
     }
 
+    pub fn is_restoring(&self) -> bool {
+        self.pending.iter().flatten().any(|write| self.previous.list_writes().includes(write.ids))
+    }
+
     pub fn has_pending_write(&self) -> bool {
         self.pending.iter().any(Option::is_some)
     }
 
     pub fn get_proposed_members(&self) -> Set {
-        self.proposal.map_or(self.members, |proposal| proposal.record.members)
+        self.proposal.map_or(self.record.members, |proposal| proposal.record.members)
     }
 }

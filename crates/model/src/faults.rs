@@ -1,7 +1,9 @@
 //! Faults of a replica, and the losses that the guarantees permit after them.
 
-use crate::state::{Content, Continuity, REPLICA_COUNT, Record, Set, Slot, State};
-use crate::{Action, Protocol, Weakness};
+use crate::metadata::Record;
+use crate::set::Set;
+use crate::state::{Continuity, Disk, REPLICA_COUNT, Replica, Slot, State};
+use crate::{Action, Protocol};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -33,50 +35,60 @@ impl Protocol {
     pub fn apply_fault(&self, state: &mut State, index: usize, fault: Fault) -> Option<()> {
         state.usage.fault_count += u8::from(fault != Fault::RestoreImage);
         let replica = &mut state.replicas[index];
-        let (fence, content) = match fault {
+        let disk = match fault {
             Fault::SaveImage => {
-                replica.image = Some((replica.fence, replica.held));
+                replica.image = Some(replica.held);
                 return Some(());
             }
-            Fault::Crash | Fault::Reboot => (replica.fence, replica.held),
-            Fault::PowerLoss => (replica.fence, replica.durable),
-            Fault::WipeDisk => (0, Content::default()),
+            Fault::Crash | Fault::Reboot => replica.held,
+            Fault::PowerLoss => replica.durable,
+            Fault::WipeDisk => Disk::default(),
             Fault::RestoreImage => replica.image.take()?,
         };
-        let reaches_witness = !matches!(fault, Fault::Reboot | Fault::PowerLoss)
+        let is_reboot = matches!(fault, Fault::Reboot | Fault::PowerLoss);
+        let reaches_witness = !is_reboot
             && replica.continuity != Continuity::Unproven
-            && fence >= replica.fence
-            && content.reaches(replica.held.positions);
+            && disk.fence >= replica.held.fence
+            && disk.content.reaches(replica.held.content.positions);
         replica.continuity =
             if reaches_witness { Continuity::ProcessCrash } else { Continuity::Unproven };
-        replica.reports_leases = fence > 0 && !self.has_weakness(Weakness::ForgetsLease);
-        let lost = replica.held.list_writes() - content.list_writes();
-        (replica.fence, replica.held) = (fence, content);
+        if is_reboot {
+            replica.witness = Default::default();
+        }
+        let lost = replica.held.content.list_writes() - disk.content.list_writes();
+        replica.held = disk;
         if fault != Fault::Crash {
-            replica.durable = content;
+            replica.durable = disk;
         }
         state.close_links(index);
+        state.has_replaced_disk |= matches!(fault, Fault::WipeDisk | Fault::RestoreImage);
 
         // A proposal that was correct when it was made can be stored after the fault.
-        let proposal = state.get_controller(Slot::Owner).proposal;
-        for record in [state.record].into_iter().chain(proposal.map(|proposal| proposal.record)) {
-            let replaces_disk = matches!(fault, Fault::WipeDisk | Fault::RestoreImage);
-            permit_losses(state, record, lost, replaces_disk);
+        let owner = *state.get_controller(Slot::Owner);
+        let proposed = owner.proposal.map(|proposal| proposal.record);
+        for record in [state.metadata.record, owner.record].into_iter().chain(proposed) {
+            permit_losses(state, record, lost);
         }
         Some(())
     }
 }
 
-fn permit_losses(state: &mut State, record: Record, lost: Set, replaces_disk: bool) {
-    let replicas = state.replicas;
-    let contents = record.members.iter().map(|index| replicas[index].held);
-    let mut current = contents.filter(|content| content.reaches(record.watermarks));
-    let surviving =
-        current.clone().fold(Set::default(), |set, content| set | content.list_writes());
-    // An unflushed write is owed only while some member holds it.
+fn permit_losses(state: &mut State, record: Record, lost: Set) {
+    let (mut surviving, mut can_serve) = (Set::default(), true);
+    for (shard, watermark) in record.watermarks.into_iter().enumerate() {
+        let current = record.members.filter(|index| {
+            let Replica { held, witness, .. } = state.replicas[index];
+            held.content.positions[shard] >= watermark.max(witness[shard])
+        });
+        can_serve &= !current.is_empty();
+        let writes = current.iter().map(|index| state.replicas[index].held.content.writes[shard]);
+        surviving = writes.fold(surviving, |all, writes| all | writes);
+    }
+    // Only its own controller owes an unflushed write that no member holds.
     state.losable = state.losable | (lost - surviving);
-    // The one undetectable case: the best remaining copy is an old image above the watermarks.
-    if replaces_disk && current.next().is_some() {
+    // The case without evidence: the best remaining copy is an old image above the watermarks, whose
+    // witness a reboot has cleared.
+    if state.has_replaced_disk && can_serve {
         state.flushed = state.flushed & surviving;
     }
 }

@@ -1,14 +1,17 @@
-//! An exhaustive check of the eviction, join, lease and takeover protocol, within bounds.
+//! An exhaustive check of the eviction, join, takeover and recovery protocol, within bounds.
 //!
 //! The model restates the rules of `pipevol-replication` for three replicas, one metadata record
 //! and two live controllers. Data is a set of write ids. There are no messages and no timers: every
 //! step is optional, so an omitted step is a partition, a pause or a controller's crash.
 
+mod content;
 mod controller;
 mod faults;
+mod metadata;
 mod parameters;
 mod properties;
 mod serving;
+mod set;
 mod state;
 mod takeover;
 
@@ -17,6 +20,7 @@ use std::fmt;
 use stateright::{Checker, Expectation, HasDiscoveries, Model, Path, Property};
 
 use crate::faults::Fault;
+use crate::metadata::MetadataStep;
 pub use crate::parameters::{Bounds, Weakness};
 use crate::serving::ServingStep;
 use crate::state::{Slot, State};
@@ -27,6 +31,7 @@ enum Action {
     Serving(Slot, ServingStep),
     Takeover(TakeoverStep),
     Fault(usize, Fault),
+    Metadata(MetadataStep),
 }
 
 #[derive(Clone, Copy)]
@@ -46,13 +51,14 @@ impl Model for Protocol {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        (1..=state::REPLICA_COUNT).map(State::new).collect()
+        (1..=state::REPLICA_COUNT).map(|count| State::new(count, self.has_restores())).collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         self.list_serving_actions(state, actions);
         self.list_takeover_actions(state, actions);
         self.list_fault_actions(state, actions);
+        self.list_metadata_actions(state, actions);
     }
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
@@ -61,10 +67,11 @@ impl Model for Protocol {
             Action::Serving(slot, step) => self.apply_serving_step(&mut state, slot, step)?,
             Action::Takeover(step) => self.apply_takeover_step(&mut state, step)?,
             Action::Fault(index, fault) => self.apply_fault(&mut state, index, fault)?,
+            Action::Metadata(step) => self.apply_metadata_step(&mut state, step)?,
         }
         self.deliver_replies(&mut state);
-        // With these weaknesses, a fenced controller can still act.
-        if !matches!(self.weakness, Some(Weakness::KeepsFencedLink | Weakness::ReadsWithOneLease)) {
+        // With this weakness, a fenced controller can still act.
+        if !self.has_weakness(Weakness::KeepsFencedLink) {
             state.discard_irrelevant_fields();
         }
         // A step that only uses up a bound leads nowhere new.
@@ -85,7 +92,7 @@ pub struct Counterexample {
 impl Counterexample {
     fn new(property: &'static str, path: Path<State, Action>) -> Self {
         let path = path.into_vec();
-        let mut steps = vec![format!("Start with members {:?}", path[0].0.record.members)];
+        let mut steps = vec![format!("Start with members {:?}", path[0].0.metadata.record.members)];
         steps.extend(path.iter().filter_map(|step| step.1).map(|action| format!("{action:?}")));
         Self { property, steps }
     }

@@ -1,7 +1,7 @@
 //! The bounds of a check, and the rules that it can weaken.
 
 /// Limits on one execution, which starts with one, two or three members in service.
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
 pub struct Bounds {
     /// Shards of the volume
     #[arg(long = "shards", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
@@ -13,11 +13,14 @@ pub struct Bounds {
     #[arg(long = "proposals", default_value_t = 1)]
     pub proposal_count: u8,
     /// Takeovers, by another controller or by the same one
-    #[arg(long = "takeovers", default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=8))]
+    #[arg(long = "takeovers", default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=4))]
     pub takeover_count: u8,
     /// Crashes, power losses, wiped disks and restored images of replicas
     #[arg(long = "faults", default_value_t = 1)]
     pub fault_count: u8,
+    /// Replacements of the metadata by a backup or by an unmarked copy
+    #[arg(long = "restores", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=1))]
+    pub restore_count: u8,
 }
 
 /// Each variant removes one rule, and has a counterexample.
@@ -31,12 +34,36 @@ pub enum Weakness {
     JoinsWithoutSync,
     /// Let a fenced controller keep its link
     KeepsFencedLink,
-    /// Read under the lease of one member
-    ReadsWithOneLease,
-    /// Serve without waiting for the old controller's lease
-    SkipsLeaseWait,
-    /// Let a restarted replica assume that it granted no lease
-    ForgetsLease,
+    /// Confirm a read with the answers of a majority of the members
+    ConfirmsWithMajority,
+    /// Confirm a read with a ping from before its arrival, as a lease does when its clock stops
+    AcceptsEarlierPing,
+    /// Do not send the retained writes again after a takeover
+    SkipsRetainedWrites,
+    /// Answer a read before the retained writes are on every member again
+    ReadsDuringRestoration,
+    /// Omit unreached members because the controller could send their writes again
+    TrustsRetainedWrites,
+    /// Keep serving an export that has lost a write
+    SkipsRevocation,
+    /// Evict the only member that has synced a released write
+    EvictsSoleDurableMember,
+    /// Accept a member that is below the durable position in its witness
+    IgnoresDurableWitness,
+    /// Give an epoch a number and no random id
+    OmitsEpochId,
+    /// Continue a takeover that meets a commit which the record lacks
+    IgnoresNewerEvidence,
+    /// Give a volume in recovery mode a new controller
+    SkipsRecoveryMode,
+    /// End recovery mode with the record of a controller that has a successor
+    AdoptsSupersededController,
+    /// Report no loss once the members of the newest known record have reported
+    ExpectsOnlyKnownMembers,
+    /// Rewrite the record with only the members of the newest known one
+    KeepsKnownMembers,
+    /// Omit unreached members in the first takeover after a recovery
+    TrustsRewrittenMembers,
     /// Omit unreached members on the strength of any reached member
     TrustsRestartedReplica,
     /// Accept a member whose position is below the watermark

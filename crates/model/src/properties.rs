@@ -2,8 +2,11 @@
 
 use stateright::Property;
 
+use crate::content::Content;
 use crate::controller::Controller;
-use crate::state::{Content, Continuity, Set, Slot, State};
+use crate::metadata::Mode;
+use crate::set::Set;
+use crate::state::{Continuity, Slot, State};
 use crate::{Protocol, Weakness};
 
 pub fn list_properties() -> Vec<Property<Protocol>> {
@@ -12,12 +15,19 @@ pub fn list_properties() -> Vec<Property<Protocol>> {
         Property::always(
             "a flushed write is durable on every proven member",
             |_, state: &State| {
-                state.record.members.iter().map(|index| state.replicas[index]).all(|replica| {
-                    replica.continuity == Continuity::Unproven
-                        || replica.durable.list_writes().includes(state.flushed)
-                })
+                let record = state.metadata.record;
+                let mut members = record.members.iter().map(|index| state.replicas[index]);
+                state.metadata.mode != Mode::Current
+                    || record.is_rewritten
+                    || members.all(|replica| {
+                        replica.continuity == Continuity::Unproven
+                            || replica.durable.content.list_writes().includes(state.flushed)
+                    })
             },
         ),
+        Property::always("only a wiped or restored disk revokes an export", |_, state: &State| {
+            state.has_replaced_disk || !state.has_revoked_export
+        }),
         Property::always("idle members are identical", |protocol, state: &State| {
             let controllers = state.controllers.iter();
             let mut idle = controllers
@@ -29,19 +39,19 @@ pub fn list_properties() -> Vec<Property<Protocol>> {
         Property::sometimes("a superseded controller can complete a write", |_, state: &State| {
             let superseded = state.get_controller(Slot::Superseded);
             let is_completable =
-                |holders: Set| (holders | superseded.links).includes(superseded.members);
+                |holders: Set| (holders | superseded.links).includes(superseded.record.members);
             superseded.pending.iter().flatten().any(|write| is_completable(write.holders))
         }),
         Property::sometimes("a takeover omits an unreached member", |_, state: &State| {
             let [owner, superseded] = &state.controllers;
-            owner.is_serving() && !(superseded.links & superseded.members).is_empty()
+            owner.is_serving() && !(superseded.links & superseded.record.members).is_empty()
         }),
         Property::sometimes(
             "a takeover follows a join with an unknown outcome",
             |_, state: &State| {
                 let [owner, superseded] = &state.controllers;
-                let joining = superseded.get_proposed_members() - superseded.members;
-                owner.is_serving() && owner.members == joining
+                let joining = superseded.get_proposed_members() - superseded.record.members;
+                owner.is_serving() && owner.record.members == joining
             },
         ),
         Property::sometimes("a takeover serves without an unflushed write", |_, state: &State| {
@@ -52,20 +62,30 @@ pub fn list_properties() -> Vec<Property<Protocol>> {
             let owner = state.get_controller(Slot::Owner);
             owner.is_serving() && !state.acknowledged.includes(owner.committed.list_writes())
         }),
+        Property::sometimes("a takeover sends a lost write again", |_, state: &State| {
+            state.get_controller(Slot::Owner).is_restoring()
+        }),
     ]
 }
 
 fn are_reads_current(protocol: &Protocol, state: &State) -> bool {
     let owed = (state.acknowledged - state.losable) | state.flushed;
-    let has_lease = |controller: &Controller| match protocol.weakness {
-        Some(Weakness::ReadsWithOneLease) => !controller.leases.is_empty(),
-        _ => controller.leases.includes(protocol.get_required(controller)),
+    let may_read = |controller: &&Controller| {
+        let required = protocol.get_required(controller);
+        let is_confirmed = match protocol.has_weakness(Weakness::ConfirmsWithMajority) {
+            true => 2 * controller.confirmed.iter().count() > required.iter().count(),
+            false => controller.confirmed.includes(required),
+        };
+        controller.is_serving()
+            && is_confirmed
+            && (!controller.is_restoring()
+                || protocol.has_weakness(Weakness::ReadsDuringRestoration))
     };
-    let controllers = state.controllers.iter();
-    controllers
-        .filter(|controller| controller.is_serving() && has_lease(controller))
-        .flat_map(|controller| iter_readable(protocol, state, controller))
-        .all(|content| content.list_writes().includes(owed))
+    state.controllers.iter().filter(may_read).all(|controller| {
+        let owed = owed | controller.previous.list_writes();
+        iter_readable(protocol, state, controller)
+            .all(|content| content.list_writes().includes(owed))
+    })
 }
 
 fn iter_readable(
@@ -73,6 +93,6 @@ fn iter_readable(
     state: &State,
     controller: &Controller,
 ) -> impl Iterator<Item = Content> {
-    let readable = controller.members & controller.links & protocol.get_required(controller);
-    readable.iter().map(|index| state.replicas[index].held)
+    let readable = controller.record.members & controller.links & protocol.get_required(controller);
+    readable.iter().map(|index| state.replicas[index].held.content)
 }

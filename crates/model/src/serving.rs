@@ -1,7 +1,9 @@
 //! Writes, flushes, evictions, joins and redials of a serving controller.
 
 use crate::controller::{Controller, PendingWrite, Proposal};
-use crate::state::{Continuity, REPLICA_COUNT, Record, Set, Slot, State, require};
+use crate::metadata::{Mode, Record};
+use crate::set::Set;
+use crate::state::{Continuity, REPLICA_COUNT, Slot, State, require};
 use crate::{Action, Protocol, Weakness};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,6 +14,8 @@ pub enum ServingStep {
         replica: usize,
     },
     Flush,
+    /// A member syncs by itself, and reports that.
+    Sync(usize),
     Redial(usize),
     /// Failure detection may be wrong, so any member can be evicted.
     ProposeEviction(usize),
@@ -35,7 +39,16 @@ impl Protocol {
                 shards.for_each(|shard| add_step(Write { shard, replica }));
             }
             (required - controller.links).iter().map(Redial).for_each(&mut add_step);
-            if controller.links.includes(required) && controller.durable != controller.committed {
+            if slot == Slot::Owner {
+                (controller.record.members & controller.links)
+                    .iter()
+                    .map(Sync)
+                    .for_each(&mut add_step);
+            }
+            if controller.links.includes(required)
+                && !controller.is_restoring()
+                && controller.durable != controller.committed
+            {
                 add_step(Flush);
             }
             match controller.proposal {
@@ -46,7 +59,7 @@ impl Protocol {
                 None => {
                     add_step(ProposeWatermarks);
                     for index in 0..REPLICA_COUNT {
-                        let is_member = controller.members.contains(index);
+                        let is_member = controller.record.members.contains(index);
                         add_step(if is_member {
                             ProposeEviction(index)
                         } else {
@@ -65,89 +78,118 @@ impl Protocol {
         step: ServingStep,
     ) -> Option<()> {
         let controller = &mut state.controllers[slot as usize];
-        let members = controller.members;
+        let members = controller.record.members;
         match step {
             ServingStep::Write { shard, replica } => {
                 if controller.pending[shard].is_none() {
                     require(state.usage.write_count < self.bounds.write_count)?;
-                    let id = state.usage.write_count;
-                    controller.pending[shard] = Some(PendingWrite { id, holders: Set::default() });
+                    let ids = Set::from_item(state.usage.write_count.into());
+                    controller.pending[shard] = Some(PendingWrite { ids, holders: Set::default() });
                     state.usage.write_count += 1;
                 }
                 let write = controller.pending[shard].as_mut()?;
                 require(!write.holders.contains(replica))?;
                 write.holders.insert(replica);
-                state.replicas[replica].held.append_write(shard, write.id);
+                state.replicas[replica].held.content.append_writes(shard, write.ids);
+                self.deliver_record_copy(state, slot, replica);
             }
             ServingStep::Flush => {
-                for index in self.get_required(controller).iter() {
-                    state.replicas[index].durable = state.replicas[index].held;
-                }
                 controller.durable = controller.committed;
                 state.flushed = state.flushed | controller.committed.list_writes();
+                self.get_required(controller)
+                    .iter()
+                    .for_each(|index| sync_replica(state, slot, index));
+            }
+            ServingStep::Sync(index) => {
+                // The reboot that keeps the unsynced writes covers a sync that tells the controller nothing.
+                require(
+                    controller.released != controller.committed
+                        || !controller.released_holders.contains(index),
+                )?;
+                sync_replica(state, slot, index);
             }
             ServingStep::Redial(index) => self.redial_replica(state, slot, index)?,
             ServingStep::ProposeEviction(index) => {
                 let survivors = members - Set::from_item(index);
                 require(!(survivors & controller.links).is_empty())?;
-                propose_members(state, survivors);
+                require(
+                    !(survivors & controller.released_holders).is_empty()
+                        || self.has_weakness(Weakness::EvictsSoleDurableMember),
+                )?;
+                self.propose_members(state, survivors);
             }
             ServingStep::ProposeJoin(index) => {
                 require(
                     !controller.has_pending_write() && !(members & controller.links).is_empty(),
                 )?;
                 self.rebuild_replica(state, index)?;
-                propose_members(state, members | Set::from_item(index));
+                self.propose_members(state, members | Set::from_item(index));
             }
             ServingStep::ProposeWatermarks => {
-                require(controller.durable.positions != state.record.watermarks)?;
-                propose_members(state, members);
+                require(controller.durable.positions != controller.record.watermarks)?;
+                self.propose_members(state, members);
             }
             ServingStep::StoreProposal => {
                 let proposal = controller.proposal.as_mut()?;
-                (state.record, proposal.is_stored) = (proposal.record, true);
+                require(
+                    state.metadata.record == controller.record
+                        || state.metadata.mode == Mode::Recovering,
+                )?;
+                (state.metadata.record, proposal.is_stored) = (proposal.record, true);
             }
             ServingStep::LearnOutcome => {
-                let members = controller.proposal.take()?.record.members;
-                controller.members = members;
-                let holders =
-                    controller.pending.iter_mut().flatten().map(|write| &mut write.holders);
-                for set in holders.chain([&mut controller.links, &mut controller.leases]) {
-                    *set = *set & members;
+                controller.record = controller.proposal.take()?.record;
+                let Controller {
+                    record, links, confirmed, synced, released_holders, pending, ..
+                } = controller;
+                let holders = pending.iter_mut().flatten().map(|write| &mut write.holders);
+                for set in holders.chain([links, confirmed, synced, released_holders]) {
+                    *set = *set & record.members;
                 }
             }
         }
         Some(())
     }
 
-    /// Renews every lease and acknowledges every write that can be. Both only add obligations, so
-    /// the executions in which they happen later need no separate exploration.
+    /// Acknowledges every write and answers every ping that can be. Both only add obligations, so the
+    /// executions in which they happen later need no separate exploration.
     pub fn deliver_replies(&self, state: &mut State) {
-        for slot in [Slot::Owner, Slot::Superseded] {
-            let controller = &mut state.controllers[slot as usize];
-            if !controller.is_serving() {
-                continue;
-            }
+        let previous = state.acknowledged;
+        for controller in &mut state.controllers {
             let required = self.get_required(controller);
-            for index in (required & controller.links).iter() {
-                controller.leases.insert(index);
-                state.replicas[index].reports_leases = true;
-            }
             for (shard, pending) in controller.pending.iter_mut().enumerate() {
                 if let Some(write) = pending.take_if(|write| write.holders.includes(required)) {
-                    controller.committed.append_write(shard, write.id);
-                    state.acknowledged.insert(write.id.into());
+                    controller.committed.append_writes(shard, write.ids);
+                    (controller.synced, state.acknowledged) =
+                        (Set::default(), state.acknowledged | write.ids);
                 }
+            }
+        }
+        let starts_round =
+            state.acknowledged != previous && !self.has_weakness(Weakness::AcceptsEarlierPing);
+        for controller in state.controllers.iter_mut().filter(|controller| controller.is_serving())
+        {
+            let earlier = if starts_round { Set::default() } else { controller.confirmed };
+            controller.confirmed = earlier | (self.get_required(controller) & controller.links);
+            if controller.committed.list_writes().includes(controller.previous.list_writes()) {
+                controller.previous = Default::default();
             }
         }
     }
 
-    /// The replicas that writes, flushes and leases need.
+    /// The replicas that writes, flushes and reads need.
     pub fn get_required(&self, controller: &Controller) -> Set {
         match self.weakness {
             Some(Weakness::EvictsBeforeCommit) => controller.get_proposed_members(),
-            Some(Weakness::AbandonsJoin) => controller.members,
-            _ => controller.members | controller.get_proposed_members(),
+            Some(Weakness::AbandonsJoin) => controller.record.members,
+            _ => controller.record.members | controller.get_proposed_members(),
+        }
+    }
+
+    /// A copy arrives as late as its link allows: with the next change of the replica's data.
+    pub fn deliver_record_copy(&self, state: &mut State, slot: Slot, index: usize) {
+        if self.has_restores() {
+            state.replicas[index].held.record_copy = state.get_controller(slot).record;
         }
     }
 
@@ -159,31 +201,62 @@ impl Protocol {
         require(is_proven || self.has_weakness(Weakness::ResumesUnprovenMember))?;
         for (shard, pending) in controller.pending.iter_mut().enumerate() {
             let (held, committed) =
-                (replica.held.positions[shard], controller.committed.positions[shard]);
+                (replica.held.content.positions[shard], controller.committed.positions[shard]);
             require(held.epoch == committed.epoch && held >= committed)?;
             if let Some(write) = pending.as_mut().filter(|_| held == committed) {
                 write.holders.remove(index);
             }
         }
-        replica.continuity = Continuity::Uninterrupted;
+        replica.confirm_content();
         Some(())
     }
 
     fn rebuild_replica(&self, state: &mut State, index: usize) -> Option<()> {
+        require(!self.is_contradicted(
+            &state.get_controller(Slot::Owner).record,
+            &state.replicas[index].held,
+        ))?;
         state.open_replica(Slot::Owner, index)?;
-        let content = state.get_controller(Slot::Owner).committed;
-        let replica = &mut state.replicas[index];
-        (replica.held, replica.continuity) = (content, Continuity::Uninterrupted);
-        if !self.has_weakness(Weakness::JoinsWithoutSync) {
-            replica.durable = content;
+        self.deliver_record_copy(state, Slot::Owner, index);
+        let (owner, replica) =
+            (&mut state.controllers[Slot::Owner as usize], &mut state.replicas[index]);
+        let old = std::mem::replace(&mut replica.held.content, owner.committed);
+        // A rebuild copies nothing to a store that is at the position of its source.
+        for (shard, writes) in replica.held.content.writes.iter_mut().enumerate() {
+            if old.positions[shard] == owner.committed.positions[shard] {
+                *writes = old.writes[shard];
+            }
         }
+        if !self.has_weakness(Weakness::JoinsWithoutSync) {
+            replica.sync_disk();
+        }
+        replica.confirm_content();
+        owner.released_holders.insert(index);
         Some(())
+    }
+
+    fn propose_members(&self, state: &mut State, members: Set) {
+        let owner = &mut state.controllers[Slot::Owner as usize];
+        let record = self.revise_record(Record {
+            members,
+            watermarks: owner.durable.positions,
+            ..owner.record
+        });
+        owner.proposal = Some(Proposal { record, is_stored: false });
+        state.usage.proposal_count += 1;
     }
 }
 
-fn propose_members(state: &mut State, members: Set) {
-    let controller = &mut state.controllers[Slot::Owner as usize];
-    let record = Record { members, watermarks: controller.durable.positions };
-    controller.proposal = Some(Proposal { record, is_stored: false });
-    state.usage.proposal_count += 1;
+fn sync_replica(state: &mut State, slot: Slot, index: usize) {
+    state.replicas[index].sync_disk();
+    let controller = &mut state.controllers[slot as usize];
+    if controller.released == controller.committed {
+        return controller.released_holders.insert(index);
+    }
+    controller.synced.insert(index);
+    let members = controller.record.members;
+    if (controller.synced & members).iter().count() >= members.iter().count().min(2) {
+        controller.released = controller.committed;
+        controller.released_holders = std::mem::take(&mut controller.synced);
+    }
 }

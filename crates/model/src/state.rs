@@ -1,120 +1,11 @@
-//! The state of the replicas and of the metadata store.
+//! The state of the replicas, the controllers and the metadata store, and what clients are owed.
 
-use std::fmt;
-use std::ops::{BitAnd, BitOr, Sub};
-
+use crate::content::{Content, Epoch, MAX_SHARD_COUNT, Position, Positions};
 use crate::controller::{Controller, Phase};
+use crate::metadata::{Metadata, Record};
+use crate::set::Set;
 
 pub const REPLICA_COUNT: usize = 3;
-pub const MAX_SHARD_COUNT: usize = 2;
-
-/// A set of replica indexes or of write ids.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Set(u8);
-
-impl Set {
-    pub fn from_item(item: usize) -> Self {
-        Self(1 << item)
-    }
-
-    pub fn iter_replica_subsets() -> impl Iterator<Item = Self> {
-        (1..1 << REPLICA_COUNT).map(Self)
-    }
-
-    pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
-        (0..(u8::BITS - self.0.leading_zeros()) as usize).filter(move |item| self.contains(*item))
-    }
-
-    pub fn filter(self, is_kept: impl Fn(usize) -> bool) -> Self {
-        self.iter().filter(|item| is_kept(*item)).collect()
-    }
-
-    pub fn contains(self, item: usize) -> bool {
-        self.includes(Self::from_item(item))
-    }
-
-    pub fn includes(self, other: Self) -> bool {
-        (other - self).is_empty()
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    pub fn insert(&mut self, item: usize) {
-        *self = *self | Self::from_item(item);
-    }
-
-    pub fn remove(&mut self, item: usize) {
-        *self = *self - Self::from_item(item);
-    }
-}
-
-impl BitOr for Set {
-    type Output = Self;
-
-    fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-}
-
-impl BitAnd for Set {
-    type Output = Self;
-
-    fn bitand(self, other: Self) -> Self {
-        Self(self.0 & other.0)
-    }
-}
-
-impl Sub for Set {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
-    }
-}
-
-impl FromIterator<usize> for Set {
-    fn from_iter<I: IntoIterator<Item = usize>>(items: I) -> Self {
-        items.into_iter().map(Self::from_item).fold(Self(0), Self::bitor)
-    }
-}
-
-impl fmt::Debug for Set {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_set().entries(self.iter()).finish()
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Position {
-    pub epoch: u8,
-    pub sequence: u8,
-}
-
-pub type Positions = [Position; MAX_SHARD_COUNT];
-
-/// The stores of one replica.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Content {
-    pub positions: Positions,
-    pub writes: [Set; MAX_SHARD_COUNT],
-}
-
-impl Content {
-    pub fn list_writes(&self) -> Set {
-        self.writes.into_iter().fold(Set(0), Set::bitor)
-    }
-
-    pub fn reaches(&self, positions: Positions) -> bool {
-        self.positions.into_iter().zip(positions).all(|(own, other)| own >= other)
-    }
-
-    pub fn append_write(&mut self, shard: usize, id: u8) {
-        self.positions[shard].sequence += 1;
-        self.writes[shard].insert(id.into());
-    }
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Continuity {
@@ -124,29 +15,45 @@ pub enum Continuity {
     Uninterrupted,
 }
 
+/// The contents of a data directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Replica {
-    pub fence: u8,
-    pub held: Content,
-    pub durable: Content,
-    /// Unless this is `Unproven`, the witness equals the positions of `held`.
-    pub continuity: Continuity,
-    /// Whether a takeover that opens this replica learns of the leases that it has granted.
-    pub reports_leases: bool,
-    /// An old copy of the fence and the content.
-    pub image: Option<(u8, Content)>,
+pub struct Disk {
+    pub fence: Epoch,
+    pub content: Content,
+    pub record_copy: Record,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Record {
-    pub members: Set,
-    pub watermarks: Positions,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Replica {
+    pub held: Disk,
+    pub durable: Disk,
+    /// Unless this is `Unproven`, the held position in the witness equals that of `held`.
+    pub continuity: Continuity,
+    /// The durable position in the witness.
+    pub witness: Positions,
+    pub image: Option<Disk>,
+}
+
+impl Replica {
+    pub fn sync_disk(&mut self) {
+        self.durable = self.held;
+        if self.continuity == Continuity::Uninterrupted
+            && self.durable.content.positions[0].epoch == self.witness[0].epoch
+        {
+            self.witness = self.durable.content.positions;
+        }
+    }
+
+    pub fn confirm_content(&mut self) {
+        (self.continuity, self.witness) =
+            (Continuity::Uninterrupted, self.durable.content.positions);
+    }
 }
 
 /// Indexes [`State::controllers`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Slot {
-    /// The controller in the metadata record. Only its compare-and-swap can succeed.
+    /// The controller that last committed itself as the owner.
     Owner,
     /// An earlier owner that has not learned of the takeover.
     Superseded,
@@ -159,11 +66,12 @@ pub struct Usage {
     pub proposal_count: u8,
     pub takeover_count: u8,
     pub fault_count: u8,
+    pub restore_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    pub record: Record,
+    pub metadata: Metadata,
     pub replicas: [Replica; REPLICA_COUNT],
     pub controllers: [Controller; 2],
     pub acknowledged: Set,
@@ -171,33 +79,39 @@ pub struct State {
     pub losable: Set,
     /// The writes that clients are owed even if they are in `losable`.
     pub flushed: Set,
+    pub has_replaced_disk: bool,
+    pub has_revoked_export: bool,
     pub usage: Usage,
 }
 
 impl State {
     /// A serving volume. The replicas outside its healthy set are empty.
-    pub fn new(member_count: usize) -> Self {
-        let positions = [Position { epoch: 1, sequence: 0 }; MAX_SHARD_COUNT];
+    pub fn new(member_count: usize, has_record_copies: bool) -> Self {
+        let epoch = Epoch::default().successor(0);
+        let positions = [Position { epoch, sequence: 0 }; MAX_SHARD_COUNT];
         let content = Content { positions, ..Default::default() };
         let members = (0..member_count).collect();
+        let record = Record { epoch, members, watermarks: positions, ..Default::default() };
+        let record_copy = if has_record_copies { record } else { Record::default() };
+        let disk = Disk { fence: epoch, content, record_copy };
         let mut state =
-            Self { record: Record { members, watermarks: positions }, ..Self::default() };
+            Self { metadata: Metadata { record, ..Default::default() }, ..Self::default() };
         state.replicas[..member_count].fill(Replica {
-            fence: 1,
-            held: content,
-            durable: content,
+            held: disk,
+            durable: disk,
             continuity: Continuity::Uninterrupted,
-            reports_leases: true,
+            witness: positions,
             image: None,
         });
         state.controllers[Slot::Owner as usize] = Controller {
             phase: Phase::Serving,
-            epoch: 1,
-            members,
+            record,
             links: members,
-            leases: members,
+            confirmed: members,
             committed: content,
+            released: content,
             durable: content,
+            released_holders: members,
             ..Default::default()
         };
         state
@@ -209,10 +123,11 @@ impl State {
 
     /// Fences and syncs a replica, and replaces its link. Returns `None` if it refuses.
     pub fn open_replica(&mut self, slot: Slot, index: usize) -> Option<()> {
-        let epoch = self.get_controller(slot).epoch;
+        let epoch = self.get_controller(slot).record.epoch;
         let replica = &mut self.replicas[index];
-        require(epoch >= replica.fence)?;
-        (replica.fence, replica.durable) = (epoch, replica.held);
+        require(epoch >= replica.held.fence)?;
+        replica.held.fence = epoch;
+        replica.sync_disk();
         self.close_links(index);
         self.controllers[slot as usize].links.insert(index);
         Some(())
@@ -222,23 +137,28 @@ impl State {
         self.controllers.iter_mut().for_each(|controller| controller.links.remove(index));
     }
 
+    /// From now on, clients are owed no earlier write.
+    pub fn accept_loss(&mut self) {
+        (self.acknowledged, self.flushed) = Default::default();
+    }
+
     /// Merges states that differ only in what a fenced controller can no longer use.
     pub fn discard_irrelevant_fields(&mut self) {
         let superseded = &mut self.controllers[Slot::Superseded as usize];
-        let proposed = superseded.get_proposed_members();
-        let permanently_fenced = (superseded.members | proposed).filter(|index| {
-            let Replica { fence, image, .. } = self.replicas[index];
-            image.map_or(fence, |image| fence.min(image.0)) > superseded.epoch
-        });
-        let blocking = permanently_fenced & superseded.members & proposed;
-        if permanently_fenced == superseded.members | proposed {
-            // Learning of a stored eviction can still complete a pending write.
-            if !superseded.has_pending_write() || superseded.proposal.is_none() {
-                *superseded = Controller::default();
-            }
-        } else if !superseded.leases.includes(blocking) {
-            (superseded.leases, superseded.durable) = Default::default();
+        let is_permanently_fenced = |index: usize| {
+            let Replica { held, image, .. } = self.replicas[index];
+            held.fence.min(image.unwrap_or(held).fence) > superseded.record.epoch
+        };
+        let required = superseded.record.members | superseded.get_proposed_members();
+        // Learning of a stored eviction can still complete a pending write.
+        if required.iter().all(is_permanently_fenced)
+            && (!superseded.has_pending_write() || superseded.proposal.is_none())
+        {
+            *superseded = Controller::default();
         }
+        // It neither evicts nor takes over.
+        (superseded.released, superseded.durable, superseded.synced, superseded.released_holders) =
+            Default::default();
     }
 
     /// The representative of the states that differ only in the order of the replicas.
@@ -246,25 +166,36 @@ impl State {
         let mut state = *self;
         let mut keys: [_; REPLICA_COUNT] =
             std::array::from_fn(|index| (0u32, self.replicas[index], index));
-        state.visit_replica_sets(|set| {
+        state.visit_shared_replica_sets(|set| {
             for (bits, _, index) in &mut keys {
                 *bits = *bits << 1 | u32::from(set.contains(*index));
             }
         });
         keys.sort_unstable();
         state.replicas = keys.map(|key| key.1);
-        state.visit_replica_sets(|set| {
+        let permute_set = |set: &mut Set| {
             *set = (0..REPLICA_COUNT).filter(|index| set.contains(keys[*index].2)).collect();
-        });
+        };
+        state.visit_shared_replica_sets(permute_set);
+        for Replica { held, durable, image, .. } in &mut state.replicas {
+            [held, durable]
+                .into_iter()
+                .chain(image)
+                .for_each(|disk| permute_set(&mut disk.record_copy.members));
+        }
         state
     }
 
-    fn visit_replica_sets(&mut self, mut visit: impl FnMut(&mut Set)) {
-        visit(&mut self.record.members);
-        for Controller { members, links, leases, proposal, pending, .. } in &mut self.controllers {
-            [members, links, leases].into_iter().for_each(&mut visit);
-            proposal.iter_mut().for_each(|proposal| visit(&mut proposal.record.members));
-            pending.iter_mut().flatten().for_each(|write| visit(&mut write.holders));
+    fn visit_shared_replica_sets(&mut self, mut visit: impl FnMut(&mut Set)) {
+        visit(&mut self.metadata.record.members);
+        self.metadata.backup.iter_mut().for_each(|backup| visit(&mut backup.members));
+        for controller in &mut self.controllers {
+            let Controller { record, links, confirmed, synced, released_holders, .. } = controller;
+            [&mut record.members, links, confirmed, synced, released_holders]
+                .into_iter()
+                .for_each(&mut visit);
+            controller.proposal.iter_mut().for_each(|proposal| visit(&mut proposal.record.members));
+            controller.pending.iter_mut().flatten().for_each(|write| visit(&mut write.holders));
         }
     }
 }

@@ -111,9 +111,9 @@ pub(super) fn select_healthy_set(
         let best = find_best(members.clone())
             .or_else(|| find_best(iter_current(index, false)).filter(|_| has_served));
         let best = best.ok_or(SelectionError::NoCurrentMember)?;
-        // An unproven store may be an old image, unless this controller knows what was flushed.
+        // An unproven store may be an old image.
         let is_sufficient = |Candidate { store, .. }| {
-            let is_proven = has_served || store.continuity >= Continuity::ProcessCrash;
+            let is_proven = store.continuity >= Continuity::ProcessCrash;
             store.rank == best.store.rank || (is_proven && !store.lacks_released_writes)
         };
         if !members.clone().filter(|member| whole.contains(&member.disk)).any(is_sufficient) {

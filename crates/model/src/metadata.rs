@@ -1,0 +1,170 @@
+//! The volume's record, its replacement by an old one, and recovery mode.
+
+use crate::content::{Epoch, Positions};
+use crate::set::Set;
+use crate::state::{Disk, Slot, State, require};
+use crate::{Action, Protocol, Weakness};
+
+/// Above the number of any epoch: the first, four takeovers and a recovery.
+const EPOCH_LIMIT: usize = 7;
+
+/// Names one commit.
+type Stamp = (Epoch, u8);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Record {
+    pub epoch: Epoch,
+    /// Counts from 0 in each epoch. This and `history` change only if the bounds allow a restore.
+    pub revision: u8,
+    /// The last stamp of each earlier epoch, by number.
+    pub history: [Stamp; EPOCH_LIMIT],
+    pub members: Set,
+    pub watermarks: Positions,
+    /// No takeover has completed since a recovery rewrote the record.
+    pub is_rewritten: bool,
+}
+
+impl Record {
+    fn supersedes(&self, (epoch, revision): Stamp) -> bool {
+        let ends = [self.history[epoch.number()], self.get_stamp()];
+        ends.iter().any(|end| end.0 == epoch && end.1 >= revision)
+    }
+
+    fn get_stamp(&self) -> Stamp {
+        (self.epoch, self.revision)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Mode {
+    #[default]
+    Current,
+    /// The record is old, and the manager does not know.
+    RolledBack,
+    Recovering,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Metadata {
+    pub record: Record,
+    pub mode: Mode,
+    pub backup: Option<Record>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MetadataStep {
+    BackUp,
+    Restore(Mode),
+    /// The serving owner reports its record, and continues.
+    AdoptOwner,
+    /// The operator ends recovery mode with the reports of these replicas.
+    Recover(Set),
+}
+
+impl Protocol {
+    pub fn has_restores(&self) -> bool {
+        self.bounds.restore_count > 0
+    }
+
+    /// Whether `disk` knows of a commit that `record` lacks.
+    pub fn is_contradicted(&self, record: &Record, disk: &Disk) -> bool {
+        let stamps = [(disk.fence, 0), disk.record_copy.get_stamp()];
+        self.has_restores() && !stamps.into_iter().all(|stamp| record.supersedes(stamp))
+    }
+
+    pub fn list_metadata_actions(&self, state: &State, actions: &mut Vec<Action>) {
+        use MetadataStep::*;
+        let mut add_step = |step| actions.push(Action::Metadata(step));
+        if state.metadata.backup.is_some() {
+            [Mode::RolledBack, Mode::Recovering].map(Restore).into_iter().for_each(add_step);
+        } else if state.metadata.mode == Mode::Recovering {
+            Set::iter_replica_subsets().map(Recover).chain([AdoptOwner]).for_each(add_step);
+        } else if state.usage.restore_count < self.bounds.restore_count {
+            add_step(BackUp);
+        }
+    }
+
+    pub fn apply_metadata_step(&self, state: &mut State, step: MetadataStep) -> Option<()> {
+        let metadata = &mut state.metadata;
+        match step {
+            MetadataStep::BackUp => {
+                metadata.backup = Some(metadata.record);
+                state.usage.restore_count += 1;
+            }
+            MetadataStep::Restore(mode) => {
+                (metadata.record, metadata.mode) = (metadata.backup.take()?, mode)
+            }
+            MetadataStep::AdoptOwner => {
+                let slot = if self.has_weakness(Weakness::AdoptsSupersededController) {
+                    Slot::Superseded
+                } else {
+                    Slot::Owner
+                };
+                let owner = &state.controllers[slot as usize];
+                // The reply to a commit does not outlive the manager that sent it.
+                require(
+                    owner.is_serving() && owner.proposal.is_none_or(|proposal| !proposal.is_stored),
+                )?;
+                (metadata.record, metadata.mode) = (owner.record, Mode::Current);
+            }
+            MetadataStep::Recover(reported) => self.recover_record(state, reported)?,
+        }
+        Some(())
+    }
+
+    /// The record that follows `record` in its epoch.
+    pub fn revise_record(&self, record: Record) -> Record {
+        Record { revision: record.revision + u8::from(self.has_restores()), ..record }
+    }
+
+    /// Of two epochs with one number, either may have the higher id.
+    pub fn begin_epoch(&self, state: &mut State, previous: Epoch, has_high_id: bool) -> Record {
+        let (record, index) = (&mut state.metadata.record, state.usage.takeover_count);
+        let mut random_id = 0;
+        if self.has_restores() {
+            record.history[record.epoch.number()] = record.get_stamp();
+            if !self.has_weakness(Weakness::OmitsEpochId) {
+                random_id = if has_high_id {
+                    Epoch::MAX_RANDOM_ID - index
+                } else {
+                    Epoch::MAX_RANDOM_ID / 2 - index
+                };
+            }
+        }
+        (record.epoch, record.revision) = (previous.successor(random_id), 0);
+        *record
+    }
+
+    fn recover_record(&self, state: &mut State, reported: Set) -> Option<()> {
+        let disks = reported.iter().map(|index| state.replicas[index].held);
+        let records = disks.clone().map(|disk| disk.record_copy).chain([state.metadata.record]);
+        let mut newest = records.max_by_key(Record::get_stamp)?;
+        for fence in disks.clone().map(|disk| disk.fence).filter(|fence| *fence > newest.epoch) {
+            newest.history[fence.number()] = (fence, 0);
+        }
+        let last_epoch = disks.map(|disk| disk.fence).fold(newest.epoch, Ord::max);
+        let expected = if self.has_weakness(Weakness::ExpectsOnlyKnownMembers) {
+            newest.members
+        } else {
+            Set::ALL_REPLICAS
+        };
+        // The commit of a join may have reached no store.
+        let holders = reported.filter(|index| state.replicas[index].held.fence > Epoch::default());
+        newest.members = holders
+            & if self.has_weakness(Weakness::KeepsKnownMembers) {
+                newest.members
+            } else {
+                reported
+            };
+        newest.is_rewritten = !self.has_weakness(Weakness::TrustsRewrittenMembers);
+        require(!newest.members.is_empty())?;
+        if !reported.includes(expected) || state.has_replaced_disk {
+            state.accept_loss();
+        }
+        // A controller whose node has reported is stopped. The operator gives up the clients of any other.
+        state.controllers = Default::default();
+        (state.metadata.record, state.metadata.mode) = (newest, Mode::Current);
+        self.begin_epoch(state, last_epoch, true);
+        Some(())
+    }
+}
