@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::SnapshotAction;
-use pipevol_protocol::View;
+use pipevol_protocol::{ShardKey, View};
 use pipevol_store::disk::FileKind;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -48,11 +48,14 @@ pub(crate) enum FaultKind {
     StalledDisk,
     FullDisk,
     DataDamage,
+    IndexDamage,
     MetadataDamage,
     Wipe,
     OldImage,
     // The following faults affect more than one replica node.
     SwappedAddresses,
+    /// Damages an index or data file of one volume on every replica node.
+    ClusterDamage,
     ClusterCrash,
     ClusterPowerLoss,
     /// The replica nodes lose power one after another, while the last one cannot sync.
@@ -79,7 +82,8 @@ impl FaultKind {
         Self::ControllerCrash, Self::PartialReplication, Self::TakeoverAfterPowerLoss,
         Self::ManagerOutage, Self::UnreliableCommits, Self::ForcedTakeover,
         Self::AbandonedConnection, Self::ExtraConnection, Self::StalledRequests, Self::ClockRate,
-        Self::Freeze, Self::StaggeredPowerLoss, Self::ClusterRollback,
+        Self::Freeze, Self::StaggeredPowerLoss, Self::ClusterRollback, Self::IndexDamage,
+        Self::ClusterDamage,
     ];
 
     pub fn affects_one_replica(self) -> bool {
@@ -212,6 +216,25 @@ impl FaultInjector {
             FaultKind::ForcedTakeover => self.force_takeover(simulation).unwrap_or_default(),
             FaultKind::StaggeredPowerLoss => {
                 self.stagger_power_loss(cluster, replica);
+                Vec::new()
+            }
+            FaultKind::ClusterDamage => {
+                let kinds = self.random.choose_value(&[
+                    &[FileKind::Index][..],
+                    &[FileKind::Segment],
+                    &[FileKind::Index, FileKind::Segment],
+                ]);
+                let key = cluster
+                    .get_disk(replica)
+                    .files
+                    .list_directories()
+                    .choose(&mut self.random)
+                    .copied();
+                let key = key.filter(|_| self.random.random_ratio(3, 4));
+                cluster
+                    .list_replica_nodes()
+                    .into_iter()
+                    .for_each(|node| self.damage_file(cluster, node, key, kinds));
                 Vec::new()
             }
             FaultKind::ClusterRollback => self.roll_back_cluster(cluster)?,
@@ -406,7 +429,13 @@ impl FaultInjector {
         kind: FaultKind,
         node: NodeId,
     ) -> CheckResult<Option<Repair>> {
-        let is_damage = matches!(kind, FaultKind::DataDamage | FaultKind::MetadataDamage);
+        let file_kinds: &[_] = match kind {
+            FaultKind::DataDamage => &[FileKind::Segment],
+            FaultKind::IndexDamage => &[FileKind::Index],
+            FaultKind::MetadataDamage => &[FileKind::Manifest, FileKind::Log],
+            _ => &[],
+        };
+        let is_damage = !file_kinds.is_empty();
         let node = if is_damage && !self.config.may_destroy_last_copy {
             *self.damaged_node.get_or_insert(node)
         } else {
@@ -416,7 +445,7 @@ impl FaultInjector {
             return Ok(None);
         }
         if is_damage {
-            self.damage_file(cluster, node, kind == FaultKind::DataDamage);
+            self.damage_file(cluster, node, None, file_kinds);
             return Ok(None);
         }
         if kind == FaultKind::Wipe {
@@ -430,16 +459,27 @@ impl FaultInjector {
         Ok(Some(Repair::StartNode(node)))
     }
 
-    fn damage_file(&mut self, cluster: &mut Cluster, node: NodeId, is_data: bool) {
+    /// Without `key`, it chooses any store.
+    fn damage_file(
+        &mut self,
+        cluster: &mut Cluster,
+        node: NodeId,
+        key: Option<ShardKey>,
+        kinds: &[FileKind],
+    ) {
         let disk = &cluster.get_disk(node).files;
-        let Some(&key) = disk.list_directories().choose(&mut self.random) else { return };
+        let Some(key) = key.or(disk.list_directories().choose(&mut self.random).copied()) else {
+            return;
+        };
         let files = disk.list_files(key).into_iter().filter(|info| info.size_bytes > 0);
-        let files = files.filter(|info| (info.file.kind == FileKind::Segment) == is_data);
+        let files = files.filter(|info| kinds.contains(&info.file.kind));
         let Some(info) = files.choose(&mut self.random) else { return };
+        let bit_offset = self.random.random_range(0..8 * info.size_bytes);
         let damage = match self.random.random_range(0..8) {
             0 => Damage::Delete,
             1 => Damage::Truncate { size_bytes: self.random.random_range(0..info.size_bytes) },
-            _ => Damage::FlipBit { bit_offset: self.random.random_range(0..8 * info.size_bytes) },
+            2 if info.file.kind == FileKind::Index => Damage::FlipDeviceBit { bit_offset },
+            _ => Damage::FlipBit { bit_offset },
         };
         cluster.damage_file(node, key, info.file, damage);
     }

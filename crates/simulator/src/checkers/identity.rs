@@ -36,7 +36,7 @@ pub(crate) fn check_members(
     comparison: Comparison,
 ) -> CheckResult {
     let is_quiet = comparison != Comparison::UnderLoad;
-    let Checkers { observations, losses, unreadable, .. } = checkers;
+    let Checkers { observations, losses, .. } = checkers;
     for key in observations.iter_shards(volume) {
         let mut stores = Vec::new();
         for &disk in observations.list_members(volume) {
@@ -60,7 +60,7 @@ pub(crate) fn check_members(
                     .and_then(|(_, blocks)| blocks.get(block))
                 {
                     Some(None) => losses.get_disk(store.disk).has_damaged_data,
-                    Some(Some(Content::Lost)) => unreadable.find_mark(key, *block).is_some(),
+                    Some(Some(Content::Lost)) => true,
                     _ => false,
                 };
                 losses.get_allowances(volume).unreadable_blocks

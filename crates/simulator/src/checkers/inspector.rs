@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use pipevol_protocol::{
     BLOCK_SIZE, BlockIndex, BlockRange, BlockRun, Checksum, Content, DiskId, MAX_TRANSFER_BLOCKS,
-    MAX_VOLUME_BYTES, Position, ShardKey, ShardState, StoreError, StoreReply, StoreRequest,
-    StoreResponse, Tag, View,
+    MAX_VOLUME_BYTES, Position, ScanEntry, ShardKey, ShardState, StoreError, StoreReply,
+    StoreRequest, StoreResponse, Tag, VersionKey, View,
 };
 use pipevol_store::memory_disk::MemoryDisk;
 use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
@@ -18,6 +18,8 @@ use crate::clock::START_INSTANT;
 use crate::random::Random;
 
 const BLOCK_LIMIT: BlockIndex = MAX_VOLUME_BYTES / BLOCK_SIZE as u64;
+/// A lost range can extend to [`BLOCK_LIMIT`]. It is read only up to here, beyond every random request.
+const LOST_BLOCK_LIMIT: BlockIndex = 9 * MAX_TRANSFER_BLOCKS;
 
 /// The blocks of a view that are not holes. `None` is a block that cannot be read, or whose bytes do
 /// not match its checksum.
@@ -27,6 +29,20 @@ pub(super) type ViewContents = BTreeMap<BlockIndex, Option<Content>>;
 pub(super) enum Interruption {
     ProcessCrash,
     PowerLoss { seed: u64 },
+}
+
+/// Every version of a store, with its data verified.
+#[derive(Default)]
+pub(super) struct StoreScan {
+    pub position: Position,
+    pub entries: BTreeMap<VersionKey, ScanEntry>,
+    lost_ranges: Vec<BlockRange>,
+}
+
+impl StoreScan {
+    pub fn is_lost(&self, block: BlockIndex) -> bool {
+        self.lost_ranges.iter().any(|range| range.contains(&block))
+    }
 }
 
 pub(crate) struct Inspector<'a> {
@@ -44,6 +60,30 @@ impl Inspector<'_> {
         };
         let copies = Vec::from_iter(disks.iter().filter_map(list_positions));
         (0..keys.len()).all(|index| copies.iter().any(|copy| copy[index] > Position::default()))
+    }
+
+    pub(super) fn scan_store(&self, disk: DiskId, key: ShardKey) -> Result<StoreScan, StoreError> {
+        let mut store = self.recover_store(disk, key, Interruption::ProcessCrash)?;
+        let (mut scan, mut start) =
+            (StoreScan { position: store.get_state().position, ..Default::default() }, 0);
+        while start < BLOCK_LIMIT {
+            let ranges = Vec::from_iter(Some(start..BLOCK_LIMIT));
+            let request = StoreRequest::Scan {
+                tag: Tag(0),
+                ranges,
+                limit: MAX_TRANSFER_BLOCKS as u32,
+                verifies_data: true,
+            };
+            let StoreReply::Entries { entries, lost_ranges, end, .. } =
+                store.execute_query(request)?
+            else {
+                panic!("a scan must return entries");
+            };
+            scan.entries.extend(entries.into_iter().map(|entry| (entry.key, entry)));
+            scan.lost_ranges.extend(lost_ranges.into_iter().map(|range| range.blocks));
+            start = end;
+        }
+        Ok(scan)
     }
 
     pub(super) fn recover_store(
@@ -89,6 +129,15 @@ impl RecoveredStore {
                 for first in range.clone().step_by(MAX_TRANSFER_BLOCKS as usize) {
                     let part = first..range.end.min(first + MAX_TRANSFER_BLOCKS);
                     contents.extend(part.clone().zip(self.read_blocks(view, part)?));
+                    if contents
+                        .extract_if(LOST_BLOCK_LIMIT.max(first).., |_, content| {
+                            *content == Some(Content::Lost)
+                        })
+                        .count()
+                        > 0
+                    {
+                        break;
+                    }
                 }
             }
             start = end;

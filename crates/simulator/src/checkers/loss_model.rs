@@ -25,7 +25,9 @@ pub(crate) enum DiskFault {
     FailedSync(ShardKey),
     Wipe,
     OldImage,
+    /// In a manifest or a log, which can cost the whole store.
     DamagedMetadata,
+    DamagedIndex,
     DamagedData,
     ReadError,
     Full,
@@ -53,8 +55,11 @@ pub(super) struct DiskRecord {
     pub read_failed_at: Option<Time>,
     /// Damage can stay undetected for any time, so a confirmation does not clear it.
     pub has_damaged_metadata: bool,
+    /// In a segment or in the index.
     pub has_damaged_data: bool,
-    was_full: bool,
+    pub has_damaged_index: bool,
+    pub damaged_at: Option<Time>,
+    pub first_filled_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -175,7 +180,7 @@ impl LossModel {
     }
 
     pub(super) fn has_full_disk(&self) -> bool {
-        self.disks.values().any(|disk| disk.was_full)
+        self.disks.values().any(|disk| disk.first_filled_at.is_some())
     }
 
     pub(super) fn get_disk(&self, disk: DiskId) -> DiskRecord {
@@ -215,7 +220,9 @@ impl LossModel {
                 (record.unsynced_lost_at, record.rebooted_at) = (Some(now), Some(now))
             }
             DiskFault::Wipe | DiskFault::OldImage => {
-                record.replaced_at = Some(now);
+                // An image can bring back damage that was repaired since.
+                (record.replaced_at, record.damaged_at) =
+                    (Some(now), record.damaged_at.and(Some(now)));
                 for (_, key, progress) in
                     observations.iter_progress().filter(|store| store.0 == disk)
                 {
@@ -225,11 +232,13 @@ impl LossModel {
             }
             DiskFault::DamagedMetadata => record.has_damaged_metadata = true,
             // Damage to an unsynced write cannot be told from a write that power loss has torn.
-            DiskFault::DamagedData => {
+            DiskFault::DamagedData | DiskFault::DamagedIndex => {
+                record.has_damaged_index |= matches!(fault, DiskFault::DamagedIndex);
+                record.damaged_at = Some(now);
                 (record.has_damaged_data, record.unsynced_lost_at) = (true, Some(now));
             }
             DiskFault::ReadError => record.read_failed_at = Some(now),
-            DiskFault::Full => record.was_full = true,
+            DiskFault::Full => _ = record.first_filled_at.get_or_insert(now),
             DiskFault::FailedSync(key) => {
                 self.stores.entry((disk, key)).or_default().sync_failed_at = Some(now);
             }
@@ -392,7 +401,7 @@ impl LossModel {
     fn find_destroyed_position(&self, observations: &Observations, key: ShardKey) -> Position {
         let stores = observations.iter_progress().filter(|store| store.1 == key);
         let positions = stores.map(|(disk, _, progress)| match self.get_disk(disk) {
-            record if record.has_damaged_data || record.has_damaged_metadata => progress.durable,
+            record if record.has_damaged_metadata => progress.durable,
             _ => self.get_store(disk, key).destroyed_position,
         });
         positions.max().unwrap_or_default()

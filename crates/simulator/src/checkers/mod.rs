@@ -5,6 +5,7 @@
 
 mod acknowledgement;
 pub(crate) mod completion;
+mod erasure;
 mod history;
 pub(crate) mod identity;
 mod inspector;
@@ -15,13 +16,16 @@ mod revocation;
 mod staleness;
 mod unreadable;
 
+use pipevol_api::Assignments;
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
-    DiskId, ExportId, Membership, Operation, OperationResult, OwnerId, Response, View, VolumeId,
+    DiskId, ExportId, Membership, Operation, OperationResult, OwnerId, Response, StoreRequest,
+    View, VolumeId,
 };
 use rand::Rng;
 
 use self::acknowledgement::{AcknowledgementChecker, StorageClaim};
+use self::erasure::{LostMark, OperationTimes};
 use self::history::HistoryChecker;
 pub(crate) use self::inspector::Inspector;
 pub(crate) use self::loss_model::DiskFault;
@@ -42,6 +46,7 @@ pub enum CheckerKind {
     Identity,
     Staleness,
     Revocation,
+    Erasure,
     Completion,
     Progress,
     /// An assertion failed in the product or in the simulator.
@@ -78,6 +83,8 @@ pub(crate) struct Invocation {
 enum Inspection {
     StoredData(StorageClaim),
     IdenticalMembers(VolumeId),
+    LostMark(LinkKey, LostMark),
+    Departure { replica: (VolumeId, DiskId), started_at: Time, is_current: bool },
 }
 
 pub(crate) struct Checkers {
@@ -89,6 +96,7 @@ pub(crate) struct Checkers {
     pub unreadable: UnreadableBlocks,
     pub was_metadata_replaced: bool,
     acknowledgement: AcknowledgementChecker,
+    operation_times: OperationTimes,
     revocation: RevocationChecker,
     staleness: StalenessChecker,
     inspections: Vec<Inspection>,
@@ -107,6 +115,7 @@ impl Checkers {
             history: HistoryChecker::default(),
             unreadable: UnreadableBlocks::default(),
             acknowledgement: AcknowledgementChecker::default(),
+            operation_times: OperationTimes::default(),
             revocation: RevocationChecker::default(),
             staleness: StalenessChecker::default(),
             inspections: Vec::new(),
@@ -176,13 +185,17 @@ impl Checkers {
         for (position, mutation) in self.observations.record_mutations(link, request) {
             self.acknowledgement.record_mutation(link.key, position, mutation);
         }
-        self.unreadable.record_request(
-            self.now,
-            &self.observations,
-            &self.staleness,
-            link,
-            request,
-        );
+        self.unreadable.record_request(&self.observations, link, request);
+        self.inspections
+            .extend(LostMark::from_request(request).map(|mark| Inspection::LostMark(link, mark)));
+        if *request == pipevol_protocol::Request::Store(StoreRequest::Discard) {
+            let started_at = self.losses.get_disk(link.disk).first_filled_at.unwrap_or_default();
+            self.inspections.push(Inspection::Departure {
+                replica: (link.key.volume, link.disk),
+                started_at,
+                is_current: false,
+            });
+        }
         self.losses.record_request(&self.observations, link, request);
         if *request == pipevol_protocol::Request::Confirm {
             self.update_allowances(link.key.volume, false);
@@ -204,8 +217,20 @@ impl Checkers {
         if let Response::Opened(_) = response {
             self.losses.record_opened_arrival(self.now, link);
         }
-        self.unreadable.record_response(self.now, &self.observations, link, response);
+        self.unreadable.record_response(self.now, &self.observations, &self.losses, link, response);
         identity::check_reported_damage(self, link, response)
+    }
+
+    /// Call before a node applies `assignments`.
+    pub fn observe_assignments(&mut self, assignments: &Assignments) {
+        assignments
+            .volumes
+            .iter()
+            .for_each(|volume| self.operation_times.record_spec(self.now, &volume.spec));
+        assignments
+            .deletions
+            .iter()
+            .for_each(|deletion| self.inspect_departure((deletion.volume, deletion.disk), false));
     }
 
     pub fn observe_proposal(&mut self, membership: &Membership) {
@@ -231,6 +256,11 @@ impl Checkers {
             } else {
                 self.losses.record_adoption(self.now, volume, *disk);
             }
+        }
+        let removed =
+            previous.healthy_set.iter().filter(|disk| !membership.healthy_set.contains(disk));
+        for disk in removed.filter(|_| membership.eviction_count == previous.eviction_count) {
+            self.inspect_departure((volume, *disk), true);
         }
         let has_lost_writes = is_serving && self.losses.take_destroyed_write_flag(volume);
         if membership.min_export > previous.min_export && !has_lost_writes {
@@ -276,6 +306,12 @@ impl Checkers {
                 Inspection::StoredData(claim) => {
                     acknowledgement::check_stored_data(self, inspector, claim)
                 }
+                Inspection::LostMark(link, mark) => {
+                    erasure::check_lost_mark(self, inspector, link, &mark)
+                }
+                Inspection::Departure { replica, started_at, is_current } => {
+                    erasure::check_departure(self, inspector, replica, started_at, is_current)
+                }
                 Inspection::IdenticalMembers(volume) => identity::check_members(
                     self,
                     inspector,
@@ -284,6 +320,15 @@ impl Checkers {
                 ),
             },
         )
+    }
+
+    fn inspect_departure(&mut self, replica: (VolumeId, DiskId), is_current: bool) {
+        let started_at = self.operation_times.by_replica.get(&replica).copied();
+        self.inspections.extend(started_at.map(|started_at| Inspection::Departure {
+            replica,
+            started_at,
+            is_current,
+        }));
     }
 
     fn update_allowances(&mut self, volume: VolumeId, is_excused: bool) {

@@ -16,6 +16,8 @@ use crate::simulation::Simulation;
 
 /// Covers the longest rebuild delay of a flapping replica and the retries of an unreadable block.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(150);
+/// Each rebuild retries an unreadable version for this long, and the manager may run one at a time.
+const UNREADABLE_RETRY_DURATION: Duration = Duration::from_secs(32);
 /// How long the operator lets a volume recover by itself before a salvage.
 const SALVAGE_DELAY: Duration = Duration::from_secs(15);
 /// Longer than the interval at which an idle controller checks its replicas.
@@ -33,6 +35,8 @@ pub(crate) fn wait_with_salvage(
         simulation.has_aborted_wait = simulation.may_salvage
             && simulation.cluster.count_outstanding_requests() == 0
             && has_destroyed_volume(simulation);
+        let marked_count = simulation.cluster.get_checkers().unreadable.marked_replicas.len();
+        let deadline = deadline + UNREADABLE_RETRY_DURATION * marked_count as u32;
         if simulation.has_aborted_wait || simulation.cluster.get_time() >= deadline {
             return report_stall(simulation, description);
         }

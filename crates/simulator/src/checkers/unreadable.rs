@@ -1,20 +1,16 @@
 //! Tracks, block by block, which members could not return their copy, so that one destroyed block
 //! excuses no error on another.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_protocol::{
-    BlockIndex, BlockRun, DiskId, Position, Request, Response, Sequence, ShardKey, StoreReply,
-    StoreRequest, StoreResponse, Tag, View, VolumeId,
+    BlockIndex, BlockRange, BlockRun, DiskId, Position, Request, Response, Sequence, ShardKey,
+    StoreReply, StoreRequest, StoreResponse, Tag, View, VolumeId,
 };
 
+use super::loss_model::LossModel;
 use super::observations::{Effect, LinkKey, Observations};
-use super::staleness::StalenessChecker;
 use crate::environment::Time;
-
-/// A rebuild must have tried every source within this time before it marks a block as lost.
-const MAX_SOURCE_FAILURE_AGE: Duration = Duration::from_secs(30);
 
 struct PendingRead {
     blocks: Vec<BlockIndex>,
@@ -25,10 +21,11 @@ struct PendingRead {
 #[derive(Default)]
 pub(crate) struct UnreadableBlocks {
     reads: BTreeMap<(LinkKey, Tag), PendingRead>,
-    /// When each disk last returned the block damaged, absent or with a justified lost mark.
+    /// When each disk last returned the block damaged, absent or lost for a known cause.
     failure_times: BTreeMap<(ShardKey, BlockIndex, DiskId), Time>,
-    /// The position of the latest justified lost mark of each block.
-    marks: BTreeMap<(ShardKey, BlockIndex), Position>,
+    /// The blocks that a repair has marked as lost, and at which position.
+    marks: BTreeMap<ShardKey, Vec<(BlockRange, Position)>>,
+    pub marked_replicas: BTreeSet<(VolumeId, DiskId)>,
     clone_sources: BTreeMap<VolumeId, VolumeId>,
 }
 
@@ -53,18 +50,19 @@ impl UnreadableBlocks {
     }
 
     /// A mark that a clone inherits precedes all of the clone's mutations.
-    pub(super) fn find_mark(&self, key: ShardKey, block: BlockIndex) -> Option<Position> {
-        self.marks.get(&(key, block)).copied().or_else(|| {
-            let source = ShardKey { volume: *self.clone_sources.get(&key.volume)?, ..key };
-            self.find_mark(source, block).map(|_| Position::default())
-        })
+    fn find_mark(&self, key: ShardKey, block: BlockIndex) -> Option<Position> {
+        let mut marks = self.marks.get(&key).into_iter().flatten();
+        marks.rfind(|(blocks, _)| blocks.contains(&block)).map(|(_, position)| *position).or_else(
+            || {
+                let source = ShardKey { volume: *self.clone_sources.get(&key.volume)?, ..key };
+                self.find_mark(source, block).map(|_| Position::default())
+            },
+        )
     }
 
     pub(super) fn record_request(
         &mut self,
-        now: Time,
         observations: &Observations,
-        staleness: &StalenessChecker,
         link: LinkKey,
         request: &Request,
     ) {
@@ -81,16 +79,15 @@ impl UnreadableBlocks {
                 self.reads.insert((link, *tag), PendingRead { blocks, head_position: None });
             }
             StoreRequest::Repair { versions, .. } => {
-                let since = now.saturating_sub(MAX_SOURCE_FAILURE_AGE);
-                let members = observations.list_members(key.volume).iter();
-                let sources = members.filter(|disk| staleness.is_rebuilt(**disk, key, link.epoch));
-                for (version, run) in versions {
-                    let has_failed =
-                        |disk: &DiskId| self.has_failed(key, version.block, *disk, since);
-                    if matches!(run, BlockRun::Lost(_)) && sources.clone().all(has_failed) {
-                        self.marks.insert((key, version.block), held);
-                    }
-                }
+                let lost = versions.iter().filter(|(_, run)| matches!(run, BlockRun::Lost(_)));
+                self.marked_replicas.extend(lost.clone().map(|_| (key.volume, link.disk)));
+                self.marks
+                    .entry(key)
+                    .or_default()
+                    .extend(lost.map(|(version, _)| (version.block..version.block + 1, held)));
+            }
+            StoreRequest::SetLostRange { range, is_lost: true, .. } => {
+                self.marks.entry(key).or_default().push((range.blocks.clone(), held));
             }
             _ => {}
         }
@@ -100,6 +97,7 @@ impl UnreadableBlocks {
         &mut self,
         now: Time,
         observations: &Observations,
+        losses: &LossModel,
         link: LinkKey,
         response: &Response,
     ) {
@@ -114,6 +112,7 @@ impl UnreadableBlocks {
                 BlockRun::Data(data) => !data.slice_block(index).is_intact(),
                 BlockRun::Zero(_) => false,
                 BlockRun::Absent(_) => true,
+                BlockRun::Lost(_) if losses.get_disk(link.disk).has_damaged_index => true,
                 BlockRun::Lost(_) => self.find_mark(link.key, block).is_some_and(|mark| {
                     !read
                         .head_position

@@ -92,7 +92,7 @@ impl VirtualDisk {
             DiskOperation::Read { file, .. }
                 if faults.fails_index_reads && file.kind == FileKind::Index =>
             {
-                (false, 1.0, Some(DiskFault::ReadError))
+                (false, 1.0, Some(DiskFault::DamagedIndex))
             }
             DiskOperation::Read { .. } => {
                 (false, faults.read_error_probability, Some(DiskFault::ReadError))

@@ -30,8 +30,16 @@ pub struct CommitFaults {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {
-    FlipBit { bit_offset: u64 },
-    Truncate { size_bytes: u64 },
+    FlipBit {
+        bit_offset: u64,
+    },
+    /// The page cache keeps the intact bytes.
+    FlipDeviceBit {
+        bit_offset: u64,
+    },
+    Truncate {
+        size_bytes: u64,
+    },
     Delete,
 }
 
@@ -219,11 +227,15 @@ impl Cluster {
         let DiskImage { id, files, .. } = &mut replica.disk.image;
         match damage {
             Damage::FlipBit { bit_offset } => files.flip_bit(key, file, bit_offset),
+            Damage::FlipDeviceBit { bit_offset } => files.flip_device_bit(key, file, bit_offset),
             Damage::Truncate { size_bytes } => files.truncate_file(key, file, size_bytes),
             Damage::Delete => files.delete_file(key, file),
         }
-        let is_data = file.kind == FileKind::Segment;
-        let fault = if is_data { DiskFault::DamagedData } else { DiskFault::DamagedMetadata };
+        let fault = match file.kind {
+            FileKind::Segment => DiskFault::DamagedData,
+            FileKind::Index => DiskFault::DamagedIndex,
+            FileKind::Manifest | FileKind::Log => DiskFault::DamagedMetadata,
+        };
         context.checkers.observe_fault(*id, fault);
     }
 

@@ -306,6 +306,10 @@ impl Cluster {
             }
             None => {}
         }
+        self.run_inspections()
+    }
+
+    fn run_inspections(&mut self) -> CheckResult {
         if !self.context.checkers.has_inspections() {
             return Ok(());
         }
@@ -317,6 +321,10 @@ impl Cluster {
         for message in &turn.messages {
             let route = turn.route;
             tracing::trace!("{} -> {} #{}: {message:?}", route.from, route.to, route.connection);
+            if let Message::Assignments(assignments) = message {
+                self.context.checkers.observe_assignments(assignments);
+                self.run_inspections()?;
+            }
         }
         let node = turn.route.to.node;
         let has_shut_down = match (node, self.controllers.get_mut(&node)) {

@@ -109,20 +109,17 @@ fn damaged_file_is_detected_served_from_a_peer_and_repaired() -> CheckResult {
 }
 
 #[test]
-fn replica_whose_index_is_unreadable_twice_is_rebuilt_in_full() -> CheckResult {
+fn replica_whose_index_is_unreadable_is_repaired_from_its_peers() -> CheckResult {
     let config = ClusterConfig { index_cache_bytes: 0, ..build_small_config(0) };
     let mut simulation = start_empty_volume(config, VolumeConfig::default())?;
     simulation.write_stripes(4)?;
-    for expected_bytes in [0, VolumeConfig::default().size_bytes] {
-        let faults = DiskFaults { fails_index_reads: true, ..Default::default() };
-        simulation.cluster.set_disk_faults(REPLICAS[0], faults);
-        simulation.wait_for_event(VolumeEventKind::ReplicaEvicted)?;
-        simulation.cluster.remove_all_faults();
-        simulation.wait_for_event(VolumeEventKind::ReplicaJoined)?;
-        let statistics = simulation.get_replica_status(REPLICAS[0]).statistics;
-        assert_eq!(statistics.copied_bytes, expected_bytes);
-    }
-    simulation.check_recovery()
+    let faults = DiskFaults { fails_index_reads: true, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    assert_reaches_path("store lost the range of a damaged index object", || {
+        simulation.run_with_load(10 * SECOND)
+    })?;
+    simulation.check_recovery()?;
+    simulation.reduce_members(&REPLICAS[..1])
 }
 
 /// Writes block 0 and flushes, while the syncs of replica 0 fail. Later syncs succeed.

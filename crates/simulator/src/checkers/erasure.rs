@@ -1,0 +1,148 @@
+//! Nothing is erased on trust. A repair gives up only what no member has intact, and a copy is retired,
+//! emptied or deleted only if the members have each of its current, intact versions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pipevol_protocol::{
+    BlockRange, BlockRun, Content, DiskId, Request, ScanEntry, StoreRequest, VersionKey, VolumeId,
+    VolumeSpec,
+};
+
+use super::inspector::{Inspector, StoreScan};
+use super::observations::LinkKey;
+use super::{CheckResult, CheckerKind, Checkers};
+use crate::environment::Time;
+
+/// A disk whose reads fail for this long counts as damaged.
+const READ_ERROR_PERIOD: Duration = Duration::from_secs(30);
+
+/// What one request marks as lost.
+#[derive(Debug)]
+pub(super) enum LostMark {
+    Versions(Vec<VersionKey>),
+    Range(BlockRange),
+}
+
+impl LostMark {
+    pub fn from_request(request: &Request) -> Option<Self> {
+        match request {
+            Request::Store(StoreRequest::Repair { versions, .. }) => {
+                let lost = versions.iter().filter(|(_, run)| matches!(run, BlockRun::Lost(_)));
+                let keys = Vec::from_iter(lost.map(|(key, _)| *key));
+                (!keys.is_empty()).then_some(Self::Versions(keys))
+            }
+            Request::Store(StoreRequest::SetLostRange { range, is_lost: true, .. }) => {
+                Some(Self::Range(range.blocks.clone()))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Damage that follows the start of a move, or of a lower replica count, can follow its check too.
+#[derive(Default)]
+pub(super) struct OperationTimes {
+    /// Since when each volume has had more replicas than it needs.
+    running: BTreeMap<VolumeId, Time>,
+    /// The start of the last operation during which each replica was placed.
+    pub by_replica: BTreeMap<(VolumeId, DiskId), Time>,
+}
+
+impl OperationTimes {
+    pub fn record_spec(&mut self, now: Time, spec: &VolumeSpec) {
+        if spec.replicas.len() <= spec.replica_count.into() {
+            self.running.remove(&spec.id);
+            return;
+        }
+        let started_at = *self.running.entry(spec.id).or_insert(now);
+        self.by_replica
+            .extend(spec.replicas.iter().map(|replica| ((spec.id, replica.disk), started_at)));
+    }
+}
+
+pub(super) fn check_lost_mark(
+    checkers: &Checkers,
+    inspector: &Inspector,
+    link: LinkKey,
+    mark: &LostMark,
+) -> CheckResult {
+    for &disk in checkers.observations.list_members(link.key.volume) {
+        let is_current = checkers.staleness.is_rebuilt(disk, link.key, link.epoch);
+        let scan = (is_current && !has_read_errors(checkers, disk))
+            .then(|| inspector.scan_store(disk, link.key));
+        let Some(scan) = scan.and_then(Result::ok).filter(|scan| scan.position.epoch == link.epoch)
+        else {
+            continue;
+        };
+        let is_intact = match mark {
+            LostMark::Versions(keys) => {
+                keys.iter().any(|key| scan.entries.get(key).is_some_and(has_intact_data))
+            }
+            LostMark::Range(blocks) => !scan.is_lost(blocks.start) || !scan.is_lost(blocks.end - 1),
+        };
+        if is_intact {
+            return report_violation(format!(
+                "{mark:?} is marked as lost on {link:?}, and intact on {disk:?}"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// With `is_current`, the store was a member until now, so it also has what the members have lost.
+pub(super) fn check_departure(
+    checkers: &Checkers,
+    inspector: &Inspector,
+    (volume, disk): (VolumeId, DiskId),
+    started_at: Time,
+    is_current: bool,
+) -> CheckResult {
+    let members = checkers.observations.list_members(volume);
+    let mut records = members.iter().map(|member| checkers.losses.get_disk(*member));
+    if has_read_errors(checkers, disk)
+        || records.clone().all(|record| record.damaged_at.is_none())
+        || records.any(|record| record.damaged_at >= Some(started_at))
+    {
+        return Ok(());
+    }
+    tracing::debug!("copy is erased beside a member that has had damage");
+    for key in checkers.observations.iter_shards(volume) {
+        let scans = members.iter().chain([&disk]).map(|disk| inspector.scan_store(*disk, key));
+        let Ok(mut remaining) = scans.collect::<Result<Vec<_>, _>>() else { continue };
+        let departing = remaining.pop().expect("the departing store was scanned");
+        let is_needed = |entry: &&ScanEntry| {
+            let lacks_entry = |scan: &StoreScan| match scan.entries.get(&entry.key) {
+                Some(own) if own.content != Content::Lost => {
+                    own.is_corrupt && own.content == entry.content
+                }
+                Some(_) => is_current,
+                None => {
+                    is_current
+                        && scan.position == departing.position
+                        && scan.is_lost(entry.key.block)
+                }
+            };
+            has_intact_data(entry) && remaining.iter().all(lacks_entry)
+        };
+        if let Some(entry) = departing.entries.values().find(is_needed) {
+            return report_violation(format!(
+                "{key:?} on {disk:?} is given up with the only intact copy of {entry:?}"
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn has_intact_data(entry: &ScanEntry) -> bool {
+    matches!(entry.content, Content::Data(_)) && !entry.is_corrupt
+}
+
+fn has_read_errors(checkers: &Checkers, disk: DiskId) -> bool {
+    checkers.losses.get_disk(disk).read_failed_at
+        >= Some(checkers.now.saturating_sub(READ_ERROR_PERIOD))
+}
+
+fn report_violation(message: String) -> CheckResult {
+    CheckerKind::Erasure.report_violation(message)
+}
