@@ -80,6 +80,7 @@ pub struct NodeInfo {
     pub volume_count: usize,
     pub disks: Vec<DiskInfo>,
     /// The node's directories that are not used, because another node's disk has the same id.
+    #[serde(default)]
     pub duplicate_disks: Vec<DuplicateDisk>,
 }
 
@@ -163,6 +164,7 @@ pub struct ClusterStatus {
     pub replicas: NodeCounts,
     pub volumes: VolumeCounts,
     /// The volumes that wait for `metadata recover` or for reports, including those without a record.
+    #[serde(default)]
     pub recovering_volume_count: usize,
     /// Sums over the disks of the replica nodes that are up.
     pub capacity_bytes: u64,

@@ -126,6 +126,7 @@ pub struct VolumeInfo {
     pub used_bytes: u64,
     pub replica_count: u8,
     /// Writes wait while fewer replicas are healthy.
+    #[serde(default)]
     pub min_replica_count: u8,
     pub shard_count: u16,
     pub snapshot_count: usize,

@@ -188,6 +188,19 @@ async fn deletion_removes_only_the_ordered_replica() {
 }
 
 #[tokio::test]
+async fn duplicate_disk_loses_its_links_and_accepts_no_new_one() {
+    let mut fixture = Fixture::new().await;
+    let disk = fixture.start_daemon().await.disks[0].id;
+    let mut link = open_store(&fixture, disk, VOLUME).await.0;
+    write_blocks(&mut link, 5).await;
+    fixture.change_assignments(|assignments| assignments.duplicate_disks.push(disk)).await;
+    assert_eq!(link.find_response(|_| false).await, None);
+    assert_eq!(send_open(&fixture, disk, VOLUME).await.1, None);
+    fixture.change_assignments(|assignments| assignments.duplicate_disks.clear()).await;
+    check_block(&mut open_store(&fixture, disk, VOLUME).await.0, 5).await;
+}
+
+#[tokio::test]
 async fn faults_apply_only_if_enabled_at_start_and_do_not_delay_the_shutdown() {
     let mut fixture = Fixture::new().await;
     let disk = fixture.start_daemon().await.disks[0].id;
