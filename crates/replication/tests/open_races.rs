@@ -119,7 +119,7 @@ fn open_is_refused_until_the_clone_has_finished_or_failed() {
         assert!(matches!(clone.finish_request(&mut disk), Some(Response::Refused(_))));
 
         for request in source.disk_requests.drain(..usize::from(has_disk_error)) {
-            source.shard.handle_disk_completion(source.now, request.id, Err(DiskError::NoSpace));
+            source.shard.handle_disk_completion(source.now, request.id, Err(DiskError::Device));
         }
         source.collect_actions();
         let response = source.finish_request(&mut disk).unwrap();

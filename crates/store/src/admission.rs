@@ -81,7 +81,30 @@ impl Admission {
             }
         }
         self.is_deferred = cost_ns >= ADMISSION_NS && !self.queue.is_empty();
+        if self.is_stalled() && context.space_retries.borrow().is_blocked() {
+            self.admit_reads(context, tasks);
+        }
         Ok(())
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        !self.is_deferred && !self.queue.is_empty()
+    }
+
+    /// Lets reads pass changes that wait for space. A read need not reflect a change that is not held.
+    fn admit_reads(&mut self, context: &Rc<Context>, tasks: &mut Tasks) {
+        let mut follows_reset = false;
+        for queued in std::mem::take(&mut self.queue) {
+            follows_reset |= matches!(queued, Queued::Other(StoreRequest::Reset(_)));
+            match queued {
+                Queued::Other(read @ StoreRequest::Read { .. })
+                    if !follows_reset && tasks.len() < MAX_TASKS =>
+                {
+                    execute_request(context, tasks, read);
+                }
+                queued => self.queue.push_back(queued),
+            }
+        }
     }
 }
 

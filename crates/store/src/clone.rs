@@ -13,6 +13,7 @@ use crate::directory::{AbsentFile, Directory};
 use crate::disk::{DiskOperation, FileId, FileKind};
 use crate::index::{BLOCK_LIMIT, Index, Partition};
 use crate::log::record::LogPosition;
+use crate::log::reserve::allocate_log;
 use crate::log::sync::wait_until_held;
 use crate::manifest::{Manifest, StoreMetadata, get_manifest_file, write_manifest};
 use crate::slot::build_file_id;
@@ -92,6 +93,7 @@ async fn populate_directory(
     };
     let index = Index { partitions, segments, used_pages };
     let manifest = write_manifest(directory, 0, &Manifest { metadata, damage, index }).await?;
+    allocate_log(directory, LogPosition::at_start(0), &context.tuning).await?;
     // The manifest's name is new, so this syncs the directory, with the links.
     directory.sync_files(&[get_manifest_file(0)]).await?;
     Ok(Superblock {

@@ -18,32 +18,49 @@ use crate::slot::SLOT_BYTES;
 use crate::space::monitor::{Pressure, SpaceMonitor};
 use crate::space::pages::PageAllocator;
 use crate::space::policy::SpacePolicy;
+use crate::space::retries::SpaceRetries;
 use crate::space::slots::SlotAllocator;
 use crate::superblock::SuperblockWriter;
 use crate::tuning::StoreTuning;
 
-/// The sizes of the superblock, manifest and log files.
+#[derive(Clone, Copy, Default)]
+pub struct FileUsage {
+    pub size_bytes: u64,
+    pub allocated_bytes: u64,
+}
+
+/// The sizes of the superblock, manifest and log files, in whole pages.
 #[derive(Default)]
 pub struct MetadataFiles {
-    sizes: BTreeMap<FileId, u64>,
+    files: BTreeMap<FileId, FileUsage>,
     total_bytes: u64,
 }
 
 impl MetadataFiles {
     pub fn extend_file(&mut self, file: FileId, size_bytes: u64) {
-        let size = self.sizes.entry(file).or_default();
-        let growth_bytes = size_bytes.next_multiple_of(SLOT_BYTES).saturating_sub(*size);
-        *size += growth_bytes;
+        let size_bytes = size_bytes.next_multiple_of(SLOT_BYTES);
+        let usage = self.record_allocation(file, size_bytes);
+        usage.size_bytes = usage.size_bytes.max(size_bytes);
+    }
+
+    pub fn record_allocation(&mut self, file: FileId, allocated_bytes: u64) -> &mut FileUsage {
+        let usage = self.files.entry(file).or_default();
+        let growth_bytes = allocated_bytes.saturating_sub(usage.allocated_bytes);
+        usage.allocated_bytes += growth_bytes;
         self.total_bytes += growth_bytes;
+        usage
     }
 
     /// Returns whether the file existed.
     pub fn forget_file(&mut self, file: FileId) -> bool {
-        self.sizes.remove(&file).inspect(|size_bytes| self.total_bytes -= size_bytes).is_some()
+        self.files
+            .remove(&file)
+            .inspect(|usage| self.total_bytes -= usage.allocated_bytes)
+            .is_some()
     }
 
-    pub fn get_size_bytes(&self, file: FileId) -> u64 {
-        self.sizes.get(&file).copied().unwrap_or(0)
+    pub fn get_usage(&self, file: FileId) -> FileUsage {
+        self.files.get(&file).copied().unwrap_or_default()
     }
 }
 
@@ -52,6 +69,7 @@ impl MetadataFiles {
 pub enum Job {
     Sync,
     Prefetch,
+    LogReserve,
     Maintenance,
 }
 
@@ -66,10 +84,11 @@ pub struct Context {
     pub pages: RefCell<PageAllocator>,
     pub superblock: RefCell<SuperblockWriter>,
     pub space: RefCell<SpaceMonitor>,
+    pub space_retries: RefCell<SpaceRetries>,
     pub damage: RefCell<DamageTracker>,
     pub maintenance: RefCell<PendingMaintenance>,
     pub metadata_files: RefCell<MetadataFiles>,
-    running_jobs: [Cell<bool>; 3],
+    running_jobs: [Cell<bool>; 4],
     durable_names: RefCell<BTreeSet<FileId>>,
 }
 
@@ -87,6 +106,7 @@ impl Context {
             pages: RefCell::default(),
             superblock: RefCell::default(),
             space: RefCell::default(),
+            space_retries: RefCell::default(),
             damage: RefCell::default(),
             maintenance: RefCell::default(),
             metadata_files: RefCell::default(),
@@ -143,7 +163,7 @@ impl Context {
     }
 
     pub fn get_pressure(&self) -> Pressure {
-        if self.slots.borrow().is_nearly_exhausted() {
+        if self.slots.borrow().is_nearly_exhausted() || self.space_retries.borrow().is_blocked() {
             return Pressure::Full;
         }
         self.space.borrow().pressure

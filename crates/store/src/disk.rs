@@ -80,6 +80,12 @@ pub enum DiskOperation {
         offset: u64,
         buffers: SmallVec<[Bytes; 1]>,
     },
+    /// Reserves host space for the first `length` bytes, where the file system can. It creates the file
+    /// if it is absent, and keeps its length.
+    Allocate {
+        file: FileId,
+        length: u64,
+    },
     /// `fdatasync`.
     Sync {
         file: FileId,

@@ -120,7 +120,7 @@ fn exceeds_checkpoint_threshold(context: &Context, is_idle: bool) -> bool {
     let (contents, tuning) = (context.contents.borrow(), &context.tuning);
     let active = contents.active.borrow();
     let log_file = get_log_file(context.log.borrow().appended.log.number);
-    let log_file_bytes = context.metadata_files.borrow().get_size_bytes(log_file);
+    let log_file_bytes = context.metadata_files.borrow().get_usage(log_file).size_bytes;
     let (min_trimmed_blocks, min_entries) = match is_idle {
         true => (0, contents.indexed_blocks / 256),
         false => (

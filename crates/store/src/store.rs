@@ -13,6 +13,7 @@ use crate::admission::Admission;
 use crate::context::{Context, Job};
 use crate::directory::build_io_error;
 use crate::disk::{DiskRequest, DiskRequestId, DiskResult};
+use crate::log::reserve::{extend_log_reserve, has_log_reserve};
 use crate::log::sync::sync_held_batches;
 use crate::maintenance::{needs_round, run_round};
 use crate::manifest::StoreMetadata;
@@ -127,7 +128,8 @@ impl Store {
     }
 
     pub fn handle_disk_completion(&mut self, now: Instant, id: DiskRequestId, result: DiskResult) {
-        match self.context.scheduler.deliver_result(id, result) {
+        let result = self.context.space_retries.borrow_mut().filter_result(id, result);
+        match result.and_then(|result| self.context.scheduler.deliver_result(id, result)) {
             None => {}
             Some(Err(error)) => self.fail(build_io_error("write batch", &error)),
             Some(Ok(_)) if self.context.log.borrow_mut().complete_request(id) => {
@@ -174,7 +176,10 @@ impl Store {
         if self.context.log.borrow().has_open_batch() {
             self.context.seal_batch(false);
         }
-        self.context.scheduler.pop_request()
+        let retries = &mut *self.context.space_retries.borrow_mut();
+        retries.poll_request().or_else(|| {
+            self.context.scheduler.pop_request().inspect(|request| retries.record_request(request))
+        })
     }
 
     /// `Progress` is coalesced, and precedes the replies that depend on it.
@@ -204,6 +209,18 @@ impl Store {
 
     pub fn get_record_copy(&self) -> EncodedRecordCopy {
         self.accepted.record_copy.clone()
+    }
+
+    /// Whether a change, and so every later sync of all changes, is waiting for free space.
+    pub fn has_blocked_change(&self) -> bool {
+        let log = self.context.log.borrow();
+        let is_blocked = self
+            .context
+            .space_retries
+            .borrow()
+            .iter_blocked()
+            .any(|id| log.find_batch(id).is_some() || self.admission.is_stalled());
+        self.phase == Phase::Open && is_blocked
     }
 
     pub fn get_fence(&self) -> Fence {
@@ -274,6 +291,12 @@ impl Store {
         let growth_slots = context.slots.borrow().growth_count;
         if context.space.borrow_mut().update_pressure(growth_slots, &context.tuning) {
             context.maintenance.borrow_mut().needs_space_check = true;
+        }
+        let log_end = context.log.borrow().appended.log;
+        if !context.is_running(Job::LogReserve) && !has_log_reserve(context, log_end) {
+            self.spawn_job(Job::LogReserve, async move |context| {
+                extend_log_reserve(context, log_end).await
+            });
         }
         if !context.is_running(Job::Prefetch)
             && context.slots.borrow_mut().poll_selection_due(&context.tuning)

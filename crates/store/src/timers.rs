@@ -30,7 +30,7 @@ impl Timers {
     }
 
     pub fn schedule_retry(&mut self, now: Instant, context: &Context) {
-        if context.scheduler.needs_retry() {
+        if context.scheduler.needs_retry() || context.space_retries.borrow().is_blocked() {
             self.retry_deadline.get_or_insert_with(|| now + context.tuning.retry_interval);
         }
     }
@@ -46,6 +46,7 @@ impl Timers {
         let tuning = &context.tuning;
         if self.retry_deadline.take_if(|deadline| *deadline <= now).is_some() {
             context.scheduler.start_retries();
+            context.space_retries.borrow_mut().start_retry();
         }
         if self.sync_deadline.take_if(|deadline| *deadline <= now).is_some() {
             context.log.borrow_mut().request_full_sync();

@@ -32,6 +32,8 @@ pub struct StoreTuning {
     pub(crate) max_memtable_entries: u64,
     pub(crate) memtable_range_count: usize,
     pub(crate) log_bytes: u64,
+    /// The least preallocated space after the end of the log.
+    pub(crate) log_reserve_bytes: u64,
     /// A trim up to this length becomes one entry per block, and forces no merge.
     pub(crate) short_trim_blocks: u32,
     pub(crate) page_entries: usize,
@@ -68,6 +70,7 @@ impl Default for StoreTuning {
             max_memtable_entries: 262_144,
             memtable_range_count: 1024,
             log_bytes: 16 << 20,
+            log_reserve_bytes: 48 << 10,
             short_trim_blocks: 255,
             page_entries: crate::index::page::MAX_PAGE_ENTRIES,
             partition_pages: 252,
@@ -98,6 +101,7 @@ impl StoreTuning {
             max_memtable_entries: 256,
             memtable_range_count: 8,
             log_bytes: 16 << 10,
+            log_reserve_bytes: 6 << 10,
             short_trim_blocks: 3,
             page_entries: 8,
             partition_pages: 8,

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::{Bytes, BytesMut};
 use pipevol_protocol::BLOCK_SIZE;
 use rustix::fs::{Advice, CWD, FallocateFlags, Mode, OFlags, fadvise, fallocate, openat};
-use rustix::io::{pread, pwritev, retry_on_intr};
+use rustix::io::{Errno, pread, pwritev, retry_on_intr};
 use smallvec::SmallVec;
 
 use crate::{MAX_IO_SLICES, lock_mutex};
@@ -124,6 +124,13 @@ impl OpenFile {
             return Err(io::ErrorKind::NotFound.into());
         }
         Ok(())
+    }
+
+    pub fn allocate_prefix(&self, length: u64) -> io::Result<()> {
+        match retry_on_intr(|| fallocate(&self.file, FallocateFlags::KEEP_SIZE, 0, length)) {
+            Err(Errno::OPNOTSUPP) => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     pub fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {

@@ -155,6 +155,7 @@ impl DiskQueue {
                 return self.sync_batch.push((self.create_pending_request(id, volume), operation));
             }
             DiskOperation::PunchHole { .. } | DiskOperation::Remove { .. } => &workers.reclamation,
+            DiskOperation::Allocate { .. } => &workers.transfers,
             _ => &workers.syncs,
         };
         self.spawn_operations(pool, vec![(self.create_pending_request(id, volume), operation)]);

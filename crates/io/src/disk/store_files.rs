@@ -64,6 +64,9 @@ impl StoreFiles {
             DiskOperation::PunchHole { file, offset, length } => {
                 open_existing(file)?.punch_hole(offset, length)?;
             }
+            DiskOperation::Allocate { file, length } => {
+                self.open_file(volume, file, true)?.allocate_prefix(length)?
+            }
             DiskOperation::Remove { file } => self.remove_file(volume, file)?,
             DiskOperation::Link { file, source } => {
                 fs::hard_link(self.get_path(source, file), self.get_path(volume, file))?;

@@ -46,7 +46,8 @@ fn generate_request(random: &mut SmallRng) -> DiskRequest {
         4 => DiskOperation::Link { file, source: KEY.volume },
         5 if offset == 0 => DiskOperation::SyncDirectory,
         5 => DiskOperation::DropCache { file },
-        6..13 => DiskOperation::Read {
+        6 => DiskOperation::Allocate { file, length: length as u64 },
+        7..13 => DiskOperation::Read {
             file,
             offset,
             length,

@@ -1,7 +1,7 @@
-//! A file that holds space on a disk that is running low.
+//! A file that holds space until its disk is exhausted.
 //!
 //! Stores stop accepting writes before the disk is full, but another program can take the rest.
-//! Deleting the reserve then lets the stores still open, trim and delete snapshots.
+//! Deleting the reserve then lets the stores finish their pending writes, trim and delete snapshots.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,9 +13,6 @@ use rustix::fs::{FallocateFlags, fallocate};
 const RESERVE_FILE_NAME: &str = "reserve";
 const MAX_RESERVE_BYTES: u64 = 8 << 20;
 const RESERVE_CAPACITY_DIVISOR: u64 = 64;
-/// A disk is low on space below the larger of this size and this fraction of its capacity.
-const LOW_SPACE_BYTES: u64 = 1 << 30;
-const LOW_SPACE_CAPACITY_DIVISOR: u64 = 20;
 
 /// Creates or deletes the reserve in `directory`, given the usage of its file system. Returns the
 /// space that stores may fill, which never includes the reserve.
@@ -26,12 +23,11 @@ pub(super) fn update_reserve(
 ) -> io::Result<u64> {
     let path = directory.join(RESERVE_FILE_NAME);
     let reserve_bytes = MAX_RESERVE_BYTES.min(capacity_bytes / RESERVE_CAPACITY_DIVISOR);
-    let low_space_bytes = LOW_SPACE_BYTES.max(capacity_bytes / LOW_SPACE_CAPACITY_DIVISOR);
     let held_bytes = ignore_not_found(fs::metadata(&path))?.map_or(0, |metadata| metadata.len());
-    if held_bytes > 0 && !(reserve_bytes / 2..2 * low_space_bytes).contains(&available_bytes) {
+    if held_bytes > 0 && available_bytes < reserve_bytes / 2 {
         fs::remove_file(&path)?;
     } else if held_bytes == 0
-        && (2 * reserve_bytes..low_space_bytes).contains(&available_bytes)
+        && available_bytes >= 2 * reserve_bytes
         && let Err(error) = allocate_file(&path, reserve_bytes)
     {
         tracing::debug!(?path, %error, "cannot allocate the space reserve");
@@ -48,10 +44,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reserve_exists_only_while_space_is_low_and_not_exhausted() {
+    fn reserve_exists_until_space_is_exhausted() {
         let directory = tempfile::tempdir_in("/dev/shm").unwrap();
-        let steps = [(5000, 4992, false), (900, 892, true), (892, 892, true), (0, 0, false)];
-        let recovery = [(8, 0, false), (100, 92, true), (5000, 5000, false)];
+        let steps = [(5000, 4992, true), (892, 892, true), (0, 0, false)];
+        let recovery = [(8, 0, false), (100, 92, true), (5000, 5000, true)];
         for (available_mib, usable_mib, is_held) in steps.into_iter().chain(recovery) {
             let usable_bytes = update_reserve(directory.path(), 8 << 30, available_mib << 20);
             assert_eq!(usable_bytes.unwrap() >> 20, usable_mib);

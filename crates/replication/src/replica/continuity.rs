@@ -41,6 +41,11 @@ impl ContinuityTracker {
         self.continuity = Continuity::Uninterrupted;
     }
 
+    /// The store is closed without a sync, and must reach the witness again.
+    pub fn handle_restart(&mut self) {
+        self.continuity = Continuity::Unproven;
+    }
+
     pub fn handle_failure(&mut self) {
         (self.continuity, self.witness.held) = (Continuity::Unproven, None);
     }

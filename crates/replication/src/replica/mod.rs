@@ -186,9 +186,7 @@ impl ReplicaShard {
         if self.lifecycle != Lifecycle::Running {
             return;
         }
-        if let Some(Session { link, .. }) = self.session.take() {
-            self.actions.push_back(ReplicaAction::Close { link });
-        }
+        self.close_session();
         self.lifecycle = Lifecycle::Stopping;
         self.inspector.cancel_inspection();
         if self.is_recovered {
@@ -224,6 +222,11 @@ impl ReplicaShard {
                 return Some(action);
             }
             let store = self.store.as_mut()?;
+            // The deletion of a volume must not wait for the space that it frees.
+            if self.lifecycle == Lifecycle::Stopping && store.has_blocked_change() {
+                self.close_store();
+                return None;
+            }
             if let Some(request) = store.poll_disk_request(now) {
                 self.disk_request_count += 1;
                 return Some(ReplicaAction::Disk(request));
@@ -340,6 +343,12 @@ impl ReplicaShard {
         self.close_store();
         if let Some(Session { link, fence, .. }) = self.session {
             self.refuse_link(link, fence.epoch, Refusal::Store(error));
+        }
+    }
+
+    fn close_session(&mut self) {
+        if let Some(Session { link, .. }) = self.session.take() {
+            self.actions.push_back(ReplicaAction::Close { link });
         }
     }
 

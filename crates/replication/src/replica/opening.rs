@@ -32,6 +32,9 @@ impl ReplicaShard {
         }
         if self.is_recovered {
             check_fence(self.accepted_fence, fence)?;
+            if self.get_store().has_blocked_change() {
+                self.drop_blocked_changes(now)?;
+            }
         } else if let Some(session) = &self.session {
             check_fence(session.fence, fence)?;
         } else if self.store.is_none() {
@@ -50,6 +53,16 @@ impl ReplicaShard {
             self.persist_fence(now, link, fence);
         }
         Ok(())
+    }
+
+    /// An open syncs every change, so one that waits for space would keep the volume unreadable.
+    /// Recovery drops such changes as a process crash does. None was acknowledged.
+    fn drop_blocked_changes(&mut self, now: Instant) -> Result<(), Refusal> {
+        tracing::debug!("replica drops the changes that wait for space");
+        self.close_session();
+        self.close_store();
+        self.continuity.handle_restart();
+        self.open_store(now, false)
     }
 
     fn open_store(&mut self, now: Instant, discards_damaged: bool) -> Result<(), Refusal> {

@@ -3,5 +3,6 @@
 pub mod reader;
 pub mod record;
 pub mod replay;
+pub mod reserve;
 pub mod sync;
 pub mod writer;

@@ -143,11 +143,17 @@ impl LogWriter {
         record_end
     }
 
+    /// The index of the batch in flight that request `id` belongs to.
+    pub fn find_batch(&self, id: DiskRequestId) -> Option<usize> {
+        let index = self.in_flight.partition_point(|batch| batch.last_request < id);
+        let batch = self.in_flight.get(index)?;
+        (batch.last_request.0 - id.0 < batch.request_count).then_some(index)
+    }
+
     /// Records the success of request `id`. Returns whether another batch is now held.
     pub fn complete_request(&mut self, id: DiskRequestId) -> bool {
-        let index = self.in_flight.partition_point(|batch| batch.last_request < id);
-        if let Some(batch) = self.in_flight.get_mut(index) {
-            batch.completed_count += u64::from(batch.last_request.0 - id.0 < batch.request_count);
+        if let Some(index) = self.find_batch(id) {
+            self.in_flight[index].completed_count += 1;
         }
         let previous = self.held.batch;
         while let Some(batch) =

@@ -20,6 +20,7 @@ fn split_range(range: Range<u64>, alignment: u64) -> impl Iterator<Item = Range<
 pub(super) enum Change {
     Write { offset: u64, bytes: Bytes },
     PunchHole(Range<u64>),
+    Allocate { length: u64 },
 }
 
 impl Change {
@@ -39,7 +40,7 @@ impl Change {
                     })
                     .collect()
             }
-            Self::PunchHole(_) => {
+            Self::PunchHole(_) | Self::Allocate { .. } => {
                 random.random_bool(probability).then(|| self.clone()).into_iter().collect()
             }
         }
@@ -57,8 +58,13 @@ impl Contents {
         self.pages.len() as u64 * PAGE_BYTES
     }
 
-    /// The bytes that a write to `range` would allocate.
-    pub fn count_unallocated_bytes(&self, range: Range<u64>) -> u64 {
+    /// The bytes that `change` would allocate.
+    pub fn count_unallocated_bytes(&self, change: &Change) -> u64 {
+        let range = match change {
+            Change::Write { offset, bytes } => *offset..offset + bytes.len() as u64,
+            Change::Allocate { length } => 0..*length,
+            Change::PunchHole(_) => return 0,
+        };
         let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
         (pages.end - pages.start - self.pages.range(pages).count() as u64) * PAGE_BYTES
     }
@@ -90,6 +96,13 @@ impl Contents {
                 for part in split_range(*offset..end, PAGE_BYTES).filter(|part| !part.is_empty()) {
                     let source = (part.start - offset) as usize..(part.end - offset) as usize;
                     self.write_in_page(part.start, bytes.slice(source));
+                }
+            }
+            Change::Allocate { length } => {
+                for index in 0..length.div_ceil(PAGE_BYTES) {
+                    self.pages
+                        .entry(index)
+                        .or_insert(Bytes::from_static(&[0; PAGE_BYTES as usize]));
                 }
             }
             Change::PunchHole(range) => {

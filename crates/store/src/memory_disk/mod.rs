@@ -137,6 +137,9 @@ impl MemoryDisk {
                     inode.sync_changes(start_time)
                 });
             }
+            DiskOperation::Allocate { file, length } => {
+                self.apply_changes(key, file, [Change::Allocate { length }])?
+            }
             DiskOperation::SyncDirectory => self.sync_directory(key, start_time)?,
             DiskOperation::PunchHole { file, offset, length } => {
                 self.find_inode(key, file)?;
@@ -326,12 +329,9 @@ impl MemoryDisk {
         }
         let id = self.find_inode(key, file)?;
         for change in changes {
-            if let Change::Write { offset, bytes } = &change {
-                let range = *offset..offset + bytes.len() as u64;
-                let new_bytes = self.inodes[&id].cached.count_unallocated_bytes(range);
-                if new_bytes > self.get_available_bytes() {
-                    return Err(DiskError::NoSpace);
-                }
+            if self.inodes[&id].cached.count_unallocated_bytes(&change) > self.get_available_bytes()
+            {
+                return Err(DiskError::NoSpace);
             }
             self.update_inode(id, |inode| {
                 inode.cached.apply_change(&change);

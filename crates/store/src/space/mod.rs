@@ -5,4 +5,5 @@ pub mod monitor;
 pub mod pages;
 pub mod policy;
 pub mod release;
+pub mod retries;
 pub mod slots;

@@ -15,7 +15,8 @@ use crate::{FreeSpaceStrategy, IndexCache, StoreOptions, StoreTuning};
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
-const EMPTY_STORE_BYTES: u64 = 16 << 10;
+/// Three pages, and the preallocated log.
+const EMPTY_STORE_BYTES: u64 = (12 + 64) << 10;
 const SNAPSHOT: SnapshotId = SnapshotId(1);
 
 fn open_filled(size_bytes: u64, options: StoreOptions) -> Driver {

@@ -17,7 +17,7 @@ fn open_empty(tuning: StoreTuning) -> Driver {
 #[test]
 fn a_batch_is_one_data_write_and_one_log_write() {
     let mut driver = open_empty(StoreTuning::default());
-    driver.io_counts = Default::default();
+    (driver.io_counts, driver.events) = Default::default();
     for index in 0..100 {
         let (first_sequence, mutations) =
             (Sequence(index + 1), vec![build_write(index * 999, index)]);
@@ -234,4 +234,35 @@ fn a_record_copy_delays_no_query_and_an_unchanged_one_writes_nothing() {
     driver.is_stalled = |_| false;
     driver.wait_until_idle();
     assert_eq!(Driver::open(driver.disk, driver.options).unwrap().store.get_record_copy(), copy);
+}
+
+#[test]
+fn a_disk_that_another_program_fills_delays_changes_and_stops_no_read_or_open() {
+    let mut driver = open_empty(StoreTuning::tiny());
+    driver.apply_mutations([build_write(0, 7)]);
+    driver.wait_until_idle();
+    driver.disk.set_capacity_bytes(0);
+    // The memtable becomes full, so the last writes are not even admitted.
+    driver.apply_mutations((1..3000).map(|block| build_write(block, block)));
+    for _ in 0..20 {
+        driver.fire_timeout();
+        assert_eq!(driver.read_blocks(0..1), [get_content(7)]);
+    }
+    assert!(driver.store.get_progress().space.is_full && driver.store.has_blocked_change());
+
+    let mut restarted = Driver::open(driver.disk.clone(), driver.options.clone()).unwrap();
+    let replies = [
+        StoreRequest::SetFence(Fence { epoch: Epoch(1), owner: OwnerId(1) }),
+        StoreRequest::Reset(restarted.store.get_state().into()),
+        StoreRequest::SetRecordCopy(EncodedRecordCopy(vec![1; 5000].into())),
+        StoreRequest::SyncAll { tag: TAG },
+    ]
+    .map(|request| restarted.send_request(request).unwrap());
+    assert_eq!(replies, [None, None, None, Some(StoreReply::Done)]);
+    assert_eq!(restarted.read_blocks(0..1), [get_content(7)]);
+
+    driver.disk.set_capacity_bytes(u64::MAX);
+    driver.wait_until_idle();
+    assert_eq!(driver.read_blocks(2999..3000), [get_content(2999)]);
+    assert!(!driver.store.get_progress().space.is_full);
 }

@@ -1,0 +1,63 @@
+//! Repeats the disk requests that fail because another program has filled the disk. To the rest of the
+//! store, such a request is only slow.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+
+use foldhash::fast::FixedState;
+
+use crate::disk::{DiskError, DiskOperation, DiskRequest, DiskRequestId, DiskResult};
+
+#[derive(Default)]
+pub struct SpaceRetries {
+    /// A copy of each unfinished request that may be repeated.
+    requests: HashMap<DiskRequestId, DiskRequest, FixedState>,
+    /// Those that have lacked space at least once.
+    blocked: BTreeSet<DiskRequestId>,
+    /// The blocked requests that are not in flight.
+    waiting: VecDeque<DiskRequestId>,
+    released_count: usize,
+}
+
+impl SpaceRetries {
+    pub fn is_blocked(&self) -> bool {
+        !self.blocked.is_empty()
+    }
+
+    pub fn iter_blocked(&self) -> impl Iterator<Item = DiskRequestId> {
+        self.blocked.iter().copied()
+    }
+
+    pub fn record_request(&mut self, request: &DiskRequest) {
+        // A repeated sync can succeed without the data of the one that failed.
+        if !matches!(
+            request.operation,
+            DiskOperation::Read { .. } | DiskOperation::Sync { .. } | DiskOperation::SyncDirectory
+        ) {
+            self.requests.insert(request.id, request.clone());
+        }
+    }
+
+    /// Returns `None` if the request will be repeated.
+    pub fn filter_result(&mut self, id: DiskRequestId, result: DiskResult) -> Option<DiskResult> {
+        if matches!(result, Err(DiskError::NoSpace)) && self.requests.contains_key(&id) {
+            self.blocked.insert(id);
+            self.waiting.push_back(id);
+            return None;
+        }
+        self.requests.remove(&id);
+        if self.blocked.remove(&id) {
+            self.released_count = self.waiting.len();
+        }
+        Some(result)
+    }
+
+    /// Repeats one request. If it succeeds, the others follow.
+    pub fn start_retry(&mut self) {
+        self.released_count = self.released_count.max(1).min(self.waiting.len());
+    }
+
+    pub fn poll_request(&mut self) -> Option<DiskRequest> {
+        self.released_count = self.released_count.checked_sub(1)?;
+        self.requests.get(&self.waiting.pop_front()?).cloned()
+    }
+}
