@@ -118,8 +118,6 @@ pub enum Mutation {
     },
     /// The range reads as zeros afterwards.
     Trim(BlockRange),
-    /// The range, of at most [`MAX_TRANSFER_BLOCKS`], becomes [`Content::Lost`].
-    MarkLost(BlockRange),
     ChangeCatalog(CatalogChange),
 }
 

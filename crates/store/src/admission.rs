@@ -149,10 +149,6 @@ fn execute_mutations(context: &Context, mutations: &mut std::vec::IntoIter<Mutat
                 first_block: first_block as Block,
                 locations: write_data(context, data),
             },
-            Mutation::MarkLost(range) => LogOperation::Write {
-                first_block: range.start as Block,
-                locations: write_run(context, BlockRun::Lost(clamp_range(&range).len() as u32)),
-            },
             Mutation::Trim(range) => LogOperation::Trim(clamp_range(&range)),
             Mutation::ChangeCatalog(change) => LogOperation::ChangeCatalog(change.into()),
         });

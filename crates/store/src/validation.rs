@@ -51,7 +51,6 @@ pub fn accept_request(
                         check_extent(*first_block, data.block_count(), MAX_TRANSFER_BLOCKS)?;
                     }
                     Mutation::Trim(range) => check_blocks(range, u64::MAX)?,
-                    Mutation::MarkLost(range) => check_blocks(range, MAX_TRANSFER_BLOCKS)?,
                     Mutation::ChangeCatalog(change) => {
                         state.catalog.apply_change(*change, state.position.sequence);
                         check_catalog(&state.catalog)?;

@@ -11,18 +11,18 @@ use rustix::io::Errno;
 
 use crate::harness::*;
 
-const DATA: Range<u64> = LOAD_BYTES..8 * MIB;
-const BLOCK: Range<u64> = 5 * MIB..5 * MIB + BLOCK_BYTES;
-const WITHOUT_SCRUB: &str = "overrides.controller.scrub_interval_ms = 3_600_000";
+pub const DATA: Range<u64> = LOAD_BYTES..8 * MIB;
+pub const BLOCK: Range<u64> = 5 * MIB..5 * MIB + BLOCK_BYTES;
+pub const WITHOUT_SCRUB: &str = "overrides.controller.scrub_interval_ms = 3_600_000";
 
-fn create_filled_volume(cluster: &TestCluster) -> TestVolume<'_> {
+pub fn create_filled_volume(cluster: &TestCluster) -> TestVolume<'_> {
     let volume = cluster.create_volume();
     write_pattern(&volume.uri, DATA, Pattern(1));
     volume.assert_converged();
     volume
 }
 
-fn flip_bit(path: &Path, offset: u64) {
+pub fn flip_bit(path: &Path, offset: u64) {
     let file = File::options().read(true).write(true).open(path).unwrap();
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
@@ -30,10 +30,25 @@ fn flip_bit(path: &Path, offset: u64) {
     file.sync_all().unwrap();
 }
 
-fn corrupt_block(volume: &TestVolume, node: &str) {
-    let locations = volume.find_stored_blocks(node, &Pattern(1).generate_bytes(BLOCK));
+/// A verification repairs the damage that it reports.
+#[track_caller]
+pub fn wait_for_repair(cluster: &TestCluster, volume: &TestVolume) {
+    let mut verify = cluster.build_command(&format!("volume verify {}", volume.name));
+    let is_identical = |output: &std::process::Output| {
+        String::from_utf8_lossy(&output.stdout).contains("3 healthy replicas: identical")
+    };
+    wait_until(|| verify.output().unwrap(), is_identical);
+}
+
+pub fn damage_version(volume: &TestVolume, node: &str, offset: u64, pattern: Pattern) {
+    let locations =
+        volume.find_stored_blocks(node, &pattern.generate_bytes(offset..offset + BLOCK_BYTES));
     assert!(!locations.is_empty());
     locations.iter().for_each(|(path, offset)| flip_bit(path, offset + 100));
+}
+
+fn corrupt_block(volume: &TestVolume, node: &str) {
+    damage_version(volume, node, BLOCK.start, Pattern(1));
 }
 
 fn is_block_intact(volume: &TestVolume, node: &str) -> bool {
@@ -119,12 +134,7 @@ fn check_file_damage(damage_file: impl Fn(&Path, u64)) {
     cluster.start_stopped_nodes();
     for volume in &volumes {
         assert_pattern(&volume.uri, DATA, Pattern(2));
-        // A verify repairs the damage that it reports.
-        let mut verify = cluster.build_command(&format!("volume verify {}", volume.name));
-        wait_until(
-            || String::from_utf8(verify.output().unwrap().stdout).unwrap(),
-            |output| output.contains("3 healthy replicas: identical"),
-        );
+        wait_for_repair(&cluster, volume);
     }
     cluster.kill_nodes(&REPLICAS[1..]).unwrap();
     for volume in &volumes {

@@ -8,6 +8,7 @@ mod clients;
 mod commands;
 mod compatibility;
 mod daemons;
+mod damage;
 mod deployment;
 mod fleet;
 mod harness;

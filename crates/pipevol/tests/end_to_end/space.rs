@@ -1,5 +1,7 @@
 //! Thin provisioning, the release of space, and full disks.
 
+use std::fs::{self, File};
+
 use pipevol_protocol::VolumeEventKind;
 use rustix::io::Errno;
 
@@ -116,4 +118,66 @@ fn replica_whose_obsolete_data_fills_its_disk_is_rebuilt() {
     build_qemu_io_command(&volume.uri, &["discard 8M 512M"]).expect_success();
     volume.assert_converged();
     assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
+}
+
+/// Runs the current test again as the root of new user and mount namespaces, and calls `run_test` there.
+fn run_in_mount_namespace(run_test: impl FnOnce()) {
+    const MARKER_VARIABLE: &str = "PIPEVOL_TEST_NAMESPACE";
+    if std::env::var_os(MARKER_VARIABLE).is_some() {
+        return run_test();
+    }
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap());
+    command.args(["--exact", std::thread::current().name().unwrap()]).env(MARKER_VARIABLE, "1");
+    let output = command.output().unwrap();
+    assert_contains(
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()),
+        "ok. 1 passed",
+    );
+}
+
+#[test]
+fn disks_that_another_program_fills_stay_readable_across_restarts() {
+    run_in_mount_namespace(|| {
+        let cluster = TestCluster::start();
+        let directories = REPLICAS.map(|node| cluster.get_data_dir(node));
+        cluster.kill_nodes(&REPLICAS).unwrap();
+        for directory in &directories {
+            build_command("mount", "-t tmpfs -o size=160m,mode=700 tmpfs")
+                .arg(directory)
+                .expect_success();
+        }
+        cluster.start_stopped_nodes();
+        let volume = cluster.create_named_volume("db", "--size 1G --shards 2 --io-timeout 2s");
+        write_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
+        volume.assert_converged();
+
+        // The program also takes the reserve, and a write arrives before the next measurement.
+        for (node, directory) in REPLICAS.iter().zip(&directories) {
+            cluster.pause_node(node).unwrap();
+            fs::remove_file(directory.join("reserve")).unwrap();
+        }
+        for directory in &directories {
+            let mut filler = File::create(directory.join("filler")).unwrap();
+            let error = std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+            assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+        }
+        try_write_pattern(&volume.uri, 8 * MIB..9 * MIB, Pattern(2)).unwrap_err();
+        REPLICAS.iter().for_each(|node| cluster.resume_node(node).unwrap());
+        cluster.run_command("volume set db --io-timeout 30s");
+        for restarted_nodes in [&[][..], &REPLICAS, &["controller-1"]] {
+            cluster.kill_nodes(restarted_nodes).unwrap();
+            cluster.start_stopped_nodes();
+            assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
+            volume.wait_for_reason("is full");
+        }
+
+        directories.iter().for_each(|directory| fs::remove_file(directory.join("filler")).unwrap());
+        wait_until(|| try_write_pattern(&volume.uri, 8 * MIB..10 * MIB, Pattern(3)), Result::is_ok)
+            .unwrap();
+        assert_pattern(&volume.uri, 8 * MIB..10 * MIB, Pattern(3));
+        volume.assert_converged();
+        cluster.kill_all_nodes().unwrap();
+        build_command("umount", "--lazy").args(directories).expect_success();
+    });
 }

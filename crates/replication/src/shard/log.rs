@@ -24,7 +24,7 @@ impl From<Mutation> for LogEntry {
 pub(super) fn get_range(mutation: &Mutation) -> BlockRange {
     match mutation {
         Mutation::Write { first_block, data } => *first_block..first_block + data.block_count(),
-        Mutation::Trim(range) | Mutation::MarkLost(range) => range.clone(),
+        Mutation::Trim(range) => range.clone(),
         Mutation::ChangeCatalog(_) => 0..0,
     }
 }

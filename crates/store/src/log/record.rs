@@ -37,7 +37,7 @@ pub type Locations = SmallVec<[Location; 1]>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LogOperation {
-    /// A write, or the marking of lost blocks.
+    /// Format version 2 also marks lost blocks with it.
     Write {
         first_block: Block,
         locations: Locations,

@@ -28,7 +28,7 @@ fn get_fixture_directory(name: impl Display) -> PathBuf {
 fn list_batches() -> [Vec<Mutation>; 3] {
     let change = Mutation::ChangeCatalog;
     [
-        vec![build_write(0, 0), build_write(ALL_BLOCKS.end - 1, 1), Mutation::MarkLost(5..9)],
+        vec![build_write(0, 0), build_write(ALL_BLOCKS.end - 1, 1), Mutation::Trim(5..9)],
         vec![change(CreateSnapshot(SnapshotId(1))), build_write(0, 2)],
         vec![
             Mutation::Trim(0..7),
@@ -40,15 +40,39 @@ fn list_batches() -> [Vec<Mutation>; 3] {
     ]
 }
 
+/// The other requests that follow a batch.
+fn list_requests(batch_index: u64, version: u32) -> Vec<StoreRequest> {
+    let (tag, token, mut requests) = (TAG, FIRST_TOKEN, Vec::new());
+    if batch_index == 0 {
+        let versions =
+            vec![(VersionKey { block: 5, generation: Generation(0) }, BlockRun::Lost(4))];
+        requests.push(StoreRequest::Repair { tag, token, ranges: Vec::new(), versions });
+    }
+    if version >= 3 {
+        let range = LostRange {
+            blocks: 100 + batch_index..200,
+            stamp: Sequence(batch_index),
+            trimmed_generations: vec![Generation(1)],
+        };
+        requests.push(StoreRequest::SetLostRange { tag, token, range, is_lost: true });
+        requests
+            .push(StoreRequest::SetRecordCopy(EncodedRecordCopy(batch_index.to_string().into())));
+    }
+    requests
+}
+
 fn open_store(disk: MemoryDisk) -> Result<Driver> {
     Driver::open(disk, build_options(StoreTuning::tiny(), 0))
 }
 
 fn write_fixture() {
     let mut driver = open_store(MemoryDisk::default()).unwrap();
-    for mutations in list_batches() {
+    for (mutations, index) in list_batches().into_iter().zip(0..) {
         driver.wait_until_idle();
         driver.apply_mutations(mutations);
+        for request in list_requests(index, FORMAT_VERSION) {
+            driver.send_request(request).unwrap();
+        }
     }
     let directory = get_fixture_directory(FORMAT_VERSION);
     fs::create_dir(&directory).unwrap();
@@ -90,7 +114,10 @@ fn load_fixture(name: impl Display, edit: impl Fn(FileId, &mut [u8])) -> MemoryD
 
 fn assert_matches_model(driver: &mut Driver, model: &Model) {
     assert_eq!((&driver.store.get_state(), driver.store.get_fence()), (&model.state, model.fence));
-    assert_eq!(driver.scan_all(), Ok(model.list_entries(&ALL_BLOCKS).collect()));
+    assert_eq!(driver.store.get_record_copy(), model.record_copy);
+    let scan = driver.scan_store().unwrap();
+    assert_eq!(scan.entries, Vec::from_iter(model.list_entries(&ALL_BLOCKS)));
+    assert_eq!(scan.lost_ranges, model.list_lost_ranges(&[ALL_BLOCKS]));
 }
 
 #[test]
@@ -98,9 +125,14 @@ fn the_fixture_of_each_version_opens_with_its_contents() {
     if std::env::var_os("PIPEVOL_WRITE_FIXTURE").is_some() {
         write_fixture();
     }
-    let mut model = Model::default();
-    list_batches().iter().flatten().for_each(|mutation| model.apply_mutation(mutation));
     for version in 2..=FORMAT_VERSION {
+        let mut model = Model::default();
+        for (mutations, index) in list_batches().into_iter().zip(0..) {
+            mutations.iter().for_each(|mutation| model.apply_mutation(mutation));
+            assert!(
+                list_requests(index, version).iter().all(|request| model.apply_request(request))
+            );
+        }
         assert_matches_model(&mut open_store(load_fixture(version, |_, _| {})).unwrap(), &model);
     }
 }

@@ -35,12 +35,6 @@ impl Model {
                 self.set_versions(to_key(*first_block), &BlockRun::Data(data.clone()));
                 return self.drop_hidden_versions(*first_block..first_block + data.block_count());
             }
-            Mutation::MarkLost(range) => {
-                self.set_versions(
-                    to_key(range.start),
-                    &BlockRun::Lost(range.clone().count() as u32),
-                );
-            }
             Mutation::Trim(range) => {
                 let mut blocks = self.list_blocks(range);
                 if range.end - range.start <= StoreTuning::tiny().short_trim_blocks.into() {

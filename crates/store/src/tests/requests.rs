@@ -158,7 +158,6 @@ fn invalid_requests_are_refused_and_change_nothing() {
         }]),
         mutate(&[Mutation::Trim(reversed.clone())]),
         mutate(&[Mutation::Trim(0..u64::MAX)]),
-        mutate(&[Mutation::MarkLost(0..MAX_TRANSFER_BLOCKS + 1)]),
         mutate(&[Mutation::ChangeCatalog(CatalogChange::AdvanceHead(Generation(u32::MAX)))]),
         mutate(&snapshots.map(Mutation::ChangeCatalog).collect::<Vec<_>>()),
         StoreRequest::Read { tag: TAG, view: View::Head, range: ALL_BLOCKS },
