@@ -53,6 +53,15 @@ from there repeats a completed request and loses an outstanding one. The infligh
   a change after a reconnect, or the guest would miss a resize that coincided with the restart. For
   the same reason the guest cannot switch the write cache off: we would forget that.
 
+cloud-hypervisor passes the available index instead. SIGKILL worked, because the log overrides that index. SIGTERM
+drained the queue and marked the log unused, so the requests that the guest added meanwhile were skipped.
+
+| Option | Result |
+|---|---|
+| Keep the log in use after SIGTERM | Helps only clients with an inflight region. |
+| Always start at the used index | After a crash without a log, it repeats completed requests. |
+| Start there if the used ring's event index equals it | Chosen. The device owns that field, and now keeps the two equal only while the completed requests are a prefix. |
+
 ## A client that misbehaves
 
 **Truncated memory** raises SIGBUS. Requiring `F_SEAL_SHRINK` would be simplest, but it excludes

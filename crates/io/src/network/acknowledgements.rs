@@ -57,3 +57,31 @@ impl AcknowledgementTracker {
         self.acknowledged_send_time
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{Shutdown, TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn half_closed_peer_acknowledges_a_send_and_a_closed_one_does_not() {
+        for (shutdown, is_acknowledged) in [(Shutdown::Write, true), (Shutdown::Both, false)] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let peer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (mut socket, _) = listener.accept().unwrap();
+            peer.shutdown(shutdown).unwrap();
+            let (mut tracker, started_at) = (AcknowledgementTracker::default(), Instant::now());
+            socket.write_all(&[0]).unwrap();
+            tracker.record_send(socket.as_fd(), started_at, 1);
+            while count_unacknowledged_bytes(&socket).unwrap() > 0
+                && socket.take_error().unwrap().is_none()
+            {
+                std::thread::yield_now();
+            }
+            let expected = is_acknowledged.then_some(started_at);
+            assert_eq!(tracker.find_acknowledged_send(socket.as_fd()), expected);
+        }
+    }
+}

@@ -6,6 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use pipevol_frontend::nbd::{ClientMessage, ReplyContext, ReplyWriter, Transmission};
 use pipevol_io::{Connection, Context, SendQueue, Stream, Task, Turn};
+use pipevol_protocol::Operation;
 
 use super::connection_set::ConnectionHandle;
 use super::nbd_prover::NbdProver;
@@ -24,6 +25,9 @@ pub struct NbdTask {
     /// Cleared at the end of the input. The connection still outlives its requests, so a client
     /// cannot exceed its memory limit by reconnecting.
     is_receiving: bool,
+    /// Cleared by a failed send. Receiving continues, because a disconnect request may follow the
+    /// unread writes.
+    is_sending: bool,
     /// All replies are in the socket, and input is discarded until the client closes.
     is_lingering: bool,
 }
@@ -82,6 +86,7 @@ impl NbdTask {
             prover,
             span,
             is_receiving: true,
+            is_sending: true,
             is_lingering: false,
         })
     }
@@ -116,9 +121,13 @@ impl NbdTask {
         self.send_output();
     }
 
-    /// Receiving continues after an error, because a disconnect request may follow the unread writes.
     fn send_output(&mut self) {
-        if self.socket.flush().is_err() {
+        if self.is_sending && self.socket.flush().is_err() {
+            self.is_sending = false;
+            // The client must not wait for replies. This fails if it has reset the connection.
+            let _ = self.socket.shut_down_output();
+        }
+        if !self.is_sending {
             self.socket.output = SendQueue::default();
         }
     }
@@ -164,6 +173,10 @@ impl NbdTask {
                 .transmission
                 .decode_message(message, &mut ReplyQueue(&mut self.socket.output))
             {
+                ClientMessage::Request(
+                    _,
+                    Operation::Read { .. } | Operation::BlockStatus { .. },
+                ) if !self.is_sending => {}
                 ClientMessage::Request(reply_context, operation) => {
                     self.pipeline.submit_request(now, reply_context, operation);
                 }

@@ -86,7 +86,9 @@ fn process_queue(
     let close_deadline = pipeline.get_close_deadline();
     Ok(if close_deadline.is_some_and(|deadline| deadline <= now || pipeline.is_empty()) {
         Turn::Exit
-    } else if pipeline.has_capacity(0) && !queue.enable_kicks_if_empty() {
+    } else if pipeline.needs_open_proof()
+        || (pipeline.has_capacity(0) && !queue.enable_kicks_if_empty())
+    {
         Turn::Yield
     } else {
         pipeline.handle_empty_input(now);
