@@ -68,3 +68,8 @@ correction, and on an idle volume never made it.
 
 One expectation of mine was wrong. With every listed member empty and a complete replica elsewhere, the
 volume stays unavailable. That replica could be an evicted one, so the choice is left to `volume salvage`.
+
+## Conclusion
+
+This design was replaced by [recovery mode](recovery-mode.md). A restored counter catches up, an epoch number
+was issued twice, and a takeover cannot know which nodes to wait for. Only the record of completed requests remains.

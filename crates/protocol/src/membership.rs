@@ -36,7 +36,6 @@ pub struct Membership {
     pub history: Vec<RecordStamp>,
     /// Never empty.
     pub healthy_set: Vec<DiskId>,
-
     /// For each shard, a position that every member has had on stable storage. Empty until the
     /// first takeover of a new volume completes.
     pub watermarks: Vec<Position>,

@@ -31,7 +31,6 @@ pub struct VolumeSpec {
     /// Every replica. The controller rebuilds the active ones that are outside the healthy set.
     /// A manager removes a replica from this list only while it is outside the healthy set.
     pub replicas: Vec<ReplicaSpec>,
-
     /// The oldest intent that is not complete.
     pub intent: Option<Intent>,
     /// While this exceeds [`crate::Membership::salvage_count`], a takeover accepts data loss and starts

@@ -10,7 +10,6 @@ mod event_log;
 mod joins;
 mod node_commands;
 mod observation;
-
 mod placement;
 mod queries;
 mod rebalance;
@@ -80,7 +79,6 @@ pub struct ManagerOptions {
 /// - send [`Self::get_assignments`] to each node that [`Self::poll_changed_node`] names.
 pub struct Manager {
     options: ManagerOptions,
-
     swept_at: Instant,
     scheduled_at: Instant,
     needs_scheduling: bool,
@@ -94,7 +92,6 @@ pub struct Manager {
     volumes: BTreeMap<VolumeId, Box<Volume>>,
     volume_ids: BTreeMap<String, VolumeId>,
     tombstones: BTreeMap<(DiskId, VolumeId), Tombstone>,
-
     /// One for each placed replica outside its volume's healthy set.
     rebuilds: BTreeMap<(VolumeId, DiskId), Rebuild>,
     /// Rebuilds that have lost their admission. Each counts toward the limits until its controller
@@ -138,7 +135,6 @@ impl Manager {
             volumes: BTreeMap::new(),
             volume_ids: BTreeMap::new(),
             tombstones: BTreeMap::new(),
-
             rebuilds: BTreeMap::new(),
             min_serials: BTreeMap::new(),
             standby_addresses: BTreeMap::new(),

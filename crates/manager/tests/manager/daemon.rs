@@ -170,7 +170,6 @@ fn build_volume_report() -> VolumeReport {
     };
     let status = VolumeStatus {
         unrecorded_stamp: None,
-
         snapshots: Vec::new(),
         state: VolumeState::Healthy,
         reason: None,

@@ -281,3 +281,27 @@ fn records_and_backups_of_release_0_1_0_load() {
         assert!(volume.uri.is_some());
     }
 }
+
+#[test]
+fn new_leader_assigns_nothing_and_grants_no_epoch_until_the_nodes_have_reported() {
+    let mut fleet = create_fleet();
+    fleet.add_node("c1", NodeRole::Controller, 0);
+    fleet.run_seconds(1);
+    let VolumeAssignment { spec, mut membership, .. } =
+        fleet.nodes["c0"].assignments.volumes[0].clone();
+    let expected = membership.get_stamp();
+    membership.begin_epoch(membership.epoch.successor(9), OwnerId(9));
+    membership.revision = membership.revision.successor();
+    let takeover = CommitRequest { volume: spec.id, expected, membership };
+    fleet.restart_manager();
+    fleet.get_node_mut("c0").report.applied_version = Default::default();
+    for are_running in [false, true] {
+        ["c1", "r0"].iter().for_each(|node| fleet.get_node_mut(node).is_running = are_running);
+        fleet.run_seconds(1);
+        let identity = &fleet.nodes["c0"].identity;
+        let assignments =
+            fleet.manager.get_assignments(identity, Default::default()).unwrap().unwrap();
+        let outcome = fleet.manager.handle_commit(fleet.now, identity, takeover.clone());
+        assert_eq!((!assignments.volumes.is_empty(), outcome.is_ok()), (are_running, are_running));
+    }
+}

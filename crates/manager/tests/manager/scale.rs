@@ -1,4 +1,5 @@
 //! The rules at the design limit. `PIPEVOL_SERVER_COUNT` and `--nocapture` show how cost grows.
+//! That variable also adds a recovery of every volume.
 
 use std::time::Instant;
 
@@ -29,6 +30,7 @@ fn fleet_places_evenly_and_repairs_a_lost_rack_across_a_failover() {
     let policy =
         ManagerPolicy { node_timeout_ms: 2000, replacement_grace_ms: 3000, ..Default::default() };
     let mut fleet = Fleet::with_policy(server_count, server_count, RACK_COUNT, policy);
+    fleet.has_record_copies = std::env::var_os("PIPEVOL_SERVER_COUNT").is_some();
     measure_phase(&mut fleet, "create", |fleet| {
         for index in 0..volume_count {
             let size_bytes = (50 + index as u64 * 37 % 451) * 1_000_000_000;
@@ -53,7 +55,7 @@ fn fleet_places_evenly_and_repairs_a_lost_rack_across_a_failover() {
     measure_phase(&mut fleet, "load", Fleet::restart_manager);
     measure_phase(&mut fleet, "repair", |fleet| fleet.run_seconds(20));
     fleet.assert_converged();
-    if std::env::var_os("PIPEVOL_SERVER_COUNT").is_some() {
+    if fleet.has_record_copies {
         measure_phase(&mut fleet, "restore", |fleet| fleet.restore_backup(backup));
         measure_phase(&mut fleet, "recover", |fleet| drop(fleet.recover_metadata()));
         fleet.assert_converged();

@@ -86,7 +86,6 @@ fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
     VolumeAssignment {
         spec: VolumeSpec {
             replicas: Vec::new(),
-
             intent: None,
             salvage_count: 0,
             description: Default::default(),

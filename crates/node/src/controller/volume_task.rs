@@ -40,9 +40,7 @@ pub struct VolumeTask {
     exports: ExportSet,
     data_path: DataPath,
     commits: JoinSet<Option<CommitOutcome>>,
-
     next_report_at: Option<Instant>,
-
     guards: Vec<Arc<VersionGuard>>,
     updates: mpsc::UnboundedReceiver<VolumeUpdate>,
 }
@@ -52,7 +50,6 @@ impl VolumeTask {
     pub fn new(
         context: Arc<NodeContext>,
         assignment: VolumeAssignment,
-
         updates: mpsc::UnboundedReceiver<VolumeUpdate>,
     ) -> io::Result<Self> {
         let data_path = DataPath::start(&context, &assignment)?;
@@ -68,9 +65,7 @@ impl VolumeTask {
             exports,
             data_path,
             commits: JoinSet::new(),
-
             next_report_at: None,
-
             guards: Vec::new(),
             updates,
         })

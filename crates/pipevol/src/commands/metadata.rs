@@ -73,7 +73,11 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
             let config = load_config(&manager_config)?;
             let restoration = pipevol_manager::restore_backup(&config, backup);
             pipevol::block_on(show_progress("Restoring the metadata".into(), restoration))?;
-            context.print_message(&format!("Restored the metadata from {}; start every node, then run `pipevol metadata recover`", file.display()))
+            let next_step = "start every node, then run `pipevol metadata recover`";
+            context.print_message(&format!(
+                "Restored the metadata from {}; {next_step}",
+                file.display()
+            ))
         }
     }
 }

@@ -43,9 +43,11 @@ async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[S
     let (down_nodes, up_nodes): (Vec<_>, Vec<_>) =
         nodes.iter().partition(|node| node.state == NodeState::Down);
     let mut problems = Vec::from_iter((status.recovering_volume_count > 0).then(|| {
-let volumes = format_count(status.recovering_volume_count, "volume");
-["metadata".into(), "recovering".into(), format!("it may be older than {volumes}; start every node, then see `pipevol metadata recover`")]
-}));
+        let volumes = format_count(status.recovering_volume_count, "volume");
+        let advice = "start every node, then see `pipevol metadata recover`";
+        let reason = format!("it may be older than {volumes}; {advice}");
+        ["metadata".into(), "recovering".into(), reason]
+    }));
     problems.extend(down_nodes.into_iter().filter_map(find_node_problem));
     if status.volumes.degraded + status.volumes.unavailable > 0 {
         let mut volumes = client.list_volumes().await?;

@@ -241,7 +241,10 @@ impl Manager {
         }
         if let Some(source) = record.clone_source {
             self.reconfigure_volume(now, source, |source| {
-                source.intents.retain(|intent| !matches!(intent.action, IntentAction::Clone { volume, .. } if volume == id));
+                source.intents.retain(|intent| match intent.action {
+                    IntentAction::Clone { volume, .. } => volume != id,
+                    IntentAction::ChangeCatalog(_) => true,
+                });
             });
         }
         self.remove_volume(id);

@@ -101,12 +101,19 @@ impl Assessment<'_> {
                 let mut members = self.list_holders();
                 members.retain(|disk| self.membership.healthy_set.contains(disk));
                 let nodes = self.list_node_names(members).join(", ");
-                return (!nodes.is_empty()).then(|| format!("the volume, which a node reports as deleted; its replicas on {nodes} become orphans"));
+                let loss = format!(
+                    "the volume, which a node reports as deleted; its replicas on {nodes} become \
+                     orphans"
+                );
+                return (!nodes.is_empty()).then_some(loss);
             }
             _ if missing_members.is_empty()
                 || (self.keeps_controller() && self.list_conflicting_nodes().is_empty()) => {}
             _ if self.membership.healthy_set.iter().all(|disk| missing_members.contains(disk)) => {
-                losses.push(format!("the flushed writes that are only on {missing_nodes}; every reported replica is stale"));
+                losses.push(format!(
+                    "the flushed writes that are only on {missing_nodes}; every reported replica \
+                     is stale"
+                ));
             }
             _ => losses.push(format!("any writes that are only on {missing_nodes}")),
         }

@@ -25,7 +25,7 @@ impl Fleet {
                     .disks
                     .iter()
                     .flat_map(|disk| disk.volumes.iter().map(|id| (disk.id, *id)));
-                let stores = keys.map(|key @ (disk, id)| {
+                let stores = keys.filter(|_| self.has_record_copies).map(|key @ (disk, id)| {
                     Evidence::from_copy(
                         id,
                         Some(disk),
@@ -110,17 +110,7 @@ impl Fleet {
                     volume.membership = stored;
                 }
             }
-            let copy = Arc::new(RecordCopy {
-                membership: volume.membership.clone(),
-                description: volume.spec.description.clone(),
-            });
-            self.store_record_copy(volume.spec.id, &copy);
-            let evidence = Some(Evidence::from_copy(
-                volume.spec.id,
-                None,
-                EvidenceKind::Controller,
-                Some(copy),
-            ));
+            let evidence = self.has_record_copies.then(|| self.store_record_copy(volume));
             let report = VolumeReport { evidence, ..self.build_volume_report(&node, volume) };
             node.has_changed |= node.report.volumes.get(&volume.spec.id) != Some(&report);
             node.report.volumes.insert(volume.spec.id, report);
@@ -177,13 +167,18 @@ impl Fleet {
         membership
     }
 
-    fn store_record_copy(&mut self, volume: VolumeId, copy: &Arc<RecordCopy>) {
+    /// Returns the controller's evidence.
+    fn store_record_copy(&mut self, assignment: &VolumeAssignment) -> Evidence {
+        let VolumeAssignment { spec, membership, .. } = assignment.clone();
+        let (volume, copy) =
+            (spec.id, Arc::new(RecordCopy { membership, description: spec.description }));
         for disk in &copy.membership.healthy_set {
             if let Some(name) = self.running_disks.get(disk) {
                 let previous = self.record_copies.insert((*disk, volume), copy.clone());
-                self.nodes.get_mut(name).unwrap().has_changed |= previous.as_ref() != Some(copy);
+                self.nodes.get_mut(name).unwrap().has_changed |= previous.as_ref() != Some(&copy);
             }
         }
+        Evidence::from_copy(volume, None, EvidenceKind::Controller, Some(copy))
     }
 
     fn create_store(&mut self, id: DiskId, volume: VolumeId) {
@@ -240,7 +235,6 @@ impl Fleet {
         VolumeReport {
             status: VolumeStatus {
                 unrecorded_stamp: None,
-
                 snapshots: Vec::new(),
                 state,
                 reason: None,

@@ -39,6 +39,8 @@ pub struct Fleet {
     running_disks: BTreeMap<DiskId, String>,
     /// The controller nodes that may have work to do.
     active_controllers: BTreeSet<String>,
+    /// Whether nodes keep and report record copies, which is slow in a large fleet.
+    pub has_record_copies: bool,
     /// What each store holds.
     pub record_copies: BTreeMap<(DiskId, VolumeId), Arc<RecordCopy>>,
 }
@@ -75,6 +77,7 @@ impl Fleet {
             last_id: 0,
             running_disks: BTreeMap::new(),
             active_controllers: BTreeSet::new(),
+            has_record_copies: true,
             record_copies: BTreeMap::new(),
         };
         (0..controller_count)
