@@ -41,3 +41,10 @@ step of one workload and at random steps of 100 more (`PIPEVOL_STORE_SEEDS` rais
 - **A clone contained a repair that arrived after it** (seed 88). Later writes cannot reach a snapshot, but a
   repair can. Repairs now wait for an unfinished clone, as catalog changes already did.
 - `SyncAll` only wrote the marker. After a power loss, a deleted log then opened as an older store.
+
+## Format 3
+
+The store serialized the protocol's types, so removing one field from a message would have changed the format. It now has
+its own (`stored/`). A rewrite of each store at the upgrade was not needed: every envelope names its version, so old and new
+structures share a store, and index files stay shared with clones. The first superblock write is the only step that the old
+release can notice. Before it, that release takes the new `Open` record for a torn tail.
