@@ -62,6 +62,13 @@ index cannot be opened while the disk is fine.
 - A range that was rewritten in full stayed lost, and `volume verify` failed for good.
 - One failed read on the departing replica was enough to erase it. Unreadable data now needs three checks.
 
+## Tests
+
+`tests/index_damage.rs` damages random index pages under a random workload, with power loss during the checkpoints that
+follow. It checks each read against an undamaged model, each stamp against that model's history, and that all space returns.
+It found that an empty index file was never removed (seed 2974). Of six deliberate bugs, one passed at first: a stamp that
+ignored the older runs. It now has its own test.
+
 ## Limits
 
 A stale replica below the stamp, or with a tail that the volume never committed, cannot tell which of its blocks

@@ -199,3 +199,34 @@ fn stalled_inspection_affects_neither_a_clone_nor_an_open() {
     assert_eq!(opened.state.position.sequence, Sequence(1));
     assert_eq!(clone.summaries.pop().unwrap().unwrap().fence_epoch, Epoch(1));
 }
+
+#[test]
+fn write_that_waits_for_space_delays_neither_an_open_nor_a_stop() {
+    let (mut replica, _, mut disk) = create_replicas();
+    disk.set_capacity_bytes(0);
+    let send_blocked_write = |replica: &mut Replica, disk: &mut MemoryDisk| {
+        let data = BlockData::new(vec![1; BLOCK_SIZE].into());
+        let mutations = vec![Mutation::Write { first_block: 0, data }];
+        replica.send_request(Request::Store(StoreRequest::Mutate {
+            first_sequence: Sequence(2),
+            mutations,
+        }));
+        for request in std::mem::take(&mut replica.disk_requests) {
+            let (id, result) = (request.id, disk.execute_request(replica.key.shard, request));
+            replica.shard.handle_disk_completion(replica.now, id, result);
+        }
+    };
+    replica.send_request(Request::Confirm);
+    send_blocked_write(&mut replica, &mut disk);
+    replica.shard.handle_link_closed(LinkId(1));
+    replica.send_open();
+    let Some(Response::Opened(opened)) = replica.finish_request(&mut disk) else { panic!() };
+    assert_eq!(
+        (opened.state.position.sequence, opened.continuity),
+        (Sequence(1), Continuity::ProcessCrash)
+    );
+    send_blocked_write(&mut replica, &mut disk);
+    replica.shard.stop(replica.now);
+    replica.collect_actions();
+    assert!(replica.shard.is_stopped());
+}

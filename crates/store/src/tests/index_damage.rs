@@ -139,6 +139,26 @@ fn a_read_error_loses_a_page_only_if_it_persists_on_a_working_disk() {
 }
 
 #[test]
+fn a_bad_delta_page_keeps_the_other_blocks_of_the_base_and_takes_its_stamp() {
+    let mut driver = open_indexed(0);
+    driver.apply_mutations([build_write(10, 99), build_write(12, 99), CREATE_SNAPSHOT]);
+    let (ranges, versions) = (vec![SECOND_PAGE_BLOCKS], Vec::new());
+    driver
+        .send_request(StoreRequest::Repair { tag: TAG, token: FIRST_TOKEN, ranges, versions })
+        .unwrap();
+    let delta_offset = driver.disk.read_file(KEY, INDEX_FILE).unwrap().len() as u64 + 4096;
+    driver.wait_until_idle();
+    driver.disk.flip_bit(KEY, INDEX_FILE, (delta_offset + 30) * 8);
+    assert_eq!(
+        driver.read_blocks(10..13),
+        [Some(Content::Lost), get_content(11), Some(Content::Lost)]
+    );
+    let expected =
+        LostRange { blocks: 10..13, stamp: Sequence(BLOCK_COUNT + 3), ..Default::default() };
+    assert_eq!(driver.scan_store().unwrap().lost_ranges, [expected]);
+}
+
+#[test]
 fn bad_bitmaps_lose_nothing() {
     let mut driver = open_indexed(0);
     let expected = driver.read_blocks(0..BLOCK_COUNT);
