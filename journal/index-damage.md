@@ -69,6 +69,9 @@ follow. It checks each read against an undamaged model, each stamp against that 
 It found that an empty index file was never removed (seed 2974). Of six deliberate bugs, one passed at first: a stamp that
 ignored the older runs. It now has its own test.
 
+The simulator found that a scrub which used a cached copy counted as a successful check. The other replica was erased
+before the page had been rewritten. Such a scan is now provisional too.
+
 ## Limits
 
 A stale replica below the stamp, or with a tail that the volume never committed, cannot tell which of its blocks

@@ -211,8 +211,8 @@ pub enum StoreReply {
         entries: Vec<ScanEntry>,
         /// Ascending and disjoint. See [`StoreRequest::SetLostRange`].
         lost_ranges: Vec<LostRange>,
-        /// Absent while a lost range is provisional: the store is still reading the index object again,
-        /// or recording its loss.
+        /// Absent if the answer is provisional: the store has yet to rewrite a bad index object, or to
+        /// record its loss.
         token: Option<RepairToken>,
         end: BlockIndex,
     },

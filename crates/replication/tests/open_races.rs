@@ -203,7 +203,7 @@ fn stalled_inspection_affects_neither_a_clone_nor_an_open() {
 #[test]
 fn write_that_waits_for_space_delays_neither_an_open_nor_a_stop() {
     let (mut replica, _, mut disk) = create_replicas();
-    disk.set_capacity_bytes(0);
+
     let send_blocked_write = |replica: &mut Replica, disk: &mut MemoryDisk| {
         let data = BlockData::new(vec![1; BLOCK_SIZE].into());
         let mutations = vec![Mutation::Write { first_block: 0, data }];
@@ -211,10 +211,12 @@ fn write_that_waits_for_space_delays_neither_an_open_nor_a_stop() {
             first_sequence: Sequence(2),
             mutations,
         }));
+        disk.set_capacity_bytes(0);
         for request in std::mem::take(&mut replica.disk_requests) {
             let (id, result) = (request.id, disk.execute_request(replica.key.shard, request));
             replica.shard.handle_disk_completion(replica.now, id, result);
         }
+        disk.set_capacity_bytes(u64::MAX);
     };
     replica.send_request(Request::Confirm);
     send_blocked_write(&mut replica, &mut disk);

@@ -57,6 +57,11 @@ impl DamageTracker {
         self.intact_copies.get(&checksum.0).cloned()
     }
 
+    /// Whether some object may be intact only in memory.
+    pub fn has_pending_rewrite(&self) -> bool {
+        !self.intact_copies.is_empty()
+    }
+
     pub fn get_token(&self) -> Option<RepairToken> {
         (!self.has_uncommitted_loss).then_some(self.token)
     }

@@ -138,6 +138,9 @@ impl Cut {
         let clamped = ranges.iter().map(clamp_range).filter(|range| !range.is_empty()).collect();
         let VersionListing { entries, lost_ranges, is_provisional, end } =
             self.list_versions(clamped, Some(limit as usize), policy).await?;
+        // Another replica may be erased because of this scan.
+        let is_provisional =
+            is_provisional || (verifies_data && self.context.damage.borrow().has_pending_rewrite());
         let is_verified = |entry: &Entry| verifies_data && entry.location.slot.has_data();
         let verified = entries.iter().filter(|entry| is_verified(entry));
         let locations: Vec<_> = verified.map(|entry| entry.location).collect();

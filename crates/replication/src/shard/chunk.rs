@@ -366,7 +366,8 @@ impl Chunk {
         summary.mismatch_count += mismatch_count.saturating_sub(self.unrepaired_count);
         summary.repaired_count += self.unrepaired_count.saturating_sub(mismatch_count);
         self.unrepaired_count = mismatch_count;
-        summary.has_failed_repair |= damage.has_divergence;
+        summary.has_failed_repair |=
+            damage.has_divergence || scans.iter().any(|scan| scan.token.is_none());
         let has_lost_range = scans.iter().any(|scan| !scan.lost_ranges.is_empty());
         if (mismatch_count == 0 && !has_lost_range) || damage.has_divergence {
             return None;

@@ -135,11 +135,11 @@ impl ObjectReader<'_> {
             prepare_read_retry(context, error, 2 * retry_number).await?;
             payload = read_object(ReadSource::Device).await;
         }
-        if let Ok(payload) = &payload {
-            context.damage.borrow_mut().keep_intact_copy(object.checksum, payload.clone());
-        }
         if payload.is_err() || error == ObjectError::Corrupt || self.policy == ReadPolicy::Scrub {
             self.report_error(&error);
+            if let Ok(payload) = &payload {
+                context.damage.borrow_mut().keep_intact_copy(object.checksum, payload.clone());
+            }
         }
         Ok(payload)
     }

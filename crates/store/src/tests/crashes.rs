@@ -251,7 +251,12 @@ impl Scenario {
                 self.held_index = self.held_index.max(self.find_index(progress.held));
                 self.durable_index = self.durable_index.max(self.find_index(progress.durable));
             }
-            StoreEvent::Response(StoreResponse::Reply { tag, reply }) => {
+            StoreEvent::Response(StoreResponse::Reply { tag, mut reply }) => {
+                if let StoreReply::Entries { token, .. } = &mut reply
+                    && self.has_failed_index_read
+                {
+                    token.get_or_insert_default();
+                }
                 self.check_reply(tag, &reply)
             }
         }

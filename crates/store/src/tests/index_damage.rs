@@ -109,6 +109,7 @@ fn a_scrub_rewrites_a_page_that_is_bad_on_the_device_from_either_cache() {
             true => driver.disk.flip_bit(KEY, INDEX_FILE, SECOND_PAGE_BIT),
             false => driver.disk.flip_device_bit(KEY, INDEX_FILE, SECOND_PAGE_BIT),
         }
+        assert_eq!(driver.scan_store().unwrap().token, None);
         assert_eq!(driver.scan_store(), expected);
         let mut driver = cut_power(driver, &mut SmallRng::seed_from_u64(0));
         assert_eq!((driver.scan_store(), driver.store.get_progress().damage_count), (expected, 1));
