@@ -20,11 +20,15 @@ pub struct Record {
     pub history: [Stamp; EPOCH_LIMIT],
     pub members: Set,
     pub watermarks: Positions,
-    /// No takeover has completed since a recovery rewrote the record.
-    pub is_rewritten: bool,
+    /// The replicas that the first takeover after a recovery must reach.
+    pub awaited: Set,
 }
 
 impl Record {
+    pub fn visit_replica_sets(&mut self, visit: impl FnMut(&mut Set)) {
+        [&mut self.members, &mut self.awaited].into_iter().for_each(visit);
+    }
+
     fn supersedes(&self, (epoch, revision): Stamp) -> bool {
         let ends = [self.history[epoch.number()], self.get_stamp()];
         ends.iter().any(|end| end.0 == epoch && end.1 >= revision)
@@ -148,15 +152,13 @@ impl Protocol {
         } else {
             Set::ALL_REPLICAS
         };
-        // The commit of a join may have reached no store.
         let holders = reported.filter(|index| state.replicas[index].held.fence > Epoch::default());
-        newest.members = holders
-            & if self.has_weakness(Weakness::KeepsKnownMembers) {
-                newest.members
-            } else {
-                reported
-            };
-        newest.is_rewritten = !self.has_weakness(Weakness::TrustsRewrittenMembers);
+        newest.members = newest.members & holders;
+        newest.awaited = match self.weakness {
+            Some(Weakness::TrustsRewrittenMembers) => Set::default(),
+            Some(Weakness::AwaitsOnlyKnownMembers) => newest.members,
+            _ => holders,
+        };
         require(!newest.members.is_empty())?;
         if !reported.includes(expected) || state.has_replaced_disk {
             state.accept_loss();

@@ -60,8 +60,8 @@ pub enum Weakness {
     AdoptsSupersededController,
     /// Report no loss once the members of the newest known record have reported
     ExpectsOnlyKnownMembers,
-    /// Rewrite the record with only the members of the newest known one
-    KeepsKnownMembers,
+    /// Omit unreached stale replicas in the first takeover after a recovery
+    AwaitsOnlyKnownMembers,
     /// Omit unreached members in the first takeover after a recovery
     TrustsRewrittenMembers,
     /// Omit unreached members on the strength of any reached member

@@ -18,7 +18,7 @@ pub fn list_properties() -> Vec<Property<Protocol>> {
                 let record = state.metadata.record;
                 let mut members = record.members.iter().map(|index| state.replicas[index]);
                 state.metadata.mode != Mode::Current
-                    || record.is_rewritten
+                    || !record.awaited.is_empty()
                     || members.all(|replica| {
                         replica.continuity == Continuity::Unproven
                             || replica.durable.content.list_writes().includes(state.flushed)

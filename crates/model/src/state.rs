@@ -181,20 +181,22 @@ impl State {
             [held, durable]
                 .into_iter()
                 .chain(image)
-                .for_each(|disk| permute_set(&mut disk.record_copy.members));
+                .for_each(|disk| disk.record_copy.visit_replica_sets(permute_set));
         }
         state
     }
 
     fn visit_shared_replica_sets(&mut self, mut visit: impl FnMut(&mut Set)) {
-        visit(&mut self.metadata.record.members);
-        self.metadata.backup.iter_mut().for_each(|backup| visit(&mut backup.members));
+        self.metadata.record.visit_replica_sets(&mut visit);
+        self.metadata.backup.iter_mut().for_each(|backup| backup.visit_replica_sets(&mut visit));
         for controller in &mut self.controllers {
             let Controller { record, links, confirmed, synced, released_holders, .. } = controller;
-            [&mut record.members, links, confirmed, synced, released_holders]
-                .into_iter()
-                .for_each(&mut visit);
-            controller.proposal.iter_mut().for_each(|proposal| visit(&mut proposal.record.members));
+            record.visit_replica_sets(&mut visit);
+            [links, confirmed, synced, released_holders].into_iter().for_each(&mut visit);
+            controller
+                .proposal
+                .iter_mut()
+                .for_each(|proposal| proposal.record.visit_replica_sets(&mut visit));
             controller.pending.iter_mut().flatten().for_each(|write| visit(&mut write.holders));
         }
     }

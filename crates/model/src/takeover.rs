@@ -160,18 +160,19 @@ impl Protocol {
                         || self.has_weakness(Weakness::IgnoresDurableWitness))
             })
         };
-        let list_proven = |least| {
-            members.filter(|index| {
-                state.replicas[index].continuity >= least && !owner.record.is_rewritten
-            })
-        };
+        let list_proven = |least| members.filter(|index| state.replicas[index].continuity >= least);
         let shards = 0..usize::from(self.bounds.shard_count);
         let may_omit_members = shards.clone().all(|shard| {
             let current = list_current(shard);
-            let is_restorable =
-                |index| has_served && get_rank(index, shard) >= owner.released.positions[shard];
-            (self.has_weakness(Weakness::TrustsRetainedWrites)
-                && (current & members).iter().any(is_restorable))
+            let needed = if self.has_weakness(Weakness::TrustsRetainedWrites) {
+                owner.released
+            } else {
+                owner.previous
+            };
+            (has_served
+                && (current & members)
+                    .iter()
+                    .any(|index| get_rank(index, shard) >= needed.positions[shard]))
                 || !(current & list_proven(Continuity::Uninterrupted)).is_empty()
                 || (current & list_proven(Continuity::ProcessCrash)).iter().count() >= 2
         });
@@ -181,6 +182,7 @@ impl Protocol {
                 || self.has_weakness(Weakness::TrustsRestartedReplica),
         )?;
 
+        require(reached.includes(owner.record.awaited))?;
         let is_ahead = |index: usize| {
             let mut pairs = shards.clone().map(|shard| {
                 let best = find_best(list_current(shard) & members, shard);
@@ -227,7 +229,7 @@ impl Protocol {
         let Controller { committed, released, .. } = *owner;
         let watermarks = committed.positions;
         owner.record =
-            self.revise_record(Record { watermarks, is_rewritten: false, ..owner.record });
+            self.revise_record(Record { watermarks, awaited: Set::default(), ..owner.record });
         state.metadata.record = owner.record;
         // A controller that remembers a flush owes it whatever happened to the disks.
         state.flushed = state.flushed | (owner.durable.list_writes() & state.acknowledged);

@@ -40,7 +40,7 @@ fn get_bounds(weakness: Weakness) -> Bounds {
         IgnoresNewerEvidence => RESTORE_AND_TWO_TAKEOVERS,
         OmitsEpochId => JOIN_AFTER_RESTORE,
         EvictsSoleDurableMember => TWO_PROPOSALS_AND_FAULT,
-        ExpectsOnlyKnownMembers | KeepsKnownMembers => TWO_PROPOSALS_AND_RESTORE,
+        ExpectsOnlyKnownMembers | AwaitsOnlyKnownMembers => TWO_PROPOSALS_AND_RESTORE,
         _ => ONE_OF_EACH,
     }
 }

@@ -52,6 +52,10 @@ pub struct Membership {
     /// For each shard, the block at which the scrub continues.
     #[serde(default)]
     pub scrub_cursors: Vec<BlockIndex>,
+    /// The replicas that the next takeover must reach. After a recovery, the last change of the healthy set
+    /// may be known to no node, so only their positions show which are current.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited_replicas: Vec<DiskId>,
 }
 
 impl Membership {

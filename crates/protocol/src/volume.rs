@@ -68,6 +68,14 @@ pub enum ReplicaDirective {
     Retiring,
     /// The disk was found empty or its node was removed, so a takeover does not wait for it.
     Lost,
+    /// Both `Lost` and `Retiring`, and no member.
+    Replaced,
+}
+
+impl ReplicaDirective {
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Lost | Self::Replaced)
+    }
 }
 
 /// An operation that spans shards. It is complete once [`crate::Membership::completed_intent`] reaches

@@ -267,6 +267,8 @@ pub(crate) struct OpenedSummary {
     pub lacks_durable_writes: bool,
     /// The store lacks acknowledged writes that this controller cannot send again.
     pub lacks_released_writes: bool,
+    /// The store has every write that this controller acknowledged in its last epoch.
+    pub has_acknowledged_writes: bool,
     pub continuity: Continuity,
 }
 

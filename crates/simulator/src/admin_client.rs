@@ -190,7 +190,9 @@ fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
         AdminRequest::Volume(volume, VolumeAction::Salvage) => {
             checkers.losses.record_salvage(volume)
         }
-        AdminRequest::RecoverMetadata { accepts_losses: true } => {
+        AdminRequest::RecoverMetadata { accepts_losses: true }
+            if !checkers.metadata.has_every_report || checkers.losses.has_destroyed_evidence() =>
+        {
             checkers
                 .observations
                 .list_volumes()

@@ -15,7 +15,7 @@ use crate::simulation::Simulation;
 const MAX_VOLUME_COUNT: usize = 2;
 const MAX_SNAPSHOT_COUNT: usize = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum CommandKind {
     CreateSnapshot,
     DeleteSnapshot,
@@ -59,10 +59,18 @@ impl CommandPlanner {
     }
 
     pub fn start_command(&mut self, simulation: &mut Simulation) {
-        if simulation.administrator.is_idle()
-            && simulation.operator.is_idle()
-            && let Some(&kind) = self.kinds.choose(&mut self.random)
-        {
+        if simulation.administrator.is_idle() && simulation.operator.is_idle() {
+            let is_revoked = |volume: &VolumeId| {
+                let min_export = simulation.cluster.get_membership(*volume).min_export;
+                simulation
+                    .find_client(*volume, View::Head)
+                    .is_some_and(|client| client.export < min_export)
+            };
+            if let Some(volume) = simulation.list_volumes().into_iter().find(is_revoked) {
+                tracing::debug!("administrator attaches a revoked export again");
+                return simulation.start_admin_request(AdminRequest::for_attach(volume, None));
+            }
+            let Some(&kind) = self.kinds.choose(&mut self.random) else { return };
             self.command_count += 1;
             for request in self.plan_requests(simulation, kind) {
                 simulation.start_admin_request(request);
@@ -80,6 +88,7 @@ impl CommandPlanner {
         simulation: &mut Simulation,
         kind: CommandKind,
     ) -> Vec<AdminRequest> {
+        let is_metadata_replaced = simulation.cluster.get_checkers().metadata.was_replaced;
         let volume = self.random.choose_value(&simulation.list_volumes());
         let (snapshots, nodes) =
             (&simulation.inventory[&volume], simulation.cluster.list_replica_nodes());
@@ -87,6 +96,8 @@ impl CommandPlanner {
         let for_update =
             |request| vec![AdminRequest::Volume(volume, VolumeAction::Update(request))];
         let kind = match kind {
+            // The checkers could not tell the outcome of a command that recovery mode interrupts.
+            _ if is_metadata_replaced && kind < CommandKind::Verify => return Vec::new(),
             CommandKind::CreateSnapshot if snapshots.len() >= MAX_SNAPSHOT_COUNT => {
                 CommandKind::DeleteSnapshot
             }

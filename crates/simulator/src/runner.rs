@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::checkers::{CheckResult, CheckerKind, Violation, progress};
 use crate::environment::Time;
-use crate::fault_injector::FaultInjector;
+use crate::fault_injector::{FaultInjector, FaultKind};
 use crate::planner::CommandPlanner;
 use crate::random::{Random, RandomExt};
 use crate::recorder::{PathCounts, TraceSink, record_events};
@@ -123,6 +123,7 @@ fn run_simulation(
     simulation.create_volume(VolumeId(1), config.volume)?;
     let has_one_faulty_node = config.faults.only_node.is_some();
     simulation.cluster.set_errors_forbidden(has_one_faulty_node);
+    let fills_disks = config.faults.kinds.contains(&FaultKind::ClusterFullDisks);
     let mut planner = CommandPlanner::new(config.command_kinds, random.fork_generator());
     let mut injector =
         FaultInjector::start(config.faults, random.fork_generator(), &mut simulation.cluster);
@@ -157,6 +158,11 @@ fn run_simulation(
         Err(Violation { checker: CheckerKind::Progress, .. }) if simulation.has_aborted_wait => {
             tracing::debug!("faults destroyed every copy of a volume");
             progress::check_surviving_volumes(simulation)
+        }
+        Ok(()) if fills_disks && random.random_ratio(1, 3) => {
+            let mut nodes = simulation.cluster.list_nodes();
+            nodes.retain(|_| random.random_ratio(1, 3));
+            progress::check_reads_from_full_disks(simulation, &nodes)
         }
         result => result,
     }

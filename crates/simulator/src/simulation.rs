@@ -196,10 +196,13 @@ impl Simulation {
         let faults_ended_at = self.cluster.get_time();
         self.workload.remaining_count = 0;
         self.wait_for_replies()?;
+        if self.may_salvage && self.cluster.get_checkers().metadata.was_replaced {
+            progress::wait_for_recovered_metadata(self)?;
+        }
         progress::wait_until_healthy(self)?;
         progress::check_stable_members(self, faults_ended_at)?;
         for (volume, snapshots) in self.inventory.clone() {
-            self.attach_again(volume)?;
+            self.retry_admin_request(AdminRequest::for_attach(volume, None))?;
             self.read_regions(volume, View::Head)?;
             for (name, id) in snapshots {
                 let attach = SnapshotAction::Attach(AttachRequest::default());
@@ -255,16 +258,8 @@ impl Simulation {
         Ok(())
     }
 
-    pub(crate) fn attach_again(&mut self, volume: VolumeId) -> CheckResult {
-        let min_export = self.cluster.get_membership(volume).min_export;
-        if self.find_client(volume, View::Head).is_some_and(|client| client.export < min_export) {
-            self.retry_admin_request(AdminRequest::Volume(volume, VolumeAction::Detach))?;
-        }
-        self.retry_admin_request(AdminRequest::for_attach(volume, None))
-    }
-
     /// The manager may refuse `request` while its reports are out of date.
-    fn retry_admin_request(&mut self, request: AdminRequest) -> CheckResult {
+    pub(crate) fn retry_admin_request(&mut self, request: AdminRequest) -> CheckResult {
         let mut retry_count = 0;
         while let Err(error) = self.execute_admin_request(request.clone())? {
             retry_count += 1;

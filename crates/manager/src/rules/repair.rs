@@ -94,9 +94,10 @@ impl Manager {
     }
 
     pub(super) fn get_directive(&self, record: &VolumeRecord, disk: DiskId) -> ReplicaDirective {
+        let is_lost = self.disks[&disk].record.is_lost;
         if self.list_surplus_replicas(record).contains(&disk) {
-            ReplicaDirective::Retiring
-        } else if self.disks[&disk].record.is_lost {
+            if is_lost { ReplicaDirective::Replaced } else { ReplicaDirective::Retiring }
+        } else if is_lost {
             ReplicaDirective::Lost
         } else if self.is_rebuild_deferred(record.id, disk) {
             ReplicaDirective::RebuildDeferred

@@ -57,6 +57,8 @@ pub(super) fn validate_membership(
     ];
     let problem = if members.is_empty() || !is_bounded_set(members.iter(), MAX_PLACED_COUNT) {
         "healthy_set must be non-empty and without duplicates"
+    } else if !is_bounded_set(membership.awaited_replicas.iter(), MAX_PLACED_COUNT) {
+        "awaited_replicas must be without duplicates"
     } else if watermarks.len().max(scrub_cursors.len())
         > shard_count.unwrap_or(MAX_SHARD_COUNT).into()
     {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use pipevol_bench::BlockClient;
+use pipevol_bench::{BlockClient, Command, CommandKind};
 use pipevol_protocol::VolumeEventKind;
 use rustix::io::Errno;
 
@@ -80,7 +80,10 @@ fn power_loss_on_every_member_loses_neither_flushed_nor_unflushed_data() {
 fn export_fails_after_a_lost_write_until_it_is_attached_again() {
     let cluster = TestCluster::start();
     let volume = cluster.create_named_volume("db", "--size 64M --shards 1");
-    write_pattern(&volume.uri, 0..MIB, Pattern(1));
+    // A separate flush would not be counted if the replicas had already synced by themselves.
+    let write = Command { is_durable: true, ..Command::new(CommandKind::Write, 0, MIB as u32) };
+    let mut client = BlockClient::connect(&volume.uri).unwrap();
+    client.execute_command(write, &Pattern(1).generate_bytes(0..MIB)).unwrap();
     let wait_for_syncs = |expected_count: u64| {
         for node in &REPLICAS[1..] {
             let count_syncs =
@@ -92,7 +95,6 @@ fn export_fails_after_a_lost_write_until_it_is_attached_again() {
     cluster.run_command(&format!("fault set replica-1 {SYNC_STALL_FLAGS}"));
     let image = DiskImage::save(&cluster, "replica-1", "synced");
     // This much makes the controller request a sync. It drops the write once two members have synced.
-    let mut client = BlockClient::connect(&volume.uri).unwrap();
     client.write_at(0, &vec![2; 16 * MIB as usize]).unwrap();
     wait_for_syncs(2);
 

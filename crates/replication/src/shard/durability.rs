@@ -31,6 +31,8 @@ pub(super) struct Durability {
     /// `retained` follows it without a gap.
     released: Position,
     retained: VecDeque<Mutation>,
+    /// The last mutation that was ever retained in the epoch.
+    acknowledged: Sequence,
     retained_block_count: u64,
     max_retained_block_count: u64,
     /// In ascending order of sequence.
@@ -55,6 +57,10 @@ impl Durability {
     /// The shard can restore every acknowledged mutation to a store at this position or above.
     pub fn released(&self) -> Position {
         self.released
+    }
+
+    pub fn is_covered_by(&self, position: Position) -> bool {
+        position.epoch == self.released.epoch && position.sequence >= self.acknowledged
     }
 
     pub fn sync_target(&self) -> Sequence {
@@ -87,6 +93,7 @@ impl Durability {
     pub fn retain_mutation(&mut self, sequence: Sequence, mutation: Mutation) {
         self.retained_block_count += get_retention_cost(&mutation);
         self.retained.push_back(mutation);
+        self.acknowledged = sequence;
         if self.retained_block_count >= self.max_retained_block_count / SYNC_THRESHOLD_DIVISOR
             && self.sync_target <= self.released.sequence
         {
@@ -138,7 +145,7 @@ impl Durability {
     /// Starts an epoch whose members are identical and durable at `start`.
     pub fn start_epoch(&mut self, start: Position) {
         self.retained.clear();
-        self.retained_block_count = 0;
+        (self.retained_block_count, self.acknowledged) = (0, start.sequence);
         (self.durable, self.released, self.sync_target) = (start, start, start.sequence);
     }
 

@@ -49,6 +49,7 @@ impl ShardController {
                 used_bytes: space.used_bytes,
                 lacks_durable_writes: rank < self.durability.durable(),
                 lacks_released_writes: rank < self.durability.released(),
+                has_acknowledged_writes: self.durability.is_covered_by(rank),
                 continuity,
             };
             self.report_step(index, AttemptStep::Opened(Some(summary)));

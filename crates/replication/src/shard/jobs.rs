@@ -262,7 +262,12 @@ impl ShardController {
         let summary = &mut traversal.results.summary;
         match purpose {
             Purpose::Rebuild(target) if is_finished => {
-                self.finish_copy(now, target, traversal.results.has_lost_range)
+                let results = &traversal.results;
+                self.finish_copy(
+                    now,
+                    target,
+                    results.has_lost_range || results.first_unreadable_at.is_some(),
+                )
             }
             Purpose::Rebuild(_)
                 if self.phase == Phase::Reconciling

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use pipevol_protocol::{
-    BlockIndex, DiskId, Position, RecordStamp, ReplicaDirective, ReplicaSpec, ShardIndex,
-    VolumeEvent, VolumeEventKind, VolumeSpec,
+    BlockIndex, DiskId, Position, RecordStamp, ReplicaSpec, ShardIndex, VolumeEvent,
+    VolumeEventKind, VolumeSpec,
 };
 
 use super::VolumeAction;
@@ -43,8 +43,7 @@ impl VolumeContext {
 
     /// A commit that this node or a replica knows of, and that the membership lacks.
     pub fn find_unrecorded_stamp(&self) -> Option<RecordStamp> {
-        let replicas =
-            self.spec.replicas.iter().filter(|replica| replica.directive != ReplicaDirective::Lost);
+        let replicas = self.spec.replicas.iter().filter(|replica| !replica.directive.is_lost());
         let trackers = replicas.filter_map(|replica| self.trackers.get(&replica.disk));
         let stamps =
             trackers.filter_map(|tracker| tracker.unrecorded_stamp).chain([self.initial_stamp]);

@@ -1,5 +1,6 @@
 //! Lets a copy be erased only after a member that stays was read, or written in full, during the same
 //! operation. Otherwise undetected damage there could make the departing copy the only intact one.
+//! If the members have lost data, the departing copy must itself have been checked as a member.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use super::context::VolumeContext;
 use crate::exchange::{Check, CheckSummary, Command};
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_RETRY_DOUBLING_COUNT: u32 = 12;
 
 /// Data that no member could read in this many checks is lost, and not behind a transient error.
 const MAX_UNREADABLE_CHECK_COUNT: u32 = 3;
@@ -24,6 +26,9 @@ struct RunningCheck {
 #[derive(Default)]
 pub(super) struct ErasureGuard {
     checked_members: BTreeSet<DiskId>,
+    /// The replicas that were members during a whole check, whether or not they still are.
+    compared_replicas: BTreeSet<DiskId>,
+    has_unreadable_data: bool,
     running: Option<RunningCheck>,
     last_check_id: u64,
     unreadable_check_count: u32,
@@ -31,14 +36,18 @@ pub(super) struct ErasureGuard {
 }
 
 impl ErasureGuard {
-    /// Whether one of the `remaining` members has been checked. If not, this starts a check.
+    /// Whether `departing` has nothing that the `remaining` members need. If not, this starts a check.
     pub fn permits_erasure(
         &mut self,
         now: Instant,
         context: &mut VolumeContext,
+        departing: DiskId,
         remaining: &[DiskId],
     ) -> bool {
-        let is_checked = remaining.iter().any(|disk| self.checked_members.contains(disk));
+        let is_lost =
+            context.find_replica(departing).is_some_and(|replica| replica.directive.is_lost());
+        let is_checked = remaining.iter().any(|disk| self.checked_members.contains(disk))
+            && (is_lost || !self.needs_comparison(departing));
         if !is_checked
             && self.running.is_none()
             && context.check_deadline(now, self.retry_at.unwrap_or(now))
@@ -72,17 +81,34 @@ impl ErasureGuard {
         }
         if let Some(check) = self.running.take_if(|check| check.report_count == shard_count) {
             self.unreadable_check_count += u32::from(check.has_unreadable_data);
-            if check.has_unreadable_data && self.unreadable_check_count < MAX_UNREADABLE_CHECK_COUNT
+            if check.has_unreadable_data {
+                let doubling_count =
+                    self.unreadable_check_count.saturating_sub(MAX_UNREADABLE_CHECK_COUNT);
+                self.retry_at =
+                    Some(now + RETRY_DELAY * (1 << doubling_count.min(MAX_RETRY_DOUBLING_COUNT)));
+            }
+            if !check.has_unreadable_data
+                || self.unreadable_check_count >= MAX_UNREADABLE_CHECK_COUNT
             {
-                self.retry_at = Some(now + RETRY_DELAY);
-            } else {
+                self.has_unreadable_data = check.has_unreadable_data;
+                self.compared_replicas.extend(&check.members);
                 self.checked_members.extend(check.members);
             }
         }
     }
 
-    pub fn record_full_copy(&mut self, member: DiskId) {
-        self.checked_members.insert(member);
+    /// Whether `replica` may have data that the members have lost. It must then join before it departs.
+    pub fn needs_comparison(&self, replica: DiskId) -> bool {
+        self.has_unreadable_data && !self.compared_replicas.contains(&replica)
+    }
+
+    pub fn handle_damage(&mut self, summary: &CheckSummary) {
+        self.has_unreadable_data |= summary.repaired_count < summary.mismatch_count;
+    }
+
+    pub fn handle_join(&mut self, member: DiskId, is_full_copy: bool) {
+        self.checked_members.extend(is_full_copy.then_some(member));
+        self.retry_at = None;
     }
 
     pub fn forget_member(&mut self, member: DiskId) {
@@ -93,7 +119,8 @@ impl ErasureGuard {
     /// No copy is about to be erased, so a later erasure needs a new check.
     pub fn end_operation(&mut self, context: &mut VolumeContext) {
         self.checked_members.clear();
-        self.unreadable_check_count = 0;
+        self.compared_replicas.clear();
+        (self.unreadable_check_count, self.has_unreadable_data, self.retry_at) = (0, false, None);
         if self.running.take().is_some() {
             context
                 .broadcast_command(Command::CancelCheck(Check::BeforeErasure(self.last_check_id)));

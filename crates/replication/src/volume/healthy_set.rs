@@ -194,9 +194,8 @@ impl VolumeController {
                 .into_iter()
                 .flat_map(|attempt| &attempt.stores)
                 .flatten();
-            if stores.all(|store| store.rank == Position::default()) {
-                self.erasure_guard.record_full_copy(*disk);
-            }
+            self.erasure_guard
+                .handle_join(*disk, stores.all(|store| store.rank == Position::default()));
             let tracker = self.context.get_tracker(*disk);
             (tracker.attempt, tracker.last_failure, tracker.joined_at) = (None, None, Some(now));
             let message = format!(
@@ -239,16 +238,22 @@ impl VolumeController {
     fn remove_if_directed(&mut self, now: Instant, member: &ReplicaSpec) {
         let needed_count = match member.directive {
             ReplicaDirective::Retiring => usize::from(self.context.spec.replica_count).max(1),
-            ReplicaDirective::Lost => 1,
+            ReplicaDirective::Lost | ReplicaDirective::Replaced => 1,
             ReplicaDirective::Active | ReplicaDirective::RebuildDeferred => return,
         };
         let remaining =
             self.iter_working_members().filter(|other| other.directive != member.directive);
         let remaining = Vec::from_iter(remaining.map(|other| other.disk));
-        let is_lost = member.directive == ReplicaDirective::Lost;
+        let is_lost = member.directive.is_lost();
         if remaining.len() >= needed_count
             && self.is_removable(member.disk)
-            && (is_lost || self.erasure_guard.permits_erasure(now, &mut self.context, &remaining))
+            && (is_lost
+                || self.erasure_guard.permits_erasure(
+                    now,
+                    &mut self.context,
+                    member.disk,
+                    &remaining,
+                ))
         {
             self.propose_removal(now, member.disk, is_lost);
         }
@@ -270,7 +275,8 @@ impl VolumeController {
         let members = Vec::from_iter(self.iter_working_members().map(|member| member.disk));
         let is_useful =
             self.context.get_attempt(disk).is_some_and(|attempt| self.is_discard_useful(attempt));
-        if !is_useful || !self.erasure_guard.permits_erasure(now, &mut self.context, &members) {
+        if !is_useful || !self.erasure_guard.permits_erasure(now, &mut self.context, disk, &members)
+        {
             return self.context.fail_attempt(now, disk, Failure::Full);
         }
         tracing::debug!("stale replica on a full disk is emptied");
@@ -284,7 +290,7 @@ impl VolumeController {
 
     fn iter_working_members(&self) -> impl Iterator<Item = &ReplicaSpec> {
         self.context.spec.replicas.iter().filter(|replica| {
-            replica.directive != ReplicaDirective::Lost
+            !replica.directive.is_lost()
                 && self.context.committer.is_member(replica.disk)
                 && self.find_failure(replica.disk).is_none()
         })
@@ -293,7 +299,10 @@ impl VolumeController {
     fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {
         let disk = replica.disk;
         match replica.directive {
-            ReplicaDirective::Retiring | ReplicaDirective::Lost => {
+            ReplicaDirective::Retiring if self.erasure_guard.needs_comparison(disk) => {
+                self.context.open_replica_if_due(now, replica, true);
+            }
+            ReplicaDirective::Retiring | ReplicaDirective::Lost | ReplicaDirective::Replaced => {
                 return self.context.cancel_attempt(disk);
             }
             ReplicaDirective::Active => self.context.open_replica_if_due(now, replica, true),

@@ -213,7 +213,10 @@ impl VolumeController {
                 self.handle_verified(shard, id, summary)
             }
             (Report::Usage { id, snapshots }, ..) => self.handle_usage(id, snapshots),
-            (Report::DamageFound(summary), ..) => self.handle_damage(now, shard, &summary),
+            (Report::DamageFound(summary), ..) => {
+                self.erasure_guard.handle_damage(&summary);
+                self.handle_damage(now, shard, &summary);
+            }
             _ => {}
         }
         self.advance(now);
@@ -321,14 +324,15 @@ impl VolumeController {
     fn update_erasable_replicas(&mut self, now: Instant) {
         let VolumeContext { spec, committer, .. } = &self.context;
         let retired = spec.replicas.iter().filter(|replica| {
-            replica.directive == ReplicaDirective::Retiring
+            matches!(replica.directive, ReplicaDirective::Retiring | ReplicaDirective::Replaced)
                 && !committer.may_be_member(replica.disk)
                 && matches!(self.phase, Phase::Serving)
         });
         self.erasable_replicas = retired.map(|replica| replica.disk).collect();
         let members = committer.membership.healthy_set.clone();
-        self.erasable_replicas
-            .retain(|_| self.erasure_guard.permits_erasure(now, &mut self.context, &members));
+        self.erasable_replicas.retain(|disk| {
+            self.erasure_guard.permits_erasure(now, &mut self.context, *disk, &members)
+        });
     }
 
     fn start_serving(&mut self) {

@@ -9,6 +9,8 @@ use crate::exchange::OpenedSummary;
 pub(super) struct ObservedReplica {
     pub disk: DiskId,
     pub is_member: bool,
+    /// See [`pipevol_protocol::Membership::awaited_replicas`].
+    pub is_awaited: bool,
     /// Absent if the replica has not answered. A store is absent if it is damaged or its disk is lost.
     pub stores: Option<Vec<Option<OpenedSummary>>>,
 }
@@ -39,7 +41,7 @@ fn iter_candidates(
     replicas: &[ObservedReplica],
     shard_index: usize,
 ) -> impl Iterator<Item = Candidate> + Clone {
-    replicas.iter().filter_map(move |&ObservedReplica { disk, is_member, ref stores }| {
+    replicas.iter().filter_map(move |&ObservedReplica { disk, is_member, ref stores, .. }| {
         Some(Candidate { disk, is_member, store: stores.as_ref()?[shard_index]? })
     })
 }
@@ -75,12 +77,15 @@ pub(super) fn select_healthy_set(
         count_members(if is_unwritten { Continuity::Unproven } else { Continuity::Uninterrupted })
             >= 1
             || count_members(Continuity::ProcessCrash) >= 2
-// A controller that has served can send every other acknowledged write again.
-|| (has_served && iter_current(index, true).any(|member| !member.store.lacks_released_writes))
+            || (has_served
+                && iter_current(index, true).any(|member| member.store.has_acknowledged_writes))
     });
-    let unreached = replicas.iter().filter(|replica| replica.is_member && replica.stores.is_none());
+    let is_needed =
+        |replica: &ObservedReplica| replica.is_awaited || (replica.is_member && !may_omit_members);
+    let unreached =
+        replicas.iter().filter(|replica| is_needed(replica) && replica.stores.is_none());
     let unreached = Vec::from_iter(unreached.map(|replica| replica.disk));
-    if !unreached.is_empty() && !may_omit_members {
+    if !unreached.is_empty() {
         return Err(SelectionError::Unreached(unreached));
     }
     let is_selected = |replica: &&ObservedReplica| {

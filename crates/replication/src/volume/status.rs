@@ -133,7 +133,10 @@ impl VolumeController {
             (_, ReplicaDirective::RebuildDeferred) => {
                 format!("the replica on {node} is stale")
             }
-            (_, ReplicaDirective::Lost | ReplicaDirective::Retiring) => {
+            (
+                _,
+                ReplicaDirective::Lost | ReplicaDirective::Replaced | ReplicaDirective::Retiring,
+            ) => {
                 format!("the old replica on {node} is being replaced")
             }
             _ => format!(

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Checksum, Continuity, DiskId, ExportId, Fence, Membership, Position, ReplicaDirective,
-    ShardIndex, VolumeEventKind,
+    Checksum, Continuity, DiskId, ExportId, Fence, Membership, Position, ShardIndex,
+    VolumeEventKind,
 };
 
 use super::attempt::Stage;
@@ -161,7 +161,7 @@ impl Takeover {
     fn advance_fencing(&mut self, now: Instant, context: &mut VolumeContext, started_at: Instant) {
         let mut has_every_answer = true;
         for replica in context.spec.replicas.clone() {
-            if replica.directive != ReplicaDirective::Lost {
+            if !replica.directive.is_lost() {
                 context.open_replica_if_due(
                     now,
                     &replica,
@@ -291,6 +291,7 @@ impl Takeover {
             context.shard_statuses.iter().map(|status| status.completed_intent).min();
         context.committer.propose(now, |membership| {
             membership.watermarks = watermarks;
+            membership.awaited_replicas.clear();
             membership.salvage_count = membership.salvage_count.max(salvage_count);
             membership.min_export = membership.min_export.max(self.min_export.unwrap_or_default());
             if let Some(intent) =
@@ -355,14 +356,13 @@ fn observe_replicas(context: &VolumeContext) -> Vec<ObservedReplica> {
         context.spec.replicas.iter().map(|replica| replica.disk).chain(members),
     );
     let observe_replica = |disk| {
-        let is_lost = context
-            .find_replica(disk)
-            .is_some_and(|replica| replica.directive == ReplicaDirective::Lost);
+        let is_lost = context.find_replica(disk).is_some_and(|replica| replica.directive.is_lost());
         let stores = match context.get_attempt(disk) {
             Some(attempt) if attempt.stage == Stage::Opened => Some(attempt.stores.clone()),
             _ => is_lost.then(|| vec![None; context.spec.shard_count.into()]),
         };
-        ObservedReplica { disk, is_member: context.committer.is_member(disk), stores }
+        let is_awaited = context.committer.membership.awaited_replicas.contains(&disk);
+        ObservedReplica { disk, is_member: context.committer.is_member(disk), is_awaited, stores }
     };
     disks.into_iter().map(observe_replica).collect()
 }

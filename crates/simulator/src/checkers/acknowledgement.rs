@@ -15,7 +15,7 @@ use pipevol_protocol::{
 };
 
 use super::inspector::{Inspector, Interruption};
-use super::loss_model::Loss;
+use super::loss_model::{Loss, LossModel};
 use super::observations::{BLOCK_BYTES, Effect, Observations};
 use super::{CheckResult, CheckerKind, Checkers, Invocation};
 
@@ -63,6 +63,7 @@ impl AcknowledgementChecker {
     pub fn record_invocation(
         &mut self,
         observations: &Observations,
+        losses: &LossModel,
         invocation: &Invocation,
         operation: &Operation,
     ) {
@@ -72,7 +73,17 @@ impl AcknowledgementChecker {
             Operation::Read { .. } | Operation::BlockStatus { .. } => return,
             Operation::Flush => {
                 pending.positions = self.acknowledged_positions.clone();
-                pending.positions.retain(|key, _| key.volume == invocation.volume);
+                // After a fork, the writes of another owner may belong to the other history.
+                let is_owed = |epoch| {
+                    let mut commits = observations.list_commits(invocation.volume).iter();
+                    !losses.get_allowances(invocation.volume).old_data
+                        || commits.any(|(_, commit)| {
+                            (commit.epoch, commit.owner) == (epoch, invocation.owner)
+                        })
+                };
+                pending.positions.retain(|key, position| {
+                    key.volume == invocation.volume && is_owed(position.epoch)
+                });
             }
             Operation::Write { offset, data, .. } => {
                 let second_block = (BLOCK_BYTES - offset % BLOCK_BYTES) as usize;
@@ -101,7 +112,7 @@ impl AcknowledgementChecker {
                 data.bytes.chunks(SECTOR_SIZE as usize).map(Part::for_sector).collect()
             }
             Mutation::Trim(range) => vec![Part::Trim(key, range.start, range.end)],
-            _ => return,
+            Mutation::ChangeCatalog(_) => return,
         };
         for part in parts {
             let keys = (part.clone(), OperationId(0))..(part, OperationId(u64::MAX));

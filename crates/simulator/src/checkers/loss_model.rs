@@ -163,6 +163,12 @@ impl LossModel {
         })
     }
 
+    /// Whether a recovery of the metadata may have to give something up, although every node runs.
+    pub fn has_destroyed_evidence(&self) -> bool {
+        self.disks.values().any(|disk| disk.replaced_at.is_some() || disk.has_damaged_metadata)
+            || self.volumes.values().any(|volume| volume.allowances.old_data)
+    }
+
     /// Whether any disk has been damaged, or has failed a read since `time`.
     pub fn has_unreadable_disk(&self, time: Time) -> bool {
         self.disks.values().any(|disk| disk.has_damaged_data || disk.read_failed_at >= Some(time))

@@ -10,6 +10,7 @@ mod history;
 pub(crate) mod identity;
 mod inspector;
 mod loss_model;
+mod metadata;
 mod observations;
 pub(crate) mod progress;
 mod revocation;
@@ -30,6 +31,7 @@ use self::history::HistoryChecker;
 pub(crate) use self::inspector::Inspector;
 pub(crate) use self::loss_model::DiskFault;
 use self::loss_model::LossModel;
+use self::metadata::MetadataChecker;
 pub(crate) use self::observations::LinkKey;
 use self::observations::Observations;
 use self::revocation::RevocationChecker;
@@ -94,7 +96,7 @@ pub(crate) struct Checkers {
     pub losses: LossModel,
     pub history: HistoryChecker,
     pub unreadable: UnreadableBlocks,
-    pub was_metadata_replaced: bool,
+    pub metadata: MetadataChecker,
     acknowledgement: AcknowledgementChecker,
     operation_times: OperationTimes,
     revocation: RevocationChecker,
@@ -109,7 +111,7 @@ impl Checkers {
         Self {
             now: Time::ZERO,
             are_errors_forbidden: false,
-            was_metadata_replaced: false,
+            metadata: MetadataChecker::default(),
             observations: Observations::default(),
             losses: LossModel::default(),
             history: HistoryChecker::default(),
@@ -139,7 +141,12 @@ impl Checkers {
         let (id, operation) = self.history.model.invoke(volume, view, request);
         let invocation =
             Invocation { id, owner, volume, view, export, request, invoked_at: self.now };
-        self.acknowledgement.record_invocation(&self.observations, &invocation, &operation);
+        self.acknowledgement.record_invocation(
+            &self.observations,
+            &self.losses,
+            &invocation,
+            &operation,
+        );
         (invocation, operation)
     }
 
@@ -240,13 +247,23 @@ impl Checkers {
     /// The metadata store holds `membership`, possibly since earlier.
     pub fn observe_membership(&mut self, volume: VolumeId, membership: Membership) -> CheckResult {
         let previous = self.observations.get_membership(volume).cloned();
-        if previous.as_ref() == Some(&membership) {
+        if self
+            .observations
+            .list_commits(volume)
+            .iter()
+            .rev()
+            .any(|(_, commit)| *commit == membership)
+        {
             return Ok(());
         }
         tracing::trace!("committed for {volume:?}: {membership:?}");
 
         self.observations.record_membership(self.now, volume, membership.clone());
         let previous = previous.as_ref().unwrap_or(&membership);
+        if self.metadata.is_excused_fork(volume, previous, &membership) {
+            tracing::debug!("old metadata starts a second history without evidence");
+            self.losses.record_salvage(volume);
+        }
         let added =
             membership.healthy_set.iter().filter(|disk| !previous.healthy_set.contains(disk));
         let is_serving = observations::is_serving(&membership);
@@ -270,7 +287,10 @@ impl Checkers {
         if has_lost_writes && !self.revocation.has_active_export(volume, &membership) {
             self.history.begin_rollback(volume);
         }
-        if membership.salvage_count != previous.salvage_count {
+        let is_successor = membership
+            .iter_epoch_ends()
+            .any(|end| end.epoch == previous.epoch && end >= previous.get_stamp());
+        if membership.salvage_count != previous.salvage_count || !is_successor {
             self.history.forget_rewritten_blocks(self.now, volume);
         }
         let is_excused = !self.losses.is_informed_eviction(&self.observations, volume);

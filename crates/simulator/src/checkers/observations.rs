@@ -57,7 +57,7 @@ impl From<&Mutation> for Effect {
                 Self::Write(*first_block, data.checksums.to_vec())
             }
             Mutation::Trim(range) => Self::Trim(range.clone()),
-            _ => Self::ChangeCatalog,
+            Mutation::ChangeCatalog(_) => Self::ChangeCatalog,
         }
     }
 }

@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
+use pipevol_api::ErrorCode;
 use pipevol_checker::Request;
-use pipevol_manager::rules::VolumeAction;
+use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
 use pipevol_protocol::{BLOCK_SIZE, DiskId, OperationError, View, VolumeId, VolumeState};
 use pipevol_replication::STRIPE_BYTES;
 
@@ -12,6 +13,7 @@ use super::observations::is_serving;
 use super::{CheckResult, CheckerKind, Checkers};
 use crate::admin_client::AdminRequest;
 use crate::environment::Time;
+use crate::message::NodeId;
 use crate::simulation::Simulation;
 
 /// Covers the longest rebuild delay of a flapping replica and the retries of an unreadable block.
@@ -31,6 +33,7 @@ pub(crate) fn wait_with_salvage(
     mut condition: impl FnMut(&mut Simulation) -> bool,
 ) -> CheckResult {
     let deadline = simulation.cluster.get_time() + RECOVERY_TIMEOUT;
+    let mut recovery_count = 0;
     while !simulation.run_until(SALVAGE_DELAY, &mut condition)? {
         simulation.has_aborted_wait = simulation.may_salvage
             && simulation.cluster.count_outstanding_requests() == 0
@@ -40,7 +43,12 @@ pub(crate) fn wait_with_salvage(
         if simulation.has_aborted_wait || simulation.cluster.get_time() >= deadline {
             return report_stall(simulation, description);
         }
-        if simulation.may_salvage {
+        if simulation.may_salvage && is_recovering(simulation) == Some(true) {
+            let accepts_losses = recovery_count > 0;
+            simulation.cluster.get_checkers().metadata.has_every_report = true;
+            simulation.operator.queue_request(AdminRequest::RecoverMetadata { accepts_losses });
+            recovery_count += 1;
+        } else if simulation.may_salvage {
             for volume in list_salvage_candidates(simulation) {
                 simulation
                     .operator
@@ -49,6 +57,41 @@ pub(crate) fn wait_with_salvage(
         }
     }
     Ok(())
+}
+
+/// Also ends the drains that old metadata has brought back, and forgets what an accepted loss has removed.
+pub(crate) fn wait_for_recovered_metadata(simulation: &mut Simulation) -> CheckResult {
+    simulation.run_for(STABLE_DURATION)?;
+    wait_with_salvage(simulation, "the end of recovery mode", |simulation| {
+        is_recovering(simulation) == Some(false)
+    })?;
+    for node in simulation.cluster.list_replica_nodes() {
+        simulation.retry_admin_request(AdminRequest::Node(node, NodeAction::Uncordon))?;
+    }
+    for (volume, mut snapshots) in simulation.inventory.clone() {
+        if !simulation.cluster.get_checkers().losses.get_allowances(volume).old_data {
+            continue;
+        }
+        let mut is_absent = |request| -> CheckResult<bool> {
+            Ok(simulation
+                .execute_admin_request(request)?
+                .is_err_and(|error| error.code == ErrorCode::NotFound))
+        };
+        for name in snapshots.clone().into_keys() {
+            if is_absent(AdminRequest::Snapshot(volume, name.clone(), SnapshotAction::Detach))? {
+                snapshots.remove(&name);
+            }
+        }
+        match is_absent(AdminRequest::ListSnapshots(volume))? {
+            true => simulation.inventory.remove(&volume),
+            false => simulation.inventory.insert(volume, snapshots),
+        };
+    }
+    Ok(())
+}
+
+fn is_recovering(simulation: &mut Simulation) -> Option<bool> {
+    simulation.cluster.call_manager(|manager, _| manager.count_recovering_volumes() > 0)
 }
 
 /// Every volume that still has its flushed writes must answer reads beside a destroyed one. It need
@@ -144,7 +187,7 @@ pub(crate) fn check_serves_requests(simulation: &mut Simulation, volume: VolumeI
         }
         simulation.run_for(Duration::from_millis(200))?;
         wait_until_healthy(simulation)?;
-        simulation.attach_again(volume)?;
+        simulation.retry_admin_request(AdminRequest::for_attach(volume, None))?;
         let now = simulation.cluster.get_time();
         if now > *deadline.get_or_insert(now + PROBE_TIMEOUT) {
             return report_stall(simulation, "successful requests");
@@ -152,25 +195,50 @@ pub(crate) fn check_serves_requests(simulation: &mut Simulation, volume: VolumeI
     }
 }
 
+/// Reads must succeed on disks that another program has filled, also after `restarted_nodes` crash.
+/// No write may be in flight, because the reads of its blocks would wait for it.
+pub(crate) fn check_reads_from_full_disks(
+    simulation: &mut Simulation,
+    restarted_nodes: &[NodeId],
+) -> CheckResult {
+    for node in simulation.cluster.list_replica_nodes() {
+        simulation.cluster.fill_disk(node);
+    }
+    for node in restarted_nodes {
+        simulation.cluster.kill_node(*node)?;
+        simulation.cluster.start_node(*node);
+    }
+    simulation.run_for(SALVAGE_DELAY)?;
+    for volume in simulation.list_volumes() {
+        if simulation.read_regions(volume, View::Head)?.contains(&Err(OperationError::TimedOut)) {
+            return report_stall(simulation, "reads from full disks");
+        }
+    }
+    tracing::debug!("volumes serve reads from full disks");
+    Ok(())
+}
+
 pub(crate) fn report_stall<T>(simulation: &mut Simulation, description: &str) -> CheckResult<T> {
     let volumes = simulation.cluster.get_checkers().observations.list_volumes();
+    let plan = simulation.cluster.call_manager(|manager, now| manager.get_recovery_plan(now, None));
     let describe = |volume| {
         let status = simulation.cluster.get_volume_status(volume);
         (volume, status.map(|status| (status.state, status.reason)))
     };
     CheckerKind::Progress.report_violation(format!(
-        "timeout at {:?} waiting for {description}; volumes: {:?}; commands: {:?}",
+        "timeout at {:?} waiting for {description}; volumes: {:?}; commands: {:?}; recovery: {:?}",
         simulation.cluster.get_time(),
         volumes.into_iter().map(describe).collect::<Vec<_>>(),
         [&simulation.administrator, &simulation.operator]
             .map(|client| client.iter_requests().next()),
+        plan.and_then(Result::ok).map(|plan| plan.volumes),
     ))
 }
 
 fn list_salvage_candidates(simulation: &mut Simulation) -> Vec<VolumeId> {
     let mut volumes = simulation.cluster.get_checkers().observations.list_volumes();
     volumes.retain(|volume| {
-        get_state(simulation, *volume) == Some(VolumeState::Unavailable)
+        get_state(simulation, *volume).is_none_or(|state| state == VolumeState::Unavailable)
             && may_need_salvage(simulation.cluster.get_checkers(), *volume)
     });
     volumes

@@ -50,6 +50,7 @@ impl DiskImage {
 
 pub(super) struct VirtualDisk {
     pub image: DiskImage,
+    pub loses_released_space: bool,
     node: NodeId,
     latency: Duration,
     faults: DiskFaults,
@@ -61,7 +62,7 @@ pub(super) struct VirtualDisk {
 impl VirtualDisk {
     pub fn new(node: NodeId, latency: Duration, image: DiskImage) -> Self {
         let (faults, requests, stalled_ids) = Default::default();
-        Self { image, node, latency, faults, requests, stalled_ids }
+        Self { image, loses_released_space: false, node, latency, faults, requests, stalled_ids }
     }
 
     pub fn start_request(
@@ -112,7 +113,11 @@ impl VirtualDisk {
         }
         tracing::trace!("{} disk (failed: {is_failed}): {request:?}", self.node);
         if !is_failed {
-            return Some((key, request_id, self.image.files.complete_request(request)));
+            let result = self.image.files.complete_request(request);
+            if self.loses_released_space {
+                self.image.files.set_capacity_bytes(self.image.files.get_used_bytes());
+            }
+            return Some((key, request_id, result));
         }
         if let Some(fault) = fault {
             context.checkers.observe_fault(self.image.id, fault);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pipevol_checker::Request;
-use pipevol_manager::rules::Records;
+use pipevol_manager::rules::{Records, contains_volumes, prepare_restored_records};
 use pipevol_protocol::ShardKey;
 use pipevol_store::disk::{FileId, FileKind};
 use pipevol_store::memory_disk::MemoryDisk;
@@ -171,6 +171,14 @@ impl Cluster {
         cuts
     }
 
+    /// Loses what crashed nodes have sent into a cut, as TCP does once it gives up.
+    pub fn discard_held_traffic(&mut self) {
+        let environment = &mut self.context.environment;
+        let mut cuts = environment.cuts.clone();
+        cuts.retain(|(from, _)| environment.get_host(*from).state == HostState::Crashed);
+        environment.discard_messages(|route| cuts.contains(&(route.from.node, route.to.node)));
+    }
+
     pub fn remove_cuts(&mut self, cuts: &[(NodeId, NodeId)]) {
         tracing::trace!("fault: cuts end: {cuts:?}");
         let environment = &mut self.context.environment;
@@ -212,6 +220,7 @@ impl Cluster {
     pub fn limit_free_space(&mut self, node: NodeId, available_bytes: Option<u64>) {
         tracing::trace!("fault: {node} has {available_bytes:?} bytes available");
         let (replica, context) = self.get_replica(node);
+        replica.disk.loses_released_space = false;
         let DiskImage { id, files, .. } = &mut replica.disk.image;
         if available_bytes.is_some() {
             context.checkers.observe_fault(*id, DiskFault::Full);
@@ -219,6 +228,12 @@ impl Cluster {
         let available_bytes =
             available_bytes.unwrap_or(MemoryDisk::default().get_available_bytes());
         files.set_capacity_bytes(files.get_used_bytes() + available_bytes);
+    }
+
+    /// Another program takes all free space, and whatever is released, until [`Self::limit_free_space`].
+    pub fn fill_disk(&mut self, node: NodeId) {
+        self.limit_free_space(node, Some(0));
+        self.get_replica(node).0.disk.loses_released_space = true;
     }
 
     pub fn damage_file(&mut self, node: NodeId, key: ShardKey, file: FileId, damage: Damage) {
@@ -269,8 +284,15 @@ impl Cluster {
     /// Kills the manager and replaces the contents of the metadata store.
     pub fn restore_metadata(&mut self, records: Records) -> CheckResult {
         self.kill_node(NodeId::Manager)?;
+        let is_marked =
+            prepare_restored_records(records.clone()).is_ok_and(|marked| marked == records);
+        self.context.checkers.metadata.may_be_unmarked |= contains_volumes(&records) && !is_marked;
+        tracing::trace!(
+            "fault: the metadata is replaced by {} records (marked: {is_marked})",
+            records.len()
+        );
         self.manager.records = records;
-        self.context.checkers.was_metadata_replaced = true;
+        self.context.checkers.metadata.was_replaced = true;
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Drives the manager's rules over an in-memory metadata store.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pipevol_api::{AssignmentsVersion, ManagerPolicy};
 use pipevol_manager::rules::{Manager, ManagerOptions, Records, WriteBatch};
@@ -40,6 +40,7 @@ pub(super) struct ManagerProcess {
 
 impl ManagerNode {
     pub fn start_process(&mut self, context: &mut Context) {
+        context.checkers.metadata.forget_reports();
         let options = ManagerOptions {
             cluster_id: ClusterId::default(),
             name: NodeId::Manager.to_string(),
@@ -79,11 +80,11 @@ impl ManagerNode {
             match message {
                 Message::BatchStored => process.store_batch(&mut self.records),
                 Message::Commit(request) => process.handle_commit(context, turn.route, *request),
-                message => process.handle_agent_message(now, turn.route.to_reverse(), message),
+                message => process.handle_agent_message(context, turn.route.to_reverse(), message),
             }
         }
         process.rules.handle_timeout(now);
-        if process.rules.count_recovering_volumes() > 0 && !context.checkers.was_metadata_replaced {
+        if process.rules.count_recovering_volumes() > 0 && !context.checkers.metadata.was_replaced {
             return CheckerKind::Staleness
                 .report_violation("current metadata was taken for old".into());
         }
@@ -108,7 +109,13 @@ impl ManagerProcess {
         self.stored_write_count == self.rules.get_write_count()
     }
 
-    fn handle_agent_message(&mut self, now: Instant, reply_route: Route, message: Message) {
+    fn handle_agent_message(
+        &mut self,
+        context: &mut Context,
+        reply_route: Route,
+        message: Message,
+    ) {
+        let now = context.environment.read_clock(NodeId::Manager);
         let identity = reply_route.to.node.to_identity();
         let result = match message {
             Message::Registration(registration) => {
@@ -119,7 +126,8 @@ impl ManagerProcess {
                 })
             }
             Message::Heartbeat(heartbeat) => {
-                self.rules.handle_heartbeat(now, &identity, *heartbeat)
+                let result = self.rules.handle_heartbeat(now, &identity, (*heartbeat).clone());
+                result.map(|()| context.checkers.metadata.record_heartbeat(&heartbeat))
             }
             Message::ConnectionClosed => {
                 if self.sessions.get(&identity.name) == Some(&reply_route)

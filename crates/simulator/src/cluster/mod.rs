@@ -250,8 +250,10 @@ impl Cluster {
 
     /// Whether the faults have left no data in some shard on any placed replica.
     pub(crate) fn is_volume_destroyed(&self, volume: VolumeId) -> bool {
-        let Some(status) = self.get_volume_status(volume) else { return false };
-        let disks = Vec::from_iter(status.replicas.iter().map(|replica| replica.disk));
+        let disks = match self.get_volume_status(volume) {
+            Some(status) => Vec::from_iter(status.replicas.iter().map(|replica| replica.disk)),
+            None => self.replicas.values().map(|replica| replica.disk.image.id).collect(),
+        };
         let keys = Vec::from_iter(self.context.checkers.observations.iter_shards(volume));
         !build_inspector(&self.replicas, &self.context.config)
             .has_copy_of_every_shard(&disks, &keys)

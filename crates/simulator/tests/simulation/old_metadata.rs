@@ -708,9 +708,10 @@ fn recovery_that_accepts_no_loss_keeps_a_salvaged_history_on_an_unreported_node(
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(backup)?;
     simulation.start_nodes(&[REPLICAS[2], NodeId::Manager]);
-    recover_metadata(&mut simulation, false)?;
+    assert_waits_for_node(&mut simulation, VOLUME, REPLICAS[0])?;
 
-    simulation.start_nodes(&[REPLICAS[0], OTHER_CONTROLLER]);
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], OTHER_CONTROLLER]);
+    recover_metadata(&mut simulation, false)?;
     assert!(simulation.read_block(0)? == expected);
     simulation.check_recovery()
 }

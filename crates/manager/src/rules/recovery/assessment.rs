@@ -1,8 +1,8 @@
 //! Finds the newest history of one volume in its record and the nodes' claims.
 //!
-//! Two successive healthy sets have a member in common, which receives the later membership before
-//! any further write. So if every member of a set reports its data and no later membership, no later
-//! one has served, unless a salvage started it.
+//! A replica is placed before it joins a healthy set, and a member receives each membership before any
+//! further write. So if every placed replica reports, every member with its data, and none has a later
+//! membership, then only a write in flight was acknowledged under one, unless a salvage started it.
 
 use std::collections::BTreeSet;
 
@@ -147,7 +147,7 @@ impl<'a> Assessment<'a> {
         stores.filter_map(Claim::get_store_disk).collect()
     }
 
-    /// The members that may know of a later membership.
+    /// The replicas that may know of a later membership.
     pub fn list_missing_members(&self) -> BTreeSet<DiskId> {
         let holders = self.list_holders();
         let is_unwritten = self.membership.watermarks.is_empty();
@@ -159,7 +159,10 @@ impl<'a> Assessment<'a> {
             .into_iter()
             .flat_map(VolumeRecord::iter_disks);
         let members = branches.flat_map(|branch| branch.healthy_set.iter().copied()).chain(placed);
+        // The member that a join and an eviction have replaced may know of neither.
+        let unreported = self.description.into_iter().flat_map(VolumeRecord::iter_disks);
         members
+            .chain(unreported.filter(|disk| !self.is_inspected(disk)))
             .filter(|disk| !(holders.contains(disk) || (is_unwritten && self.is_inspected(disk))))
             .collect()
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use pipevol_api::NodeRole;
-use pipevol_protocol::{Checksum, Epoch, IntentAction, Membership, OwnerId, RecordStamp, Revision};
+use pipevol_protocol::{
+    Checksum, DiskId, Epoch, IntentAction, Membership, OwnerId, RecordStamp, Revision,
+};
 
 use super::assessment::Assessment;
 use crate::rules::records::{ReplicaRecord, VolumeRecord};
@@ -95,6 +97,15 @@ impl Assessment<'_> {
         if needs_salvage || self.lacks_record_copies() {
             membership.healthy_set = self.list_holders();
         }
+
+        // A serving controller has reported its last commit.
+        let holders =
+            self.list_holders().into_iter().filter(|_| self.find_serving_node().is_none());
+        let is_placed = |disk: &DiskId| {
+            membership.healthy_set.contains(disk)
+                || self.description.is_some_and(|description| description.is_placed(*disk))
+        };
+        membership.awaited_replicas = holders.filter(is_placed).collect();
 
         let has_unreported_node =
             self.view.nodes.keys().any(|name| !self.view.warm_up.has_reported(name));

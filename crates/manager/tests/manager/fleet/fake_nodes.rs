@@ -130,8 +130,7 @@ impl Fleet {
                 vec![Position { epoch: membership.epoch, sequence: Sequence(1) }];
         }
         let is_usable = |replica: &&ReplicaSpec| {
-            replica.directive != ReplicaDirective::Lost
-                && self.running_disks.contains_key(&replica.disk)
+            !replica.directive.is_lost() && self.running_disks.contains_key(&replica.disk)
         };
         let usable = BTreeMap::from_iter(
             spec.replicas.iter().filter(is_usable).map(|replica| (replica.disk, replica.directive)),
@@ -200,7 +199,11 @@ impl Fleet {
                 false => ReplicaState::Stale,
             };
             let is_retiring = |replica: &ReplicaSpec| {
-                (replica.disk, replica.directive) == (disk, ReplicaDirective::Retiring)
+                replica.disk == disk
+                    && matches!(
+                        replica.directive,
+                        ReplicaDirective::Retiring | ReplicaDirective::Replaced
+                    )
             };
             let is_erasable = volume.spec.replicas.iter().any(is_retiring);
             ReplicaStatus {

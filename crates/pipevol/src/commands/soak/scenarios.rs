@@ -35,6 +35,8 @@ pub enum Scenario {
     Snapshot,
     /// Clone a snapshot and revert to it while a replica has a fault
     Revert,
+    /// Close connections with requests outstanding, while a replica stalls and others keep writing
+    AbandonedWrites,
     /// Faults on the manager and on one replica at once
     Manager,
     /// Pause or cut off the controller
@@ -80,6 +82,13 @@ impl Harness {
                 let faults = self.begin_tolerated_faults(&replicas[..1])?;
                 self.check_clone()?;
                 self.revert_volume()?;
+                faults
+            }
+            Scenario::AbandonedWrites => {
+                let clients = self.start_clients(WorkloadOptions::default())?;
+                let faults = self.begin_random_faults(&replicas[..1], &[STALL_FAULTS])?;
+                self.sleep_briefly()?;
+                drop(clients);
                 faults
             }
             Scenario::Manager => {

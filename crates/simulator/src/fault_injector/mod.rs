@@ -1,20 +1,23 @@
 //! Injects random faults, and ends each one after a random time.
 
+mod connections;
+mod destruction;
+mod kinds;
+mod metadata;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pipevol_checker::Request;
-use pipevol_manager::rules::SnapshotAction;
-use pipevol_protocol::{ShardKey, View};
-use pipevol_store::disk::FileKind;
+use pipevol_manager::rules::{Records, SnapshotAction};
+use pipevol_protocol::View;
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 
+pub(crate) use self::kinds::FaultKind;
 use crate::admin_client::AdminRequest;
 use crate::checkers::CheckResult;
-use crate::cluster::{
-    ClientInfo, Cluster, CommitFaults, Damage, DiskFaults, DiskImage, RequestQueue,
-};
+use crate::cluster::{ClientInfo, Cluster, CommitFaults, DiskFaults, DiskImage};
 use crate::environment::{NetworkFaults, Time};
 use crate::message::NodeId;
 use crate::random::{Random, RandomExt};
@@ -22,75 +25,6 @@ use crate::simulation::Simulation;
 
 /// Long enough for a takeover that evicts an unreached member.
 const TAKEOVER_DURATION: Duration = Duration::from_secs(3);
-/// Shorter than the idle period that precedes the final comparison of the replicas.
-const MAX_REQUEST_STALL: Duration = Duration::from_secs(2);
-const MAX_CONNECTION_COUNT: usize = 8;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum FaultKind {
-    /// A client closes its connection, and sends its writes again on another.
-    AbandonedConnection,
-    ExtraConnection,
-    StalledRequests,
-    Delay,
-    LinkReset,
-    OneWayCut,
-    Isolation,
-    ClockRate,
-    Freeze,
-    Pause,
-    Crash,
-    Shutdown,
-    PowerLoss,
-    IoErrors,
-    FailedSyncs,
-    SlowDisk,
-    StalledDisk,
-    FullDisk,
-    DataDamage,
-    IndexDamage,
-    MetadataDamage,
-    Wipe,
-    OldImage,
-    // The following faults affect more than one replica node.
-    SwappedAddresses,
-    /// Damages an index or data file of one volume on every replica node.
-    ClusterDamage,
-    ClusterCrash,
-    ClusterPowerLoss,
-    /// The replica nodes lose power one after another, while the last one cannot sync.
-    StaggeredPowerLoss,
-    /// Every replica node gets an old image, and the controllers may crash.
-    ClusterRollback,
-    ControllerCrash,
-    /// The controller crashes when its latest mutations have reached only one replica.
-    PartialReplication,
-    /// A replica and the controllers lose power, and the takeover reaches only that replica.
-    TakeoverAfterPowerLoss,
-    ManagerOutage,
-    UnreliableCommits,
-    ForcedTakeover,
-}
-
-impl FaultKind {
-    #[rustfmt::skip]
-    pub const ALL: &[Self] = &[
-        Self::Delay, Self::LinkReset, Self::OneWayCut, Self::Isolation, Self::Pause, Self::Crash,
-        Self::Shutdown, Self::PowerLoss, Self::IoErrors, Self::FailedSyncs, Self::SlowDisk,
-        Self::StalledDisk, Self::FullDisk, Self::DataDamage, Self::MetadataDamage, Self::Wipe,
-        Self::OldImage, Self::SwappedAddresses, Self::ClusterCrash, Self::ClusterPowerLoss,
-        Self::ControllerCrash, Self::PartialReplication, Self::TakeoverAfterPowerLoss,
-        Self::ManagerOutage, Self::UnreliableCommits, Self::ForcedTakeover,
-        Self::AbandonedConnection, Self::ExtraConnection, Self::StalledRequests, Self::ClockRate,
-        Self::Freeze, Self::StaggeredPowerLoss, Self::ClusterRollback, Self::IndexDamage,
-        Self::ClusterDamage,
-    ];
-
-    pub fn affects_one_replica(self) -> bool {
-        self < Self::SwappedAddresses
-    }
-}
-
 #[derive(Debug)]
 pub(crate) struct FaultConfig {
     pub kinds: Vec<FaultKind>,
@@ -122,6 +56,7 @@ enum Repair {
     RemoveDiskFaults(NodeId),
     FreeSpace(NodeId),
     RemoveCommitFaults,
+    RecoverMetadata,
 }
 
 pub(crate) struct FaultInjector {
@@ -129,6 +64,7 @@ pub(crate) struct FaultInjector {
     random: Random,
     repairs: Vec<(Time, Repair)>,
     images: BTreeMap<NodeId, DiskImage>,
+    metadata_copy: Option<Records>,
     /// Damage stays on one node, so that an intact copy usually exists.
     damaged_node: Option<NodeId>,
 }
@@ -140,6 +76,7 @@ impl FaultInjector {
             random,
             repairs: Vec::new(),
             images: BTreeMap::new(),
+            metadata_copy: None,
             damaged_node: None,
         };
         for node in cluster.list_replica_nodes() {
@@ -153,7 +90,7 @@ impl FaultInjector {
     }
 
     pub fn handle_timeout(&mut self, simulation: &mut Simulation) -> CheckResult {
-        let Simulation { cluster, workload, .. } = simulation;
+        let Simulation { cluster, workload, operator, .. } = simulation;
         let now = cluster.get_time();
         for (_, repair) in Vec::from_iter(self.repairs.extract_if(.., |(time, _)| *time <= now)) {
             match repair {
@@ -189,6 +126,10 @@ impl FaultInjector {
                 }
                 Repair::FreeSpace(node) => cluster.limit_free_space(node, None),
                 Repair::RemoveCommitFaults => cluster.set_commit_faults(CommitFaults::default()),
+                Repair::RecoverMetadata => {
+                    let accepts_losses = self.config.may_destroy_last_copy && self.random.random();
+                    operator.queue_request(AdminRequest::RecoverMetadata { accepts_losses });
+                }
                 Repair::RestartNodes(nodes) => {
                     for node in nodes {
                         cluster.kill_node(node)?;
@@ -201,7 +142,7 @@ impl FaultInjector {
     }
 
     pub fn inject_fault(&mut self, simulation: &mut Simulation) -> CheckResult {
-        let Some(&kind) = self.config.kinds.choose(&mut self.random) else { return Ok(()) };
+        let Some(&kind) = self.config.kinds.iter().choose(&mut self.random) else { return Ok(()) };
         tracing::trace!("fault: {kind:?} is chosen");
         let cluster = &mut simulation.cluster;
         let [node, replica] = [cluster.list_nodes(), cluster.list_replica_nodes()]
@@ -219,23 +160,12 @@ impl FaultInjector {
                 Vec::new()
             }
             FaultKind::ClusterDamage => {
-                let kinds = self.random.choose_value(&[
-                    &[FileKind::Index][..],
-                    &[FileKind::Segment],
-                    &[FileKind::Index, FileKind::Segment],
-                ]);
-                let key = cluster
-                    .get_disk(replica)
-                    .files
-                    .list_directories()
-                    .choose(&mut self.random)
-                    .copied();
-                let key = key.filter(|_| self.random.random_ratio(3, 4));
-                cluster
-                    .list_replica_nodes()
-                    .into_iter()
-                    .for_each(|node| self.damage_file(cluster, node, key, kinds));
+                self.damage_cluster(cluster, replica);
                 Vec::new()
+            }
+            FaultKind::ClusterFullDisks => {
+                let nodes = cluster.list_replica_nodes().into_iter();
+                nodes.inspect(|node| cluster.fill_disk(*node)).map(Repair::FreeSpace).collect()
             }
             FaultKind::ClusterRollback => self.roll_back_cluster(cluster)?,
             FaultKind::ClusterCrash | FaultKind::ClusterPowerLoss => {
@@ -258,6 +188,10 @@ impl FaultInjector {
                 Vec::new()
             }
             FaultKind::TakeoverAfterPowerLoss => reboot_with_controllers(cluster, replica)?,
+            FaultKind::RestoredMetadata
+            | FaultKind::UnmarkedMetadata
+            | FaultKind::EmptyMetadata => self.replace_metadata(simulation, kind)?,
+            FaultKind::ForkedHistory => self.fork_history(simulation, replica)?,
             FaultKind::ManagerOutage => {
                 let kind = self.random.choose_value(&[
                     FaultKind::Crash,
@@ -333,48 +267,6 @@ impl FaultInjector {
         Ok(Some(Repair::StartNode(node)))
     }
 
-    fn inject_connection_fault(&mut self, simulation: &mut Simulation, kind: FaultKind) {
-        let Simulation { cluster, workload, .. } = simulation;
-        let Some(client) = cluster.iter_clients().choose(&mut self.random) else { return };
-        if kind == FaultKind::ExtraConnection {
-            if cluster.iter_clients().count() < MAX_CONNECTION_COUNT {
-                cluster.add_connection(&client);
-            }
-            return;
-        }
-        let [stall, close_delay] = [(); 2]
-            .map(|()| self.random.sample_log_uniform(Duration::from_micros(10), MAX_REQUEST_STALL));
-        let queue = self.random.choose_value(&[RequestQueue::Socket, RequestQueue::Shards]);
-        cluster.stall_requests(&client, queue, stall);
-        for _ in 0..self.random.random_range(1..=4) {
-            cluster.submit_request(&client, workload.generate_request(&client));
-        }
-        if kind == FaultKind::AbandonedConnection {
-            let now = cluster.get_time();
-            let step = Repair::AbandonConnection { client, stall_ends_at: now + stall };
-            self.repairs.push((now + close_delay.min(stall), step));
-        }
-    }
-
-    /// Repeats the abandoned requests with new data, and reads their ranges after the stall.
-    fn replace_connection(&mut self, cluster: &mut Cluster, old: &ClientInfo, stall_ends_at: Time) {
-        cluster.add_connection(old);
-        let requests = cluster.abandon_connection(old);
-        let others = cluster
-            .iter_clients()
-            .filter(|other| (other.owner, other.export) == (old.owner, old.export));
-        let client = others.choose(&mut self.random).expect("a connection was added");
-        let ranges = requests
-            .iter()
-            .map(|request| request.get_byte_range())
-            .filter(|bytes| !bytes.is_empty());
-        let reads = ranges
-            .map(|bytes| Request::Read { offset: bytes.start, length: bytes.end - bytes.start });
-        let read_at = stall_ends_at + self.sample_delay();
-        self.repairs.push((read_at, Repair::SubmitRequests(client, reads.collect())));
-        self.repairs.push((cluster.get_time(), Repair::SubmitRequests(client, requests)));
-    }
-
     fn stagger_power_loss(&mut self, cluster: &mut Cluster, last_node: NodeId) {
         cluster.set_disk_faults(last_node, DiskFaults { stalls_syncs: true, ..Default::default() });
         let others = cluster.list_replica_nodes().into_iter().filter(|node| *node != last_node);
@@ -383,19 +275,6 @@ impl FaultInjector {
             time += self.sample_duration();
             self.repairs.push((time, Repair::CutPower(node)));
         }
-    }
-
-    fn roll_back_cluster(&mut self, cluster: &mut Cluster) -> CheckResult<Vec<Repair>> {
-        let mut repairs = Vec::new();
-        for node in cluster.list_replica_nodes() {
-            repairs.extend(self.destroy_data(cluster, FaultKind::OldImage, node)?);
-        }
-        if !repairs.is_empty() && self.random.random() {
-            for node in cluster.list_controller_nodes() {
-                repairs.extend(self.inject_node_fault(cluster, FaultKind::Crash, node)?);
-            }
-        }
-        Ok(repairs)
     }
 
     fn inject_disk_fault(
@@ -421,67 +300,6 @@ impl FaultInjector {
         }
         cluster.set_disk_faults(node, faults);
         Repair::RemoveDiskFaults(node)
-    }
-
-    fn destroy_data(
-        &mut self,
-        cluster: &mut Cluster,
-        kind: FaultKind,
-        node: NodeId,
-    ) -> CheckResult<Option<Repair>> {
-        let file_kinds: &[_] = match kind {
-            FaultKind::DataDamage => &[FileKind::Segment],
-            FaultKind::IndexDamage => &[FileKind::Index],
-            FaultKind::MetadataDamage => &[FileKind::Manifest, FileKind::Log],
-            _ => &[],
-        };
-        let is_damage = !file_kinds.is_empty();
-        let node = if is_damage && !self.config.may_destroy_last_copy {
-            *self.damaged_node.get_or_insert(node)
-        } else {
-            node
-        };
-        if !self.config.may_destroy_last_copy && holds_last_copy(cluster, node) {
-            return Ok(None);
-        }
-        if is_damage {
-            self.damage_file(cluster, node, None, file_kinds);
-            return Ok(None);
-        }
-        if kind == FaultKind::Wipe {
-            cluster.wipe_disk(node)?;
-        } else if let Some(image) = self.images.remove(&node) {
-            cluster.restore_disk(node, image)?;
-        } else {
-            self.images.insert(node, cluster.get_disk(node).clone());
-            return Ok(None);
-        }
-        Ok(Some(Repair::StartNode(node)))
-    }
-
-    /// Without `key`, it chooses any store.
-    fn damage_file(
-        &mut self,
-        cluster: &mut Cluster,
-        node: NodeId,
-        key: Option<ShardKey>,
-        kinds: &[FileKind],
-    ) {
-        let disk = &cluster.get_disk(node).files;
-        let Some(key) = key.or(disk.list_directories().choose(&mut self.random).copied()) else {
-            return;
-        };
-        let files = disk.list_files(key).into_iter().filter(|info| info.size_bytes > 0);
-        let files = files.filter(|info| kinds.contains(&info.file.kind));
-        let Some(info) = files.choose(&mut self.random) else { return };
-        let bit_offset = self.random.random_range(0..8 * info.size_bytes);
-        let damage = match self.random.random_range(0..8) {
-            0 => Damage::Delete,
-            1 => Damage::Truncate { size_bytes: self.random.random_range(0..info.size_bytes) },
-            2 if info.file.kind == FileKind::Index => Damage::FlipDeviceBit { bit_offset },
-            _ => Damage::FlipBit { bit_offset },
-        };
-        cluster.damage_file(node, key, info.file, damage);
     }
 
     fn stop_most_nodes(
@@ -571,11 +389,4 @@ fn reboot_with_controllers(cluster: &mut Cluster, replica: NodeId) -> CheckResul
     }
     let others = cluster.list_replica_nodes().into_iter().filter(|node| *node != replica);
     Ok(others.inspect(|node| cluster.pause_node(*node)).map(Repair::StartNode).collect())
-}
-
-fn holds_last_copy(cluster: &mut Cluster, node: NodeId) -> bool {
-    let disk = cluster.get_disk(node).id;
-    let checkers = cluster.get_checkers();
-    let list_copies = |volume| checkers.losses.list_durable_members(&checkers.observations, volume);
-    checkers.observations.list_volumes().into_iter().any(|volume| list_copies(volume) == [disk])
 }
