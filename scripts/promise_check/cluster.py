@@ -1,0 +1,241 @@
+"""A temporary cluster whose processes, links, disks and metadata can fail."""
+
+import concurrent.futures
+import contextlib
+import dataclasses
+import signal
+import tempfile
+import tomllib
+from pathlib import Path
+
+from fleet_test.etcd import EtcdCluster
+from harness import TemporaryCluster, report_progress, wait_until
+from harness.cluster import create_temporary_directory
+
+from . import disks, store_files
+from .network import Network
+
+
+@dataclasses.dataclass
+class Topology:
+    replica_count: int = 3
+    controller_count: int = 1
+    # Three managers on three etcd members, instead of one with its embedded store.
+    uses_etcd: bool = False
+    # Partitions need them.
+    uses_proxies: bool = False
+    uses_tls: bool = False
+    # Gives each replica node its own tmpfs. The episode must set needs_mounts.
+    disk_size_mib: int | None = None
+
+
+class FaultCluster(TemporaryCluster):
+    def __init__(self, options, topology, log_directory):
+        def list_names(role, count):
+            return [f"{role}-{number}" for number in range(1, count + 1)]
+
+        self.topology = topology
+        self.replicas = list_names("replica", topology.replica_count)
+        self.controllers = list_names("controller", topology.controller_count)
+        self.managers = list_names("manager", 3 if topology.uses_etcd else 1)
+        self.nodes = self.managers + self.controllers + self.replicas
+        self.network = Network(self._get_node_pids)
+        self.etcd = None
+        self._started_nodes = set()
+        self._crashed_nodes = set()
+        self._is_configured = False
+        self._resources = contextlib.ExitStack()
+        arguments = ["--fault-injection", "--nodes", len(self.replicas)]
+        arguments += ["--controllers", len(self.controllers), "--managers", len(self.managers)]
+        arguments += ["--encrypt-loopback"] * topology.uses_tls
+        super().__init__(options.binary, options.data_dir, arguments, options.settings, log_directory)
+
+    def __enter__(self):
+        with self._resources:
+            self._resources.callback(self.network.close)
+            self._scratch_directory = create_temporary_directory(
+                self._resources, self._parent_directory
+            )
+            if self.topology.uses_etcd:
+                self.etcd = EtcdCluster(self._get_metadata_directory(), self._log_directory)
+                self._resources.callback(self.etcd.kill_members)
+                self.etcd.start_members()
+                self._up_arguments += ["--etcd", ",".join(self.etcd.client_urls)]
+            super().__enter__()
+            self._resources.push(super().__exit__)
+            self._resources = self._resources.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        self._resources.close()
+
+    def run_logged_command(self, *arguments, **options):
+        report_progress("pipevol " + " ".join(map(str, arguments)))
+        return self.run_command(*arguments, **options)
+
+    def get_disk_directory(self, node):
+        """Returns the directory that holds a replica's or controller's state."""
+        if self.topology.disk_size_mib and node in self.replicas:
+            return self._scratch_directory / node
+        return self.get_data_directory(node)
+
+    def list_crashed_nodes(self):
+        """Returns the nodes that have exited without a signal from the episode."""
+        self._crashed_nodes |= self._started_nodes - self._get_node_pids().keys()
+        return sorted(self._crashed_nodes)
+
+    def start_nodes(self, *names):
+        if not self._is_configured:
+            self._configure_nodes()
+        report_progress(f"start {' '.join(names) or 'all nodes'}")
+        self.list_crashed_nodes()
+        super().start_nodes(*names)
+        self._started_nodes = set(self._get_node_pids())
+
+    def signal_nodes(self, signal_number, *names):
+        report_progress(f"{signal_number.name} {' '.join(names)}")
+        self.list_crashed_nodes()
+        if signal_number in (signal.SIGKILL, signal.SIGTERM):
+            self._started_nodes -= set(names)
+        super().signal_nodes(signal_number, *names)
+
+    def pause_nodes(self, *names):
+        def is_paused(pid):
+            with contextlib.suppress(OSError):
+                paths = Path(f"/proc/{pid}/task").glob("*/stat")
+                return all(") T " in path.read_text() for path in paths)
+
+        self.signal_nodes(signal.SIGSTOP, *names)
+        pids = list(filter(None, map(self.get_pid, names)))
+        wait_until(lambda: all(map(is_paused, pids)), f"{names} are paused", interval_s=0.002)
+
+    def resume_nodes(self, *names):
+        self.signal_nodes(signal.SIGCONT, *names)
+
+    def halt_hosts(self, *names):
+        """Kills the nodes and clears what a reboot clears. Their disks lose nothing."""
+        self.kill_nodes(*names)
+        for name in names:
+            disks.clear_directory(self.witness_directory / name)
+
+    def wipe_disks(self, *names):
+        self.halt_hosts(*names)
+        report_progress(f"wipe {' '.join(names)}")
+        for name in names:
+            disks.clear_directory(self.get_disk_directory(name))
+
+    def capture_disks(self, *names):
+        """Returns a crash-consistent image of each node's disk. The nodes pause meanwhile."""
+        self.pause_nodes(*names)
+        images = {name: self._capture_directory(self.get_disk_directory(name)) for name in names}
+        self.resume_nodes(*names)
+        return images
+
+    def restore_disks(self, images):
+        """Kills the nodes and restores their images, without a reboot."""
+        self.kill_nodes(*images)
+        for name, image in images.items():
+            report_progress(f"restore {image.name} on {name}")
+            disks.copy_directory(image, self.get_disk_directory(name))
+
+    def set_disk_faults(self, names, *arguments, **options):
+        """Sets the same faults on all named nodes at once. No arguments clears them."""
+
+        def set_faults(name):
+            verb = "set" if arguments else "clear"
+            self.run_logged_command("fault", verb, name, *arguments, **options)
+
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            list(executor.map(set_faults, names))
+
+    def hold_syncs(self, names):
+        self.set_disk_faults(names, "--flush-stall", "10m", "--every", "20m")
+
+    @contextlib.contextmanager
+    def cut_power_after(self, replicas, generator, other_nodes=()):
+        """Holds every sync during the body. Then halts the hosts, and drops unsynced sectors."""
+        self.hold_syncs(replicas)
+        images = self.capture_disks(*replicas)
+        yield
+        self.pause_nodes(*other_nodes, *replicas)
+        self.halt_hosts(*other_nodes, *replicas)
+        for name, image in images.items():
+            loss_probability = generator.choice((1, 1, 0.5, 0.01))
+            report_progress(f"{name} loses unsynced sectors with probability {loss_probability}")
+            directory = self.get_disk_directory(name)
+            for path in store_files.list_store_files(directory):
+                synced_path = image / path.relative_to(directory)
+                disks.revert_sectors(path, synced_path, loss_probability, generator)
+            disks.clear_directory(image)
+
+    def back_up_metadata(self):
+        path = Path(tempfile.mkdtemp(dir=self._scratch_directory)) / "backup.json"
+        self.run_logged_command("metadata", "backup", path)
+        return path
+
+    def capture_metadata(self):
+        """Kills the managers, and returns a copy of the metadata store's files."""
+        with self._stop_metadata_store() as directory:
+            return self._capture_directory(directory)
+
+    def replace_metadata(self, source):
+        """Kills the managers, and installs a backup, a copy of the files, or nothing for None."""
+        report_progress(f"replace the metadata by {source}")
+        with self._stop_metadata_store() as directory:
+            disks.clear_directory(directory)
+            if source and source.is_dir():
+                disks.copy_directory(source, directory)
+        if source and source.is_file():
+            config_path = self.directory / "nodes/manager-1/config.toml"
+            self.run_command("metadata", "restore", source, "--manager-config", config_path)
+
+    def end_faults(self):
+        self.network.heal_partitions()
+        self.resume_nodes(*self.nodes)
+        if self.etcd:
+            self.etcd.start_members()
+        self.start_nodes()
+        self.set_disk_faults(list(filter(self.get_pid, self.replicas)))
+
+    def _configure_nodes(self):
+        self._is_configured = True
+        settings = {}
+        for name in self.replicas:
+            settings[f"{name}.witness_dir"] = str(self.witness_directory / name)
+            if size_mib := self.topology.disk_size_mib:
+                directory = self.get_disk_directory(name)
+                self._resources.enter_context(disks.mount_tmpfs(directory, size_mib))
+                settings[f"{name}.data_dirs"] = [str(directory)]
+        if self.topology.uses_proxies:
+            definition = tomllib.loads((self.directory / "cluster.toml").read_text())
+            ports = {item["name"]: int(item["address"].split(":")[1]) for item in definition["nodes"]}
+            servers = self.managers + self.replicas
+            addresses = {name: self.network.add_proxy(name, ports[name]) for name in servers}
+            settings |= {f"{name}.node.advertise_address": addresses[name] for name in servers}
+            scheme = "https" if self.topology.uses_tls else "http"
+            urls = [f"{scheme}://{addresses[name]}" for name in self.managers]
+            settings |= {f"{role}.cluster.managers": urls for role in ("controller", "replica")}
+        self.apply_settings(settings)
+
+    def _get_node_pids(self):
+        return {name: pid for name in self.nodes if (pid := self.get_pid(name))}
+
+    def _get_metadata_directory(self):
+        if self.topology.uses_etcd:
+            return self._scratch_directory / "etcd"
+        return self.get_data_directory("manager-1")
+
+    @contextlib.contextmanager
+    def _stop_metadata_store(self):
+        self.kill_nodes(*self.managers)
+        if self.etcd:
+            self.etcd.kill_members()
+        yield self._get_metadata_directory()
+        if self.etcd:
+            self.etcd.start_members()
+
+    def _capture_directory(self, directory):
+        image = Path(tempfile.mkdtemp(prefix="image-", dir=self._scratch_directory))
+        report_progress(f"copy {directory} to {image.name}")
+        disks.copy_directory(directory, image)
+        return image

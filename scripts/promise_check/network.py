@@ -1,0 +1,132 @@
+"""Proxies that partition the nodes of one cluster without root."""
+
+import contextlib
+import functools
+import itertools
+import os
+import socket
+import threading
+from pathlib import Path
+
+from harness import report_progress
+
+from .nbd_client import close_socket, connect_socket
+
+
+def start_thread(function, *arguments):
+    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+class Listener:
+    """Calls serve_connection(socket) in a new thread for each connection to a loopback port."""
+
+    def __init__(self, serve_connection):
+        self._serve_connection = serve_connection
+        self._socket = socket.create_server(("127.0.0.1", 0))
+        self._streams = set()
+        self.port = self._socket.getsockname()[1]
+        start_thread(self._accept_connections)
+
+    def reset_connections(self):
+        for stream in list(self._streams):
+            with contextlib.suppress(OSError):
+                stream.shutdown(socket.SHUT_RDWR)
+
+    def close(self):
+        close_socket(self._socket)
+        self.reset_connections()
+
+    def _accept_connections(self):
+        with contextlib.suppress(OSError):
+            while True:
+                start_thread(self._run_connection, self._socket.accept()[0])
+
+    def _run_connection(self, stream):
+        self._streams.add(stream)
+        with stream, contextlib.suppress(OSError):
+            stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._serve_connection(stream)
+        self._streams.discard(stream)
+
+
+def forward_connection(client, target_address, wait_for_route=lambda is_reply: None):
+    """Forwards both directions. Each transfer, and each close, first calls wait_for_route."""
+
+    def forward_bytes(source, destination, is_reply):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 18):
+                wait_for_route(is_reply)
+                destination.sendall(data)
+        wait_for_route(is_reply)
+        with contextlib.suppress(OSError):
+            destination.shutdown(socket.SHUT_RDWR)
+
+    wait_for_route(False)
+    with connect_socket(target_address, timeout_s=None) as server:
+        reply_thread = start_thread(forward_bytes, server, client, True)
+        forward_bytes(client, server, False)
+        reply_thread.join()
+
+
+class Network:
+    """A proxy in front of each node. A partition holds bytes until it heals, as TCP would."""
+
+    def __init__(self, get_node_pids):
+        self._get_node_pids = get_node_pids
+        self._listeners = {}
+        self._blocked_routes = set()
+        self._condition = threading.Condition()
+
+    def add_proxy(self, node, port):
+        """Returns the address that forwards to the node's port."""
+        self._listeners[node] = Listener(lambda client: self._serve_client(client, node, port))
+        return f"127.0.0.1:{self._listeners[node].port}"
+
+    def partition_nodes(self, senders, receivers, is_one_way=False):
+        report_progress(f"partition {senders} from {receivers}, is_one_way={is_one_way}")
+        with self._condition:
+            self._blocked_routes.update(itertools.product(senders, receivers))
+            if not is_one_way:
+                self._blocked_routes.update(itertools.product(receivers, senders))
+
+    def heal_partitions(self):
+        with self._condition:
+            if self._blocked_routes:
+                report_progress("heal the partitions")
+            self._blocked_routes.clear()
+            self._condition.notify_all()
+
+    def reset_connections(self, node):
+        report_progress(f"reset the connections to {node}")
+        self._listeners[node].reset_connections()
+
+    def close(self):
+        for listener in self._listeners.values():
+            listener.close()
+
+    def _serve_client(self, client, node, port):
+        ports = client.getpeername()[1], client.getsockname()[1]
+        get_peer = functools.cache(lambda: self._find_socket_owner(*ports))
+
+        def wait_for_route(is_reply):
+            if self._blocked_routes:
+                route = (node, get_peer()) if is_reply else (get_peer(), node)
+                with self._condition:
+                    self._condition.wait_for(lambda: route not in self._blocked_routes)
+
+        forward_connection(client, ("127.0.0.1", port), wait_for_route)
+
+    def _find_socket_owner(self, local_port, remote_port):
+        """Returns None for a socket that no node holds, such as the command line's."""
+        rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+        suffixes = f"{local_port:04X}", f"{remote_port:04X}"
+        links = {f"socket:[{row[9]}]" for row in rows if (row[1][-4:], row[2][-4:]) == suffixes}
+        for node, pid in self._get_node_pids().items():
+            with contextlib.suppress(OSError):
+                for path in Path(f"/proc/{pid}/fd").iterdir():
+                    with contextlib.suppress(OSError):
+                        if os.readlink(path) in links:
+                            return node
+        return None

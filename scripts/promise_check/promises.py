@@ -1,0 +1,31 @@
+"""The promises that episodes check."""
+
+import enum
+
+
+class Promise(enum.Enum):
+    LINEARIZABLE = "A read returns each block's latest acknowledged write, or a concurrent one."
+    WHOLE_BLOCKS = "No block is torn, corrupt, or from another offset or volume."
+    DURABLE = "A flushed or FUA write survives power loss and the loss of all but one member."
+    IDENTICAL = "Once writes stop, each member alone serves the same bytes, and `verify` agrees."
+    NO_STALE_REPLICA = "A stale replica serves no read and counts toward no acknowledgement."
+    ONE_REPLY = "Each request on an open connection gets one reply, within about the I/O timeout."
+    NO_ERROR = "A fault that the volume tolerates fails no request and closes no connection."
+    FENCED_WRITES = "A failed or abandoned write never replaces a write that was sent afterwards."
+    SNAPSHOTS = "A snapshot is one cut and never changes. A clone or revert starts from it."
+    MIN_REPLICAS = "No write is acknowledged with fewer members than `--min-replicas`."
+    LOCAL_DAMAGE = "Damage loses no block that has an intact copy, and no intact copy is erased."
+    FULL_DISKS = "Full disks fail only writes, with ENOSPC, and only until there is space."
+    METADATA = "Old or lost metadata loses no volume, snapshot or write without consent."
+    RECOVERY = "After the faults end, the volume becomes healthy by itself. No daemon crashes."
+
+
+class Violation(Exception):
+    def __init__(self, promise, message):
+        super().__init__(f"{promise.name}: {message}")
+        self.promise = promise
+
+
+def require_condition(condition, promise, message):
+    if not condition:
+        raise Violation(promise, message)

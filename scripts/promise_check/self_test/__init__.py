@@ -1,0 +1,1 @@
+"""Shows that each check accepts correct behavior and rejects incorrect behavior."""

@@ -1,0 +1,256 @@
+"""A volume with the record of everything that its clients sent and received."""
+
+import contextlib
+import dataclasses
+import math
+import time
+
+from harness import HarnessError, report_progress, wait_until
+
+from . import history_checker
+from .history import Exemption, History, Kind, Operation, Outcome
+from .nbd_client import NbdConnection
+from .promises import Promise, Violation, require_condition
+from .sectors import SECTORS_PER_MIB, get_block_sectors
+from .workload import Profile, Workload
+
+DEFAULT_IO_TIMEOUT_S = 30
+# The I/O timeout starts at admission, so a reply may also have waited in the socket.
+REPLY_MARGIN_S = 5
+# Longer than the manager's 60 s grace period for a replacement.
+RECOVERY_TIMEOUT_S = 150
+
+
+@dataclasses.dataclass
+class Snapshot:
+    # The creation, which joins `history` as a read once the contents are known.
+    operation: Operation
+    history: History
+
+
+class RecordedVolume:
+    def __init__(self, cluster, name, generator, initial_image=()):
+        self.name = name
+        # Workloads connect to all of these. The last is the current export.
+        self.uris = []
+        # Every URI that the volume has had. Old metadata can reopen one.
+        self.attached_uris = set()
+        self.snapshots = {}
+        self.histories = [History(list(initial_image))]
+        self.protocol_violations = []
+        self._cluster = cluster
+        self._generator = generator
+        self._exemptions = []
+        self._io_timeout_s = DEFAULT_IO_TIMEOUT_S
+        self._snapshot_count = 0
+
+    def run_command(self, verb, *arguments, **options):
+        return self._cluster.run_logged_command("volume", verb, self.name, *arguments, **options)
+
+    def attach_export(self, *arguments, keep_old_uris=False, **options):
+        uri = self.run_command("attach", *arguments, **options)
+        self.uris = [old for old in self.uris if keep_old_uris and old != uri] + [uri]
+        self.attached_uris.add(uri)
+
+    def delete_volume(self):
+        self.run_command("detach")
+        self.run_command("delete", "--yes")
+        self.uris = []
+
+    def set_replica_count(self, replica_count):
+        def has_replica_count():
+            states = [replica["state"] for replica in self.get_status()["replicas"]]
+            return states == ["healthy"] * replica_count
+
+        self.run_command("set", "--replicas", replica_count)
+        self.wait_for_recovery(has_replica_count, f"has {replica_count} replicas")
+
+    def get_status(self):
+        return self._cluster.get_volume(self.name)
+
+    def list_members(self):
+        replicas = self.get_status()["replicas"]
+        return sorted(replica["node"] for replica in replicas if replica["state"] == "healthy")
+
+    def wait_until_healthy(self):
+        """Returns the status. It can be older than the last fault, so a flush must succeed first."""
+
+        def get_healthy_status():
+            with contextlib.suppress(HarnessError):
+                status = self.get_status()
+                return status if status["state"] == "healthy" else None
+
+        self.wait_until_serving()
+        return self.wait_for_recovery(get_healthy_status, "is healthy")
+
+    def wait_until_serving(self):
+        def is_serving():
+            return self.execute_operations([Operation(Kind.FLUSH)])[0].outcome is Outcome.OK
+
+        self.wait_for_recovery(is_serving, "completes a flush")
+
+    def wait_for_recovery(self, predicate, description):
+        try:
+            return wait_until(predicate, f"{self.name} {description}", RECOVERY_TIMEOUT_S, 0.2)
+        except HarnessError as error:
+            raise Violation(Promise.RECOVERY, f"{error}; status: {self.get_status()}") from None
+
+    def wait_for_requests(self, request_count=1000):
+        """Waits until a running workload has sent request_count more requests."""
+        operations = self.histories[-1].operations
+        expected_count = len(operations) + request_count
+        self.wait_for_recovery(lambda: len(operations) >= expected_count, "accepts requests")
+
+    def open_connection(self, uri, is_structured=False):
+        operations = self.histories[-1].operations
+        return NbdConnection(uri, operations, self._get_reply_timeout_s, is_structured)
+
+    def wait_for_connection(self, unrecorded_uri=None):
+        def try_connection():
+            with contextlib.suppress(OSError):
+                if unrecorded_uri:
+                    return NbdConnection(unrecorded_uri, [], self._get_reply_timeout_s)
+                return self.open_connection(self.uris[-1])
+
+        return self.wait_for_recovery(try_connection, "accepts a connection")
+
+    def execute_operations(self, operations):
+        with self.wait_for_connection() as connection:
+            return connection.execute_operations(operations)
+
+    def start_workload(self, **profile_fields):
+        defaults = {
+            "connection_count": self._generator.choice((1, 2, 4, 4, 8)),
+            "queue_depth": self._generator.choice((64, 128, 256, 256)),
+        }
+        return Workload(self, Profile(**defaults | profile_fields), self._generator)
+
+    def run_workload(self, request_count=1000, **profile_fields):
+        with self.start_workload(**profile_fields):
+            self.wait_for_requests(request_count)
+
+    def write_and_flush(self, request_count=1000):
+        self.run_workload(request_count)
+        self.wait_until_serving()
+
+    def fill_blocks(self):
+        with self.wait_for_connection() as connection:
+            connection.execute_operations(cover_export(connection, Kind.WRITE))
+            connection.execute_operations([Operation(Kind.FLUSH)])
+
+    def read_image(self, promise=Promise.NO_ERROR, unrecorded_uri=None):
+        """Reads every sector. A failed read violates `promise`."""
+        with self.wait_for_connection(unrecorded_uri) as connection:
+            reads = connection.execute_operations(cover_export(connection, Kind.READ))
+        for read in reads:
+            description = f"{unrecorded_uri or self.name} is unreadable: {read}"
+            require_condition(read.outcome is Outcome.OK, promise, description)
+        return [value for read in reads for value in read.read_values]
+
+    def probe_blocks(self, *kinds, uri=None):
+        """Sends each kind of request to 32 often written blocks, and returns those that succeed."""
+        probes = [Operation(kind, get_block_sectors(i)) for kind in kinds for i in range(32)]
+        # An unavailable export may also refuse the handshake.
+        with contextlib.suppress(OSError), self.open_connection(uri or self.uris[-1]) as connection:
+            connection.execute_operations(probes)
+        return [probe for probe in probes if probe.outcome is Outcome.OK]
+
+    def require_failure(self, promise, *kinds, uri=None):
+        if successes := self.probe_blocks(*kinds, uri=uri):
+            raise Violation(promise, f"expected a failure: {successes[0]}")
+
+    @contextlib.contextmanager
+    def permit_outcomes(self, *outcomes, kinds=tuple(Kind)):
+        exemption = Exemption(outcomes, kinds, time.monotonic())
+        self._exemptions.append(exemption)
+        yield
+        exemption.end = time.monotonic()
+
+    @contextlib.contextmanager
+    def permit_outage(self, *other_outcomes):
+        """Permits EIO, and shortens the I/O timeout to 1 s. Both ends need a manager."""
+        with self.permit_outcomes(Outcome.EIO, *other_outcomes):
+            self.run_command("set", "--io-timeout", "1s")
+            self._io_timeout_s = 1
+            yield
+            self.wait_until_serving()
+            self._io_timeout_s = DEFAULT_IO_TIMEOUT_S
+            self.run_command("set", "--io-timeout", f"{DEFAULT_IO_TIMEOUT_S}s")
+
+    def salvage_replicas(self):
+        """Follows the runbook, after checking that the stale replicas do not serve without it."""
+        for _ in range(2):
+            self.require_failure(Promise.NO_STALE_REPLICA, Kind.READ)
+        self.run_command("detach")
+        self.run_command("salvage", "--yes")
+        self.attach_export()
+
+    def accept_loss(self, durable_before=math.inf):
+        """Continues from the present contents, which must hold what was flushed by that time."""
+        report_progress(f"accept a loss on {self.name}")
+        previous, image = self.histories[-1], self.read_image(Promise.DURABLE, self.uris[-1])
+        self.histories.append(History(image))
+        for violation in history_checker.find_loss_violations(previous, image, durable_before):
+            raise violation
+
+    def accept_reported_loss(self):
+        """Permits the loss of unflushed writes only if the export fails until the next attach."""
+
+        def get_export_state():
+            if self.probe_blocks(Kind.READ):
+                return "serving"
+            return "fails every request" in (self.get_status()["reason"] or "") and "failed"
+
+        if self.wait_for_recovery(get_export_state, "serves or reports a loss") == "failed":
+            self.require_failure(Promise.DURABLE, Kind.READ, Kind.WRITE)
+            self.attach_export()
+            self.accept_loss()
+
+    def create_snapshot(self, **options):
+        """Returns the snapshot's name, as VOLUME@SNAPSHOT."""
+        self._snapshot_count += 1
+        name = f"{self.name}@s{self._snapshot_count}"
+        operation = Operation(Kind.SNAPSHOT, start=time.monotonic(), outcome=Outcome.OK)
+        self._cluster.run_logged_command("snapshot", "create", name, **options)
+        operation.end = time.monotonic()
+        self.snapshots[name] = Snapshot(operation, self.histories[-1])
+        return name
+
+    def read_snapshot(self, name):
+        """Returns the snapshot's image, after comparing it with the earlier reads."""
+        uri = self._cluster.run_command("snapshot", "attach", name)
+        image = self.read_image(Promise.SNAPSHOTS, uri)
+        self._cluster.run_command("snapshot", "detach", name)
+        operation = self.snapshots[name].operation
+        if operation.read_values is None:
+            operation.sectors, operation.read_values = range(len(image)), image
+            self.snapshots[name].history.operations.append(operation)
+        history_checker.check_equal_images(operation.read_values, image, Promise.SNAPSHOTS, name)
+        return image
+
+    def delete_snapshot(self, name):
+        self.read_snapshot(name)
+        self._cluster.run_logged_command("snapshot", "delete", name, "--yes")
+        del self.snapshots[name]
+
+    def revert_to_snapshot(self, name):
+        image = self.read_snapshot(name)
+        self.run_command("detach")
+        self._cluster.run_logged_command("snapshot", "revert", name, "--yes")
+        self.histories.append(History(image))
+        self.attach_export()
+
+    def find_violations(self):
+        yield from self.protocol_violations
+        for history in self.histories:
+            yield from history_checker.find_data_violations(history)
+            yield from history_checker.find_reply_violations(history.operations, self._exemptions)
+
+    def _get_reply_timeout_s(self):
+        return self._io_timeout_s + REPLY_MARGIN_S
+
+
+def cover_export(connection, kind, sectors_per_request=SECTORS_PER_MIB):
+    sectors = range(connection.sector_count)
+    starts = sectors[::sectors_per_request]
+    return [Operation(kind, sectors[start : start + sectors_per_request]) for start in starts]
