@@ -87,12 +87,15 @@ def damage_rebuild_sources(context):
         volume.fill_blocks()
     target, *sources = context.shuffle_items(cluster.replicas)
     context.evict_replicas(volume, [target], cluster.wipe_disks)
+    # Otherwise the scrub repairs the damage first.
+    cluster.pause_nodes("controller-1")
     for node, is_old in zip(sources, (True, False)):
         damage_blocks(
             cluster.get_disk_directory(node),
             lambda block, write_id: block % 50 == 0 and (write_id in snapshot_ids) == is_old,
         )
     cluster.start_nodes()
+    cluster.resume_nodes("controller-1")
     volume.wait_until_healthy()
     context.evict_replicas(volume, sources, cluster.wipe_disks)
     volume.read_image(Promise.LOCAL_DAMAGE)
@@ -156,8 +159,7 @@ def damage_unflushed_blocks(context):
         cluster.hold_syncs(cluster.replicas)
         writes = volume.wait_for_recovery(lambda: volume.probe_blocks(Kind.WRITE), "accepts writes")
         cluster.kill_nodes(*cluster.nodes)
-        nodes = context.generator.sample(cluster.replicas, context.generator.choice((2, 3, 3)))
-        for node, write in zip(nodes, context.shuffle_items(writes)):
+        for node, write in zip(cluster.replicas, context.shuffle_items(writes)):
             directory = cluster.get_disk_directory(node)
             damage_blocks(directory, lambda _, write_id: write_id == write.value)
         cluster.start_nodes()
