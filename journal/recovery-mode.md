@@ -69,7 +69,6 @@ With `PIPEVOL_SERVER_COUNT=400`, the scale test also restores and recovers 8,000
 
 - While a recorded node is down, a new leader delays takeovers by 4 s. It also delays the eviction of a dead
   replica if a controller node is down.
-- A takeover can still omit a member that reported and then failed. That promotes a stale replica only if the
-  last eviction had reached neither that member's store nor the controller's disk.
+- A takeover could omit a member that reported and then failed. It now [waits for them](model-check.md#recovery).
 - Until a volume's first takeover after the upgrade, an unmarked copy of the metadata is exposed only by a fence.
 - A copy of a disk serves links from its start until a manager answers. Only a controller with an old assignment dials it.

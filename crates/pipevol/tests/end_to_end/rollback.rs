@@ -79,7 +79,8 @@ fn power_loss_on_every_member_loses_neither_flushed_nor_unflushed_data() {
 #[test]
 fn export_fails_after_a_lost_write_until_it_is_attached_again() {
     let cluster = TestCluster::start();
-    let volume = cluster.create_named_volume("db", "--size 64M --shards 1");
+    // The minimum prevents the eviction of a replica that a busy machine makes slow.
+    let volume = cluster.create_named_volume("db", "--size 64M --shards 1 --min-replicas 3");
     // A separate flush would not be counted if the replicas had already synced by themselves.
     let write = Command { is_durable: true, ..Command::new(CommandKind::Write, 0, MIB as u32) };
     let mut client = BlockClient::connect(&volume.uri).unwrap();
