@@ -11,6 +11,7 @@ use crate::vhost_user::VhostUserConnection;
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often a client thread checks whether it should stop.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const SEQUENTIAL_REQUEST_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -144,8 +145,7 @@ pub(crate) fn run_pipeline<T, I, E: From<ClientError>>(
 
 /// Commands of at most 1 MiB that cover the first `size_bytes` of a device.
 pub(crate) fn iter_sequential(kind: CommandKind, size_bytes: u64) -> impl Iterator<Item = Command> {
-    const CHUNK_BYTES: u64 = 1 << 20;
-    (0..size_bytes).step_by(CHUNK_BYTES as usize).map(move |offset| {
-        Command::new(kind, offset, (size_bytes - offset).min(CHUNK_BYTES) as u32)
+    (0..size_bytes).step_by(SEQUENTIAL_REQUEST_BYTES as usize).map(move |offset| {
+        Command::new(kind, offset, (size_bytes - offset).min(SEQUENTIAL_REQUEST_BYTES) as u32)
     })
 }

@@ -11,6 +11,7 @@ const SCATTER_FACTOR: u128 = 11_400_714_819_323_198_549;
 
 pub(super) struct AddressGenerator {
     distribution: Distribution,
+    offset_bytes: u64,
     request_bytes: u64,
     unit_count: u64,
     next_unit: u64,
@@ -22,6 +23,7 @@ impl AddressGenerator {
         let unit_count = options.get_unit_count();
         Self {
             distribution: options.distribution,
+            offset_bytes: options.offset_bytes,
             request_bytes: options.request_bytes,
             unit_count,
             next_unit: unit_count / options.connection_count as u64 * connection_index as u64,
@@ -42,7 +44,7 @@ impl AddressGenerator {
             }
             Distribution::HotBlock => 0,
         };
-        unit * self.request_bytes
+        self.offset_bytes + unit * self.request_bytes
     }
 }
 

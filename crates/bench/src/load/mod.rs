@@ -9,7 +9,7 @@ mod worker;
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::Ordering;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -19,8 +19,8 @@ pub use self::report::{LoadReport, RequestSummary};
 pub use self::verifier::DataError;
 use self::verifier::Verifier;
 use self::worker::{Run, Worker};
-use crate::transport::{iter_sequential, run_pipeline};
-use crate::{BlockClient, ClientError, Command, CommandKind, Completion, Transport, connect};
+use crate::transport::{SEQUENTIAL_REQUEST_BYTES, iter_sequential, run_pipeline};
+use crate::{BlockClient, ClientError, Command, CommandKind, Transport, connect};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// For the prefill and the read-back.
@@ -34,6 +34,8 @@ pub enum LoadError {
     OutOfRange { name: &'static str, value: u64, range: RangeInclusive<u64> },
     #[error("the request size is {0} bytes; expected a multiple of 512")]
     UnalignedRequest(u64),
+    #[error("the offset is {0} bytes; expected a multiple of the request size")]
+    UnalignedOffset(u64),
     #[error("the export does not support {0}")]
     Unsupported(&'static str),
     #[error("the benchmark was interrupted")]
@@ -49,6 +51,7 @@ pub enum Phase {
     Prefill,
     Warmup,
     Measurement,
+    Cooldown,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -79,35 +82,59 @@ pub fn run_load(
     // Each step closes its connections before the next, since some servers accept only one.
     let options = options.fit_export(BlockClient::connect(uri)?.get_export())?;
     let verifier = Verifier::new(&options);
-    if options.prefills {
-        prefill_export(uri, options.size_bytes, &verifier, observer)?;
-    }
+    let prefill = || prefill_export(uri, &options, &verifier, observer);
+    let prefill = options.prefills.then(prefill).transpose()?.map(Box::new);
     let measurements = run_workers(uri, options, &verifier, observer)?;
     let read_back_count = read_sample(uri, options.request_bytes, &verifier)?;
-    Ok(measurements.build_report(options, read_back_count))
+    Ok(LoadReport { prefill, ..measurements.build_report(options, read_back_count) })
 }
 
+/// The report's duration includes the final flush, and its request size is the mean.
 fn prefill_export(
     uri: &str,
-    size_bytes: u64,
+    &LoadOptions { offset_bytes, size_bytes, data_seed, .. }: &LoadOptions,
     verifier: &Verifier,
     observer: &mut dyn Observer,
-) -> Result<(), LoadError> {
+) -> Result<LoadReport, LoadError> {
     let transport = &mut *connect(uri)?;
-    let submit = |transport: &mut dyn Transport<()>, command: Command| {
-        verifier.fill_buffer(command.offset, 0, transport.submit_command(command, ()));
+    let (started_at, initial_cpu_time) = (Instant::now(), get_client_cpu_time());
+    let mut measurements = Measurements { start_unix_time: get_unix_time(), ..Default::default() };
+    let submit = |transport: &mut dyn Transport<Instant>, command: Command| {
+        verifier.fill_buffer(command.offset, 0, transport.submit_command(command, Instant::now()));
     };
     let mut written_bytes = 0;
-    let mut complete = |completion: Completion<()>| {
+    let writes = iter_sequential(CommandKind::Write, size_bytes)
+        .map(|command| Command { offset: offset_bytes + command.offset, ..command });
+    run_pipeline(transport, AUXILIARY_QUEUE_DEPTH, writes, submit, |completion| {
         completion.result?;
+        measurements.write.record_request(completion.context.elapsed(), true);
         written_bytes += u64::from(completion.command.length);
         let fraction = written_bytes as f64 / size_bytes as f64;
         observer.report_progress(Progress { phase: Phase::Prefill, fraction, iops: None })
-    };
-    let writes = iter_sequential(CommandKind::Write, size_bytes);
-    run_pipeline(transport, AUXILIARY_QUEUE_DEPTH, writes, submit, &mut complete)?;
+    })?;
     let flush = transport.get_export().supports_flush.then_some(Command::FLUSH);
-    run_pipeline(transport, 1, flush, submit, complete)
+    run_pipeline(transport, 1, flush, submit, |completion| completion.result.map(drop))?;
+    measurements.client_cpu_time = get_client_cpu_time() - initial_cpu_time;
+    let options = LoadOptions {
+        offset_bytes,
+        size_bytes,
+        data_seed,
+        request_bytes: size_bytes / size_bytes.div_ceil(SEQUENTIAL_REQUEST_BYTES),
+        distribution: Distribution::Sequential,
+        queue_depth: AUXILIARY_QUEUE_DEPTH,
+        warmup: Duration::ZERO,
+        duration: started_at.elapsed(),
+        ..LoadOptions::default()
+    };
+    Ok(LoadReport { iops_timeline: Vec::new(), ..measurements.build_report(options, 0) })
+}
+
+fn get_unix_time() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+fn get_client_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
 }
 
 fn run_workers(
@@ -121,6 +148,7 @@ fn run_workers(
         (0..connection_count).map(|_| connect(uri)).collect::<Result<_, _>>()?;
     let started_at = Instant::now();
     let measured_from = started_at + options.warmup;
+    let start_unix_time = get_unix_time() + options.warmup;
     let run = &Run {
         options,
         verifier,
@@ -139,20 +167,20 @@ fn run_workers(
         for thread in threads {
             total.add_connection(&thread.join().expect("a load thread panicked")?);
         }
-        Ok(total)
+        Ok(Measurements { start_unix_time, ..total })
     })
 }
 
 /// Reports progress until the run ends, and measures CPU time.
 fn observe_run(run: &Run, observer: &mut dyn Observer) -> Result<Measurements, LoadError> {
-    let get_client_cpu_time =
-        || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     observe_phase(run, Phase::Warmup, run.started_at..run.measured_interval.start, observer)?;
     let (client_start, server_start) = (get_client_cpu_time(), observer.get_server_cpu_time());
     observe_phase(run, Phase::Measurement, run.measured_interval.clone(), observer)?;
     let server_times = observer.get_server_cpu_time().zip(server_start);
+    let client_cpu_time = get_client_cpu_time() - client_start;
+    observe_phase(run, Phase::Cooldown, run.measured_interval.end..run.get_end_time(), observer)?;
     Ok(Measurements {
-        client_cpu_time: get_client_cpu_time() - client_start,
+        client_cpu_time,
         server_cpu_time: server_times.and_then(|(end, start)| end.checked_sub(start)),
         ..Measurements::default()
     })

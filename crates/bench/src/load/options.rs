@@ -13,6 +13,7 @@ const MAX_CONNECTION_COUNT: usize = 256;
 const MAX_QUEUE_DEPTH: usize = 65_536;
 const MAX_OUTSTANDING_BYTES: u64 = 1 << 30;
 const MAX_RATE: u64 = 100_000_000;
+const MAX_HISTOGRAM_COUNT: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -38,7 +39,9 @@ pub enum Durability {
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct LoadOptions {
-    /// The load uses at most this many bytes from the start of the export.
+    /// The start of the load's range. A multiple of the request size.
+    pub offset_bytes: u64,
+    /// The range has at most this many bytes.
     pub size_bytes: u64,
     pub request_bytes: u64,
     pub distribution: Distribution,
@@ -54,10 +57,19 @@ pub struct LoadOptions {
     pub flush_rate: Option<u64>,
     /// Whether to write the whole range first.
     pub prefills: bool,
+    /// Runs with the same seed can check each other's data. Without a prefill, it declares that
+    /// such runs have written the whole range.
+    pub data_seed: Option<u64>,
     #[serde(rename = "warmup_seconds", serialize_with = "serialize_seconds")]
     pub warmup: Duration,
     #[serde(rename = "duration_seconds", serialize_with = "serialize_seconds")]
     pub duration: Duration,
+    /// How long the load continues after the measurement.
+    #[serde(rename = "cooldown_seconds", serialize_with = "serialize_seconds")]
+    pub cooldown: Duration,
+    /// The length of the intervals of [`super::LoadReport::latency_histograms`].
+    #[serde(skip)]
+    pub histogram_interval: Option<Duration>,
 }
 
 fn serialize_seconds<S: Serializer>(value: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
@@ -67,6 +79,7 @@ fn serialize_seconds<S: Serializer>(value: &Duration, serializer: S) -> Result<S
 impl Default for LoadOptions {
     fn default() -> Self {
         Self {
+            offset_bytes: 0,
             size_bytes: 1 << 30,
             request_bytes: 4096,
             distribution: Distribution::Uniform,
@@ -77,8 +90,11 @@ impl Default for LoadOptions {
             rate: None,
             flush_rate: None,
             prefills: true,
+            data_seed: None,
             warmup: Duration::from_secs(3),
             duration: Duration::from_secs(10),
+            cooldown: Duration::ZERO,
+            histogram_interval: None,
         }
     }
 }
@@ -87,6 +103,7 @@ impl LoadOptions {
     pub fn validate(&self) -> Result<(), LoadError> {
         let max_depth = MAX_OUTSTANDING_BYTES / self.request_bytes.max(1);
         let connection_count = self.connection_count as u64;
+        let duration_ms = self.duration.as_millis() as u64;
         let limits = [
             ("request size in bytes", self.request_bytes, SECTOR_SIZE..=MAX_PAYLOAD_BYTES),
             ("size in bytes", self.size_bytes, self.request_bytes..=i64::MAX as u64),
@@ -99,18 +116,29 @@ impl LoadOptions {
             ),
             ("rate", self.rate.unwrap_or(1), 1..=MAX_RATE),
             ("flush rate", self.flush_rate.unwrap_or(1), 1..=MAX_RATE),
-            ("duration in milliseconds", self.duration.as_millis() as u64, 1..=u32::MAX.into()),
+            ("duration in milliseconds", duration_ms, 1..=u32::MAX.into()),
+            ("cooldown in seconds", self.cooldown.as_secs(), 0..=u32::MAX.into()),
+            (
+                "histogram interval in milliseconds",
+                self.histogram_interval.unwrap_or(self.duration).as_millis() as u64,
+                duration_ms.div_ceil(MAX_HISTOGRAM_COUNT)..=duration_ms,
+            ),
         ];
         match limits.into_iter().find(|(_, value, range)| !range.contains(value)) {
             Some((name, value, range)) => Err(LoadError::OutOfRange { name, value, range }),
-            None if self.request_bytes.is_multiple_of(SECTOR_SIZE) => Ok(()),
-            None => Err(LoadError::UnalignedRequest(self.request_bytes)),
+            None if !self.request_bytes.is_multiple_of(SECTOR_SIZE) => {
+                Err(LoadError::UnalignedRequest(self.request_bytes))
+            }
+            None if !self.offset_bytes.is_multiple_of(self.request_bytes) => {
+                Err(LoadError::UnalignedOffset(self.offset_bytes))
+            }
+            None => Ok(()),
         }
     }
 
     /// Limits the range to whole requests within `export`, and checks that it supports the load.
     pub(super) fn fit_export(mut self, export: Export) -> Result<Self, LoadError> {
-        self.size_bytes = self.size_bytes.min(export.size_bytes);
+        self.size_bytes = self.size_bytes.min(export.size_bytes.saturating_sub(self.offset_bytes));
         self.validate()?;
         self.size_bytes -= self.size_bytes % self.request_bytes;
         let needs_flush = self.flush_rate.is_some() || self.durability == Durability::Flush;

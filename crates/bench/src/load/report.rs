@@ -14,6 +14,10 @@ const TIMELINE_INTERVAL_COUNT: usize = 100;
 pub struct LoadReport {
     /// With the size that the load used.
     pub options: LoadOptions,
+    /// The start of the measured interval.
+    pub start_unix_seconds: f64,
+    /// The sequential writes that filled the range.
+    pub prefill: Option<Box<LoadReport>>,
     /// Reads and writes per second.
     pub iops: f64,
     /// The same for each hundredth of the measured time.
@@ -21,9 +25,16 @@ pub struct LoadReport {
     pub read: Option<RequestSummary>,
     pub write: Option<RequestSummary>,
     pub flush: Option<RequestSummary>,
+    /// The time from the schedule of an open-loop read or write to its submission, which is part of
+    /// its latency.
+    pub send_delay: Option<RequestSummary>,
+    /// For the reads and writes that were scheduled in each histogram interval, pairs of a latency
+    /// in microseconds, rounded up by at most 1%, and a request count.
+    pub latency_histograms: Vec<Vec<(u64, u64)>>,
+    pub histogram_interval_seconds: Option<f64>,
     /// Open-loop requests that were overdue at the end, because the queue was full.
     pub unsent_count: u64,
-    /// Reads of content from before the run. There are none after a prefill.
+    /// Reads of content from before the run. There are none with a prefill or a data seed.
     pub unchecked_read_count: u64,
     /// Written ranges that were read back and checked after the run.
     pub read_back_count: usize,
@@ -103,11 +114,39 @@ impl Timeline {
     }
 }
 
+/// Latencies in microseconds, by the index of an interval.
+#[derive(Default)]
+pub(super) struct IntervalHistograms(Vec<Histogram<u64>>);
+
+impl IntervalHistograms {
+    pub fn record_request(&mut self, index: usize, latency: Duration) {
+        *self.get_histogram(index) += latency.as_micros() as u64;
+    }
+
+    fn get_histogram(&mut self, index: usize) -> &mut Histogram<u64> {
+        if index >= self.0.len() {
+            self.0.resize_with(index + 1, || Histogram::new(2).expect("the precision is valid"));
+        }
+        &mut self.0[index]
+    }
+
+    fn list_buckets(&self) -> Vec<Vec<(u64, u64)>> {
+        let list_pairs = |histogram: &Histogram<u64>| {
+            let buckets = histogram.iter_recorded();
+            buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+        };
+        self.0.iter().map(list_pairs).collect()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Measurements {
+    pub start_unix_time: Duration,
     pub read: Series,
     pub write: Series,
     pub flush: Series,
+    pub send_delay: Series,
+    pub histograms: IntervalHistograms,
     pub timeline: Timeline,
     pub unsent_count: u64,
     pub unchecked_read_count: u64,
@@ -120,6 +159,10 @@ impl Measurements {
         self.read.add_series(&other.read);
         self.write.add_series(&other.write);
         self.flush.add_series(&other.flush);
+        self.send_delay.add_series(&other.send_delay);
+        for (index, histogram) in other.histograms.0.iter().enumerate() {
+            *self.histograms.get_histogram(index) += histogram;
+        }
         std::iter::zip(&mut self.timeline.0, other.timeline.0)
             .for_each(|(sum, count)| *sum += count);
         self.unsent_count += other.unsent_count;
@@ -134,11 +177,19 @@ impl Measurements {
         let interval_s = options.duration.as_secs_f64() / TIMELINE_INTERVAL_COUNT as f64;
         LoadReport {
             options,
+            start_unix_seconds: self.start_unix_time.as_secs_f64(),
+            prefill: None,
             iops: request_count as f64 / options.duration.as_secs_f64(),
             iops_timeline: self.timeline.0.map(|count| (count as f64 / interval_s) as u64).into(),
             read: self.read.summarize(options.duration, options.request_bytes),
             write: self.write.summarize(options.duration, options.request_bytes),
             flush: self.flush.summarize(options.duration, 0),
+            send_delay: self.send_delay.summarize(options.duration, options.request_bytes),
+            latency_histograms: self.histograms.list_buckets(),
+            histogram_interval_seconds: options
+                .histogram_interval
+                .as_ref()
+                .map(Duration::as_secs_f64),
             unsent_count: self.unsent_count,
             unchecked_read_count: self.unchecked_read_count,
             read_back_count,

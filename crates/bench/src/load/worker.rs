@@ -29,6 +29,13 @@ pub(super) struct Run<'a> {
     pub is_cancelled: AtomicBool,
 }
 
+impl Run<'_> {
+    /// No request is sent after this time.
+    pub fn get_end_time(&self) -> Instant {
+        self.measured_interval.end + self.options.cooldown
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct RequestContext {
     scheduled_at: Instant,
@@ -98,7 +105,7 @@ impl<'a> Worker<'a> {
     }
 
     pub fn run(mut self) -> Result<Measurements, LoadError> {
-        let ends_at = self.run.measured_interval.end;
+        let ends_at = self.run.get_end_time();
         let mut now = Instant::now();
         let mut progressed_at = now;
         while !self.run.is_cancelled.load(Ordering::Relaxed) {
@@ -113,7 +120,8 @@ impl<'a> Worker<'a> {
             self.transport.transfer_data(timeout)?;
             now = Instant::now();
             if let Some(schedule) = self.schedule.as_ref().filter(|_| is_full && now >= ends_at) {
-                self.measurements.unsent_count = schedule.count_overdue(ends_at);
+                self.measurements.unsent_count =
+                    schedule.count_overdue(self.run.measured_interval.end);
             }
             if self.handle_completions(now)? {
                 progressed_at = now;
@@ -134,6 +142,9 @@ impl<'a> Worker<'a> {
                     return (scheduled_at - now).min(POLL_INTERVAL);
                 }
                 schedule.next_index += schedule.index_step;
+                if self.addresses.is_some() && self.run.measured_interval.contains(&now) {
+                    self.measurements.send_delay.record_request(now - scheduled_at, true);
+                }
             }
             self.submit_request(RequestContext { scheduled_at, min_version: 0 });
         }
@@ -192,8 +203,18 @@ impl<'a> Worker<'a> {
                 _ => &mut self.measurements.flush,
             };
             request_count += u64::from(self.addresses.is_some());
-            if now >= measured_interval.start {
-                series.record_request(now - context.scheduled_at, now < measured_interval.end);
+            if now < measured_interval.start || context.scheduled_at >= measured_interval.end {
+                continue;
+            }
+            let latency = now - context.scheduled_at;
+            series.record_request(latency, now < measured_interval.end);
+            if let Some(interval) = options.histogram_interval
+                && self.addresses.is_some()
+            {
+                let elapsed =
+                    context.scheduled_at.saturating_duration_since(measured_interval.start);
+                let index = elapsed.div_duration_f64(interval) as usize;
+                self.measurements.histograms.record_request(index, latency);
             }
         }
         if let Some(elapsed) = now.checked_duration_since(measured_interval.start) {

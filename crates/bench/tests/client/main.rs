@@ -106,6 +106,45 @@ fn read_back_detects_dropped_writes() {
 }
 
 #[test]
+fn later_run_checks_the_range_that_an_earlier_run_wrote_with_its_data_seed() {
+    let uri = start_server(Defect::None);
+    let offset_bytes = SIZE_BYTES - 8192;
+    let writes = LoadOptions {
+        offset_bytes,
+        data_seed: Some(7),
+        warmup: Duration::ZERO,
+        duration: Duration::from_secs(1),
+        ..Default::default()
+    };
+    run_load(&uri, writes, &mut SilentObserver).unwrap();
+    let reads = LoadOptions { read_percent: 100, prefills: false, ..writes };
+    let report = run_load(&uri, reads, &mut SilentObserver).unwrap();
+    assert!(report.read.is_some() && report.unchecked_read_count == 0);
+
+    let mut client = BlockClient::connect(&uri).unwrap();
+    assert!(client.read_at(0, offset_bytes as u32).unwrap().iter().all(|byte| *byte == 0));
+    client.write_at(offset_bytes, &[0; 4096]).unwrap();
+    let error = run_load(&uri, reads, &mut SilentObserver).unwrap_err();
+    assert!(matches!(error, LoadError::Data(_)), "got {error}");
+}
+
+#[test]
+fn histograms_count_requests_by_their_schedule_and_exclude_the_cooldown() {
+    let options = LoadOptions {
+        rate: Some(100),
+        connection_count: 2,
+        queue_depth: 256,
+        flush_rate: Some(10),
+        cooldown: Duration::from_secs(1),
+        histogram_interval: Some(Duration::from_millis(250)),
+        ..Default::default()
+    };
+    let histograms = run_short_load(Defect::Stalls, options).unwrap().latency_histograms;
+    let count_requests = |buckets: Vec<(u64, u64)>| buckets.iter().map(|(_, count)| count).sum();
+    assert_eq!(histograms.into_iter().map(count_requests).collect::<Vec<u64>>(), [25; 4]);
+}
+
+#[test]
 fn open_loop_charges_a_stall_to_every_delayed_request() {
     let options = LoadOptions { rate: Some(1000), queue_depth: 1, ..Default::default() };
     let write = run_short_load(Defect::Stalls, options).unwrap().write.unwrap();

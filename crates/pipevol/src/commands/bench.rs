@@ -49,7 +49,10 @@ pub struct Arguments {
     /// A multiple of 512 bytes, up to 32M
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "4K")]
     request_size: u64,
-    /// Use at most this much from the start of the export; the size of the temporary volume
+    /// Start the load's range at this multiple of the request size [default: 0]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, requires = "uri")]
+    offset: Option<u64>,
+    /// Use at most this much of the export; the size of the temporary volume
     #[arg(long, value_parser = parse_size, default_value = "1G")]
     size: u64,
     /// Connections, each with its own thread
@@ -70,9 +73,18 @@ pub struct Arguments {
     /// How long to run the load before measuring
     #[arg(long, value_name = "D", value_parser = parse_duration, default_value = "3s")]
     warmup: Duration,
-    /// Do not write the whole range first; reads of earlier content are then not checked
+    /// How long to continue the load after measuring
+    #[arg(long, value_name = "D", value_parser = parse_duration, default_value = "0s")]
+    cooldown: Duration,
+    /// With --json, also report a latency histogram for each interval of this length
+    #[arg(long, value_name = "D", value_parser = parse_duration)]
+    histogram_interval: Option<Duration>,
+    /// Do not write the whole range first; earlier content is then checked only with --data-seed
     #[arg(long)]
     no_prefill: bool,
+    /// Let runs with the same N check each other's data; the first must prefill the range
+    #[arg(long, value_name = "N")]
+    data_seed: Option<u64>,
     #[command(flatten)]
     confirmation: Confirmation,
     #[command(flatten, next_help_heading = "Temporary cluster")]
@@ -137,6 +149,7 @@ fn build_options(arguments: &Arguments) -> LoadOptions {
         Workload::Flush => (0, Durability::Flush),
     };
     LoadOptions {
+        offset_bytes: arguments.offset.unwrap_or(0),
         size_bytes: arguments.size,
         request_bytes: arguments.request_size,
         distribution: match arguments.distribution {
@@ -152,15 +165,22 @@ fn build_options(arguments: &Arguments) -> LoadOptions {
         rate: arguments.rate,
         flush_rate: arguments.flush_rate,
         prefills: !arguments.no_prefill,
+        data_seed: arguments.data_seed,
         warmup: arguments.warmup,
         duration: arguments.duration,
+        cooldown: arguments.cooldown,
+        histogram_interval: arguments.histogram_interval,
     }
 }
 
 fn measure_export(uri: &str, options: LoadOptions, confirmation: &Confirmation) -> Result<Report> {
     if options.has_writes() {
         let size = format_size(options.size_bytes);
-        confirmation.confirm(&format!("Overwrite the data in the first {size} of {uri:?}?"))?;
+        let range = match options.offset_bytes {
+            0 => format!("the first {size}"),
+            offset_bytes => format!("{size} at offset {}", format_size(offset_bytes)),
+        };
+        confirmation.confirm(&format!("Overwrite the data in {range} of {uri:?}?"))?;
     }
     let load = run_load(uri, options, &mut TerminalObserver::new(None))
         .with_context(|| format!("cannot measure {uri:?}"))?;
@@ -231,6 +251,7 @@ impl Observer for TerminalObserver<'_> {
                 Phase::Prefill => "Prefilling",
                 Phase::Warmup => "Warming up",
                 Phase::Measurement => "Measuring",
+                Phase::Cooldown => "Cooling down",
             };
             let rate = progress.iops.map(|iops| format!(", {} IOPS", HumanCount(iops as u64)));
             let (percent, rate) = (progress.fraction * 100.0, rate.unwrap_or_default());
