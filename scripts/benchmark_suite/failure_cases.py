@@ -1,20 +1,21 @@
 """Measurements during and after the failure of a replica, and during background work."""
 
 import contextlib
-import os
-import shutil
 import signal
 import time
+from functools import partial
 
 from harness import HarnessError, run_command, wait_until
 from harness.nbd import CMD_READ, NbdClient
 
-from .load import BLOCK_BYTES, MIB, Load, extract_metrics
-from .load_cases import DISK_LATENCY_FLAGS, FLUSH_STALL_FLAGS
-from .subjects import UnsupportedVariant
+from .fixture import DISK_NODE, REBUILD_TIMEOUT_S
+from .load import BLOCK_BYTES, MIB, Load
+from .load_cases import FLUSH_STALL_FLAGS, measure_main_job
+from .measurement import get_measured_interval, run_measurement
+from .requirements import find_program, require_root
 
 FAILING_NODE = "replica-3"
-REBUILD_TIMEOUT_S = 90
+HISTOGRAM_INTERVAL_S = 0.1
 MISSED_WRITES_LOAD = Load(rate=100 * MIB // BLOCK_BYTES, duration=1)
 # Counters reach the manager with a heartbeat.
 STATISTICS_DELAY_S = 2
@@ -30,8 +31,8 @@ def signal_replica(cluster, signal_number):
 @contextlib.contextmanager
 def partition_replica(cluster):
     """Drops the packets of the node's data port in both directions. Its heartbeats continue."""
-    if os.geteuid() != 0 or not shutil.which("nft"):
-        raise UnsupportedVariant("a partition needs root and the nft command")
+    require_root("a partition")
+    nft = find_program("nft")
     nodes = cluster.run_json_command("node", "list")
     host, port = next(node["address"] for node in nodes if node["name"] == FAILING_NODE).split(":")
     table = f"ip pipevol_benchmark_{port}"
@@ -41,37 +42,38 @@ def partition_replica(cluster):
         f"add rule {table} input iif lo ip daddr {host} tcp dport {port} drop",
         f"add rule {table} input iif lo ip saddr {host} tcp sport {port} drop",
     ]
-    run_command(["nft", "; ".join(commands)])
+    run_command([nft, "; ".join(commands)])
     try:
         yield
     finally:
-        run_command(["nft", f"delete table {table}"])
+        run_command([nft, f"delete table {table}"])
 
 
 def measure_failover(fixture, load, inject_fault):
     """inject_fault(cluster) is a context manager, within which the replica has failed."""
-    fixture.reach_steady_state()
-    rebuild = RebuildObserver(fixture)
-    with fixture.export.start_load(load) as run:
-        time.sleep(load.warmup + load.duration / 3)
+
+    def fail_replica(run):
+        time.sleep(load.duration / 3)
         with inject_fault(fixture.cluster):
-            report = run.wait_for_report()
-    fixture.cluster.start_nodes(FAILING_NODE)
+            run.wait_for_report()
+
+    fixture.reach_steady_state()
+    rebuild = RebuildObserver(fixture.cluster, fixture.volume)
+    measurement = run_measurement(fixture, [load], action=fail_replica)
+    fixture.start_nodes()
     rebuild.wait_for_interval()
-    metrics, rates = extract_metrics(report), report["iops_timeline"]
+    rates = measurement.reports[0]["iops_timeline"]
     timeline = [(index * load.duration / len(rates), rate) for index, rate in enumerate(rates)]
-    return {key: metrics[key] for key in ("max_ms", "p99_ms", "iops")} | {"timeline": timeline}
+    return measurement.compute_metrics() | {"timeline": timeline}
 
 
 def measure_rebuild(fixture, _load):
-    if not fixture.spec.is_thin:
-        fixture.reach_steady_state()
-    rebuild = RebuildObserver(fixture)
-    fixture.erase_replica(FAILING_NODE)
+    rebuild = RebuildObserver(fixture.cluster, fixture.volume)
+    fixture.erase_replica(DISK_NODE)
     restarted_at = time.time()
-    fixture.cluster.start_nodes(FAILING_NODE)
+    fixture.start_nodes()
     started_at, joined_at = rebuild.wait_for_interval()
-    fixture.cluster.run_command("volume", "verify", fixture.volume)
+    verify_volume(fixture.cluster, fixture.volume)
     return {
         "mib_per_s": fixture.data_bytes / MIB / (joined_at - started_at),
         "rebuild_s": joined_at - started_at,
@@ -86,11 +88,11 @@ def measure_incremental_rebuild(fixture, _load):
         return sum(replica["copied_bytes"] for replica in statistics["replicas"])
 
     initial_copied_bytes = get_copied_bytes()
-    rebuild = RebuildObserver(fixture)
+    rebuild = RebuildObserver(fixture.cluster, fixture.volume)
     fixture.cluster.kill_nodes(FAILING_NODE)
     report = fixture.export.run_load(MISSED_WRITES_LOAD)
     restarted_at = time.time()
-    fixture.cluster.start_nodes(FAILING_NODE)
+    fixture.start_nodes()
     started_at, joined_at = rebuild.wait_for_interval()
     return {
         "restart_to_join_s": joined_at - restarted_at,
@@ -109,7 +111,7 @@ def measure_recovery(fixture, load):
             run.wait_for_report()
         fixture.cluster.kill_nodes(*fixture.replica_nodes)
     restarted_at = time.monotonic()
-    fixture.cluster.start_nodes(*fixture.replica_nodes)
+    fixture.start_nodes()
     node_start_s = time.monotonic() - restarted_at
     with NbdClient(fixture.export.uri) as client:
         client.execute_request(CMD_READ, 0, BLOCK_BYTES)
@@ -121,64 +123,53 @@ def measure_recovery(fixture, load):
 
 
 def measure_during_rebuild(fixture, load):
-    def restart_replica(_run):
-        nonlocal restarted_at
-        restarted_at = time.time()
-        fixture.cluster.start_nodes(FAILING_NODE)
-        fixture.cluster.run_command("fault", "set", FAILING_NODE, *DISK_LATENCY_FLAGS)
-
-    restarted_at = None
+    """The target is the erased DISK_NODE, so another replica has the flush stall."""
     fixture.reach_steady_state()
-    rebuild = RebuildObserver(fixture)
-    with fixture.inject_faults(DISK_LATENCY_FLAGS, FLUSH_STALL_FLAGS):
-        fixture.erase_replica(FAILING_NODE)
-        # A write commits the eviction, which is not part of this measurement.
-        fixture.export.run_load(Load(queue_depth=1, duration=0.1))
-        metrics = run_load_with_action(fixture, load, restart_replica)
-    started_at, joined_at = rebuild.wait_for_interval()
-    overlap_s = max(0, min(joined_at, restarted_at + load.duration) - started_at)
-    return metrics | {"overlap_percent": 100 * overlap_s / load.duration}
+    rebuild = RebuildObserver(fixture.cluster, fixture.volume)
+    fixture.erase_replica(DISK_NODE)
+    # A write commits the eviction, which is not part of this measurement.
+    fixture.export.run_load(Load(queue_depth=1, duration=0.1))
+    load = load.replace_fields(histogram_interval=HISTOGRAM_INTERVAL_S)
+    with fixture.inject_faults({"replica-2": FLUSH_STALL_FLAGS}):
+        measurement = run_measurement(fixture, [load], action=lambda _: fixture.start_nodes())
+    return rebuild.compute_metrics(measurement, fixture.data_bytes)
 
 
 def measure_during_scrub(fixture, load):
+    return measure_main_job(fixture, load, partial(verify_repeatedly, fixture))
+
+
+def verify_repeatedly(fixture, run):
     """`volume verify` is the scrub's traversal without its rate limit."""
-
-    def verify_repeatedly(run):
-        while run.is_pending():
-            fixture.cluster.run_command("volume", "verify", fixture.volume)
-
-    fixture.reach_steady_state()
-    with fixture.inject_faults(DISK_LATENCY_FLAGS, FLUSH_STALL_FLAGS):
-        return run_load_with_action(fixture, load, verify_repeatedly)
+    while run.is_pending():
+        verify_volume(fixture.cluster, fixture.volume)
 
 
-def measure_during_snapshot_deletion(fixture, load):
-    def delete_snapshot(_run):
-        fixture.cluster.run_command("snapshot", "delete", snapshot, "--yes")
-
-    snapshot = f"{fixture.volume}@deleted"
-    fixture.cluster.run_command("snapshot", "create", snapshot)
-    fixture.export.write_random_blocks(fixture.overwrite_load, 2 * fixture.export.size_bytes)
-    with fixture.inject_faults(DISK_LATENCY_FLAGS, FLUSH_STALL_FLAGS):
-        return run_load_with_action(fixture, load, delete_snapshot)
-
-
-def run_load_with_action(fixture, load, action):
-    """Calls action(run) when the warm-up ends."""
-    initial_eviction_count = fixture.count_evictions()
-    with fixture.export.start_load(load) as run:
-        time.sleep(load.warmup)
-        action(run)
-        metrics = extract_metrics(run.wait_for_report())
-    return metrics | {"eviction_count": fixture.count_evictions() - initial_eviction_count}
+def verify_volume(cluster, volume):
+    cluster.run_command("volume", "verify", volume, timeout_s=REBUILD_TIMEOUT_S)
 
 
 class RebuildObserver:
     """Finds the next rebuild in the volume's events."""
 
-    def __init__(self, fixture):
-        self._fixture = fixture
+    def __init__(self, cluster, volume):
+        self._cluster = cluster
+        self._volume = volume
         self._last_event_id = self._list_events()[-1]["id"]
+
+    def compute_metrics(self, measurement, data_bytes):
+        """Returns the metrics of the part of measurement during which the rebuild ran."""
+        started_at, joined_at = self.wait_for_interval()
+        verify_volume(self._cluster, self._volume)
+        trial_start, trial_end = get_measured_interval(measurement.reports[0])
+        overlap_start, overlap_end = max(started_at, trial_start), min(joined_at, trial_end)
+        if overlap_start >= overlap_end:
+            raise HarnessError("the rebuild did not overlap the trial; raise --duration or --size")
+        return measurement.compute_metrics(interval=(overlap_start, overlap_end)) | {
+            "rebuild_mib_per_s": data_bytes / MIB / (joined_at - started_at),
+            "rebuild_s": joined_at - started_at,
+            "overlap_s": overlap_end - overlap_start,
+        }
 
     def wait_for_interval(self):
         """Returns the Unix times of the start of the rebuild and of the join."""
@@ -197,4 +188,4 @@ class RebuildObserver:
         return next((event["time_ms"] / 1000 for event in events if event["kind"] == kind), None)
 
     def _list_events(self):
-        return self._fixture.cluster.run_json_command("events", "--volume", self._fixture.volume)
+        return self._cluster.run_json_command("events", "--volume", self._volume)

@@ -1,21 +1,25 @@
-"""Runs `pipevol bench` and extracts metrics from its report."""
+"""Runs `pipevol bench`."""
 
-import contextlib
 import dataclasses
 import json
 import math
+import random
 import time
 
 from harness import BackgroundCommand, HarnessError
 
 BLOCK_BYTES = 4096
 MIB = 1 << 20
-# The time that a run may take beyond its warm-up and duration.
+GIB = 1 << 30
+TARGET_P99_MS = 2
+MAX_RATE_PER_CONNECTION = 150_000
+# The time that a run may take beyond its load.
 COMPLETION_TIMEOUT_S = 40
 PREFILL_TIMEOUT_S_PER_GIB = 60
-OVERWRITE_TIMEOUT_S = 150
+OVERWRITE_TIMEOUT_S_PER_GIB = 150
 MIN_OVERWRITE_RUN_S = 0.1
-MAX_OVERWRITE_RUN_S = 10
+MAX_OVERWRITE_RUN_S = 30
+DURATION_FIELDS = ("warmup", "duration", "cooldown", "histogram_interval")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -31,26 +35,39 @@ class Load:
     flush_rate: int | None = None
     warmup: float = 0
     duration: float = 1
+    cooldown: float = 0
+    histogram_interval: float | None = None
 
     def replace_fields(self, **changes):
         return dataclasses.replace(self, **changes)
 
-    def has_reads(self):
-        return self.workload in ("read", "mixed")
+    def replace_rate(self, rate):
+        """A smaller queue would close the loop before the latency reaches its target."""
+        return self.replace_fields(
+            rate=math.ceil(rate),
+            connections=math.ceil(rate / MAX_RATE_PER_CONNECTION),
+            queue_depth=max(256, round(rate * TARGET_P99_MS / 1000)),
+        )
+
+    def get_total_seconds(self):
+        return self.warmup + self.duration + self.cooldown
 
     def format_flags(self):
-        values = dataclasses.asdict(self)
-        values |= {key: f"{math.ceil(values[key] * 1000)}ms" for key in ("warmup", "duration")}
-        return [f"--{key.replace('_', '-')}={value}" for key, value in values.items() if value]
+        def format_flag(key, value):
+            text = f"{math.ceil(value * 1000)}ms" if key in DURATION_FIELDS else value
+            return f"--{key.replace('_', '-')}={text}"
+
+        return [format_flag(key, value) for key, value in vars(self).items() if value is not None]
 
 
 class LoadRun(BackgroundCommand):
-    def __init__(self, export, load, prefills):
+    def __init__(self, export, load, prefills=False):
         arguments = [export.client_binary, "bench", export.uri, "--yes", "--json"]
-        arguments += [f"--size={export.size_bytes}", *load.format_flags()]
-        self._deadline = time.monotonic() + load.warmup + load.duration + COMPLETION_TIMEOUT_S
+        arguments += [f"--offset={export.offset_bytes}", f"--size={export.size_bytes}"]
+        arguments += [f"--data-seed={export.data_seed}", *load.format_flags()]
+        self._deadline = time.monotonic() + load.get_total_seconds() + COMPLETION_TIMEOUT_S
         if prefills:
-            self._deadline += PREFILL_TIMEOUT_S_PER_GIB * export.size_bytes / (1 << 30)
+            self._deadline += PREFILL_TIMEOUT_S_PER_GIB * export.size_bytes / GIB
         super().__init__(arguments if prefills else [*arguments, "--no-prefill"])
 
     def is_pending(self):
@@ -63,29 +80,32 @@ class LoadRun(BackgroundCommand):
 
 @dataclasses.dataclass
 class Export:
-    """The first size_bytes of an NBD or vhost-user-blk export."""
+    """A range of an NBD or vhost-user-blk export. A read fails unless the range was filled."""
 
     client_binary: str
     uri: str
     size_bytes: int
+    offset_bytes: int = 0
+    data_seed: int = dataclasses.field(default_factory=lambda: random.getrandbits(64))
 
-    def start_load(self, load):
-        # A run can check only the data that it wrote itself.
-        return LoadRun(self, load, prefills=load.has_reads())
+    def select_range(self, offset_bytes, size_bytes):
+        return dataclasses.replace(self, offset_bytes=offset_bytes, size_bytes=size_bytes)
 
-    def run_load(self, load):
-        with self.start_load(load) as run:
+    def start_load(self, load, prefills=False):
+        return LoadRun(self, load, prefills)
+
+    def run_load(self, load, prefills=False):
+        with self.start_load(load, prefills) as run:
             return run.wait_for_report()
 
-    def fill_range(self, size_bytes):
-        export = dataclasses.replace(self, size_bytes=size_bytes)
-        with LoadRun(export, Load(queue_depth=1, duration=0.001), prefills=True) as run:
-            run.wait_for_report()
+    def fill_range(self):
+        """Writes the range sequentially, checks random blocks, and returns the report."""
+        return self.run_load(Load(workload="read", duration=0.05), prefills=True)
 
     def write_random_blocks(self, load, total_bytes):
         """Writes at least total_bytes. Returns the written bytes and the seconds of load."""
         written_bytes, elapsed_s, duration_s = 0, 0, MIN_OVERWRITE_RUN_S
-        deadline = time.monotonic() + OVERWRITE_TIMEOUT_S
+        deadline = time.monotonic() + OVERWRITE_TIMEOUT_S_PER_GIB * max(1, total_bytes / GIB)
         while written_bytes < total_bytes:
             if time.monotonic() > deadline:
                 raise HarnessError(f"timed out with {written_bytes} of {total_bytes} bytes written")
@@ -98,25 +118,3 @@ class Export:
             min_duration_s = max(MIN_OVERWRITE_RUN_S, 5 * summary["mean_ms"] / 1000)
             duration_s = max(min_duration_s, min(remaining_s, 8 * elapsed_s, MAX_OVERWRITE_RUN_S))
         return written_bytes, elapsed_s
-
-
-def run_concurrent_loads(exports, loads):
-    with contextlib.ExitStack() as stack:
-        runs = [stack.enter_context(run) for run in map(Export.start_load, exports, loads)]
-        return [run.wait_for_report() for run in runs]
-
-
-def extract_metrics(report):
-    """For a mixed load, each latency is the higher of that of reads and that of writes."""
-    summaries = [report[kind] for kind in ("read", "write") if report[kind]]
-    metrics = {"iops": report["iops"]}
-    if report["options"]["request_bytes"] != BLOCK_BYTES:
-        metrics["mib_per_s"] = sum(summary["bytes_per_second"] for summary in summaries) / MIB
-    for key in ("mean_ms", "p99_ms", "max_ms"):
-        metrics[key] = max(summary[key] for summary in summaries)
-    if report["flush"]:
-        metrics |= {f"flush_{key}": report["flush"][key] for key in ("p50_ms", "p99_ms")}
-    if report["options"]["rate"]:
-        metrics["offered_iops"] = report["options"]["rate"]
-        metrics["unsent_count"] = report["unsent_count"]
-    return metrics

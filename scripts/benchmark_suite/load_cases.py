@@ -1,106 +1,126 @@
-"""Measurements of rate and latency. Each takes a Fixture and a Load, and returns metrics."""
+"""Measurements of one volume. Each takes a fixture and a Load, and returns metrics."""
 
+import math
 import time
 
-from harness.system import read_cpu_seconds
+from .fixture import DISK_NODE
+from .load import GIB, TARGET_P99_MS
+from .measurement import measure_prefill, run_measurement
 
-from .load import MIB, extract_metrics, run_concurrent_loads
-
-DISK_LATENCY_FLAGS = ("--latency=100us",)
 FLUSH_STALL_FLAGS = ("--flush-stall=50ms", "--every=1s")
-CPU_SAMPLE_COUNT = 30
-LIGHT_TENANT_RATE = 1000
-# A store finishes its background work this long after its last write.
+DISK_STALL_FLAGS = ("--disk-stall=50ms", "--every=1s")
+DISK_LATENCY_FLAGS = ("--latency=100us",)
+# A store finishes its background work this long after its last request.
 IDLE_DELAY_S = 13
-MIN_IDLE_MEASUREMENT_S = 5
+MIN_SEARCH_RATE = 1000
+SEARCH_STEP_S = 5
+# The search ends when the lowest failing rate is at most this multiple of the highest passing one.
+SEARCH_RESOLUTION = 1.1
+MAX_CONFIRMATION_COUNT = 3
+SEQUENTIAL_WRITE_BYTES = GIB
+MAX_SCAN_BYTES = 2 * GIB
 
 
-def measure_load(fixture, load, common_flags=(), stall_flags=()):
-    # A load with reads starts by rewriting the volume, which would undo the overwrites.
-    if not load.has_reads() and not fixture.spec.is_thin:
+def measure_load(fixture, load, faults=(), action=None):
+    """faults holds flags of `fault set` by node. action is that of run_measurement."""
+    if load.workload != "read":
         fixture.reach_steady_state()
-    initial_eviction_count = fixture.count_evictions()
-    with fixture.inject_faults(common_flags, stall_flags), fixture.export.start_load(load) as run:
-        busy_core_count = sample_busy_cores(fixture.cluster, run, load.duration)
-        metrics = extract_metrics(run.wait_for_report())
-    if not load.has_reads() and load.distribution != "sequential":
-        fixture.record_steady_state()
+    with fixture.inject_faults(dict(faults)):
+        return run_measurement(fixture, [load], action=action).compute_metrics()
+
+
+def measure_main_job(fixture, load, action=None):
+    return measure_load(fixture, load, {DISK_NODE: FLUSH_STALL_FLAGS}, action)
+
+
+def measure_main_job_with_latency(fixture, load):
+    faults = dict.fromkeys(fixture.replica_nodes, DISK_LATENCY_FLAGS)
+    faults[DISK_NODE] += FLUSH_STALL_FLAGS
+    return measure_load(fixture, load, faults)
+
+
+def measure_disk_stall(fixture, load):
+    return measure_load(fixture, load, {DISK_NODE: DISK_STALL_FLAGS})
+
+
+def measure_max_rate(fixture, load):
+    """Searches with short steps, then confirms with full trials. max_rate is 0 if none passes."""
+
+    def measure_rate(rate, **changes):
+        step_load = load.replace_rate(rate).replace_fields(**changes)
+        return run_measurement(fixture, [step_load]).compute_metrics()
+
+    def passes_step(rate):
+        return meets_target(
+            measure_rate(rate, warmup=1, duration=min(load.duration, SEARCH_STEP_S))
+        )
+
+    fixture.reach_steady_state()
+    with fixture.inject_faults({DISK_NODE: FLUSH_STALL_FLAGS}):
+        initial_eviction_count = fixture.count_evictions()
+        rate = find_max_rate(passes_step, load.rate)
+        for attempt_index in range(MAX_CONFIRMATION_COUNT):
+            fixture.wait_until_healthy()
+            if meets_target(metrics := measure_rate(rate)):
+                break
+            rate /= SEARCH_RESOLUTION ** (2 * attempt_index + 2)
     return metrics | {
-        "server_cpu_us": 1e6 * busy_core_count / metrics["iops"],
+        "max_rate": metrics["offered_iops"] if meets_target(metrics) else 0,
         "eviction_count": fixture.count_evictions() - initial_eviction_count,
     }
 
 
-def sample_busy_cores(cluster, run, duration_s):
-    """Waits for run, and returns the nodes' CPU seconds per second in its measured interval."""
-    pids = list(filter(None, map(cluster.get_pid, cluster.list_node_names())))
-    samples = []
-    while not samples or run.is_pending():
-        samples.append((time.monotonic(), sum(map(read_cpu_seconds, pids))))
-        time.sleep(duration_s / CPU_SAMPLE_COUNT)
-    # The prefill has no fixed length, so the interval is located from the end of the run. Its
-    # last fifth is excluded, since it contains the read-back.
-    started_at = time.monotonic() - duration_s
-    samples = [sample for sample in samples if sample[0] >= started_at] or samples
-    (first_time, first_cpu_s), (last_time, last_cpu_s) = samples[0], samples[len(samples) * 4 // 5]
-    run.wait_for_report()
-    return (last_cpu_s - first_cpu_s) / (last_time - first_time)
+def meets_target(metrics):
+    keeps_rate = metrics["iops"] >= 0.99 * metrics["offered_iops"]
+    return keeps_rate and metrics["p99_ms"] < TARGET_P99_MS and not metrics["eviction_count"]
 
 
-def measure_main_job(fixture, load):
-    return measure_load(fixture, load, DISK_LATENCY_FLAGS, FLUSH_STALL_FLAGS)
+def find_max_rate(passes_step, rate):
+    """Doubles the rate until it fails, then bisects. Returns at least MIN_SEARCH_RATE."""
+    passing_rate, failing_rate = MIN_SEARCH_RATE, math.inf
+    while failing_rate > SEARCH_RESOLUTION * passing_rate:
+        if passes_step(rate):
+            passing_rate = rate
+        else:
+            failing_rate = rate
+        rate = 2 * rate if failing_rate == math.inf else math.sqrt(passing_rate * failing_rate)
+    return passing_rate
 
 
-def measure_disk_stall(fixture, load):
-    return measure_load(fixture, load, stall_flags=("--disk-stall=50ms", "--every=500ms"))
-
-
-def measure_flush_stall(fixture, load):
-    undisturbed = measure_load(fixture, load)
-    stalled = measure_load(fixture, load, stall_flags=("--flush-stall=50ms", "--every=150ms"))
-    return {"retained_rate_percent": 100 * stalled["iops"] / undisturbed["iops"], **stalled}
-
-
-def measure_busy_volumes(fixture, load):
+def measure_commits_beside_writes(fixture, load, write_rate):
+    """Each client has half of the volume, so that each can check its data."""
+    half_bytes = fixture.export.size_bytes // 2
+    exports = [fixture.export.select_range(offset, half_bytes) for offset in (0, half_bytes)]
+    writes = load.replace_fields(workload="write").replace_rate(write_rate)
     fixture.reach_steady_state()
-    reports = run_concurrent_loads(fixture.exports, [load] * len(fixture.exports))
-    fixture.record_steady_state()
-    return {
-        "total_iops": sum(report["iops"] for report in reports),
-        "lowest_iops": min(report["iops"] for report in reports),
-        "highest_p99_ms": max(report["write"]["p99_ms"] for report in reports),
+    measurement = run_measurement(fixture, [load, writes], exports)
+    commit_report, write_report = measurement.reports
+    write_metrics = {f"write_{key}": write_report["write"][key] for key in ("iops", "p99_ms")}
+    return measurement.compute_metrics([commit_report]) | write_metrics
+
+
+def measure_scans(fixture, load):
+    """Scans the start of a new volume repeatedly: fresh, aged, and again after an idle period."""
+
+    def measure_scan():
+        return run_measurement(fixture, [load], [export]).compute_metrics()
+
+    export = fixture.export.select_range(0, min(fixture.export.size_bytes, MAX_SCAN_BYTES))
+    fresh = measure_scan()
+    fixture.age_volumes()
+    aged = measure_scan()
+    time.sleep(IDLE_DELAY_S)
+    repeated = measure_scan()
+    return repeated | {
+        "retained_rate_percent": 100 * repeated["iops"] / fresh["iops"],
+        "fresh_mib_per_s": fresh["mib_per_s"],
+        "first_aged_mib_per_s": aged["mib_per_s"],
     }
 
 
-def measure_tenant_isolation(fixture, load):
-    fixture.reach_steady_state()
-    light_load = load.replace_fields(connections=1, queue_depth=64, rate=LIGHT_TENANT_RATE)
-    # The saturating load starts first and ends last.
-    loads = [load.replace_fields(duration=load.duration + 0.5)]
-    loads += [light_load] * (len(fixture.exports) - 1)
-    saturating_report, *light_reports = run_concurrent_loads(fixture.exports, loads)
-    fixture.record_steady_state()
-    return {
-        "highest_light_p99_ms": max(report["write"]["p99_ms"] for report in light_reports),
-        "light_max_ms": max(report["write"]["max_ms"] for report in light_reports),
-        "saturating_iops": saturating_report["iops"],
-    }
-
-
-def measure_idle_server(fixture, load):
-    """A server is one controller node and one replica node. The result is the mean over servers."""
-
-    def list_usages():
-        return [fixture.cluster.get_usage(role) for role in ("controller", "replica")]
-
-    time.sleep(max(0, fixture.created_at + IDLE_DELAY_S - time.monotonic()))
-    duration_s = max(load.duration, MIN_IDLE_MEASUREMENT_S)
-    initial_cpu_s = sum(usage.cpu_s for usage in list_usages())
-    time.sleep(duration_s)
-    usages = list_usages()
-    totals = {
-        "core_percent": 100 * (sum(usage.cpu_s for usage in usages) - initial_cpu_s) / duration_s,
-        "resident_mib": sum(usage.resident_bytes for usage in usages) / MIB,
-        "thread_count": sum(usage.thread_count for usage in usages),
-    }
-    return {key: total / fixture.spec.controller_count for key, total in totals.items()}
+def measure_rested_write(fixture, _load):
+    """Times one sequential pass and its flush."""
+    export = fixture.export.select_range(0, min(fixture.export.size_bytes, SEQUENTIAL_WRITE_BYTES))
+    time.sleep(IDLE_DELAY_S)
+    fixture.is_aged = False
+    return measure_prefill(fixture, export)

@@ -5,30 +5,51 @@ import time
 from harness import wait_until
 from harness.nbd import CMD_TRIM, NbdClient
 
-from .failure_cases import run_load_with_action
-from .load import MIB, extract_metrics
-from .load_cases import IDLE_DELAY_S
+from .fixture import DISK_NODE
+from .load import MIB
+from .load_cases import FLUSH_STALL_FLAGS, IDLE_DELAY_S, measure_load
+from .measurement import compute_quantiles, run_measurement
 
 OVERWRITE_PASS_COUNT = 5
 SNAPSHOT_COUNT = 5
+SNAPSHOT_PERIOD_COUNT = 10
 TRIM_REQUEST_BYTES = 1 << 30
 TRIM_TIMEOUT_S = 60
 
 
 def measure_write_cost(fixture, load):
-    fixture.reach_steady_state()
-    initial_usage = fixture.cluster.get_usage("replica")
-    report = fixture.export.run_load(load.replace_fields(warmup=0))
-    usage = fixture.cluster.get_usage("replica")
-    fixture.record_steady_state()
-    counter = "device_written_bytes" if fixture.spec.storage == "disk" else "written_bytes"
-    stored_bytes = getattr(usage, counter) - getattr(initial_usage, counter)
-    replica_count = fixture.spec.replica_count
-    payload_bytes = report["write"]["count"] * load.request_size * replica_count
-    return extract_metrics(report) | {
-        "write_amplification": stored_bytes / payload_bytes,
+    metrics = measure_load(fixture, load)
+    anonymous_bytes = fixture.cluster.get_usage("replica").anonymous_bytes
+    return metrics | {
         "space_ratio": fixture.get_replica_bytes() / fixture.data_bytes,
-        "replica_anonymous_mib": usage.anonymous_bytes / replica_count / MIB,
+        "replica_anonymous_mib": anonymous_bytes / fixture.spec.replica_count / MIB,
+    }
+
+
+def measure_periodic_snapshots(fixture, load):
+    """Runs the main job for several periods of load.duration. A snapshot lives for half of each."""
+
+    def cycle_snapshots(run):
+        started_at = time.monotonic()
+        for index in range(SNAPSHOT_PERIOD_COUNT):
+            for phase, arguments in ((0, ["create"]), (0.5, ["delete", "--yes"])):
+                time.sleep(max(0, started_at + (index + phase) * period_s - time.monotonic()))
+                run.check_running()
+                fixture.cluster.run_command("snapshot", *arguments, f"{fixture.volume}@at-{index}")
+
+    period_s = load.duration
+    load = load.replace_fields(
+        duration=SNAPSHOT_PERIOD_COUNT * period_s, histogram_interval=period_s
+    )
+    fixture.reach_steady_state()
+    with fixture.inject_faults({DISK_NODE: FLUSH_STALL_FLAGS}):
+        measurement = run_measurement(fixture, [load], action=cycle_snapshots)
+    histograms = measurement.reports[0]["latency_histograms"]
+    p99s_ms = [compute_quantiles(buckets)["p99_ms"] for buckets in histograms]
+    timeline = [(index * period_s, p99_ms) for index, p99_ms in enumerate(p99s_ms)]
+    return measurement.compute_metrics() | {
+        "worst_period_p99_ms": max(p99s_ms),
+        "timeline": timeline,
     }
 
 
@@ -40,21 +61,20 @@ def measure_snapshot_delay(fixture, load):
             fixture.cluster.run_command("snapshot", "create", snapshots[-1])
 
     snapshots = []
-    fixture.reach_steady_state()
-    undisturbed = extract_metrics(fixture.export.run_load(load))
-    metrics = run_load_with_action(fixture, load, create_snapshots)
+    undisturbed = measure_load(fixture, load)
+    metrics = measure_load(fixture, load, action=create_snapshots)
     for snapshot in snapshots:
         fixture.cluster.run_command("snapshot", "delete", snapshot, "--yes")
-    return {
-        "max_ms": metrics["max_ms"],
+    return metrics | {
         "max_without_snapshots_ms": undisturbed["max_ms"],
         "snapshot_count": len(snapshots),
-        "iops": metrics["iops"],
     }
 
 
 def measure_overwrites(fixture, load):
     size_bytes = fixture.data_bytes
+    time.sleep(IDLE_DELAY_S)
+    filled_bytes = fixture.get_replica_bytes()
     rates = []
     for _ in range(OVERWRITE_PASS_COUNT):
         written_bytes, elapsed_s = fixture.export.write_random_blocks(load, size_bytes)
@@ -62,23 +82,23 @@ def measure_overwrites(fixture, load):
     busy_bytes = fixture.get_replica_bytes()
     time.sleep(IDLE_DELAY_S)
     idle_bytes = fixture.get_replica_bytes()
-    metadata_bytes = idle_bytes - fixture.get_replica_bytes("*.segment")
     return {
         "retained_rate_percent": 100 * rates[-1] / rates[0],
         "last_pass_iops": rates[-1],
         "space_ratio": busy_bytes / size_bytes,
         "idle_space_ratio": idle_bytes / size_bytes,
-        "idle_metadata_percent": 100 * metadata_bytes / size_bytes,
+        "filled_overhead_percent": 100 * (filled_bytes / size_bytes - 1),
     }
 
 
 def measure_thin_space(fixture, load):
     empty_bytes = fixture.get_replica_bytes()
-    written_bytes, _ = fixture.export.write_random_blocks(load, fixture.options.size)
+    written_bytes, _ = fixture.export.write_random_blocks(load, fixture.spec.growth_bytes)
     return {
         "space_ratio": fixture.get_replica_bytes() / written_bytes,
         "written_mib": written_bytes / MIB,
         "empty_kib": empty_bytes / 1024,
+        "empty_node_mib": fixture.empty_node_bytes / MIB,
     }
 
 

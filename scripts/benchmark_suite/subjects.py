@@ -1,25 +1,17 @@
 """The systems that a case measures alternately."""
 
 import dataclasses
-import functools
 import json
 import math
 import shlex
 
 from harness import run_command
 
-from .fixture import FixtureSpec
-from .load import Export, extract_metrics
+from . import disk_probe
+from .peer import PeerFixture
 
-# By value of a dimension, the command whose help must contain the text. Old builds lack these.
-OPTIONAL_FEATURES = {
-    "tls": (("up",), "--encrypt-loopback"),
-    "vhost-user-blk": (("volume", "attach"), "vhost-user-blk"),
-}
-
-
-class UnsupportedVariant(Exception):
-    """The subject's binary lacks a feature that the variant needs."""
+MAIN_SUBJECT = "pipevol"
+PROBE_SUBJECT = "probe"
 
 
 @dataclasses.dataclass
@@ -29,21 +21,32 @@ class ClusterSubject:
     name: str
     changes: dict
 
-    def is_applicable(self, _case, _variant):
-        return True
+    def is_applicable(self, case, _variant):
+        return self.name == MAIN_SUBJECT or not case.is_long
 
     def run_trial(self, case, variant, load, pool):
         options = pool.options
-        fields = {"binary": options.binary, "shard_count": options.shards}
-        fields |= case.layout | self.changes
+        fields = {"binary": options.binary, "shard_count": options.shards} | self.changes
         fields["settings"] = (*options.settings, *fields.get("settings", ()))
-        spec = FixtureSpec(encryption=variant["encryption"], storage=variant["storage"], **fields)
-        for feature in OPTIONAL_FEATURES.keys() & variant.values():
-            if not has_feature(spec.binary, feature):
-                raise UnsupportedVariant(f"this build does not support {feature}")
+        spec = case.build_spec(variant).replace_fields(**fields)
         with pool.acquire_fixture(spec, case.needs_new_fixture) as fixture:
             fixture.prepare_trial(variant["frontend"])
             return case.measure(fixture, load)
+
+
+class ProbeSubject:
+    """The disk without a store."""
+
+    name = PROBE_SUBJECT
+
+    def is_applicable(self, case, variant):
+        is_default = variant["frontend"] == "nbd" and variant["distribution"] != "zipf"
+        return case.build_probe_jobs and is_default and variant["storage"] != "tmpfs"
+
+    def run_trial(self, case, variant, load, pool):
+        pool.release_resources(disk_bytes=disk_probe.get_file_bytes(pool.options))
+        jobs = case.build_probe_jobs(load)
+        return disk_probe.run_probe(jobs, load, variant["storage"], pool.options)
 
 
 @dataclasses.dataclass
@@ -52,17 +55,23 @@ class PeerSubject:
 
     name: str
     uri: str
-    is_filled: bool = False
+    pids: list
+    storage: str
+    _fixture: PeerFixture | None = None
+    _filled_bytes: int = 0
 
     def is_applicable(self, case, variant):
-        return case.supports_peers(variant)
+        signature = (variant["frontend"], variant["storage"])
+        return case.supports_peers and signature == ("nbd", self.storage)
 
-    def run_trial(self, _case, _variant, load, pool):
-        export = Export(pool.options.binary, self.uri, pool.options.size)
-        if not self.is_filled:
-            export.fill_range(export.size_bytes)
-            self.is_filled = True
-        return extract_metrics(export.run_load(load))
+    def run_trial(self, case, _variant, load, pool):
+        pool.release_resources()
+        if self._filled_bytes != case.spec.filled_bytes:
+            self._fixture = PeerFixture(self.uri, self.pids, case.spec.filled_bytes, pool.options)
+            self._filled_bytes = case.spec.filled_bytes
+        metrics = case.measure(self._fixture, load)
+        del metrics["eviction_count"]
+        return metrics
 
 
 @dataclasses.dataclass
@@ -75,7 +84,8 @@ class ReferenceSubject:
     def is_applicable(self, case, variant):
         return case.supports_references(variant)
 
-    def run_trial(self, _case, variant, load, _pool):
+    def run_trial(self, _case, variant, load, pool):
+        pool.release_resources()
         values = {"depth": load.queue_depth, "seconds": math.ceil(load.duration), **variant}
         arguments = [argument.format(**values) for argument in shlex.split(self.command)]
         metrics = json.loads(run_command(arguments, timeout_s=load.duration + 60))
@@ -83,18 +93,16 @@ class ReferenceSubject:
 
 
 def list_subjects(options):
-    subjects = [ClusterSubject("pipevol", {})]
-    if options.baseline:
-        subjects.append(ClusterSubject("baseline", {"binary": options.baseline}))
+    subjects = [ClusterSubject(MAIN_SUBJECT, {})]
+    for binary in options.baseline:
+        name = "baseline" if len(options.baseline) == 1 else str(binary)
+        subjects.append(ClusterSubject(name, {"binary": binary}))
     for key, value in options.compare:
         subjects.append(ClusterSubject(f"{key}={value}", {"settings": ((key, value),)}))
     for shard_count in options.compare_shards:
         subjects.append(ClusterSubject(f"{shard_count} shards", {"shard_count": shard_count}))
-    subjects += [PeerSubject(*pair) for pair in options.peer]
+    for name, uri in options.peer:
+        pids = dict(options.peer_pids).get(name, [])
+        subjects.append(PeerSubject(name, uri, pids, options.peer_storage))
+    subjects += [] if options.no_probe else [ProbeSubject()]
     return subjects + [ReferenceSubject(*pair) for pair in options.reference]
-
-
-@functools.cache
-def has_feature(binary, feature):
-    command, text = OPTIONAL_FEATURES[feature]
-    return text in run_command([binary, *command, "--help"])

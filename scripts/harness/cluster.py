@@ -19,16 +19,24 @@ class TemporaryCluster:
 
     up_arguments are flags of `pipevol up`. settings holds config keys by role or node, such as
     {"replica.direct_io": False}. The nodes' logs are copied to log_directory on exit.
+    node_parent_directories moves the named nodes' directories, and so their data, elsewhere.
     """
 
     def __init__(
-        self, binary, parent_directory="/dev/shm", up_arguments=(), settings=(), log_directory=None
+        self,
+        binary,
+        parent_directory="/dev/shm",
+        up_arguments=(),
+        settings=(),
+        log_directory=None,
+        node_parent_directories=(),
     ):
         self.binary = Path(binary).resolve()
         self._parent_directory = parent_directory
         self._up_arguments = list(up_arguments)
         self._settings = dict(settings)
         self._log_directory = log_directory
+        self._node_parent_directories = dict(node_parent_directories)
 
     def __enter__(self):
         with contextlib.ExitStack() as cleanup:
@@ -42,6 +50,10 @@ class TemporaryCluster:
             self._run_up(*self._up_arguments, "--only", "replica-1")
             self.kill_nodes("replica-1")
             shutil.rmtree(self.get_data_directory("replica-1"))
+            for name, parent_directory in self._node_parent_directories.items():
+                path = self.directory / "nodes" / name
+                shutil.rmtree(path, ignore_errors=True)
+                path.symlink_to(create_temporary_directory(cleanup, parent_directory))
             witness_setting = {"replica.witness_dir": str(self.witness_directory)}
             self.apply_settings(witness_setting | self._settings)
             self.start_nodes()

@@ -5,7 +5,8 @@ import re
 import tomllib
 from pathlib import Path
 
-RELEASE_BINARY = Path(__file__).resolve().parents[2] / "target/release/pipevol"
+TARGET_DIRECTORY = Path(__file__).resolve().parents[2] / "target"
+RELEASE_BINARY = TARGET_DIRECTORY / "release/pipevol"
 
 
 def parse_size(text):

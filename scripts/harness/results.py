@@ -38,6 +38,12 @@ def format_metrics(metrics):
     return " ".join(f"{key}={format_number(value)}" for key, value in metrics.items())
 
 
+def format_columns(header, rows):
+    """Aligns the cells, for a terminal."""
+    widths = [max(map(len, column)) for column in zip(header, *rows)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in (header, *rows))
+
+
 def format_table(header, rows):
     def format_row(row):
         cells = (" ".join(str(cell).split()).replace("|", "\\|") for cell in row)

@@ -6,6 +6,7 @@ import os
 import random
 import resource
 import socket
+import time
 from pathlib import Path
 
 # Below Linux's default ephemeral range, so that no outgoing connection takes one.
@@ -20,10 +21,6 @@ class ProcessUsage:
     # Excludes the executable's pages, which all nodes share.
     anonymous_bytes: int = 0
     thread_count: int = 0
-    # Passed to write(2) and its variants. Excludes send(2) and io_uring.
-    written_bytes: int = 0
-    # Sent to a block device. Always 0 on tmpfs.
-    device_written_bytes: int = 0
 
 
 def read_stat_fields(pid):
@@ -43,23 +40,19 @@ def read_counters(path):
 
 
 def read_cpu_seconds(pid):
-    fields = read_stat_fields(pid)
-    return (int(fields[14]) + int(fields[15])) / os.sysconf("SC_CLK_TCK")
+    """Raises OSError if the process no longer exists."""
+    # The result of clock_getcpuclockid(3), which Python lacks. /proc has a resolution of 10 ms.
+    return time.clock_gettime(~pid << 3 | 2)
 
 
 def read_process_usage(pid):
     counters = read_counters(f"/proc/{pid}/status")
-    # The file exists only in kernels with I/O accounting.
-    with contextlib.suppress(FileNotFoundError):
-        counters |= read_counters(f"/proc/{pid}/io")
     return ProcessUsage(
         cpu_s=read_cpu_seconds(pid),
         resident_bytes=counters.get("VmRSS", 0),
         peak_resident_bytes=counters.get("VmHWM", 0),
         anonymous_bytes=counters.get("RssAnon", 0),
         thread_count=counters["Threads"],
-        written_bytes=counters.get("wchar", 0),
-        device_written_bytes=counters.get("write_bytes", 0),
     )
 
 
@@ -68,10 +61,10 @@ def sum_process_usage(pids):
     return ProcessUsage(*map(sum, zip(*rows)))
 
 
-def get_allocated_bytes(directory, pattern="*"):
-    """Returns the host space of the matching files under directory. Hard links count once."""
+def get_allocated_bytes(directory):
+    """Returns the host space of the files under directory. Hard links count once."""
     block_counts = {}
-    for path in Path(directory).rglob(pattern):
+    for path in Path(directory).rglob("*"):
         with contextlib.suppress(FileNotFoundError):
             status = path.lstat()
             block_counts[status.st_ino] = status.st_blocks
