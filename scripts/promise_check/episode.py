@@ -29,7 +29,7 @@ EPISODES = {}
 class Episode:
     function: Callable
     promises: tuple
-    # It runs in its own user and mount namespaces.
+    # Without root, it runs in its own user and mount namespaces.
     needs_mounts: bool
     # How often it runs in each pass over the episodes.
     weight: int

@@ -47,9 +47,8 @@ class Job:
         self._directory = Path(tempfile.mkdtemp(prefix=f"{name}-{seed}-", dir=options.output_dir))
         (self._directory / JOB_FILE).write_bytes(pickle.dumps((options, name, seed)))
         arguments = [sys.executable, "-m", "promise_check.episode_process", self._directory]
-        if EPISODES[name].needs_mounts:
-            user_arguments = ["--map-root-user"] if os.geteuid() else []
-            arguments = ["unshare", "--mount", *user_arguments, *arguments]
+        if EPISODES[name].needs_mounts and os.geteuid() != 0:
+            arguments = ["unshare", "--mount", "--map-root-user", *arguments]
         with (self._directory / STEP_LOG_FILE).open("w") as log:
             # In its own session, Ctrl-C reaches it only once, as the runner's SIGTERM.
             self.process = subprocess.Popen(arguments, stderr=log, start_new_session=True)
