@@ -75,7 +75,7 @@ impl Drop for PacketLoss {
 
 #[test]
 fn write_queued_in_the_controller_is_fenced() {
-    check_exports(&ExportKind::ALL, |cluster, export| {
+    check_exports(&ExportKind::NBD, |cluster, export| {
         let (mut client, socket) = export.track_connection(|| export.connect_client());
         let mut other_client = BlockClient::connect(&export.uri).unwrap();
         delay_partial_writes(cluster, export);
@@ -92,12 +92,37 @@ fn write_queued_in_the_controller_is_fenced() {
 
 #[test]
 fn write_behind_a_limit_is_fenced() {
-    check_exports(&ExportKind::ALL, |cluster, export| {
+    check_exports(&ExportKind::NBD, |cluster, export| {
         cluster.run_command(&format!("volume set {} --max-iops 5", export.name));
         let (mut client, socket) = export.track_connection(|| export.connect_client());
         (0..3).for_each(|_| client.queue_write(0, 4096, OLD_BYTE));
         assert!(client.wait_for_completion());
         drop(client);
+        write_new_block(export);
+        socket
+    });
+}
+
+/// The two cases above. They need [`TestGuest`], because the other vhost-user client closes its socket late.
+#[test]
+fn write_of_a_guest_is_fenced_in_the_controller_and_behind_a_limit() {
+    check_exports(&[ExportKind::VhostUser], |cluster, export| {
+        let (mut guest, socket) = export.track_connection(|| TestGuest::connect(&export.uri));
+        let mut other_client = BlockClient::connect(&export.uri).unwrap();
+        delay_partial_writes(cluster, export);
+        guest.submit_write(0, 0, &[OLD_BYTE; 512]);
+        guest.wait_for_admission();
+        guest.socket.shutdown(Shutdown::Both).unwrap();
+        other_client.write_at(0, &NEW_BLOCK).unwrap();
+        cluster.set_disk_faults("--latency 0ms");
+        socket
+    });
+    check_exports(&[ExportKind::VhostUser], |cluster, export| {
+        cluster.run_command(&format!("volume set {} --max-iops 5", export.name));
+        let (mut guest, socket) = export.track_connection(|| TestGuest::connect(&export.uri));
+        (0..3).for_each(|head| guest.submit_write(head, 0, &[OLD_BYTE; 4096]));
+        guest.wait_for_completions(1);
+        guest.socket.shutdown(Shutdown::Both).unwrap();
         write_new_block(export);
         socket
     });

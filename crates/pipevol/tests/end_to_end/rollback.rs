@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use pipevol_bench::{BlockClient, Command, CommandKind};
+use pipevol_bench::BlockClient;
 use pipevol_protocol::VolumeEventKind;
 use rustix::io::Errno;
 
@@ -79,25 +79,14 @@ fn power_loss_on_every_member_loses_neither_flushed_nor_unflushed_data() {
 #[test]
 fn export_fails_after_a_lost_write_until_it_is_attached_again() {
     let cluster = TestCluster::start();
-    // The minimum prevents the eviction of a replica that a busy machine makes slow.
-    let volume = cluster.create_named_volume("db", "--size 64M --shards 1 --min-replicas 3");
-    // A separate flush would not be counted if the replicas had already synced by themselves.
-    let write = Command { is_durable: true, ..Command::new(CommandKind::Write, 0, MIB as u32) };
-    let mut client = BlockClient::connect(&volume.uri).unwrap();
-    client.execute_command(write, &Pattern(1).generate_bytes(0..MIB)).unwrap();
-    let wait_for_syncs = |expected_count: u64| {
-        for node in &REPLICAS[1..] {
-            let count_syncs =
-                || volume.get_replica_statistics(node).latencies.sync.counts.iter().sum::<u64>();
-            wait_until(count_syncs, |count| *count == expected_count);
-        }
-    };
-    wait_for_syncs(1);
+    let volume = cluster.create_named_volume("db", "--size 64M --shards 1");
+    write_pattern(&volume.uri, 0..MIB, Pattern(1));
+
     cluster.run_command(&format!("fault set replica-1 {SYNC_STALL_FLAGS}"));
     let image = DiskImage::save(&cluster, "replica-1", "synced");
-    // This much makes the controller request a sync. It drops the write once two members have synced.
-    client.write_at(0, &vec![2; 16 * MIB as usize]).unwrap();
-    wait_for_syncs(2);
+    // The controller keeps at most 64 MiB, so it admits the last write only after it has dropped the first.
+    let mut client = BlockClient::connect(&volume.uri).unwrap();
+    (0..5).for_each(|index| client.write_at(index * MIB, &vec![2; 16 * MIB as usize]).unwrap());
 
     cut_power(&cluster, [image]);
     REPLICAS[1..].iter().for_each(|node| cluster.wipe_node(node));
@@ -128,6 +117,7 @@ fn old_disk_images_serve_nothing_after_a_controller_restart_without_a_reboot() {
     cluster.run_command("volume set db --io-timeout 3s");
     assert_errno(read_block(&volume.uri, 0), Errno::IO);
     volume.wait_for_reason("salvage");
+    volume.wait_for_members(&[]);
 
     cluster.run_command("volume set db --io-timeout 30s");
     current_image.restore(&cluster);
