@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::backoff::{self, Backoff};
+use crate::permissions::PermissionFile;
 use crate::transport::{RESPONSE_TIMEOUT, Transport};
 use crate::*;
 
@@ -49,6 +50,9 @@ struct Shared {
     commit_permits: Semaphore,
     /// All volumes share it, so that the retries during an outage do not grow with their count.
     commit_backoff: Mutex<Backoff>,
+    /// Absent on a manager.
+    permission_file: Option<tokio::sync::Mutex<PermissionFile>>,
+    initial_assignments: Arc<Assignments>,
 }
 
 #[derive(Default)]
@@ -89,7 +93,9 @@ impl NodeAgent {
         let report =
             NodeReport { certificate_expires_at_ms: credential.get_expiry_time_ms(), ..report };
         let registration = Registration::for_current_process(cluster.id, node, data_dir);
-        let (shared, mut tasks) = Shared::start(transport, registration, report);
+        let holder = format!("{} {}", cluster.id, credential.format_subject());
+        let permission_file = Some(PermissionFile::load(&cluster.credential_file, holder));
+        let (shared, mut tasks) = Shared::start(transport, registration, report, permission_file);
         let path = cluster.credential_file.clone();
         tasks.spawn(shared.clone().run_renewals(credential.clone(), path));
         Ok(Self { shared, _tasks: Arc::new(tasks) })
@@ -102,7 +108,7 @@ impl NodeAgent {
         registration: Registration,
     ) -> Result<Self, ApiError> {
         let transport = Transport::new(managers, None, Some(credential))?;
-        let (shared, tasks) = Shared::start(transport, registration, NodeReport::default());
+        let (shared, tasks) = Shared::start(transport, registration, NodeReport::default(), None);
         Ok(Self { shared, _tasks: Arc::new(tasks) })
     }
 
@@ -114,6 +120,12 @@ impl NodeAgent {
             receiver.mark_changed();
         }
         receiver
+    }
+
+    /// The latest assignments. Until a manager has answered, they hold only the stored permissions.
+    pub fn get_assignments(&self) -> Arc<Assignments> {
+        let latest = self.shared.assignments.borrow().clone();
+        latest.unwrap_or_else(|| self.shared.initial_assignments.clone())
     }
 
     /// Changes the report and sends it at once.
@@ -165,10 +177,18 @@ impl Shared {
         transport: Transport,
         registration: Registration,
         report: NodeReport,
+        permission_file: Option<PermissionFile>,
     ) -> (Arc<Self>, JoinSet<()>) {
-        let report =
-            NodeReport { software_version: Some(env!("CARGO_PKG_VERSION").into()), ..report };
+        let permissions = permission_file.as_ref().map(PermissionFile::get_permissions);
+        let permissions = permissions.cloned().unwrap_or_default();
+        let report = NodeReport {
+            software_version: Some(env!("CARGO_PKG_VERSION").into()),
+            revocations: permissions.revocations.clone(),
+            ..report
+        };
         let shared = Arc::new(Self {
+            permission_file: permission_file.map(Into::into),
+            initial_assignments: Assignments { permissions, ..Assignments::default() }.into(),
             transport,
             registration,
             outbox: Mutex::new(Outbox { report, ..Outbox::default() }),
@@ -264,6 +284,8 @@ impl Shared {
         let mut encoder = ReportEncoder::default();
         loop {
             let heartbeat = self.build_heartbeat(&mut encoder);
+            // A report without a disk lets the manager give that disk to another node.
+            self.store_permissions(None).await;
             let sent = self.post_json::<()>("agent/heartbeat", &heartbeat, RESPONSE_TIMEOUT);
             let result = sent.await;
             self.is_registered.store(result.is_ok(), Ordering::Relaxed);
@@ -298,6 +320,21 @@ impl Shared {
         }
     }
 
+    /// Adds the stored revocations to `assigned`.
+    async fn store_permissions(&self, assigned: Option<&mut Permissions>) {
+        let Some(file) = &self.permission_file else { return };
+        let update = |permissions: &mut Permissions| {
+            let report = &mut self.lock_outbox().report;
+            if let Some(assigned) = assigned {
+                permissions.apply_assigned(assigned);
+                assigned.revocations.clone_from(&permissions.revocations);
+                report.revocations.clone_from(&permissions.revocations);
+            }
+            permissions.disks.retain(|id| report.disks.iter().any(|disk| disk.id == *id));
+        };
+        file.lock().await.update_permissions(update).await;
+    }
+
     fn discard_events(&self, end_index: u64) {
         let mut outbox = self.lock_outbox();
         while outbox.first_event_index < end_index {
@@ -312,8 +349,9 @@ impl Shared {
         loop {
             let version = self.assignments.borrow().as_ref().map(|current| current.version);
             let version = version.unwrap_or_default();
-            match self.post_json("agent/assignments", &version, poll_timeout).await {
-                Ok(assignments) => {
+            match self.post_json::<Assignments>("agent/assignments", &version, poll_timeout).await {
+                Ok(mut assignments) => {
+                    self.store_permissions(Some(&mut assignments.permissions)).await;
                     self.assignments.send_replace(Some(Arc::new(assignments)));
                     if self
                         .assignments

@@ -13,7 +13,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::tls::compute_fingerprint;
-use crate::{ApiError, ErrorCode, NodeIdentity, Secret};
+use crate::{ApiError, ErrorCode, NodeIdentity, RecordKey, Secret};
 
 /// Where libnbd and QEMU expect the CA's certificate, the client's certificate and its key.
 pub const NBD_CREDENTIAL_FILE_NAMES: [&str; 3] =
@@ -39,7 +39,7 @@ pub enum Subject {
 }
 
 impl Subject {
-    fn format_uri(&self) -> String {
+    pub(crate) fn format_uri(&self) -> String {
         match self {
             Self::Node(identity) => format!("{NODE_URI_PREFIX}{identity}"),
             Self::Operator => OPERATOR_URI.into(),
@@ -169,6 +169,11 @@ impl CertificateAuthority {
 
     pub fn sign_grant(&self, grant: &Grant<'_>) -> Result<Vec<u8>, ApiError> {
         self.parse_key()?.sign(grant.format_signed_text().as_bytes()).map_err(create_signing_error)
+    }
+
+    /// Unlike the tokens and `node_key`, the CA's key never changes.
+    pub fn derive_record_key(&self) -> Result<RecordKey, ApiError> {
+        Ok(RecordKey::new(self.parse_key()?.serialized_der()))
     }
 
     fn parse_key(&self) -> Result<KeyPair, ApiError> {

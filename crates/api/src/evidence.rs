@@ -113,6 +113,9 @@ impl ReportEncoder {
             return None;
         }
         let previous = self.previous.replace(report.clone());
+        if previous.as_ref().is_some_and(|previous| previous.revocations == report.revocations) {
+            report.revocations.clear();
+        }
         if previous.is_some_and(|previous| previous.markers == report.markers) {
             report.markers = None;
         }

@@ -13,8 +13,8 @@ use pipevol_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EventKind, Evidence, FaultSettings, Frontend, IoCounters, IssuedCredential, NodeIdentity,
-    VolumeLimits, VolumeMarker,
+    EventKind, Evidence, FaultSettings, Frontend, IoCounters, IssuedCredential, Permissions,
+    Revocations, VolumeLimits, VolumeMarker,
 };
 
 /// The most events in one heartbeat.
@@ -79,6 +79,8 @@ pub struct NodeReport {
     pub volumes: BTreeMap<VolumeId, VolumeReport>,
     /// The node's [`VolumeMarker`]s. Absent if they have not changed since the previous report.
     pub markers: Option<Vec<Evidence>>,
+    /// The agent sets this. It is empty if it has not changed since the previous report.
+    pub revocations: Revocations,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,19 +148,16 @@ pub struct Assignments {
     pub volumes: Vec<VolumeAssignment>,
     /// For a controller node: its volumes that are in recovery mode.
     pub recovering_volumes: BTreeSet<VolumeId>,
-    /// The manager waits for the nodes' reports, and has omitted every volume and deletion.
+    /// The manager's records may be old, and it has omitted the volumes whose nodes have not reported.
     pub is_warming_up: bool,
     /// The volumes whose [`Evidence::copy`] the node must report.
     pub requested_copies: BTreeSet<VolumeId>,
-    /// For a replica node: its disks that have the id of another node's disk. It must not serve them.
-    pub duplicate_disks: Vec<DiskId>,
+    pub permissions: Permissions,
     /// For a replica node: the stores to close and delete. An order is listed for as long as the
     /// node reports that store.
     pub deletions: Vec<ReplicaDeletion>,
     /// For a replica node.
     pub faults: FaultSettings,
-    /// For each name of a node that was ever removed, the lowest serial that is not revoked.
-    pub min_serials: BTreeMap<String, u64>,
 }
 
 impl Assignments {
@@ -170,12 +169,8 @@ impl Assignments {
     /// Whether a replica node may serve this replica. A store that an order could still delete must
     /// never acknowledge a write, and neither may a second copy of a disk.
     pub fn permits_replica(&self, disk: DiskId, volume: VolumeId) -> bool {
-        !self.duplicate_disks.contains(&disk)
+        self.permissions.disks.contains(&disk)
             && self.deletions.iter().all(|order| (order.disk, order.volume) != (disk, volume))
-    }
-
-    pub fn is_revoked(&self, node: &NodeIdentity) -> bool {
-        self.min_serials.get(&node.name).is_some_and(|min_serial| node.serial < *min_serial)
     }
 }
 

@@ -74,6 +74,11 @@ impl TlsCredential {
         Ok(())
     }
 
+    pub(crate) fn format_subject(&self) -> String {
+        Claims::from_certificate(&self.get_key().cert[0])
+            .map_or(String::new(), |claims| claims.subject.format_uri())
+    }
+
     pub fn list_tls_names(&self) -> Vec<String> {
         Claims::from_certificate(&self.get_key().cert[0])
             .map_or(Vec::new(), |claims| claims.tls_names)

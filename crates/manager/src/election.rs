@@ -19,6 +19,8 @@ use crate::term::{LEASE_DURATION, Term};
 const TAKEOVER_DELAY: Duration = LEASE_DURATION.saturating_add(Duration::from_millis(200));
 /// The transactions of this interval reach a standby in one response.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+/// A standby that has not read the store for this long may have missed its replacement.
+const MAX_FOLLOW_GAP: Duration = Duration::from_secs(3);
 const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Candidate {
@@ -60,8 +62,8 @@ impl Candidate {
 
     pub async fn run_elections(&mut self) -> Result<Infallible, ManagerError> {
         loop {
-            let records = self.follow_leader().await?;
-            self.run_term(records).await?;
+            let (records, is_continuous) = self.follow_leader().await?;
+            self.run_term(records, is_continuous).await?;
         }
     }
 
@@ -80,8 +82,9 @@ impl Candidate {
         }
     }
 
-    /// Keeps a copy of the store, and returns it when no leader's lease can be in force.
-    async fn follow_leader(&mut self) -> Result<Records, ManagerError> {
+    /// Keeps a copy of the store, and returns it when no leader's lease can be in force. Also returns
+    /// whether it has seen the last transaction arrive, and has followed the store since without a gap.
+    async fn follow_leader(&mut self) -> Result<(Records, bool), ManagerError> {
         let mut has_warned = false;
         let mut snapshot = loop {
             match self.store.load_snapshot().await {
@@ -89,7 +92,8 @@ impl Candidate {
                 Err(error) => wait_to_retry(error, &mut has_warned).await?,
             }
         };
-        let mut changed_at = Instant::now();
+        let (mut changed_at, mut refreshed_at) = (Instant::now(), Instant::now());
+        let mut is_continuous = false;
         loop {
             let writer = FencedWriter::new(self.store.clone(), &self.config, &snapshot.records)?;
             // This process has bound its address, so an earlier run of this manager has ended.
@@ -99,7 +103,7 @@ impl Candidate {
             match writer.get_holder() {
                 Holder::Restore => return Err(ManagerError::UnfinishedRestore),
                 Holder::Manager { url, .. } if may_have_lease => self.report_to_leader(url)?,
-                _ => return Ok(snapshot.records),
+                _ => return Ok((snapshot.records, is_continuous)),
             }
             sleep(FOLLOW_INTERVAL).await;
             let previous_value = snapshot.records.get(LEADER_KEY).cloned();
@@ -107,23 +111,41 @@ impl Candidate {
             while let Err(error) = self.store.refresh_snapshot(&mut snapshot).await {
                 wait_to_retry(error, &mut has_warned).await?;
             }
+            let has_changed = snapshot.records.get(LEADER_KEY) != previous_value.as_ref();
+            let gap = std::mem::replace(&mut refreshed_at, Instant::now()).elapsed();
+            is_continuous = (is_continuous || has_changed)
+                && snapshot.is_incremental
+                && !has_warned
+                && gap < MAX_FOLLOW_GAP;
             // After an outage of the store, the leader gets time to renew its lease.
-            if has_warned || snapshot.records.get(LEADER_KEY) != previous_value.as_ref() {
+            if has_warned || has_changed {
                 changed_at = Instant::now();
             }
         }
     }
 
     /// Returns at once if another manager claims the leadership first.
-    async fn run_term(&mut self, mut records: Records) -> Result<(), ManagerError> {
+    async fn run_term(
+        &mut self,
+        mut records: Records,
+        is_continuous: bool,
+    ) -> Result<(), ManagerError> {
         let mut writer = FencedWriter::new(self.store.clone(), &self.config, &records)?;
         records.remove(LEADER_KEY);
+        writer.set_records_checked(is_continuous && writer.are_records_checked());
         let options = ManagerOptions {
             cluster_id: self.config.cluster_id,
             name: self.config.node.name.clone(),
             term: writer.start_term(self.get_own_holder()),
             policy: self.config.policy.clone(),
             unix_time_ms: get_unix_time_ms(),
+            record_key: self
+                .config
+                .credentials
+                .authority
+                .derive_record_key()
+                .map_err(ManagerError::Config)?,
+            are_records_checked: writer.are_records_checked(),
         };
         // Decoding precedes the claim, so that it does not use up the first lease.
         let rules = Manager::new(options, &records, Instant::now())?;

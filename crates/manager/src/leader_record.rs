@@ -17,7 +17,8 @@ use crate::store::{MetadataStore, StoreError, Transaction, TransactionOutcome};
 
 pub const LEADER_KEY: &str = "leader";
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(200);
-const FORMAT_VERSION: u32 = 1;
+/// The first term converts the records of version 1.
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -40,6 +41,9 @@ struct LeaderRecord {
     term: u64,
     /// Random.
     transaction_id: u64,
+    /// See [`crate::rules::Manager::are_records_checked`].
+    #[serde(default)]
+    are_records_checked: bool,
 }
 
 /// Writes to the store for as long as no one else does.
@@ -71,9 +75,10 @@ impl FencedWriter {
                 holder: Holder::Vacant,
                 term: 0,
                 transaction_id: 0,
+                are_records_checked: false,
             },
         };
-        if record.format_version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&record.format_version) {
             return Err(ManagerError::UnknownFormat(record.format_version));
         }
         if record.cluster_id != expected {
@@ -86,10 +91,18 @@ impl FencedWriter {
         &self.record.holder
     }
 
+    pub fn are_records_checked(&self) -> bool {
+        self.record.are_records_checked
+    }
+
+    pub fn set_records_checked(&mut self, are_checked: bool) {
+        self.record.are_records_checked = are_checked;
+    }
+
     /// Names `holder` in the following transactions, and returns the new term. The clock keeps
     /// terms distinct even if the store is lost.
     pub fn start_term(&mut self, holder: Holder) -> u64 {
-        self.record.holder = holder;
+        (self.record.format_version, self.record.holder) = (FORMAT_VERSION, holder);
         self.record.term = get_unix_time_ms().max(self.record.term + 1);
         self.record.term
     }

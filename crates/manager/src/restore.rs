@@ -32,6 +32,7 @@ pub async fn restore_backup(
     let mut writes: Writes = existing.into_keys().map(|key| (key, None)).collect();
     writes.extend(restored.into_iter().map(|(key, value)| (key, Some(value))));
     writer.start_term(Holder::Restore);
+    writer.set_records_checked(false);
     for batch in split_writes(writes) {
         writer.commit_writes(batch).await?.ok_or(ManagerError::ConcurrentRestore)?;
     }

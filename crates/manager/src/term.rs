@@ -135,7 +135,13 @@ impl Term {
     /// Runs until the leadership is lost. The writes that arrive during one transaction share the
     /// next, and each transaction renews the lease.
     pub async fn store_writes(&self, writer: &mut FencedWriter) -> Result<(), StoreError> {
-        while let Ok(batch) = self.update_rules(|rules, _| rules.poll_write_batch()) {
+        let poll_batch =
+            |rules: &mut Manager, _| (rules.poll_write_batch(), rules.are_records_checked());
+        while let Ok((batch, are_records_checked)) = self.update_rules(poll_batch) {
+            // The recoveries that the check has started must be stored first.
+            if batch.is_none() {
+                writer.set_records_checked(are_records_checked);
+            }
             if batch.is_none() && self.wait_for_writes().await {
                 continue;
             }

@@ -81,11 +81,14 @@ define_random_id! {
     ClusterId;
     /// Never reused, even when a volume's name is.
     VolumeId;
+
     /// Generated when a data directory is first used, so a wiped disk has a new id. A disk holds at
     /// most one replica of a volume, so within a volume this id also names the replica.
     DiskId;
     /// One run of one volume's controller.
     OwnerId;
+    /// Proves that a manager has issued a value. Only managers can compute or verify it.
+    AuthenticationTag;
 }
 
 define_counter! {

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockIndex, DiskId, Epoch, ExportId, IntentId, OwnerId, Position, Revision, Sequence,
-    VolumeDescription, VolumeId,
+    AuthenticationTag, BlockIndex, DiskId, Epoch, ExportId, IntentId, OwnerId, Position, Revision,
+    Sequence, VolumeDescription, VolumeId,
 };
 
 /// Bounds [`Membership::history`].
@@ -28,6 +28,9 @@ impl From<Epoch> for RecordStamp {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
+    /// A manager sets it in each commit.
+    #[serde(default)]
+    pub tag: AuthenticationTag,
     pub revision: Revision,
     pub epoch: Epoch,
     pub owner: OwnerId,

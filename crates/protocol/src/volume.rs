@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogChange, DiskId, ExportId, IntentId, SnapshotId, VolumeId};
+use crate::{AuthenticationTag, CatalogChange, DiskId, ExportId, IntentId, SnapshotId, VolumeId};
 
 pub const MAX_VOLUME_BYTES: u64 = 4 << 40;
 pub const MAX_SHARD_COUNT: u16 = 32;
@@ -45,6 +45,8 @@ pub struct VolumeDescription {
     pub version: u64,
     /// Only managers interpret it.
     pub json: String,
+    #[serde(default)]
+    pub tag: AuthenticationTag,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         replica_count: 1,
         min_replica_count: 1,
         head_export: None,
-        description: VolumeDescription { version, json: version.to_string() },
+        description: VolumeDescription { version, json: version.to_string(), ..Default::default() },
         replicas: Vec::new(),
         intent: None,
         salvage_count: 0,

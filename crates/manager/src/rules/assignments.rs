@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use pipevol_api::{
-    ApiError, Assignments, AssignmentsVersion, ErrorCode, NodeIdentity, NodeRole, VolumeAssignment,
+    ApiError, Assignments, AssignmentsVersion, ErrorCode, NodeIdentity, NodeRole, Permissions,
+    VolumeAssignment,
 };
 use pipevol_protocol::{
     CommitOutcome, CommitRequest, Membership, ReplicaSpec, View, VolumeId, VolumeSpec,
@@ -43,12 +44,19 @@ impl Manager {
             version,
             volumes: volumes.collect(),
             recovering_volumes: self.recovery.list_frozen_volumes(self.get_view(), &identity.name),
-            is_warming_up: self.is_warming_up(),
+            is_warming_up: !self.are_records_checked(),
             requested_copies: self.recovery.list_requested_copies(&identity.name),
-            duplicate_disks: node.list_duplicate_disks().iter().map(|disk| disk.id).collect(),
+            permissions: Permissions {
+                disks: node
+                    .disks
+                    .iter()
+                    .copied()
+                    .filter(|id| self.disks[id].is_reachable())
+                    .collect(),
+                revocations: self.revocations.clone(),
+            },
             deletions: self.list_deletions(node),
             faults: node.record.faults,
-            min_serials: self.min_serials.clone(),
         }))
     }
 
@@ -81,7 +89,7 @@ impl Manager {
         else {
             return is_up.then_some(CommitOutcome::NotAssigned).ok_or_else(create_pending_error);
         };
-        if self.is_warming_up()
+        if !self.are_records_checked()
             && !(is_up
                 && self.recovery.excludes_successor(
                     self.get_view(),
@@ -112,8 +120,7 @@ impl Manager {
         if (previous.epoch, previous.owner) != (membership.epoch, membership.owner) {
             volume.record.takeover_revision = membership.revision;
         }
-        volume.record.membership = membership;
-        self.write_queue.put_record(&self.volumes[&id].record);
+        self.store_membership(id, membership);
         self.complete_intents(now, id, served_epoch);
         if !has_same_members {
             self.track_rebuilds(now, id);
@@ -143,7 +150,7 @@ impl Manager {
             replicas: replicas.collect(),
             min_replica_count: record.min_replica_count,
             head_export: record.find_export(View::Head).map(|export| export.spec.id),
-            description: self.volumes[&record.id].get_description().clone(),
+            description: self.volumes[&record.id].get_description(&self.options.record_key).clone(),
             intent: record.intents.front().copied(),
             salvage_count: self.volumes[&record.id].salvage_count,
         }

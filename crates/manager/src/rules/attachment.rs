@@ -11,7 +11,7 @@ use super::records::{ExportRecord, VolumeRecord};
 use super::state::Volume;
 use super::{Manager, Outcome};
 
-pub(super) const MAX_EXPORTS_PER_VOLUME: usize = 64;
+const MAX_EXPORTS_PER_VOLUME: usize = 64;
 const MAX_URI_LENGTH: usize = 2048;
 
 impl ExportRecord {
@@ -180,7 +180,7 @@ fn build_export_spec(
     validate_export(&spec).map(|()| spec)
 }
 
-pub(super) fn validate_export(spec: &ExportSpec) -> Result<(), ApiError> {
+fn validate_export(spec: &ExportSpec) -> Result<(), ApiError> {
     let problem = match spec.listen {
         _ if spec.is_single_connection && spec.frontend != Frontend::Nbd => {
             "--single-connection needs the nbd frontend".into()

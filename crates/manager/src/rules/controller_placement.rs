@@ -11,7 +11,10 @@ use super::records::{NodeMode, VolumeRecord};
 impl Manager {
     /// An attached volume never moves by itself, because its clients are on its controller's host.
     pub(super) fn relocate_detached_volume(&mut self, now: Instant, id: VolumeId) {
-        if !self.volumes[&id].record.exports.is_empty() || self.is_record_suspect(id) {
+        if !self.volumes[&id].record.exports.is_empty()
+            || self.is_warming_up()
+            || self.recovery.is_recovering(id)
+        {
             return;
         }
         match self.choose_controller() {

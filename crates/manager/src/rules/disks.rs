@@ -164,6 +164,7 @@ impl Manager {
                 self.queue_repair(volume);
             }
             self.withdraw_deletions(id);
+            self.notify_node(&self.disks[&id].record.node.clone());
         }
         self.rank_disk(id);
     }

@@ -4,10 +4,11 @@ use std::time::Instant;
 
 use pipevol_api::{
     ApiError, ErrorCode, Event, EventKind, JoinRequest, JoinScope, NodeIdentity, NodeRole,
-    validate_name,
+    Revocations, validate_name,
 };
 
 use super::Manager;
+use super::records::{NodeRecord, RevocationRecord};
 
 impl Manager {
     /// Returns the identity for the node's certificate. The node gets a record when it registers.
@@ -31,11 +32,9 @@ impl Manager {
                  token --help`"
             )));
         }
-        let serial = match self.nodes.get(name).map(|node| &node.record) {
-            None => self.get_unix_time_ms(now),
-            Some(record) if record.is_removed() => {
-                record.min_serial.max(self.get_unix_time_ms(now))
-            }
+        let record = self.nodes.get(name).map(|node| &node.record);
+        let serial = match record.filter(|record| !self.is_revoked(record)) {
+            None => self.get_min_serial(name).max(self.get_unix_time_ms(now)),
             Some(record) if matches!(scope, JoinScope::Node(_)) => record.serial,
             Some(_) => {
                 return Err(ErrorCode::AlreadyExists.with_message(format!(
@@ -52,6 +51,54 @@ impl Manager {
 
     pub fn check_credential(&self, identity: &NodeIdentity) -> Result<(), ApiError> {
         self.authorize_node(identity).map(drop)
+    }
+
+    pub(super) fn get_min_serial(&self, name: &str) -> u64 {
+        self.revocations.get(name).map_or(0, |revocation| revocation.min_serial)
+    }
+
+    pub(super) fn is_revoked(&self, node: &NodeRecord) -> bool {
+        node.serial < self.get_min_serial(&node.name)
+    }
+
+    pub(super) fn load_revocation(
+        &mut self,
+        RevocationRecord { name, min_serial }: RevocationRecord,
+    ) {
+        let revocation = self.options.record_key.issue_revocation(&name, min_serial);
+        self.revocations.insert(name, revocation);
+    }
+
+    pub(super) fn revoke_credentials(&mut self, now: Instant, name: &str, min_serial: u64) {
+        let record = RevocationRecord {
+            name: name.into(),
+            min_serial: min_serial.max(self.get_min_serial(name)),
+        };
+        self.write_queue.put_record(&record);
+        self.load_revocation(record);
+        self.notify_all_nodes();
+        if self.nodes.get(name).is_some_and(|node| self.is_revoked(&node.record)) {
+            self.end_session(now, name);
+            self.recovery.forget_evidence(name);
+        }
+    }
+
+    /// Adds the revocations that a node has kept, and that old metadata lacks. The removal is not
+    /// repeated, because the node may have joined again with its disks.
+    pub(super) fn restore_revocations(&mut self, now: Instant, reported: Revocations) {
+        for (name, revocation) in reported {
+            if revocation.min_serial > self.get_min_serial(&name)
+                && revocation
+                    == self.options.record_key.issue_revocation(&name, revocation.min_serial)
+            {
+                self.write_queue.start_group();
+                self.revoke_credentials(now, &name, revocation.min_serial);
+                let message = format!(
+                    "the metadata lacked the removal of node {name}, so its old credential is revoked again"
+                );
+                self.record_event(now, EventKind::RecoveryCompleted, None, Some(&name), message);
+            }
+        }
     }
 
     /// Audits a request that changes no record.

@@ -8,6 +8,7 @@ mod descriptions;
 mod disks;
 mod event_log;
 mod joins;
+mod migration;
 mod node_commands;
 mod observation;
 mod placement;
@@ -30,15 +31,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use pipevol_api::{Event, EventKind, ManagerPolicy};
+use pipevol_api::{Event, EventKind, ManagerPolicy, RecordKey, Revocations};
 use pipevol_protocol::{ClusterId, DiskId, VolumeId};
 
 pub use self::commands::{Command, NodeAction, Operation, Outcome, SnapshotAction, VolumeAction};
 pub use self::descriptions::Page;
 use self::event_log::EventLog;
 use self::rebuilds::Rebuild;
+use self::records::Record;
 pub use self::records::{DecodeError, Records, contains_volumes, prepare_restored_records};
-use self::records::{Record, StoredRecord};
 use self::recovery::Recovery;
 pub use self::sessions::SessionId;
 use self::state::{Disk, Node, Volume};
@@ -65,6 +66,10 @@ pub struct ManagerOptions {
     pub policy: ManagerPolicy,
     /// The wall clock at creation. It is used for timestamps and the age of tombstones.
     pub unix_time_ms: u64,
+    pub record_key: RecordKey,
+    /// The previous leader had [checked](Manager::are_records_checked) the records, and the store cannot
+    /// have been replaced since.
+    pub are_records_checked: bool,
 }
 
 /// The state of the cluster during one term of leadership.
@@ -98,8 +103,7 @@ pub struct Manager {
     /// has applied this assignments counter and reports that it is not running.
     ending_rebuilds: BTreeMap<(VolumeId, DiskId), u64>,
 
-    /// See [`pipevol_api::Assignments::min_serials`].
-    min_serials: BTreeMap<String, u64>,
+    revocations: Revocations,
     standby_addresses: BTreeMap<String, SocketAddr>,
     /// The disks that accept new replicas.
     disks_by_load: BTreeSet<(placement::DiskRank, DiskId)>,
@@ -136,7 +140,7 @@ impl Manager {
             volume_ids: BTreeMap::new(),
             tombstones: BTreeMap::new(),
             rebuilds: BTreeMap::new(),
-            min_serials: BTreeMap::new(),
+            revocations: Revocations::new(),
             standby_addresses: BTreeMap::new(),
             disks_by_load: BTreeSet::new(),
             controllers_by_load: BTreeSet::new(),
@@ -146,13 +150,9 @@ impl Manager {
             recovery: Recovery::default(),
             changed_nodes: BTreeSet::new(),
         };
-        for record in records::decode_records(records)? {
-            // Release 0.1.0 stored a recovery as a flag in the volume's record, which the next write drops.
-            if let Record::Recovery(recovery) = &record
-                && !records.contains_key(&recovery.get_key())
-            {
-                manager.write_queue.put_record(recovery);
-            }
+        let records = migration::migrate_records(records, &mut manager.write_queue)?;
+        manager.write_queue.start_group();
+        for record in records::decode_records(&records)? {
             manager.load_record(now, record);
         }
         let name = manager.options.name.clone();
@@ -177,6 +177,7 @@ impl Manager {
                 self.nodes.insert(name.clone(), Node::new(record, now));
                 self.index_node(&name);
             }
+            Record::Revocation(record) => self.load_revocation(record),
             Record::Disk(record) => {
                 let id = record.id;
                 self.get_node_mut(&record.node).disks.insert(id);
@@ -244,7 +245,7 @@ impl Manager {
         self.changed_nodes.pop_first()
     }
 
-    /// Whether the term has just started, and the manager waits for reports before it acts on its records.
+    /// Whether the term has just started, and running nodes may appear to be down.
     fn is_warming_up(&self) -> bool {
         self.warm_up.is_active()
     }
@@ -259,9 +260,15 @@ impl Manager {
         }
     }
 
+    /// Whether the running nodes have had time to report what the records lack.
+    pub fn are_records_checked(&self) -> bool {
+        self.options.are_records_checked || !self.is_warming_up()
+    }
+
     /// Whether the volume's record may be old, so that nothing may be decided from it.
     fn is_record_suspect(&self, id: VolumeId) -> bool {
-        self.is_warming_up() || self.recovery.is_recovering(id)
+        self.recovery.is_recovering(id)
+            || !(self.are_records_checked() || self.recovery.is_confirmed(self.get_view(), id))
     }
 
     pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {

@@ -93,14 +93,10 @@ impl Manager {
     }
 
     fn remove_node(&mut self, now: Instant, name: &str) {
-        self.end_session(now, name);
+        self.revoke_credentials(now, name, self.nodes[name].record.serial + 1);
         self.warm_up.record_report(name);
-        self.apply_evidence(now, name, Vec::new(), Some(Vec::new()));
-        self.update_node(name, |record| record.min_serial = record.serial + 1);
         self.set_node_mode(name, NodeMode::Removed);
         self.nodes[name].disks.clone().into_iter().for_each(|disk| self.mark_disk_lost(disk));
-        // Every node learns of the revocation.
-        self.notify_all_nodes();
     }
 
     fn delete_orphans(&mut self, now: Instant, name: &str) {

@@ -1,17 +1,22 @@
-//! What the metadata store holds: one JSON value for each node, disk, volume, recovery, tombstone
-//! and event.
+//! What the metadata store holds: one JSON value for each node, revocation, disk, recovery, tombstone
+//! and event. A volume has three, so that a commit rewrites neither its settings nor its snapshot list.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 
 use pipevol_api::{
-    Event, ExportSpec, FailureDomain, FaultSettings, NodeRole, Registration, VolumeLimits,
+    Event, ExportSpec, FailureDomain, FaultSettings, NodeRole, RecordKey, Registration,
+    VolumeLimits,
 };
 use pipevol_protocol::{
     CatalogChange, DiskId, Intent, IntentAction, Membership, RecordStamp, Revision, SnapshotId,
     View, VolumeDescription, VolumeId,
 };
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use super::migration::migrate_records;
+use super::write_queue::WriteQueue;
 
 /// The keys and values of the metadata store.
 pub type Records = BTreeMap<String, String>;
@@ -37,7 +42,7 @@ pub(super) enum NodeMode {
     Active,
     Cordoned,
     Draining,
-    /// The record remains to revoke the node's credential.
+    /// The record remains, because those of its disks refer to it.
     Removed,
 }
 
@@ -48,8 +53,7 @@ pub(super) struct NodeRecord {
     pub mode: NodeMode,
     /// The highest credential serial that the node has registered with.
     pub serial: u64,
-    /// Credentials with a lower serial are revoked.
-    pub min_serial: u64,
+
     pub registration: Registration,
     pub faults: FaultSettings,
 }
@@ -58,6 +62,13 @@ impl NodeRecord {
     pub fn is_removed(&self) -> bool {
         self.mode == NodeMode::Removed
     }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct RevocationRecord {
+    pub name: String,
+    /// The node's credentials with a lower serial are revoked.
+    pub min_serial: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +119,7 @@ pub(super) struct RecoveryRecord {
 }
 
 impl RecoveryRecord {
-    fn for_restored_volume(volume: VolumeId) -> Self {
+    pub fn for_restored_volume(volume: VolumeId) -> Self {
         Self { volume, is_restored: true, ..Self::default() }
     }
 }
@@ -116,6 +127,7 @@ impl RecoveryRecord {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct VolumeRecord {
     pub id: VolumeId,
+
     pub name: String,
     pub size_bytes: u64,
     pub shard_count: u16,
@@ -131,15 +143,20 @@ pub(super) struct VolumeRecord {
     /// Increases with each change other than a commit.
     #[serde(default)]
     pub description_version: u64,
+    /// Stored in a [`MembershipRecord`], as is `takeover_revision`.
+    #[serde(skip)]
     pub membership: Membership,
     /// The revision that named the current owner. A status below it is from an earlier owner.
+    #[serde(skip)]
     pub takeover_revision: Revision,
     /// The revision at which a commit was last refused for naming a replica that is not placed.
     pub refused_revision: Option<Revision>,
     /// The source of a clone whose stores do not exist yet. It has no replicas until they do.
     pub clone_source: Option<VolumeId>,
     pub exports: Vec<ExportRecord>,
-    /// Oldest first, including those that an intent is creating or deleting.
+    /// Oldest first, including those that an intent is creating or deleting. Stored in a
+    /// [`SnapshotListRecord`].
+    #[serde(skip)]
     pub snapshots: Vec<SnapshotRecord>,
     /// The snapshots whose latest revert or clone failed because the replicas lack them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -147,6 +164,19 @@ pub(super) struct VolumeRecord {
     pub intents: VecDeque<Intent>,
     /// Intents, snapshots and exports share one sequence of ids.
     pub last_id: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct MembershipRecord {
+    id: VolumeId,
+    membership: Membership,
+    takeover_revision: Revision,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SnapshotListRecord {
+    id: VolumeId,
+    snapshots: Vec<SnapshotRecord>,
 }
 
 fn get_default_min_replica_count() -> u8 {
@@ -173,7 +203,7 @@ pub(super) struct ExportRecord {
     pub uri: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SnapshotRecord {
     pub id: SnapshotId,
     pub name: String,
@@ -184,10 +214,33 @@ pub(super) struct SnapshotRecord {
 
 impl VolumeRecord {
     /// The record without what a commit changes. Stores keep it, so its fields must stay decodable.
-    pub fn encode_description(&self) -> VolumeDescription {
-        let (membership, takeover_revision) = Default::default();
-        let json = Self { membership, takeover_revision, ..self.clone() }.encode_value();
-        VolumeDescription { version: self.description_version, json }
+    pub fn encode_description(&self, key: &RecordKey) -> VolumeDescription {
+        let json =
+            serde_json::to_string(&(self, &self.snapshots)).expect("a record has a JSON encoding");
+        let tag = key.compute_description_tag(&json);
+        VolumeDescription { version: self.description_version, json, tag }
+    }
+
+    /// Returns `None` unless a manager has written `description` for the volume `id`.
+    pub fn decode_description(
+        key: &RecordKey,
+        id: VolumeId,
+        description: &VolumeDescription,
+    ) -> Option<Self> {
+        let VolumeDescription { version, json, tag } = description;
+        let json = Some(json).filter(|json| key.compute_description_tag(json) == *tag)?;
+        let (record, snapshots): (Self, _) = serde_json::from_str(json).ok()?;
+        ((record.id, record.description_version) == (id, *version))
+            .then_some(Self { snapshots, ..record })
+    }
+
+    pub fn to_membership_record(&self) -> MembershipRecord {
+        let &Self { id, takeover_revision, .. } = self;
+        MembershipRecord { id, membership: self.membership.clone(), takeover_revision }
+    }
+
+    pub fn to_snapshot_list_record(&self) -> SnapshotListRecord {
+        SnapshotListRecord { id: self.id, snapshots: self.snapshots.clone() }
     }
 
     pub fn get_next_id(&self) -> u64 {
@@ -257,6 +310,24 @@ impl StoredRecord for VolumeRecord {
     }
 }
 
+impl StoredRecord for MembershipRecord {
+    fn get_key(&self) -> String {
+        format!("memberships/{}", self.id)
+    }
+}
+
+impl StoredRecord for SnapshotListRecord {
+    fn get_key(&self) -> String {
+        format!("snapshots/{}", self.id)
+    }
+}
+
+impl StoredRecord for RevocationRecord {
+    fn get_key(&self) -> String {
+        format!("revocations/{}", self.name)
+    }
+}
+
 impl StoredRecord for RecoveryRecord {
     fn get_key(&self) -> String {
         format!("recoveries/{}", self.volume)
@@ -277,6 +348,7 @@ impl StoredRecord for Event {
 
 pub(super) enum Record {
     Node(NodeRecord),
+    Revocation(RevocationRecord),
     Disk(DiskRecord),
     Volume(Box<VolumeRecord>),
     Recovery(RecoveryRecord),
@@ -287,13 +359,12 @@ pub(super) enum Record {
 /// Decodes all records, and orders each after those that it refers to.
 pub(super) fn decode_records(records: &Records) -> Result<Vec<Record>, DecodeError> {
     let (nodes, others): (Vec<_>, Vec<_>) =
-        records.iter().partition(|(key, _)| key.starts_with("nodes/"));
+        records.keys().partition(|key| key.starts_with("nodes/"));
     let mut node_names = BTreeSet::new();
     let mut disk_ids = BTreeSet::new();
     let mut decoded = Vec::with_capacity(records.len());
-    for (key, value) in nodes.into_iter().chain(others) {
-        let create_error = |reason: String| DecodeError { key: key.clone(), reason };
-        let record = decode_record(key, value).map_err(|error| create_error(error.to_string()))?;
+    for key in nodes.into_iter().chain(others) {
+        let Some(record) = decode_record(records, key)? else { continue };
         let has_valid_references = match &record {
             Record::Node(node) => node_names.insert(node.name.clone()),
             Record::Disk(disk) => disk_ids.insert(disk.id) && node_names.contains(&disk.node),
@@ -303,55 +374,68 @@ pub(super) fn decode_records(records: &Records) -> Result<Vec<Record>, DecodeErr
                     && volume.membership.healthy_set.iter().all(|disk| volume.is_placed(*disk))
             }
             Record::Tombstone(tombstone) => disk_ids.contains(&tombstone.disk),
-            Record::Recovery(_) | Record::Event(_) => true,
+            Record::Revocation(_) | Record::Recovery(_) | Record::Event(_) => true,
         };
         if !has_valid_references {
-            return Err(create_error("it refers to a node or disk that has no record".into()));
-        }
-        if let Record::Volume(volume) = &record
-            && has_restore_flag(value)
-        {
-            let recovery = RecoveryRecord::for_restored_volume(volume.id);
-            decoded.extend(
-                (!records.contains_key(&recovery.get_key())).then_some(Record::Recovery(recovery)),
-            );
+            let reason = "it refers to a node or disk that has no record".into();
+            return Err(DecodeError { key: key.clone(), reason });
         }
         decoded.push(record);
     }
     Ok(decoded)
 }
 
-/// Release 0.1.0 marked a restored volume in its membership. A quote within a JSON string is escaped,
-/// so only that field matches.
-fn has_restore_flag(volume_json: &str) -> bool {
-    volume_json.contains(r#""is_restored":true"#)
+pub(super) fn decode_value<T: DeserializeOwned>(
+    records: &Records,
+    key: &str,
+) -> Result<T, DecodeError> {
+    let create_error = |reason: String| DecodeError { key: key.into(), reason };
+    let value = records.get(key).ok_or_else(|| create_error("it is missing".into()))?;
+    serde_json::from_str(value).map_err(|error| create_error(error.to_string()))
 }
 
-fn decode_record(key: &str, value: &str) -> serde_json::Result<Record> {
-    match key.split('/').next() {
-        Some("nodes") => serde_json::from_str(value).map(Record::Node),
-        Some("disks") => serde_json::from_str(value).map(Record::Disk),
-        Some("volumes") => serde_json::from_str(value).map(Record::Volume),
-        Some("recoveries") => serde_json::from_str(value).map(Record::Recovery),
-        Some("tombstones") => serde_json::from_str(value).map(Record::Tombstone),
-        Some("events") => serde_json::from_str(value).map(Record::Event),
-        _ => Err(serde::de::Error::custom("unknown key prefix")),
-    }
+/// Returns `None` for a value that is decoded with its volume.
+fn decode_record(records: &Records, key: &str) -> Result<Option<Record>, DecodeError> {
+    Ok(Some(match key.split('/').next() {
+        Some("nodes") => Record::Node(decode_value(records, key)?),
+        Some("revocations") => Record::Revocation(decode_value(records, key)?),
+        Some("disks") => Record::Disk(decode_value(records, key)?),
+        Some("volumes") => Record::Volume(decode_volume(records, key)?.into()),
+        Some("memberships" | "snapshots") => return Ok(None),
+        Some("recoveries") => Record::Recovery(decode_value(records, key)?),
+        Some("tombstones") => Record::Tombstone(decode_value(records, key)?),
+        Some("events") => Record::Event(decode_value(records, key)?),
+        _ => return Err(DecodeError { key: key.into(), reason: "unknown key prefix".into() }),
+    }))
+}
+
+fn decode_volume(records: &Records, key: &str) -> Result<VolumeRecord, DecodeError> {
+    let record: VolumeRecord = decode_value(records, key)?;
+    let MembershipRecord { membership, takeover_revision, .. } =
+        decode_value(records, &record.to_membership_record().get_key())?;
+    let SnapshotListRecord { snapshots, .. } =
+        decode_value(records, &record.to_snapshot_list_record().get_key())?;
+    Ok(VolumeRecord { membership, takeover_revision, snapshots, ..record })
 }
 
 /// Validates a backup, and puts every volume in recovery mode. A clone that was unfinished is dropped:
 /// if it has been used since, it is recovered from its stores.
-pub fn prepare_restored_records(mut records: Records) -> Result<Records, DecodeError> {
-    let decoded = decode_records(&records)?;
-    records.retain(|key, _| !key.starts_with("recoveries/"));
-    for record in decoded {
-        let Record::Volume(volume) = record else { continue };
-        let recovery = RecoveryRecord::for_restored_volume(volume.id);
-        match volume.clone_source {
-            Some(_) => records.remove(&volume.get_key()),
-            None => records.insert(recovery.get_key(), recovery.encode_value()),
-        };
+pub fn prepare_restored_records(records: Records) -> Result<Records, DecodeError> {
+    let mut records = migrate_records(&records, &mut WriteQueue::default())?.into_owned();
+    let mut writes = WriteQueue::default();
+    for record in decode_records(&records)? {
+        match record {
+            Record::Recovery(recovery) => writes.delete_record(&recovery),
+            Record::Volume(volume) if volume.clone_source.is_some() => {
+                writes.delete_volume(&volume)
+            }
+            Record::Volume(volume) => {
+                writes.put_record(&RecoveryRecord::for_restored_volume(volume.id))
+            }
+            _ => {}
+        }
     }
+    writes.apply_to(&mut records);
     Ok(records)
 }
 

@@ -188,7 +188,7 @@ impl Manager {
         let replica_count = usize::from(record.replica_count);
         let is_degraded = self.count_copies(record) < replica_count;
         let max_placed_count = if is_degraded { 2 * replica_count } else { replica_count };
-        if record.replicas.len() <= max_placed_count {
+        if record.replicas.len() <= max_placed_count || self.is_warming_up() {
             return Vec::new();
         }
         let retained = self.select_retained_disks(record);

@@ -76,8 +76,11 @@ impl Manager {
         &mut self,
         now: Instant,
         identity: &NodeIdentity,
-        heartbeat: Heartbeat,
+        mut heartbeat: Heartbeat,
     ) -> Result<(), ApiError> {
+        if let Some(report) = &mut heartbeat.report {
+            self.restore_revocations(now, std::mem::take(&mut report.revocations));
+        }
         self.get_session_id(identity)?;
         validate_heartbeat(&heartbeat, identity.role)?;
         let name = &identity.name;
@@ -122,11 +125,10 @@ impl Manager {
     ) -> Result<Option<&Node>, ApiError> {
         let name = &identity.name;
         match self.nodes.get(name) {
-            Some(node) if identity.serial < node.record.min_serial => {
-                Err(ErrorCode::Unauthenticated.with_message(format!(
+            _ if identity.serial < self.get_min_serial(name) => Err(ErrorCode::Unauthenticated
+                .with_message(format!(
                     "node {name} was removed from the cluster; it needs a new credential to join"
-                )))
-            }
+                ))),
             Some(node) if identity.role != node.record.role => Err(ErrorCode::PermissionDenied
                 .with_message(format!(
                     "the name {name} belongs to a {} node; choose another name",
@@ -196,7 +198,7 @@ impl Manager {
         if let Some(Node { record, .. }) = self.authorize_node(identity)?
             && identity.role != NodeRole::Manager
             && identity.serial > record.serial
-            && !record.is_removed()
+            && !self.is_revoked(record)
             && registration.address != record.registration.address
         {
             return Err(ErrorCode::PermissionDenied.with_message(format!(
@@ -242,14 +244,14 @@ impl Manager {
             role: identity.role,
             mode: NodeMode::Active,
             serial: identity.serial,
-            min_serial: 0,
+
             registration,
             faults: FaultSettings::default(),
         };
         let is_new = !self.nodes.contains_key(name);
         let node = self.nodes.entry(name.clone()).or_insert_with(|| Node::new(record.clone(), now));
         record.serial = record.serial.max(node.record.serial);
-        record.min_serial = node.record.min_serial;
+
         if !node.record.is_removed() {
             record.mode = node.record.mode;
         }
@@ -314,6 +316,11 @@ impl Manager {
         if !self.warm_up.has_reported(name) && self.is_report_complete(name) {
             self.warm_up.record_report(name);
             self.end_warm_up_if_due(now);
+            if !self.are_records_checked() {
+                let mut volumes = self.list_node_volumes(&self.nodes[name]);
+                volumes.retain(|id| !self.is_record_suspect(*id));
+                volumes.into_iter().for_each(|id| self.notify_controller(id));
+            }
         }
     }
 

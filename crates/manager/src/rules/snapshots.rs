@@ -307,6 +307,7 @@ impl Manager {
         self.require_available(now, &self.volumes[&source_id])?;
         let record = VolumeRecord {
             id,
+
             name: name.into(),
             size_bytes: source.get_snapshot_size(snapshot),
             shard_count: source.shard_count,
@@ -324,7 +325,7 @@ impl Manager {
             source_id,
             IntentAction::Clone { snapshot: snapshot.id, volume: id },
         )?;
-        self.write_queue.put_record(&record);
+        self.write_queue.put_volume(&record);
         self.insert_volume(now, record);
         Ok(())
     }
@@ -349,11 +350,12 @@ impl Manager {
             return;
         }
         let healthy_set = source.membership.healthy_set.clone();
+        let shard_count = self.volumes[&id].record.shard_count;
+        self.store_membership(id, Membership::for_clone(healthy_set, shard_count, epoch));
         self.get_volume_mut(id).last_available_at = now;
         self.reconfigure_volume(now, id, |record| {
             record.clone_source = None;
             record.replicas = disks.into_iter().map(ReplicaRecord::new).collect();
-            record.membership = Membership::for_clone(healthy_set, record.shard_count, epoch);
         });
         self.queue_repair(id);
     }

@@ -4,9 +4,11 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use pipevol_api::{ApiError, DiskReport, DuplicateDisk, ErrorCode, NodeRole, VolumeReport};
+use pipevol_api::{
+    ApiError, DiskReport, DuplicateDisk, ErrorCode, NodeRole, RecordKey, VolumeReport,
+};
 use pipevol_protocol::{
-    DiskId, ReplicaStatus, VolumeDescription, VolumeId, VolumeState, VolumeStatus,
+    DiskId, Membership, ReplicaStatus, VolumeDescription, VolumeId, VolumeState, VolumeStatus,
 };
 
 use super::Manager;
@@ -144,8 +146,8 @@ pub(super) struct Volume {
 }
 
 impl Volume {
-    pub fn get_description(&self) -> &VolumeDescription {
-        self.description.get_or_init(|| self.record.encode_description())
+    pub fn get_description(&self, key: &RecordKey) -> &VolumeDescription {
+        self.description.get_or_init(|| self.record.encode_description(key))
     }
 
     /// The report of the current owner.
@@ -225,12 +227,10 @@ impl Manager {
         self.index_node(name);
     }
 
-    /// Every node is told these facts often, so they must not take a pass over all nodes.
+    /// Every response lists the standbys, so that must not take a pass over all nodes.
     pub(super) fn index_node(&mut self, name: &str) {
         let record = &self.nodes[name].record;
-        if record.min_serial > 0 {
-            self.min_serials.insert(name.into(), record.min_serial);
-        }
+
         if record.is_removed() {
             self.standby_addresses.remove(name);
         } else if record.role == NodeRole::Manager && name != self.options.name {
@@ -258,8 +258,10 @@ impl Manager {
     }
 
     /// Adds a volume to memory only.
-    pub(super) fn insert_volume(&mut self, now: Instant, record: VolumeRecord) {
+    pub(super) fn insert_volume(&mut self, now: Instant, mut record: VolumeRecord) {
         let id = record.id;
+        record.membership.tag =
+            self.options.record_key.compute_membership_tag(id, &record.membership);
         self.volume_ids.insert(record.name.clone(), id);
         self.index_placement(&record, true);
         let volume = Volume {
@@ -286,16 +288,27 @@ impl Manager {
         for disk in record.iter_disks() {
             self.rebuilds.remove(&(id, disk));
         }
-        self.write_queue.delete_record(&record);
+        self.write_queue.delete_volume(&record);
+    }
+
+    pub(super) fn store_membership(&mut self, id: VolumeId, mut membership: Membership) {
+        membership.tag = self.options.record_key.compute_membership_tag(id, &membership);
+        self.get_volume_mut(id).record.membership = membership;
+        self.write_queue.put_record(&self.volumes[&id].record.to_membership_record());
     }
 
     /// Stores a change that leaves the size, controller, replicas and healthy set as they are.
     pub(super) fn update_volume(&mut self, id: VolumeId, update: impl FnOnce(&mut VolumeRecord)) {
         let Volume { record, description, .. } = self.get_volume_mut(id);
         description.take();
+        let previous_snapshots = record.snapshots.clone();
         update(record);
         record.description_version += 1;
-        self.write_queue.put_record(&self.volumes[&id].record);
+        let record = &self.volumes[&id].record;
+        self.write_queue.put_record(record);
+        if record.snapshots != previous_snapshots {
+            self.write_queue.put_record(&record.to_snapshot_list_record());
+        }
     }
 
     /// Stores any change, and sends it to the volume's controller.

@@ -32,6 +32,7 @@ impl Manager {
         validate_min_replica_count(min_replica_count, replica_count)?;
         let mut record = VolumeRecord {
             id,
+
             name: request.name.clone(),
             size_bytes: round_size(request.size_bytes),
             replica_count,
@@ -47,7 +48,7 @@ impl Manager {
             .unwrap_or_else(|| self.choose_shard_count(&record.controller, &disks));
         record.replicas = disks.iter().copied().map(ReplicaRecord::new).collect();
         record.membership = Membership::for_new_volume(disks);
-        self.write_queue.put_record(&record);
+        self.write_queue.put_volume(&record);
         self.insert_volume(now, record);
         Ok(())
     }
@@ -241,7 +242,7 @@ fn update_limit<T: Copy + Into<u64>>(limit: &mut Option<T>, requested: Option<T>
     *limit = requested.or(*limit).filter(|value| (*value).into() != 0);
 }
 
-pub(super) fn validate_settings(
+fn validate_settings(
     size_bytes: Option<u64>,
     replica_count: Option<u8>,
     io_timeout_ms: Option<u64>,
@@ -251,10 +252,7 @@ pub(super) fn validate_settings(
     validate_range("I/O timeout in milliseconds", io_timeout_ms, IO_TIMEOUT_RANGE_MS)
 }
 
-pub(super) fn validate_min_replica_count(
-    min_replica_count: u8,
-    replica_count: u8,
-) -> Result<(), ApiError> {
+fn validate_min_replica_count(min_replica_count: u8, replica_count: u8) -> Result<(), ApiError> {
     let parameter = "minimum replica count (--min-replicas), which the replica count limits,";
     validate_range(parameter, Some(min_replica_count), 1..=replica_count.into())
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::records::{Records, StoredRecord};
+use super::records::{Records, StoredRecord, VolumeRecord};
 
 /// By default etcd accepts 128 operations and 1.5 MiB in one transaction.
 pub const MAX_BATCH_WRITES: usize = 120;
@@ -36,7 +36,7 @@ impl WriteBatch {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct WriteQueue {
     /// No group is split between batches.
     groups: VecDeque<WriteBatch>,
@@ -56,6 +56,22 @@ impl WriteQueue {
 
     pub fn delete_record(&mut self, record: &impl StoredRecord) {
         self.count_write().insert(record.get_key(), None);
+    }
+
+    pub fn put_volume(&mut self, record: &VolumeRecord) {
+        self.put_record(record);
+        self.put_record(&record.to_membership_record());
+        self.put_record(&record.to_snapshot_list_record());
+    }
+
+    pub fn delete_volume(&mut self, record: &VolumeRecord) {
+        self.delete_record(record);
+        self.delete_record(&record.to_membership_record());
+        self.delete_record(&record.to_snapshot_list_record());
+    }
+
+    pub fn apply_to(self, records: &mut Records) {
+        self.groups.into_iter().for_each(|group| group.apply_to(records));
     }
 
     /// Makes the current result wait for a transaction, which fails if there is another leader.

@@ -167,7 +167,7 @@ impl EtcdStore {
                 "DELETE" => snapshot.records.remove(key),
                 _ => snapshot.records.insert(key.into(), kv.value),
             };
-            snapshot.revision = kv.mod_revision;
+            (snapshot.revision, snapshot.is_incremental) = (kv.mod_revision, true);
         }
         Ok(())
     }

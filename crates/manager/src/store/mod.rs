@@ -31,6 +31,8 @@ pub struct Snapshot {
     pub records: Records,
     /// The etcd revision of that moment.
     revision: u64,
+    /// The latest change arrived as a transaction, and not by loading all records.
+    pub is_incremental: bool,
 }
 
 /// Applies `writes` atomically and durably if `guard_key` has `expected_value`.

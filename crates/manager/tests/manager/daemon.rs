@@ -191,7 +191,7 @@ fn build_volume_report() -> VolumeReport {
 async fn commit_revision(controller: &NodeAgent, volume: VolumeId, revision: u64) {
     let membership =
         Membership { revision: Revision(revision), ..Membership::for_new_volume(vec![DiskId(1)]) };
-    let expected = Some(CommitOutcome::Current(membership.clone()));
+
     let stamp = RecordStamp { revision: Revision(revision - 1), ..membership.get_stamp() };
     let request = CommitRequest { volume, expected: stamp, membership };
     let mut outcome = None;
@@ -200,7 +200,8 @@ async fn commit_revision(controller: &NodeAgent, volume: VolumeId, revision: u64
         outcome.is_some()
     })
     .await;
-    assert_eq!(outcome, expected);
+    let Some(CommitOutcome::Current(stored)) = outcome else { panic!("{outcome:?}") };
+    assert_eq!(stored, Membership { tag: stored.tag, ..request.membership });
 }
 
 /// Kills the leader and then stops the next one, with a commit after each. Ends at revision 3.
@@ -254,6 +255,38 @@ async fn three_managers_keep_commits_across_manager_and_etcd_failures() {
         membership: Membership::default(),
     };
     assert_eq!(controller.commit_membership(&request).await, None);
+}
+
+#[tokio::test]
+async fn only_a_standby_that_followed_the_store_inherits_the_check_of_the_records() {
+    let etcd = EtcdCluster::start().await;
+    let mut deployment = Deployment::new(2, Some(&etcd));
+    let (controller, _) = deployment.start_with_volume().await;
+    // A node that never completes its report stands for one that is down.
+    controller.update_report(|report| report.is_inspecting_stores = true);
+    let store = MetadataStore::open(&deployment.configs[0]).unwrap();
+    let mut leader_values = std::collections::BTreeSet::new();
+    wait_until("the leader has renewed its lease", async || {
+        leader_values.insert(store.load_snapshot().await.unwrap().records.remove("leader"));
+        leader_values.len() > 3
+    })
+    .await;
+
+    let mut assignments = controller.subscribe_assignments();
+    for (stopped_index, is_restarted) in [(0, false), (1, true)] {
+        let term = assignments.borrow().as_ref().unwrap().version.term;
+        let is_warming_up = async {
+            let first = assignments.wait_for(|latest| latest.as_ref().unwrap().version.term > term);
+            first.await.unwrap().as_ref().unwrap().is_warming_up
+        };
+        let replace_leader = async {
+            deployment.stop_manager(stopped_index).await;
+            if is_restarted {
+                deployment.start_manager(stopped_index).await;
+            }
+        };
+        assert_eq!(tokio::join!(is_warming_up, replace_leader).0, is_restarted);
+    }
 }
 
 #[tokio::test]
@@ -432,7 +465,7 @@ async fn deposed_leader_cannot_answer_a_commit_from_its_stale_state() {
     let store = MetadataStore::open(&deployment.configs[0]).unwrap();
     wait_until("the other leader has written", async || {
         let records = store.load_snapshot().await.unwrap().records;
-        let key = format!("volumes/{volume}");
+        let key = format!("memberships/{volume}");
         let writes = [
             ("leader".into(), Some(format!("{} ", records["leader"]))),
             (key.clone(), Some(records[&key].replace("\"revision\":1", "\"revision\":2"))),

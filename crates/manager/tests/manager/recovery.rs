@@ -211,17 +211,104 @@ fn node_that_never_held_a_volume_is_reported_and_stalls_nothing() {
 }
 
 #[test]
-fn claim_of_only_an_unlisted_node_waits_for_the_operator() {
+fn node_that_has_an_earlier_copy_of_a_record_neither_stalls_nor_changes_the_volume() {
+    let changes: [fn(&mut RecordCopy); 3] = [
+        |copy| copy.membership.revision = Revision(99),
+        |copy| copy.membership.begin_epoch(copy.membership.epoch.successor(7), OwnerId(7)),
+        |copy| copy.description.version += 100,
+    ];
+    for change in changes {
+        let mut fleet = create_fleet();
+        fleet.change_node("r0", NodeAction::Drain).unwrap();
+        fleet.run_seconds(5);
+        let expected = VolumeInfo { reason: None, ..fleet.get_volume("db") };
+        fleet.forge_store("r0", change);
+        let mut found = fleet.get_volume("db");
+        assert!(found.reason.take().unwrap().contains("contradicts the metadata"));
+        assert_eq!((found.state, found), (VolumeState::Healthy, expected));
+        fleet.stop_node("c0");
+        fleet.start_node("c0");
+        fleet.change_snapshot("db", "s", SnapshotAction::Create).unwrap();
+    }
+}
+
+#[test]
+fn listed_node_cannot_change_the_settings_or_the_members() {
     let mut fleet = create_fleet();
-    let disk = fleet.nodes["r3"].report.disks[0].id;
-    fleet.forge_store("r3", |copy| {
-        (copy.membership.revision, copy.membership.healthy_set) = (Revision(99), vec![disk]);
+    fleet.forge_store("r0", |RecordCopy { description, .. }| {
+        description.version = 5;
+        description.json = description
+            .json
+            .replace("version\":0", "version\":5")
+            .replace("1073741824", "2147483648");
     });
-    fleet.run_seconds(10);
-    assert_eq!(fleet.list_replica_nodes("db"), ["r0", "r1", "r2"]);
-    assert!(
-        fleet.get_recovery_plan().volumes[0].loss.as_ref().unwrap().contains("only unlisted nodes")
-    );
+    assert_eq!(fleet.get_volume("db").size_bytes, 1 << 30);
+    fleet.forge_store("r1", |RecordCopy { membership, .. }| {
+        membership.revision = Revision(99);
+        membership.healthy_set.truncate(1);
+    });
+    let key = format!("memberships/{}", fleet.get_volume("db").id);
+    assert!(!fleet.records[&key].contains(r#""revision":99"#));
+}
+
+#[test]
+fn old_metadata_regains_the_revocations_that_a_manager_issued() {
+    for has_backup in [true, false] {
+        let mut fleet = create_fleet();
+        let backup = if has_backup { fleet.records.clone() } else { Records::new() };
+        fleet.change_node("r3", NodeAction::Remove).unwrap();
+        fleet.run_seconds(1);
+        let node = fleet.get_node_mut("r0");
+        let revocation = node.assignments.permissions.revocations["r3"];
+        node.report.revocations = [("r3".into(), revocation), ("r1".into(), revocation)].into();
+        fleet.restore_backup(backup);
+        fleet.stop_node("r0");
+        fleet.restart_manager();
+        let are_valid = ["r1", "r3"]
+            .map(|name| fleet.manager.check_credential(&fleet.nodes[name].identity).is_ok());
+        assert_eq!(are_valid, [true, false]);
+        fleet.get_node_mut("r3").identity.serial += 1;
+        fleet.run_seconds(1);
+        assert_eq!(fleet.manager.get_node("r3").unwrap().state, NodeState::Up);
+    }
+}
+
+#[test]
+fn snapshot_that_only_the_replicas_know_gets_a_name_and_can_be_deleted() {
+    let mut fleet = create_fleet();
+    let reports = &mut fleet.get_node_mut("c0").report.volumes;
+    reports.values_mut().for_each(|report| report.status.snapshots = vec![SnapshotId(7)]);
+    fleet.run_seconds(1);
+    assert_eq!(fleet.get_volume("db").snapshot_count, 1);
+    fleet.change_snapshot("db", "recovered-7", SnapshotAction::Delete).unwrap();
+    assert_eq!(fleet.get_volume("db").snapshot_count, 0);
+}
+
+#[test]
+fn absent_node_delays_no_takeover_of_a_volume_whose_own_nodes_have_reported() {
+    let mut fleet = create_fleet();
+    ["r3", "c0"].iter().for_each(|node| fleet.stop_node(node));
+    fleet.restart_manager();
+    fleet.start_node("c0");
+    fleet.run_seconds(1);
+    assert!(!fleet.manager.are_records_checked());
+    fleet.assert_converged();
+}
+
+#[test]
+fn absent_controller_node_delays_an_eviction_only_if_the_store_may_have_been_replaced() {
+    for are_records_checked in [true, false] {
+        let mut fleet = create_fleet();
+        fleet.add_node("c1", NodeRole::Controller, 0);
+        fleet.run_seconds(1);
+        fleet.options.are_records_checked = are_records_checked;
+        fleet.restart_manager();
+        ["c1", "r0"].iter().for_each(|node| fleet.stop_node(node));
+        let key = format!("memberships/{}", fleet.get_volume("db").id);
+        let membership = fleet.records[&key].clone();
+        fleet.run_seconds(1);
+        assert_eq!(fleet.records[&key] != membership, are_records_checked);
+    }
 }
 
 #[test]
@@ -239,10 +326,13 @@ fn report_beyond_the_bounds_changes_no_record() {
     ];
     for change in changes {
         let mut fleet = create_fleet();
-        let key = format!("volumes/{}", fleet.get_volume("db").id);
-        let record = fleet.records[&key].clone();
+        let id = fleet.get_volume("db").id;
+        let get_records = |fleet: &Fleet| {
+            ["volumes", "memberships"].map(|kind| fleet.records[&format!("{kind}/{id}")].clone())
+        };
+        let expected = get_records(&fleet);
         fleet.forge_store("r0", change);
-        assert_eq!(fleet.records[&key], record);
+        assert_eq!(get_records(&fleet), expected);
         fleet.recover_metadata();
         let VolumeAssignment { spec, membership, .. } = &fleet.nodes["c0"].assignments.volumes[0];
         let counters = [
@@ -280,6 +370,41 @@ fn records_and_backups_of_release_0_1_0_load() {
         );
         assert!(volume.uri.is_some());
     }
+}
+
+#[test]
+fn interrupted_migration_continues() {
+    let json = include_str!("../fixtures/release-0.1.0/restored.json");
+    let json = json.replacen(r#"min_serial\":0"#, r#"min_serial\":7"#, 1);
+    let released = serde_json::from_str::<MetadataBackup>(&json).unwrap().records;
+    let migrate_records = |records: Records| {
+        let mut fleet = Fleet::new(0, 0, 1);
+        fleet.replace_metadata(records);
+        fleet.records.retain(|key, _| !key.starts_with("events/"));
+        fleet.records
+    };
+    let expected = migrate_records(released.clone());
+    assert_eq!(expected.keys().filter(|key| key.starts_with("revocations/")).count(), 1);
+
+    for key in expected.keys().filter(|key| key.starts_with("volumes/")) {
+        let id = &key["volumes/".len()..];
+        let mut partial = released.clone();
+        partial.extend(expected.clone().into_iter().filter(|(key, _)| key.ends_with(id)));
+        assert_eq!(migrate_records(partial), expected);
+    }
+}
+
+#[test]
+fn commit_rewrites_only_the_membership() {
+    let mut fleet = create_fleet();
+    for index in 0..50 {
+        fleet.change_snapshot("db", &index.to_string(), SnapshotAction::Create).unwrap();
+    }
+    let written_bytes = fleet.written_bytes;
+    fleet.stop_node("r0");
+    fleet.run_seconds(1);
+    let key = format!("memberships/{}", fleet.get_volume("db").id);
+    assert_eq!(fleet.written_bytes - written_bytes, key.len() + fleet.records[&key].len());
 }
 
 #[test]

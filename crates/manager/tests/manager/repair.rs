@@ -227,7 +227,7 @@ fn copy_of_a_disk_replaces_the_original_only_after_the_removal_of_its_node() {
     fleet.run_seconds(20);
     assert_eq!(fleet.list_replica_nodes("db"), ["r0"]);
     assert_eq!(fleet.manager.get_node("r1").unwrap().duplicate_disks[0].owner, "r0");
-    assert_eq!(fleet.nodes["r1"].assignments.duplicate_disks.len(), 1);
+    assert!(fleet.nodes["r1"].assignments.permissions.disks.is_empty());
 
     fleet.change_node("r0", NodeAction::Remove).unwrap();
     fleet.run_seconds(3);
@@ -237,8 +237,8 @@ fn copy_of_a_disk_replaces_the_original_only_after_the_removal_of_its_node() {
     fleet.assert_converged();
     assert_eq!(fleet.list_replica_nodes("db"), ["r1"]);
     assert_eq!(
-        ["r0", "r1"].map(|node| fleet.nodes[node].assignments.duplicate_disks.len()),
-        [1, 0]
+        ["r0", "r1"].map(|node| fleet.nodes[node].assignments.permissions.disks.len()),
+        [0, 1]
     );
 }
 

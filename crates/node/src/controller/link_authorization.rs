@@ -3,10 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
-use pipevol_api::{Assignments, NodeRole, Subject, TlsCredential};
+use pipevol_api::{NodeAgent, NodeRole, Subject, TlsCredential};
 use pipevol_io::{LinkTarget, lock_mutex};
 use pipevol_protocol::{DiskId, ReplicaSpec};
-use tokio::sync::watch;
 
 use super::NodeContext;
 
@@ -15,17 +14,16 @@ use super::NodeContext;
 pub struct LinkAuthorization {
     replicas: Arc<Mutex<Vec<ReplicaSpec>>>,
     credential: TlsCredential,
-    assignments: watch::Receiver<Option<Arc<Assignments>>>,
+    agent: NodeAgent,
     grant: Arc<Mutex<Vec<u8>>>,
 }
 
 impl LinkAuthorization {
     pub(super) fn new(context: &NodeContext) -> Self {
-        let assignments = context.agent.subscribe_assignments();
         Self {
             replicas: Arc::default(),
             credential: context.credential.clone(),
-            assignments,
+            agent: context.agent.clone(),
             grant: Arc::default(),
         }
     }
@@ -39,13 +37,13 @@ impl LinkAuthorization {
     }
 
     pub fn build_target(&self, disk: DiskId, address: SocketAddr) -> LinkTarget {
-        let assignments = self.assignments.borrow().clone().unwrap_or_default();
+        let assignments = self.agent.get_assignments();
         let replicas = lock_mutex(&self.replicas).clone();
         let holds_disk = move |subject: &Subject| {
             let Subject::Node(node) = subject else { return false };
 
             node.role == NodeRole::Replica
-                && !assignments.is_revoked(node)
+                && !assignments.permissions.is_revoked(node)
                 && replicas.iter().any(|replica| replica.disk == disk && replica.node == node.name)
         };
         let tls = Arc::new(self.credential.build_client_config(holds_disk));

@@ -65,9 +65,9 @@ impl ReplicaHost {
                 Some(FreeSpaceStrategyName::Adaptive) => FreeSpaceStrategy::Adaptive,
             }),
 
+            assignments: agent.get_assignments(),
             agent,
             credential,
-            assignments: Arc::default(),
             running_deletions: RunningDeletions::default(),
             inventory,
             summary_sender,
@@ -149,9 +149,11 @@ impl ReplicaHost {
 
     pub fn apply_assignments(&mut self, assignments: Arc<Assignments>) {
         self.set_faults(assignments.faults);
-        let duplicates =
-            self.shards.iter().filter(|((disk, _), _)| assignments.duplicate_disks.contains(disk));
-        duplicates.for_each(|(_, handle)| handle.mailbox.send(ShardMessage::CloseLinks));
+        let forbidden = self
+            .shards
+            .iter()
+            .filter(|((disk, _), _)| !assignments.permissions.disks.contains(disk));
+        forbidden.for_each(|(_, handle)| handle.mailbox.send(ShardMessage::CloseLinks));
         self.assignments = assignments;
         self.start_deletions();
         self.report_applied_version();

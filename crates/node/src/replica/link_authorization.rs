@@ -18,7 +18,7 @@ pub(super) fn authorize_link(
         return Err("the certificate is not that of a node".into());
     };
     let (name, volume, epoch) = (&controller.name, key.volume, link.first_frame.epoch);
-    if assignments.is_revoked(controller) {
+    if assignments.permissions.is_revoked(controller) {
         return Err(format!("node {name} was removed from the cluster"));
     }
     if !credential.is_grant_signed(&Grant { controller, volume, epoch }, &link.grant) {

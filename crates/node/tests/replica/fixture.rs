@@ -75,10 +75,26 @@ impl Fixture {
         }
     }
 
-    pub async fn start_daemon(&mut self) -> NodeReport {
+    fn spawn_daemon(&mut self, config: ReplicaConfig) {
         let (sender, shutdown) = oneshot::channel();
-        self.daemon = Some((sender, tokio::spawn(run_replica(self.config.clone(), shutdown))));
-        self.change_assignments(|_| {}).await
+        self.daemon = Some((sender, tokio::spawn(run_replica(config, shutdown))));
+    }
+
+    /// Returns the socket of a manager that never answers.
+    pub async fn start_daemon_without_manager(&mut self) -> TcpListener {
+        let manager = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut config = self.config.clone();
+        config.cluster.managers = vec![format!("http://{}", manager.local_addr().unwrap())];
+        self.spawn_daemon(config);
+        timeout(TEST_TIMEOUT, manager.accept()).await.unwrap().unwrap();
+        manager
+    }
+
+    pub async fn start_daemon(&mut self) -> NodeReport {
+        self.spawn_daemon(self.config.clone());
+        let disks = self.change_assignments(|_| {}).await.disks;
+        let disks = disks.iter().map(|disk| disk.id).collect();
+        self.change_assignments(|assignments| assignments.permissions.disks = disks).await
     }
 
     pub async fn stop_daemon(&mut self) {

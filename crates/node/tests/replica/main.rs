@@ -188,15 +188,29 @@ async fn deletion_removes_only_the_ordered_replica() {
 }
 
 #[tokio::test]
+async fn disk_serves_without_a_manager_only_if_it_has_never_left_the_node() {
+    let mut fixture = Fixture::new().await;
+    let disks = fixture.start_daemon().await.disks;
+    fixture.stop_daemon().await;
+    let path = fixture.config.data_dirs.pop().unwrap();
+    fixture.start_daemon().await;
+    fixture.stop_daemon().await;
+    fixture.config.data_dirs.push(path);
+    let _manager = fixture.start_daemon_without_manager().await;
+    open_store(&fixture, disks[0].id, VOLUME).await;
+    assert_eq!(send_open(&fixture, disks[1].id, VOLUME).await.1, None);
+}
+
+#[tokio::test]
 async fn duplicate_disk_loses_its_links_and_accepts_no_new_one() {
     let mut fixture = Fixture::new().await;
     let disk = fixture.start_daemon().await.disks[0].id;
     let mut link = open_store(&fixture, disk, VOLUME).await.0;
     write_blocks(&mut link, 5).await;
-    fixture.change_assignments(|assignments| assignments.duplicate_disks.push(disk)).await;
+    fixture.change_assignments(|assignments| _ = assignments.permissions.disks.remove(&disk)).await;
     assert_eq!(link.find_response(|_| false).await, None);
     assert_eq!(send_open(&fixture, disk, VOLUME).await.1, None);
-    fixture.change_assignments(|assignments| assignments.duplicate_disks.clear()).await;
+    fixture.change_assignments(|assignments| _ = assignments.permissions.disks.insert(disk)).await;
     check_block(&mut open_store(&fixture, disk, VOLUME).await.0, 5).await;
 }
 
@@ -286,7 +300,14 @@ async fn grant_opens_one_volume_in_one_epoch_for_one_node_until_its_removal() {
         assert_refused(send_open_on_link(link, disk, VOLUME).await.1, "no grant");
     }
     write_blocks(&mut open_store(&fixture, disk, VOLUME).await.0, 300).await;
-    let min_serials = [("controller-1".into(), 2)].into();
-    fixture.change_assignments(|assignments| assignments.min_serials = min_serials).await;
+    let revocations =
+        [("controller-1".into(), pipevol_api::Revocation { min_serial: 2, ..Default::default() })]
+            .into();
+    fixture
+        .change_assignments(|assignments| assignments.permissions.revocations = revocations)
+        .await;
+    assert_refused(send_open(&fixture, disk, VOLUME).await.1, "was removed");
+    fixture.stop_daemon().await;
+    let _manager = fixture.start_daemon_without_manager().await;
     assert_refused(send_open(&fixture, disk, VOLUME).await.1, "was removed");
 }

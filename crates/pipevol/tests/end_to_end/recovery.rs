@@ -226,7 +226,40 @@ fn copy_of_a_disk_does_not_displace_the_original() {
 
     copy_disk();
     cluster.start_nodes(&["replica-2"]).unwrap();
+    // The removal is refused until the manager knows of the copy.
+    wait_until(|| cluster.run_command("status"), |status| status.contains("is a copy of a disk"));
     cluster.run_command("node remove replica-1 --yes");
     assert_pattern(&volume.uri, DATA, Pattern(2));
     wait_until(|| volume.list_nodes(ReplicaState::Healthy), |nodes| nodes == &["replica-2"]);
+}
+
+#[test]
+fn removed_node_stays_locked_out_of_empty_metadata() {
+    let cluster = TestCluster::start();
+    cluster.run_command("node remove replica-3 --yes");
+    // This returns once replica-1 has applied the revocation too.
+    cluster.run_command("fault clear replica-1");
+    cluster.kill_nodes(&["controller-1", "replica-1", "replica-2", "replica-3"]).unwrap();
+    cluster.wipe_node("manager-1");
+    cluster.run_command("up --detach --only manager-1,replica-1");
+    let path = cluster.get_config_path("replica-3").with_file_name("credential.toml");
+    let client = pipevol_api::Client::new(&pipevol_api::load_config(&path).unwrap()).unwrap();
+    wait_until(|| block_on(client.is_credential_revoked()), |is_revoked| *is_revoked);
+}
+
+#[test]
+fn orphan_is_deleted_only_on_the_node_that_the_operator_names() {
+    let cluster = TestCluster::start();
+    let [deleted, kept] = ["replica-1", "replica-2"].map(|node| {
+        let directory = cluster.get_data_dir(node).join(format!("volumes/{:032x}", 7));
+        fs::create_dir(&directory).unwrap();
+        wait_until(
+            || block_on(cluster.client.get_node(node)).unwrap(),
+            |info| info.disks[0].orphans.len() == 1,
+        );
+        directory
+    });
+    cluster.run_command("node delete-orphans replica-1 --yes");
+    wait_until(|| deleted.exists(), |exists| !exists);
+    assert!(kept.exists());
 }

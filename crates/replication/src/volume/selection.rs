@@ -46,6 +46,13 @@ fn iter_candidates(
     })
 }
 
+/// Whether nothing shows that `store` lacks a flushed write.
+pub(super) fn is_current(store: &OpenedSummary, watermark: Option<&Position>) -> bool {
+    !store.lacks_durable_writes
+        && store.continuity != Continuity::RolledBack
+        && watermark.is_none_or(|watermark| store.rank >= *watermark)
+}
+
 fn find_best(candidates: impl Iterator<Item = Candidate>) -> Option<Candidate> {
     candidates
         .max_by_key(|candidate| (candidate.store.rank, candidate.get_assurance(), candidate.disk))
@@ -61,11 +68,7 @@ pub(super) fn select_healthy_set(
 ) -> Result<BTreeSet<DiskId>, SelectionError> {
     let iter_current = |index: usize, is_member: bool| {
         iter_candidates(replicas, index)
-            .filter(move |Candidate { store, .. }| {
-                !store.lacks_durable_writes
-                    && store.continuity != Continuity::RolledBack
-                    && watermarks.get(index).is_none_or(|watermark| store.rank >= *watermark)
-            })
+            .filter(move |candidate| is_current(&candidate.store, watermarks.get(index)))
             .filter(move |candidate| candidate.is_member == is_member)
     };
     let may_omit_members = (0..shard_count).all(|index| {

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use pipevol_protocol::{
-    DiskId, ReplicaDirective, ReplicaSpec, ReplicaState, ReplicaStatistics, ReplicaStatus,
-    ShardIndex, VolumeState, VolumeStatus,
+    DiskId, Refusal, ReplicaDirective, ReplicaSpec, ReplicaState, ReplicaStatistics, ReplicaStatus,
+    ShardIndex, StoreError, VolumeState, VolumeStatus,
 };
 
 use super::attempt::Stage;
-use super::selection::SelectionError;
+use super::selection::{SelectionError, is_current};
 use super::{Phase, VolumeController};
 use crate::exchange::{Failure, PeerStatus};
 
@@ -162,6 +162,20 @@ impl VolumeController {
         self.iter_peer_statuses(disk).find_map(|(_, peer)| peer.failure.as_ref())
     }
 
+    /// Whether `member` is known to be empty, damaged or rolled back. It stays a member while no other is current.
+    fn has_lost_data(&self, member: DiskId) -> bool {
+        let watermarks = &self.context.committer.membership.watermarks;
+        match self.context.get_attempt(member).filter(|attempt| attempt.stage == Stage::Opened) {
+            Some(attempt) => attempt.stores.iter().enumerate().any(|(index, store)| {
+                store.is_none_or(|store| !is_current(&store, watermarks.get(index)))
+            }),
+            None => matches!(
+                self.find_failure(member),
+                Some(Failure::Regressed | Failure::Refused(Refusal::Store(StoreError::Damaged(_))))
+            ),
+        }
+    }
+
     fn iter_peer_statuses(&self, disk: DiskId) -> impl Iterator<Item = (ShardIndex, &PeerStatus)> {
         let statuses = self.context.get_striping().iter_shards().zip(&self.context.shard_statuses);
         statuses.filter_map(move |(shard, status)| {
@@ -182,7 +196,10 @@ impl VolumeController {
             rebuilt_block_count += peer.rebuild_cursor.min(self.context.count_shard_blocks(shard));
         }
         let (state, rebuild_percent) = match self.context.get_attempt(disk) {
-            _ if self.context.committer.is_member(disk) => (ReplicaState::Healthy, None),
+            _ if self.context.committer.is_member(disk) => (
+                if self.has_lost_data(disk) { ReplicaState::Stale } else { ReplicaState::Healthy },
+                None,
+            ),
             Some(attempt) if attempt.stage >= Stage::Rebuilding => {
                 let percent = rebuilt_block_count * crate::striping::BLOCK_BYTES * 100
                     / self.context.spec.size_bytes.max(1);

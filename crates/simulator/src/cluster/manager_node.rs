@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use pipevol_api::{AssignmentsVersion, ManagerPolicy};
+use pipevol_api::{AssignmentsVersion, ManagerPolicy, RecordKey};
 use pipevol_manager::rules::{Manager, ManagerOptions, Records, WriteBatch};
 use pipevol_protocol::{ClusterId, CommitOutcome, CommitRequest, Membership, VolumeId};
 use rand::Rng;
@@ -46,6 +46,8 @@ impl ManagerNode {
             name: NodeId::Manager.to_string(),
             term: context.environment.allocate_id(),
             policy: self.policy.clone(),
+            record_key: RecordKey::new(b"simulator"),
+            are_records_checked: false,
             unix_time_ms: START_UNIX_TIME_MS + context.environment.now.as_millis() as u64,
         };
         let now = context.environment.read_clock(NodeId::Manager);

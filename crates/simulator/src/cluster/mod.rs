@@ -131,7 +131,17 @@ impl Cluster {
             let image = DiskImage::create_empty(&mut environment);
             let disk = VirtualDisk::new(node, config.disk_latency, image);
             let (witnesses, process) = Default::default();
-            replicas.insert(node, ReplicaNode { node, address, disk, witnesses, process });
+            replicas.insert(
+                node,
+                ReplicaNode {
+                    node,
+                    address,
+                    disk,
+                    witnesses,
+                    permissions: Default::default(),
+                    process,
+                },
+            );
         }
         let controllers = (0..config.controller_node_count).map(NodeId::Controller);
         for node in replicas.keys().copied().chain(controllers).chain([NodeId::Manager]) {

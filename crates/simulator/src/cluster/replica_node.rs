@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use pipevol_api::{Assignments, DiskReport, NodeReport, ReplicaDeletion};
+use pipevol_api::{Assignments, DiskReport, NodeReport, Permissions, ReplicaDeletion};
 use pipevol_protocol::{DiskId, Frame, Refusal, Request, Response, ShardKey};
 use pipevol_replication::{
     DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
@@ -25,6 +25,8 @@ pub(super) struct ReplicaNode {
     pub disk: VirtualDisk,
     /// Memory that survives a process crash and not a reboot.
     pub witnesses: BTreeMap<(DiskId, ShardKey), Witness>,
+    /// Stored on the host, outside the disk.
+    pub permissions: Permissions,
     pub process: Option<ReplicaProcess>,
 }
 
@@ -48,6 +50,7 @@ impl ReplicaNode {
         let inventory =
             StoreInventory::new(files.list_directories().into_iter().map(|key| (*id, key)));
         let stores = inventory.list_uninspected_stores();
+        self.permissions.disks.retain(|disk| disk == id);
         self.process = Some(ReplicaProcess {
             agent: Agent::start(&mut context.environment, self.node, self.address),
 
@@ -55,7 +58,10 @@ impl ReplicaNode {
             directory_locks: DirectoryLocks::default(),
             shards: BTreeMap::new(),
             links: BTreeMap::new(),
-            assignments: Assignments::default(),
+            assignments: Assignments {
+                permissions: self.permissions.clone(),
+                ..Assignments::default()
+            },
             pending_deletions: Vec::new(),
             inventory,
             is_stopping: false,
@@ -222,6 +228,7 @@ impl ReplicaNode {
         if let Some(assignments) = process.agent.receive_assignments(now, turn) {
             process.pending_deletions.clone_from(&assignments.deletions);
             process.pending_deletions.retain(|deletion| deletion.disk == self.disk.image.id);
+            self.permissions.clone_from(&assignments.permissions);
             process.assignments = assignments;
         }
         for deletion in std::mem::take(&mut process.pending_deletions) {

@@ -68,7 +68,12 @@ fn assert_waits_for_node(
     let watermarks = simulation.cluster.get_membership(volume).watermarks;
     simulation.run_for(6 * SECOND)?;
     simulation.execute_command(AdminRequest::RecoverMetadata { accepts_losses: false })?;
+    let completion_count = simulation.cluster.list_completions().len();
+    if let Some(client) = simulation.find_client(volume, View::Head) {
+        simulation.cluster.submit_request(&client, build_read(0));
+    }
     simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.cluster.list_completions().len(), completion_count);
     let VolumeInfo { state, reason, .. } = describe_volume(simulation, volume)?;
     assert!(
         reason.as_ref().is_some_and(
@@ -662,6 +667,51 @@ fn cut_off_controller_cannot_evict_the_member_of_its_successor() -> CheckResult 
     }
     assert_ne!(stalled_count, 0);
     Ok(())
+}
+
+/// The last eviction before a restore may have reached no store, so a report does not prove that the
+/// other members are current.
+#[test]
+fn first_takeover_after_a_recovery_waits_for_a_member_that_reported_and_then_failed() -> CheckResult
+{
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let backup = back_up_metadata(&simulation);
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.start_nodes(&REPLICAS);
+    simulation.cluster.start_node(NodeId::Manager);
+    recover_metadata(&mut simulation, false)?;
+    simulation.cluster.kill_node(REPLICAS[2])?;
+    simulation.cluster.start_node(CONTROLLER);
+    simulation.assert_unavailable()?;
+    simulation.check_recovery()
+}
+
+/// The stamp of the eviction matches the record, so only the warm-up prevents a stale read.
+#[test]
+fn unmarked_copy_lets_no_cut_off_controller_evict_before_its_successor_can_report() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let copy = simulation.cluster.get_metadata().clone();
+    simulation.cluster.set_errors_forbidden(false);
+    let old_client = simulation.get_client();
+    let cuts = simulation.cluster.partition_network(&[CONTROLLER, REPLICAS[0], REPLICAS[1]]);
+    // The manager then sends no assignment that could arrive late.
+    simulation.run_for(7 * SECOND)?;
+    simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?;
+    let expected = write_durable_block(&mut simulation)?;
+    [OTHER_CONTROLLER, REPLICAS[2]]
+        .into_iter()
+        .for_each(|node| simulation.cluster.pause_node(node));
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.cluster.start_node(NodeId::Manager);
+    simulation.cluster.remove_cuts(&cuts);
+    simulation.cluster.submit_request(&old_client, build_read(0));
+    simulation.run_for(2500 * MILLISECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 1);
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(10 * SECOND)?;
+    assert!(simulation.read_block(0)? == expected);
+    simulation.check_recovery()
 }
 
 /// Every node that knows of the later history is down when the old metadata starts to serve.

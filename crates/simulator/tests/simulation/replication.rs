@@ -463,7 +463,7 @@ fn rolling_restarts_under_load_converge_to_healthy() -> CheckResult {
 }
 
 #[test]
-fn reads_and_flushes_succeed_with_a_round_trip_longer_than_the_lease() -> CheckResult {
+fn reads_and_flushes_succeed_with_a_round_trip_above_one_second() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
     simulation.reduce_members(&REPLICAS[1..])?;
     simulation.run_for(2 * SECOND)?;

@@ -255,26 +255,11 @@ impl<'a> Assessment<'a> {
             return self.membership.healthy_set.iter().all(has_deleted);
         }
         let version = self.description.map_or(0, |description| description.description_version);
-        self.is_known_to_listed_node()
-            && self.iter_claims().all(|claim| {
-                !claim.lacks_copy(self.record) || claim.evidence.version.description <= version
-            })
-            && self.get_action() == RecoveryAction::Update
+        self.iter_claims().all(|claim| {
+            !claim.lacks_copy(self.record) || claim.evidence.version.description <= version
+        }) && self.get_action() == RecoveryAction::Update
             && self.list_missing_members().is_empty()
             && !self.has_fork()
-    }
-
-    /// An unlisted node could otherwise choose the volume's controller or members by itself.
-    pub fn is_known_to_listed_node(&self) -> bool {
-        let listed = self.claims.trusted[..self.claims.listed_count].iter();
-        let adopted = self.stored.and_then(|stored| stored.adopted_membership.as_ref());
-        let memberships = listed.clone().filter_map(|claim| claim.get_membership()).chain(adopted);
-        let mut memberships = memberships.chain(self.record.map(|record| &record.membership));
-        let mut descriptions =
-            listed.filter_map(|claim| claim.description.as_deref()).chain(self.record);
-        let selected = self.description.map(VolumeRecord::encode_description);
-        memberships.any(|membership| *membership == self.membership)
-            && descriptions.any(|description| Some(description.encode_description()) == selected)
     }
 
     fn iter_claims(&self) -> impl Iterator<Item = &'a Claim> {

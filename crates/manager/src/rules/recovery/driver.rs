@@ -72,8 +72,10 @@ impl Manager {
         if !self.recovery.is_recovering(request.volume) {
             return CommitOutcome::Recovering;
         }
-        let outcome = self.recovery.plan_commit(self.get_view(), name, request);
-        if let CommitOutcome::Current(membership) = &outcome {
+        let mut outcome = self.recovery.plan_commit(self.get_view(), name, request);
+        if let CommitOutcome::Current(membership) = &mut outcome {
+            membership.tag =
+                self.options.record_key.compute_membership_tag(request.volume, membership);
             tracing::debug!("serving controller commits during a recovery");
             self.recovery.adopt_membership(request.volume, membership, &mut self.write_queue);
         }
@@ -93,8 +95,13 @@ impl Manager {
         current: Vec<Evidence>,
         markers: Option<Vec<Evidence>>,
     ) {
-        let changed_volumes =
-            self.recovery.evidence.update_node(&self.volumes, name, current, markers);
+        let changed_volumes = self.recovery.evidence.update_node(
+            &self.options.record_key,
+            &self.volumes,
+            name,
+            current,
+            markers,
+        );
         self.recovery.changed_volumes.extend(changed_volumes);
         self.advance_recovery(now, false);
     }
@@ -219,7 +226,7 @@ impl Manager {
         record.iter_disks().for_each(|disk| self.remove_tombstone(disk, id));
         let (epoch, salvage_count) =
             (record.membership.get_served_stamp().epoch, record.membership.salvage_count);
-        self.write_queue.put_record(&record);
+        self.write_queue.put_volume(&record);
         self.insert_volume(now, record);
         self.get_volume_mut(id).salvage_count = if needs_salvage { salvage_count + 1 } else { 0 };
         self.complete_intents(now, id, epoch);

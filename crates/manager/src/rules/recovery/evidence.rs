@@ -2,20 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pipevol_api::{Evidence, EvidenceKind};
+use pipevol_api::{Evidence, EvidenceKind, RecordKey};
 use pipevol_protocol::{DiskId, Membership, RecordStamp, RecordVersion, VolumeId};
 
 use super::ClusterView;
 use crate::rules::records::VolumeRecord;
 use crate::rules::state::Volume;
-use crate::rules::validation::{
-    MAX_COUNTER, decode_description, is_plausible_stamp, validate_membership,
-};
+use crate::rules::validation::{MAX_COUNTER, is_plausible_stamp};
 
 /// Bounds the memory that one node's report can take.
 const MAX_DESCRIPTION_BYTES_PER_NODE: usize = 64 << 20;
 
-/// Evidence that has passed validation.
+/// Evidence whose copy, if it has one, is from a manager.
 pub(super) struct Claim {
     pub node: String,
     pub evidence: Evidence,
@@ -26,17 +24,24 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    fn new(node: &str, mut evidence: Evidence, record: Option<&VolumeRecord>) -> Option<Self> {
+    fn new(
+        key: &RecordKey,
+        node: &str,
+        mut evidence: Evidence,
+        record: Option<&VolumeRecord>,
+    ) -> Option<Self> {
         let description = evidence
             .copy
             .as_ref()
-            .and_then(|copy| decode_description(&copy.description, evidence.volume, record))
+            .and_then(|copy| {
+                VolumeRecord::decode_description(key, evidence.volume, &copy.description)
+            })
             .map(Box::new);
-        let shard_count = description.as_deref().or(record).map(|record| record.shard_count);
         let invalid_copy = evidence.copy.take_if(|copy| {
             copy.get_version() != evidence.version
-                || (description.is_none() && !copy.description.json.is_empty())
-                || validate_membership(&copy.membership, shard_count).is_err()
+                || (description.is_none() && copy.description != Default::default())
+                || copy.membership.tag
+                    != key.compute_membership_tag(evidence.volume, &copy.membership)
         });
         let claim = Self {
             node: node.into(),
@@ -79,15 +84,21 @@ impl Claim {
             || (kind == EvidenceKind::Deletion && version.stamp >= membership.get_served_stamp())
     }
 
+    /// Whether the node has sent a copy that is newer than `record`.
+    pub fn proves_newer_record(&self, record: &VolumeRecord) -> bool {
+        self.evidence.copy.is_some() && self.is_newer(record)
+    }
+
+    fn is_newer(&self, record: &VolumeRecord) -> bool {
+        self.evidence.version.is_unrecorded(&record.membership, record.description_version)
+    }
+
     /// Whether the node has a copy that is newer than `record`, and has not sent it.
     pub fn lacks_copy(&self, record: Option<&VolumeRecord>) -> bool {
-        let is_older = |record: &VolumeRecord| {
-            self.evidence.version.is_unrecorded(&record.membership, record.description_version)
-        };
         self.has_record_copy()
             && self.evidence.copy.is_none()
             && !self.has_invalid_copy
-            && record.is_none_or(is_older)
+            && record.is_none_or(|record| self.is_newer(record))
     }
 
     fn is_repeated_by(&self, evidence: &Evidence) -> bool {
@@ -127,15 +138,16 @@ impl EvidenceTable {
     /// Returns the volumes whose claims have changed.
     pub fn update_node(
         &mut self,
+        key: &RecordKey,
         volumes: &Volumes,
         name: &str,
         current: Vec<Evidence>,
         markers: Option<Vec<Evidence>>,
     ) -> Vec<VolumeId> {
         let node = self.nodes.entry(name.into()).or_default();
-        let mut changed_volumes = replace_claims(volumes, name, &mut node.current, current);
+        let mut changed_volumes = replace_claims(key, volumes, name, &mut node.current, current);
         if let Some(markers) = markers {
-            changed_volumes.extend(replace_claims(volumes, name, &mut node.markers, markers));
+            changed_volumes.extend(replace_claims(key, volumes, name, &mut node.markers, markers));
         }
         for &id in &changed_volumes {
             if node.iter_claims(id).next().is_some() {
@@ -146,6 +158,14 @@ impl EvidenceTable {
             }
         }
         changed_volumes
+    }
+
+    /// Returns the volumes about which the node had claims.
+    pub fn remove_node(&mut self, name: &str) -> Vec<VolumeId> {
+        let volumes = Vec::from_iter(self.iter_volumes(name));
+        self.nodes.remove(name);
+        volumes.iter().for_each(|id| _ = self.claimants.remove(&(*id, name.into())));
+        volumes
     }
 
     /// Omits the claims from a copy of another node's disk.
@@ -202,6 +222,7 @@ impl EvidenceTable {
 
 /// Returns the volumes whose claims have changed.
 fn replace_claims(
+    record_key: &RecordKey,
     volumes: &Volumes,
     name: &str,
     claims: &mut Claims,
@@ -222,6 +243,7 @@ fn replace_claims(
                     .clone()
                     .filter(|_| description_bytes <= MAX_DESCRIPTION_BYTES_PER_NODE);
                 Claim::new(
+                    record_key,
                     name,
                     Evidence { copy, ..evidence },
                     volumes.get(&id).map(|volume| &volume.record),

@@ -46,7 +46,7 @@ pub(super) struct Recovery {
     evidence: EvidenceTable,
     /// The volumes in recovery mode. That of a volume without a record is stored only once it has a commit.
     records: BTreeMap<VolumeId, RecoveryRecord>,
-    /// The other volumes that a node contradicts. It cannot show that it ever held them, so they continue.
+    /// The other volumes that a node contradicts. It is not listed and has no proof, so they continue.
     disputed_volumes: BTreeSet<VolumeId>,
     /// Volumes without a record or a store, whose controllers an operator has given up.
     abandoned_volumes: BTreeSet<VolumeId>,
@@ -98,6 +98,24 @@ impl Recovery {
     /// The evidence on a disk counts only while its record names that node.
     pub fn handle_moved_disk(&mut self, name: &str) {
         self.changed_volumes.extend(self.evidence.iter_volumes(name));
+    }
+
+    pub fn forget_evidence(&mut self, name: &str) {
+        self.changed_volumes.extend(self.evidence.remove_node(name));
+    }
+
+    /// Whether the volume's controller node and the store of each of its replicas have reported. One
+    /// of them would know of a later history.
+    pub fn is_confirmed(&self, view: ClusterView, id: VolumeId) -> bool {
+        let has_reported_store = |disk| {
+            self.evidence
+                .iter_claims(view, id)
+                .any(|claim| claim.get_store_disk() == Some(disk) && claim.has_record_copy())
+        };
+        view.find_record(id).is_some_and(|record| {
+            view.warm_up.has_reported(&record.controller)
+                && record.iter_disks().all(has_reported_store)
+        })
     }
 
     /// Whether a later owner, of which old metadata would not know, cannot have served without the

@@ -126,9 +126,7 @@ impl Assessment<'_> {
         } else if self.has_fork() {
             losses.push("the writes of another history".into());
         }
-        if action == RecoveryAction::Update && !self.is_known_to_listed_node() {
-            losses.push("the recorded history, for one that only unlisted nodes report".into());
-        }
+
         (!losses.is_empty()).then(|| losses.join("; and "))
     }
 

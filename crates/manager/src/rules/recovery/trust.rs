@@ -1,78 +1,59 @@
-//! Any node can report any volume. A claim counts only if its node has held that volume.
+//! Any node can report any volume. A claim counts if the record lists its node, or if it comes with a
+//! newer record, which only a manager can have issued. That record lists further nodes.
 
-use pipevol_protocol::{Epoch, Membership};
+use pipevol_protocol::Membership;
 
 use super::ClusterView;
 use super::evidence::Claim;
 use crate::rules::records::VolumeRecord;
 
 pub(super) struct SortedClaims<'a> {
-    /// The first `listed_count` are from the nodes that the record lists, or that their copies list.
-    /// The nodes of the others know the random id of one of the volume's epochs.
     pub trusted: Vec<&'a Claim>,
-    pub listed_count: usize,
     pub untrusted: Vec<&'a Claim>,
 }
 
 impl<'a> SortedClaims<'a> {
-    /// Without a record, every claim is trusted and none is listed.
+    /// Without a record, every claim is trusted.
     pub fn new(
         view: ClusterView,
         record: Option<&VolumeRecord>,
-        claims: Vec<&'a Claim>,
+        mut untrusted: Vec<&'a Claim>,
         preferred_node: Option<&str>,
     ) -> Self {
         let Some(record) = record else {
-            return Self { trusted: claims, listed_count: 0, untrusted: Vec::new() };
+            return Self { trusted: untrusted, untrusted: Vec::new() };
         };
-        let mut sorted = Self { trusted: Vec::new(), listed_count: 0, untrusted: claims };
         let source = record.clone_source.and_then(|id| view.find_record(id));
-        sorted.extend_trust(|claim, _| {
-            is_listed(claim, record, &record.membership)
-                || claim.evidence.disk.is_some_and(|disk| {
-                    view.tombstones.contains_key(&(disk, record.id))
-                        || source.is_some_and(|source| source.is_placed(disk))
+        let proofs = Vec::from_iter(
+            untrusted.iter().copied().filter(|claim| claim.proves_newer_record(record)),
+        );
+        let is_trusted = |claim: &mut &Claim| {
+            is_listed(claim, Some(record), Some(&record.membership))
+                || claim
+                    .evidence
+                    .disk
+                    .zip(source)
+                    .is_some_and(|(disk, source)| source.is_placed(disk))
+                || claim.proves_newer_record(record)
+                || proofs.iter().any(|proof| {
+                    is_listed(claim, proof.description.as_deref(), proof.get_membership())
                 })
-        });
-        sorted.listed_count = sorted.trusted.len();
-        sorted.extend_trust(|claim, trusted| {
-            let mut memberships = trusted
-                .iter()
-                .filter_map(|other| other.get_membership())
-                .chain([&record.membership]);
-            preferred_node == Some(&claim.node)
-                || memberships.any(|membership| shares_epoch(claim, membership))
-        });
-        sorted
-    }
-
-    fn extend_trust(&mut self, is_trusted: impl Fn(&Claim, &[&Claim]) -> bool) {
-        let is_listed_by =
-            |claim: &Claim, other: &Claim| match (&other.description, other.get_membership()) {
-                (Some(description), Some(membership)) => is_listed(claim, description, membership),
-                (_, membership) => membership
-                    .zip(claim.evidence.disk)
-                    .is_some_and(|(membership, disk)| membership.healthy_set.contains(&disk)),
-            };
-        while let Some(index) = self.untrusted.iter().position(|claim| {
-            is_trusted(claim, &self.trusted)
-                || self.trusted.iter().any(|other| is_listed_by(claim, other))
-        }) {
-            self.trusted.push(self.untrusted.remove(index));
-        }
+                || preferred_node == Some(&claim.node)
+        };
+        Self { trusted: untrusted.extract_if(.., is_trusted).collect(), untrusted }
     }
 }
 
-fn is_listed(claim: &Claim, description: &VolumeRecord, membership: &Membership) -> bool {
+fn is_listed(
+    claim: &Claim,
+    description: Option<&VolumeRecord>,
+    membership: Option<&Membership>,
+) -> bool {
     match claim.evidence.disk {
-        Some(disk) => description.is_placed(disk) || membership.healthy_set.contains(&disk),
-        None => description.controller == claim.node,
+        Some(disk) => {
+            description.is_some_and(|description| description.is_placed(disk))
+                || membership.is_some_and(|membership| membership.healthy_set.contains(&disk))
+        }
+        None => description.is_some_and(|description| description.controller == claim.node),
     }
-}
-
-fn shares_epoch(claim: &Claim, membership: &Membership) -> bool {
-    let own_ends = claim.get_membership().into_iter().flat_map(Membership::iter_epoch_ends);
-    let mut own_epochs = own_ends.chain(claim.iter_stamps()).map(|stamp| stamp.epoch);
-    let is_shared = |epoch: Epoch| membership.iter_epoch_ends().any(|end| end.epoch == epoch);
-    own_epochs.any(|epoch| epoch.number() > 0 && is_shared(epoch))
 }

@@ -32,7 +32,7 @@ pub struct Fleet {
     pub now: Instant,
     pub nodes: BTreeMap<String, FakeNode>,
     pub written_bytes: usize,
-    options: ManagerOptions,
+    pub options: ManagerOptions,
     step_count: u64,
     last_id: u64,
     /// The node of each disk whose node is running.
@@ -64,6 +64,8 @@ impl Fleet {
             term: 1,
             policy,
             unix_time_ms: 0,
+            record_key: RecordKey::new(b"fleet"),
+            are_records_checked: false,
         };
         let (now, records) = (Instant::now(), Records::new());
         let mut fleet = Self {

@@ -1,0 +1,84 @@
+//! Whom a node serves, and from which disks. The node stores this, because it also applies after a
+//! restart while no manager answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use pipevol_files::replace_private_file;
+use pipevol_protocol::{AuthenticationTag, DiskId};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeIdentity;
+
+/// One entry for each name of a node that was ever removed.
+pub type Revocations = BTreeMap<String, Revocation>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revocation {
+    /// Credentials with a lower serial are revoked.
+    pub min_serial: u64,
+    pub tag: AuthenticationTag,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permissions {
+    /// The disks that belong to this node. Any other may be a copy of another node's disk.
+    pub disks: BTreeSet<DiskId>,
+    pub revocations: Revocations,
+}
+
+impl Permissions {
+    pub fn is_revoked(&self, node: &NodeIdentity) -> bool {
+        self.revocations.get(&node.name).is_some_and(|entry| node.serial < entry.min_serial)
+    }
+
+    /// Keeps the revocations that `assigned` lacks, as it does if the metadata is old.
+    pub(crate) fn apply_assigned(&mut self, assigned: &Self) {
+        self.disks.clone_from(&assigned.disks);
+        for (name, revocation) in &assigned.revocations {
+            let entry = self.revocations.entry(name.clone()).or_default();
+            *entry = *revocation.max(entry);
+        }
+    }
+}
+
+pub(crate) struct PermissionFile {
+    path: PathBuf,
+    /// Names the cluster and the credential, so that the file has no effect in a copy of the host.
+    holder: String,
+    permissions: Permissions,
+}
+
+impl PermissionFile {
+    /// An absent or damaged file permits no disk.
+    pub fn load(credential_file: &Path, holder: String) -> Self {
+        let path = credential_file.with_added_extension("permissions");
+        let contents = serde_json::from_slice(&fs::read(&path).unwrap_or_default());
+        let (stored_holder, permissions): (String, Permissions) = contents.unwrap_or_default();
+        let permissions =
+            if stored_holder == holder { permissions } else { Permissions::default() };
+        Self { path, holder, permissions }
+    }
+
+    pub fn get_permissions(&self) -> &Permissions {
+        &self.permissions
+    }
+
+    /// If the file cannot be replaced, it is deleted, so that it permits no disk that has left.
+    pub async fn update_permissions(&mut self, update: impl FnOnce(&mut Permissions)) {
+        let previous = self.permissions.clone();
+        update(&mut self.permissions);
+        if self.permissions == previous {
+            return;
+        }
+        let text = serde_json::json!([self.holder, self.permissions]).to_string();
+        let path = self.path.clone();
+        let written = tokio::task::spawn_blocking(move || {
+            replace_private_file(&path, text).inspect_err(|_| drop(fs::remove_file(&path)))
+        });
+        if let Err(error) = written.await.map_err(io::Error::other).flatten() {
+            tracing::warn!(%error, "cannot store the permissions; a restart will need a manager");
+        }
+    }
+}
