@@ -65,10 +65,20 @@ seed, with a backup, a plain copy or nothing. Each rule was also disabled in tur
 
 With `PIPEVOL_SERVER_COUNT=400`, the scale test also restores and recovers 8,000 volumes, which writes 18 MiB.
 
+## Second pass
+
+A reading of the first version against "one node cannot stall other volumes" left five holes.
+
+| Hole | Change |
+|---|---|
+| A node that once held a volume knew an epoch's id, so it could stop that volume. A listed node could invent settings. | Managers add an HMAC to each membership and description, with a key derived from the CA's. It replaced 60 lines that checked a description for plausibility, and the rule about epoch ids. |
+| With one node down, every new leader delayed takeovers by 4 s. | A standby that saw each transaction arrive knows that the store was not replaced. Other leaders release each volume when its own nodes have reported. |
+| A copy of a disk served links until a manager first answered. | A node serves only the disks that a manager has assigned to its credential, and stores that list. |
+| Restored metadata forgot revocations. | Nodes store them, with an HMAC, and report them. |
+| A member could report, fail, and then be omitted by the takeover, although it alone knew of the last eviction. | The model check found this. The first takeover after a recovery waits for every replica that reported. |
+
+The same change gave the membership its own key, so a commit no longer rewrites the snapshot list.
+
 ## What remains
 
-- While a recorded node is down, a new leader delays takeovers by 4 s. It also delays the eviction of a dead
-  replica if a controller node is down.
-- A takeover could omit a member that reported and then failed. It now [waits for them](model-check.md#recovery).
-- Until a volume's first takeover after the upgrade, an unmarked copy of the metadata is exposed only by a fence.
-- A copy of a disk serves links from its start until a manager answers. Only a controller with an old assignment dials it.
+Until a volume's first takeover after the upgrade, an unmarked copy of the metadata is exposed only by a fence.
