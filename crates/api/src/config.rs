@@ -157,6 +157,9 @@ pub struct ReplicaConfig {
     pub disk_engine: Option<DiskEngineName>,
     /// Whether block data bypasses the page cache. By default it does on a device that supports it.
     pub direct_io: Option<bool>,
+    /// Whether small writes go to the disk's journal first. By default they do, except on tmpfs, where a sync
+    /// is free. See `journal/disk-journal.md`.
+    pub journal: Option<bool>,
     /// Overrides how stores find free slots. `journal/free-space.md` compares the strategies.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub free_space_strategy: Option<FreeSpaceStrategyName>,
@@ -202,6 +205,7 @@ impl ReplicaConfig {
             index_cache_bytes: DEFAULT_INDEX_CACHE_BYTES,
             disk_engine: None,
             direct_io: None,
+            journal: None,
             free_space_strategy: None,
             witness_dir: None,
             fault_injection: false,

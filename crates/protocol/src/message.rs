@@ -26,8 +26,9 @@ pub enum Request {
     Ping,
     /// The controller has checked that this store holds every write that it has acknowledged.
     Confirm,
-
     Store(StoreRequest),
+    /// A hint that a client waits for each reply, so that polling for requests pays. It needs no epoch.
+    AllowPolling,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

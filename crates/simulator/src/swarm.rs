@@ -86,6 +86,7 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
         if random.random_ratio(1, 8) { StoreTuning::default() } else { StoreTuning::tiny() };
     store_tuning.free_space_strategy =
         random.choose_value(&[FillHoles, FillHoles, Compact, Adaptive]);
+    store_tuning.uses_journal = random.random_ratio(3, 4);
     store_tuning.spare_slots = random.choose_value(&[4, 16, 64]);
     ClusterConfig {
         seed: random.random(),

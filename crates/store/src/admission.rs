@@ -19,7 +19,7 @@ use crate::index::entry::{Entry, Location};
 use crate::index::lookup::find_cached_location;
 use crate::index::lost::LostRanges;
 use crate::log::record::{Locations, LogOperation};
-use crate::log::sync::{wait_until_durable, wait_until_held};
+use crate::log::sync::{request_full_sync, wait_until_durable, wait_until_held};
 use crate::maintenance::{MemtableLevel, get_memtable_level};
 use crate::query::Cut;
 use crate::slot::Slot;
@@ -187,7 +187,7 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         }
         StoreRequest::Sync { through } => context.log.borrow_mut().request_sync(through),
         StoreRequest::SyncAll { tag } => {
-            let batch = context.log.borrow_mut().request_full_sync();
+            let batch = request_full_sync(context);
             reply_later!(tag, context = context.clone(), {
                 wait_until_durable(&context, batch).await;
                 Result::Ok(StoreReply::Done)

@@ -14,7 +14,7 @@ use crate::disk::{DiskOperation, FileId, FileKind};
 use crate::index::{BLOCK_LIMIT, Index, Partition};
 use crate::log::record::LogPosition;
 use crate::log::reserve::allocate_log;
-use crate::log::sync::wait_until_held;
+use crate::log::sync::sync_all_batches;
 use crate::manifest::{Manifest, StoreMetadata, get_manifest_file, write_manifest};
 use crate::slot::build_file_id;
 use crate::superblock::{SUPERBLOCK_FILE, StoreStatus, Superblock, clear_directory};
@@ -74,8 +74,8 @@ async fn populate_directory(
     let mut damage = (*context.contents.borrow().damage).clone();
     damage.lost_ranges.normalize_range(&(0..BLOCK_LIMIT), &state.catalog);
     let files = mark_files_shared(context);
-    let last_batch = context.log.borrow().appended.batch;
-    wait_until_held(context, last_batch).await;
+    // Neither the writeback nor a recovery may write to a file once it is linked.
+    sync_all_batches(context).await;
     let links =
         files.into_iter().map(|file| DiskOperation::Link { file, source: context.key.volume });
     directory.execute_all("link file", links, AbsentFile::Ignore).await?;
@@ -102,6 +102,7 @@ async fn populate_directory(
         log_number: 0,
         log_checksum: Checksum::compute(&directory.volume.0.to_le_bytes()),
         durable_marker: LogPosition::at_start(0),
+        incarnation: Default::default(),
     })
 }
 

@@ -10,7 +10,9 @@ use crate::contents::StoreContents;
 use crate::damage::DamageTracker;
 use crate::directory::Directory;
 use crate::disk::FileId;
-use crate::log::record::{LogOperation, get_log_file};
+use crate::log::record::LogOperation;
+use crate::log::routing::seal_batch;
+use crate::log::writeback::Writeback;
 use crate::log::writer::LogWriter;
 use crate::maintenance::PendingMaintenance;
 use crate::scheduler::Scheduler;
@@ -67,7 +69,8 @@ impl MetadataFiles {
 /// The tasks of which at most one runs at a time.
 #[derive(Clone, Copy)]
 pub enum Job {
-    Sync,
+    FileSync,
+    JournalSync,
     Prefetch,
     LogReserve,
     Maintenance,
@@ -80,6 +83,8 @@ pub struct Context {
     pub scheduler: Scheduler,
     pub contents: RefCell<StoreContents>,
     pub log: RefCell<LogWriter>,
+    pub writeback: RefCell<Writeback>,
+
     pub slots: RefCell<SlotAllocator>,
     pub pages: RefCell<PageAllocator>,
     pub superblock: RefCell<SuperblockWriter>,
@@ -88,7 +93,7 @@ pub struct Context {
     pub damage: RefCell<DamageTracker>,
     pub maintenance: RefCell<PendingMaintenance>,
     pub metadata_files: RefCell<MetadataFiles>,
-    running_jobs: [Cell<bool>; 4],
+    running_jobs: [Cell<bool>; 5],
     durable_names: RefCell<BTreeSet<FileId>>,
 }
 
@@ -102,6 +107,8 @@ impl Context {
             contents: RefCell::new(StoreContents::new(Default::default(), &cache)),
             cache,
             log: RefCell::default(),
+            writeback: RefCell::default(),
+
             slots: RefCell::default(),
             pages: RefCell::default(),
             superblock: RefCell::default(),
@@ -138,17 +145,12 @@ impl Context {
         let is_batch_full = self.log.borrow_mut().append_operation(operation, position);
         let switches_log = matches!(operation, LogOperation::SwitchLog);
         if is_batch_full || switches_log {
-            self.seal_batch(switches_log);
+            seal_batch(self, switches_log);
         }
         if switches_log {
             self.freeze_memtable();
         }
         cost_ns
-    }
-
-    pub fn seal_batch(&self, switches_log: bool) {
-        let end = self.log.borrow_mut().seal_batch(&self.scheduler, self.key.volume, switches_log);
-        self.metadata_files.borrow_mut().extend_file(get_log_file(end.number), end.offset);
     }
 
     /// The log must be at the start of the next file.

@@ -16,21 +16,31 @@ pub const CHUNK_BLOCKS: usize = 128;
 
 /// Returns the blocks at `locations` with their stored checksums, unverified.
 pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<[BlockRun; 1]> {
+    let find_unwritten =
+        |location: &Location| context.writeback.borrow().find_block(location.slot).cloned();
     let is_same_extent = |location: &Location, next: &Location| {
-        location.slot.precedes(next.slot, 1)
+        (location.slot.precedes(next.slot, 1)
+            && find_unwritten(location).or(find_unwritten(next)).is_none())
             || (location.slot == next.slot && !next.slot.has_data())
     };
     let start_read = |extent: &[Location]| {
         let (directory, first) = (context.directory(), extent[0].slot);
-        first.has_data().then(|| {
+        let unwritten = find_unwritten(&extent[0]);
+        let read = (first.has_data() && unwritten.is_none()).then(|| {
             read_extent(directory, FileKind::Segment, first, extent.len(), ReadSource::PageCache)
-        })
+        });
+        (unwritten, read)
     };
-    let reads: SmallVec<[_; 1]> = locations.chunk_by(is_same_extent).map(start_read).collect();
+    let reads: SmallVec<[_; 1]> =
+        locations.chunk_by(is_same_extent).map(|extent| (extent, start_read(extent))).collect();
     let mut runs = SmallVec::new();
-    for (extent, read) in locations.chunk_by(is_same_extent).zip(reads) {
+    for (extent, (mut bytes, read)) in reads {
         let block_count = extent.len() as u32;
-        let Some(read) = read else {
+        if let Some(read) = read {
+            // The controller reads another replica after an error, and repairs this one.
+            bytes = Some(read.await.unwrap_or_default());
+        }
+        let Some(mut bytes) = bytes else {
             runs.push(match extent[0].slot {
                 Slot::ZERO => BlockRun::Zero(block_count),
                 Slot::LOST => BlockRun::Lost(block_count),
@@ -38,8 +48,6 @@ pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<
             });
             continue;
         };
-        // The controller reads another replica after an error, and repairs this one.
-        let mut bytes = read.await.unwrap_or_default();
         let read_count = bytes.len() / BLOCK_SIZE;
         bytes.truncate(read_count * BLOCK_SIZE);
         if read_count > 0 {
@@ -58,11 +66,18 @@ pub async fn verify_blocks(context: &Context, locations: &[Location]) -> Vec<Rea
     let mut results = Vec::with_capacity(locations.len());
     for chunk in locations.chunks(CHUNK_BLOCKS) {
         let slots: Vec<_> = chunk.iter().map(|location| location.slot).collect();
+        let unwritten = Vec::from_iter(
+            slots.iter().map(|slot| context.writeback.borrow().find_block(*slot).cloned()),
+        );
         let blocks =
             read_slots(context.directory(), FileKind::Segment, &slots, ReadSource::PageCache).await;
-        results.extend(std::iter::zip(chunk, blocks).map(|(location, block)| {
-            Ok(block?.is_some_and(|bytes| Checksum::compute(&bytes) == location.checksum))
-        }));
+        results.extend(std::iter::zip(chunk, blocks).zip(unwritten).map(
+            |((location, block), unwritten)| {
+                Ok(unwritten
+                    .map_or(block, |bytes| Ok(Some(bytes)))?
+                    .is_some_and(|bytes| Checksum::compute(&bytes) == location.checksum))
+            },
+        ));
         context.scheduler.charge_work(chunk.len() * BLOCK_COST_NS).await;
     }
     results

@@ -96,8 +96,14 @@ impl<'a> Directory<'a> {
         source: ReadSource,
     ) -> impl Future<Output = ReadResult<Bytes>> {
         let bypasses_cache = source == ReadSource::Device;
-        let completion =
-            self.start_request(DiskOperation::Read { file, offset, length, bypasses_cache });
+        self.start_data_request(DiskOperation::Read { file, offset, length, bypasses_cache })
+    }
+
+    pub fn start_data_request(
+        self,
+        operation: DiskOperation,
+    ) -> impl Future<Output = ReadResult<Bytes>> {
+        let completion = self.start_request(operation);
         async move {
             match completion.await {
                 Ok(DiskOutput::Data(bytes)) => Ok(bytes),

@@ -8,6 +8,8 @@ use bytes::Bytes;
 use pipevol_protocol::{VolumeId, define_counter};
 use smallvec::SmallVec;
 
+use crate::journal::{JournalRequest, JournalTail};
+
 define_counter! {
     /// Matches a completion to its request, within one open store.
     DiskRequestId(u64);
@@ -20,10 +22,12 @@ pub enum FileKind {
     Index,
     /// Block data. Offsets and lengths in a segment are multiples of the block size.
     Segment,
+    /// Only in the directory of the disk's journal. It has the alignment of a segment.
+    Journal,
 }
 
 impl FileKind {
-    const ALL: [Self; 4] = [Self::Manifest, Self::Log, Self::Index, Self::Segment];
+    const ALL: [Self; 5] = [Self::Manifest, Self::Log, Self::Index, Self::Segment, Self::Journal];
 
     fn as_str(self) -> &'static str {
         match self {
@@ -31,6 +35,7 @@ impl FileKind {
             Self::Log => "log",
             Self::Index => "index",
             Self::Segment => "segment",
+            Self::Journal => "journal",
         }
     }
 }
@@ -110,6 +115,14 @@ pub enum DiskOperation {
     DropCache {
         file: FileId,
     },
+    /// The driver passes it to the disk's [`crate::journal::Journal`].
+    Journal(Box<JournalRequest>),
+}
+
+impl DiskOperation {
+    pub fn is_sync(&self) -> bool {
+        matches!(self, Self::Sync { .. } | Self::SyncDirectory)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -117,6 +130,7 @@ pub enum DiskOutput {
     Done,
     Data(Bytes),
     Files(Vec<FileInfo>),
+    Tail(Box<JournalTail>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use crate::Result;
 use crate::stored::version2;
 
 /// The version that is written. A store can hold structures of every version that is read.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 pub const HEADER_BYTES: usize = size_of::<Header>();
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<U64>();
 
@@ -23,6 +23,8 @@ pub enum Structure {
     RunDescriptor,
     EntryPage,
     SlotBitmap,
+    JournalFrame,
+    JournalMarkers,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -48,6 +50,8 @@ impl Structure {
             Self::RunDescriptor => b"PVRD",
             Self::EntryPage => b"PVEP",
             Self::SlotBitmap => b"PVBM",
+            Self::JournalFrame => b"PVJF",
+            Self::JournalMarkers => b"PVJM",
         }
     }
 

@@ -82,7 +82,8 @@ async fn read_summary(directory: Directory<'_>, key: ShardKey) -> Result<StoreSu
         None => StoreMetadata::default(),
     };
     // Recovery may drop a record that follows torn data, but the commit that it names did happen.
-    let mut reader = LogReader::new(directory, &superblock);
+    let mut reader =
+        LogReader::new(directory, &superblock, superblock.load_journal_tail(directory).await?);
     while let Some(record) = reader.read_record().await? {
         for operation in record.operations {
             match operation {

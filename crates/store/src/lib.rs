@@ -1,7 +1,8 @@
 //! On-disk layout of one replica shard, without I/O. `docs/format.md` describes the files.
 //!
 //! A write passes through `store`, `validation`, `admission` (which takes slots from
-//! `space::slots`), `contents` and `log::writer`. Later, `checkpoint` moves it into the `index`.
+//! `space::slots`), `contents`, `log::writer` and the disk's `journal`. Later, `log::writeback` copies it to the
+//! store's files, and `checkpoint` moves it into the `index`.
 
 mod admission;
 mod cache;
@@ -17,6 +18,7 @@ pub mod disk;
 mod envelope;
 mod index;
 mod inspection;
+pub mod journal;
 mod listing;
 mod log;
 mod maintenance;

@@ -14,7 +14,8 @@ use crate::context::{Context, Job};
 use crate::directory::build_io_error;
 use crate::disk::{DiskRequest, DiskRequestId, DiskResult};
 use crate::log::reserve::{extend_log_reserve, has_log_reserve};
-use crate::log::sync::sync_held_batches;
+use crate::log::routing::{advance_held, finish_append, seal_batch};
+use crate::log::sync::{sync_journal, sync_written_batches};
 use crate::maintenance::{needs_round, run_round};
 use crate::manifest::StoreMetadata;
 use crate::pacing::Pacer;
@@ -131,12 +132,13 @@ impl Store {
         let result = self.context.space_retries.borrow_mut().filter_result(id, result);
         match result.and_then(|result| self.context.scheduler.deliver_result(id, result)) {
             None => {}
+            Some(result) if finish_append(&self.context, id, result.is_ok()) => {}
             Some(Err(error)) => self.fail(build_io_error("write batch", &error)),
-            Some(Ok(_)) if self.context.log.borrow_mut().complete_request(id) => {
-                self.context.scheduler.notify_change();
-            }
+            Some(Ok(_)) if self.context.writeback.borrow_mut().complete_request(id) => {}
             Some(Ok(_)) => return,
         }
+        advance_held(&self.context);
+        self.context.scheduler.notify_change();
         self.advance(now);
     }
 
@@ -174,7 +176,7 @@ impl Store {
             return None;
         }
         if self.context.log.borrow().has_open_batch() {
-            self.context.seal_batch(false);
+            seal_batch(&self.context, false);
         }
         let retries = &mut *self.context.space_retries.borrow_mut();
         retries.poll_request().or_else(|| {
@@ -213,13 +215,11 @@ impl Store {
 
     /// Whether a change, and so every later sync of all changes, is waiting for free space.
     pub fn has_blocked_change(&self) -> bool {
-        let log = self.context.log.borrow();
-        let is_blocked = self
-            .context
-            .space_retries
-            .borrow()
-            .iter_blocked()
-            .any(|id| log.find_batch(id).is_some() || self.admission.is_stalled());
+        let (writeback, awaits_writeback) =
+            (self.context.writeback.borrow(), self.context.log.borrow().is_awaiting_writeback());
+        let is_blocked = self.context.space_retries.borrow().iter_blocked().any(|id| {
+            (awaits_writeback && writeback.find_group(id).is_some()) || self.admission.is_stalled()
+        });
         self.phase == Phase::Open && is_blocked
     }
 
@@ -282,8 +282,16 @@ impl Store {
 
     fn start_jobs(&mut self) {
         let context = &*self.context.clone();
-        if !context.is_running(Job::Sync) && context.log.borrow().can_start_sync() {
-            self.spawn_job(Job::Sync, sync_held_batches);
+        let written = context.writeback.borrow().written.batch;
+        if !context.is_running(Job::FileSync) && context.log.borrow().needs_file_sync(written) {
+            self.spawn_job(Job::FileSync, sync_written_batches);
+        }
+        if !context.is_running(Job::JournalSync)
+            && let Some(target) = context.log.borrow().find_journal_sync_target()
+        {
+            self.spawn_job(Job::JournalSync, async move |context| {
+                sync_journal(context, target).await
+            });
         }
         if self.phase != Phase::Open {
             return;

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::context::Context;
-use crate::directory::Directory;
-use crate::disk::{FileId, FileInfo, FileKind};
+use crate::directory::{Directory, build_io_error};
+use crate::disk::{DiskOperation, DiskOutput, FileId, FileInfo, FileKind};
 use crate::envelope::{Structure, append_value, start_envelope};
+use crate::journal::request::{Incarnation, JournalOperation, JournalRequest, JournalTail};
 use crate::log::record::LogPosition;
 use crate::manifest::ManifestRef;
 use crate::stored::{StoredChecksum, StoredKey};
@@ -36,8 +37,11 @@ pub struct Superblock {
     pub log_number: u64,
     #[serde(with = "StoredChecksum")]
     pub log_checksum: Checksum,
-    /// The records below this position, and their data, are on stable storage.
+    /// The records below this position, and their data, are on stable storage in the store's own files.
     pub durable_marker: LogPosition,
+    /// It follows the other fields, from format version 4 on.
+    #[serde(skip)]
+    pub incarnation: Incarnation,
 }
 
 impl Superblock {
@@ -66,16 +70,37 @@ impl Superblock {
         }
         let structure = Structure::Superblock;
         let mut payload = structure.open_envelope(&bytes)?.payload;
-        let (stored_key, superblock): (StoredKey, Self) = structure.take_value(&mut payload)?;
+        let (stored_key, mut superblock): (StoredKey, Self) = structure.take_value(&mut payload)?;
+        if !payload.is_empty() {
+            superblock.incarnation = structure.take_value(&mut payload)?;
+        }
         if stored_key != key.into() {
             return Err(structure.build_damage_error(&format!("belongs to {stored_key}")));
         }
         Ok((superblock.status != StoreStatus::Incomplete).then_some(superblock))
     }
 
+    pub fn build_journal_request(&self, operation: JournalOperation) -> DiskOperation {
+        DiskOperation::Journal(Box::new(JournalRequest {
+            incarnation: self.incarnation,
+            operation,
+        }))
+    }
+
+    /// It also releases the journal entries that this superblock makes obsolete.
+    pub async fn load_journal_tail(&self, directory: Directory<'_>) -> Result<JournalTail> {
+        let request =
+            self.build_journal_request(JournalOperation::Load { start: self.durable_marker });
+        match directory.start_request(request).await {
+            Ok(DiskOutput::Tail(tail)) => Ok(*tail),
+            Ok(_) => unreachable!("a load returns a tail"),
+            Err(error) => Err(build_io_error("load journal", &error)),
+        }
+    }
+
     pub async fn write_durably(self, directory: Directory<'_>, key: ShardKey) -> Result<()> {
         let mut buffer = start_envelope(SECTOR_BYTES);
-        append_value(&mut buffer, &(StoredKey::from(key), self));
+        append_value(&mut buffer, &(StoredKey::from(key), self, self.incarnation));
         Structure::Superblock.seal_envelope(&mut buffer);
         buffer.resize(SECTOR_BYTES, 0);
         directory.write_file(SUPERBLOCK_FILE, buffer).await?;
@@ -100,6 +125,13 @@ pub struct SuperblockWriter {
     pub current: Superblock,
     synced: Superblock,
     is_locked: bool,
+}
+
+impl SuperblockWriter {
+    /// Whether the superblock has been synced since the store opened.
+    pub fn has_been_saved(&self) -> bool {
+        self.synced.status == StoreStatus::Complete
+    }
 }
 
 pub async fn save_superblock(context: &Context) -> Result<()> {

@@ -1,11 +1,14 @@
-//! The deadlines of the unprompted sync, of space checks until the store is idle, and of retries.
+//! The deadlines of the writeback and the unprompted sync, of space checks until the store is idle, and of retries.
 
 use std::time::Instant;
 
 use crate::context::{Context, Job};
+use crate::log::routing::start_writeback;
+use crate::log::sync::request_file_sync;
 
 #[derive(Default)]
 pub struct Timers {
+    writeback_deadline: Option<Instant>,
     sync_deadline: Option<Instant>,
     space_check_deadline: Option<Instant>,
     idle_deadline: Option<Instant>,
@@ -15,6 +18,9 @@ pub struct Timers {
 impl Timers {
     pub fn record_change(&mut self, now: Instant, context: &Context) {
         let tuning = &context.tuning;
+        if tuning.uses_journal {
+            self.writeback_deadline.get_or_insert_with(|| now + tuning.writeback_delay);
+        }
         self.sync_deadline.get_or_insert_with(|| now + tuning.sync_delay);
         self.space_check_deadline.get_or_insert_with(|| now + tuning.space_check_interval);
         // The next space check sets the deadline, which keeps clock arithmetic out of each write.
@@ -22,10 +28,13 @@ impl Timers {
         context.maintenance.borrow_mut().end_idle_period();
 
         // This bounds the data that recovery verifies.
-        let log = &mut *context.log.borrow_mut();
-        let unsynced_blocks = log.appended.block_count - log.durable.block_count;
-        if unsynced_blocks >= tuning.sync_blocks && !context.is_running(Job::Sync) {
-            log.request_full_sync();
+        let unsynced_blocks =
+            context.log.borrow().appended.block_count - context.log.borrow().synced.block_count;
+        if unsynced_blocks >= tuning.sync_blocks
+            && !context.is_running(Job::FileSync)
+            && !context.log.borrow().has_file_sync_target()
+        {
+            request_file_sync(context);
         }
     }
 
@@ -36,10 +45,15 @@ impl Timers {
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        [self.sync_deadline, self.space_check_deadline, self.retry_deadline]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.writeback_deadline,
+            self.sync_deadline,
+            self.space_check_deadline,
+            self.retry_deadline,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant, context: &Context) {
@@ -49,7 +63,10 @@ impl Timers {
             context.space_retries.borrow_mut().start_retry();
         }
         if self.sync_deadline.take_if(|deadline| *deadline <= now).is_some() {
-            context.log.borrow_mut().request_full_sync();
+            request_file_sync(context);
+        }
+        if self.writeback_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            start_writeback(context, false);
         }
         if self.space_check_deadline.take_if(|deadline| *deadline <= now).is_some() {
             let is_idle = *self.idle_deadline.get_or_insert(now + tuning.idle_delay) <= now;

@@ -24,6 +24,16 @@ pub struct StoreTuning {
     pub spare_slots: u64,
     /// A store is full when the host has less than this, plus the size of the index, available.
     pub full_reserve_bytes: u64,
+    /// Whether small batches go to the disk's journal first. It gains nothing in memory, where a sync is
+    /// free, so the node sets it for each disk. See `journal/disk-journal.md`.
+    pub uses_journal: bool,
+    /// A batch with more data bypasses the journal.
+    pub(crate) max_journaled_batch_blocks: u64,
+    /// The most held blocks that are only in the journal.
+    pub(crate) max_unwritten_blocks: u64,
+    /// Journaled blocks are written to their slots in groups of this size, or after this delay.
+    pub(crate) writeback_blocks: u64,
+    pub(crate) writeback_delay: Duration,
     /// The capacity of the first segments. It doubles after every 16 segments.
     pub(crate) min_segment_slots: u32,
     pub(crate) index_file_pages: u32,
@@ -64,6 +74,11 @@ impl Default for StoreTuning {
             free_space_strategy: FreeSpaceStrategy::default(),
             spare_slots: 65_536,
             full_reserve_bytes: 96 << 20,
+            uses_journal: false,
+            max_journaled_batch_blocks: 128,
+            max_unwritten_blocks: 2048,
+            writeback_blocks: 32,
+            writeback_delay: Duration::from_millis(50),
             min_segment_slots: 8192,
             index_file_pages: 16_384,
             min_memtable_entries: 4096,
@@ -95,6 +110,11 @@ impl StoreTuning {
             free_space_strategy: FreeSpaceStrategy::default(),
             spare_slots: 16,
             full_reserve_bytes: 2 << 20,
+            uses_journal: false,
+            max_journaled_batch_blocks: 12,
+            max_unwritten_blocks: 32,
+            writeback_blocks: 8,
+            writeback_delay: Duration::from_millis(50),
             min_segment_slots: 16,
             index_file_pages: 32,
             min_memtable_entries: 16,
@@ -116,6 +136,11 @@ impl StoreTuning {
             idle_delay: Duration::from_secs(1),
             retry_interval: Duration::from_millis(100),
         }
+    }
+
+    #[must_use]
+    pub fn with_journal(self, uses_journal: bool) -> Self {
+        Self { uses_journal, ..self }
     }
 
     #[must_use]

@@ -40,7 +40,7 @@ impl ActiveFaults {
     }
 }
 
-pub struct FaultInjector {
+pub(super) struct FaultInjector {
     active: Mutex<ActiveFaults>,
     changed: Condvar,
 }
@@ -51,8 +51,7 @@ impl FaultInjector {
         Self { active: Mutex::new(active), changed: Condvar::new() }
     }
 
-    /// Replaces the faults, and returns whether they changed. The change also applies to operations
-    /// that are being held: to blocked threads at once, and to a queue in its task's next turn.
+    /// Replaces the faults, and returns whether they changed.
     pub fn set_faults(&self, faults: DiskFaults) -> bool {
         let mut active = lock_mutex(&self.active);
         let is_changed = active.faults != faults;

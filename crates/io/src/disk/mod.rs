@@ -1,11 +1,14 @@
 //! Executes the disk requests of stores on a host file system.
 //!
 //! A [`DiskQueue`] gives each request to the disk's [`DiskEngine`] if it is a read or a write, and
-//! to a worker thread otherwise. A store's files are in `<directory>/<volume id>/<shard>/`.
+//! to a worker thread otherwise. A store's files are in `<directory>/<volume id>/<shard>/`, and those
+//! of the disk's journal in `<directory>/journal/`.
 
+mod fair_queue;
 mod faults;
 mod file;
 mod file_cache;
+mod journal_task;
 mod probe;
 mod queue;
 mod ring;
@@ -17,16 +20,26 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use pipevol_files::{create_private_directory, sync_directory};
 use pipevol_protocol::VolumeId;
+use pipevol_store::disk::{DiskOperation, DiskOutput};
+use pipevol_store::journal::{JOURNAL_KEY, Journal, JournalTuning};
 
-pub use self::faults::{DiskFaults, FaultInjector, Stall};
+use self::faults::FaultInjector;
+pub use self::faults::{DiskFaults, Stall};
 use self::file_cache::FileCache;
+use self::journal_task::{JournalMessage, JournalTask};
 pub use self::probe::is_memory_file_system;
 pub use self::queue::DiskQueue;
+use self::queue::{PendingRequest, convert_error};
+use self::ring::{RingTask, RingTransfer};
+use self::store_files::{StoreFiles, list_store_directory};
 use self::workers::Workers;
+use crate::event_loop::{Context, Mailbox};
+use crate::lock_mutex;
 
 /// How reads and writes reach the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,13 +57,15 @@ pub struct DiskOptions {
     pub engine: Option<DiskEngine>,
     /// Whether segments use `O_DIRECT`. By default they do on a device that supports it.
     pub uses_direct_io: Option<bool>,
+    /// Whether stores write to the journal. By default they do, except in memory.
+    pub uses_journal: Option<bool>,
     pub max_open_files: usize,
     pub allows_fault_injection: bool,
 }
 
 pub struct Disk {
     directory: PathBuf,
-    /// Every ring holds a reference too. The kernel can finish a ring's writes after the process
+    /// The ring holds a reference too. The kernel can finish a ring's writes after the process
     /// has died, and releases the lock only then.
     locked_directory: File,
     engine: DiskEngine,
@@ -58,6 +73,18 @@ pub struct Disk {
     file_cache: FileCache,
     workers: Workers,
     fault_injector: Option<FaultInjector>,
+    uses_journal: bool,
+    /// Moves to its task when that starts.
+    journal: Mutex<Option<Journal<PendingRequest>>>,
+    tasks: Mutex<Option<DiskTasks>>,
+}
+
+/// They start with the disk's first queue, and end with their event loop.
+#[derive(Clone, Default)]
+struct DiskTasks {
+    ring: Option<Mailbox<RingTransfer>>,
+    /// Absent in the journal's own queue.
+    journal: Option<Mailbox<JournalMessage>>,
 }
 
 impl Disk {
@@ -71,15 +98,72 @@ impl Disk {
         locked_directory.lock()?;
         let engine = probe::select_engine(directory, options.engine)?;
         let uses_direct_io = probe::select_direct_io(directory, options.uses_direct_io)?;
-        Ok(Arc::new(Self {
+        let disk = Arc::new(Self {
+            uses_journal: options.uses_journal.unwrap_or(!is_memory_file_system(directory)?),
+            journal: Mutex::default(),
+            tasks: Mutex::default(),
             directory: directory.into(),
             locked_directory,
             engine,
             uses_direct_io,
             file_cache: FileCache::new(options.max_open_files),
-            workers: Workers::new(engine == DiskEngine::Inline)?,
+            workers: Workers::new()?,
             fault_injector: options.allows_fault_injection.then(FaultInjector::new),
-        }))
+        });
+        *lock_mutex(&disk.journal) = Some(disk.recover_journal()?);
+        Ok(disk)
+    }
+
+    fn recover_journal(self: &Arc<Self>) -> io::Result<Journal<PendingRequest>> {
+        let (files, volumes) =
+            (StoreFiles::new(self.clone(), None), Vec::from_iter(self.list_volumes()?));
+        let execute = |operation| match operation {
+            // This must not create the directory, because a full disk has to open.
+            DiskOperation::List => {
+                ignore_not_found(list_store_directory(&self.get_journal_directory()))
+                    .map(|files| DiskOutput::Files(files.unwrap_or_default()))
+            }
+            operation => files.execute_operation(JOURNAL_KEY.volume, operation),
+        };
+        Journal::recover(JournalTuning::default(), Instant::now(), &volumes, |operation| {
+            execute(operation).map_err(|error| convert_error(&error))
+        })
+        .map_err(|error| io::Error::other(format!("cannot read the journal: {error}")))
+    }
+
+    fn find_or_start_tasks(self: &Arc<Self>, context: &Context) -> io::Result<DiskTasks> {
+        let mut started = lock_mutex(&self.tasks);
+        if let Some(tasks) = &*started {
+            return Ok(tasks.clone());
+        }
+        let (index, mut tasks) = (context.select_pinned_loop(), DiskTasks::default());
+        if self.engine == DiskEngine::IoUring {
+            let ring = context.spawn_pinned(index, |context| RingTask::new(context, self));
+            tasks.ring = ring.inspect_err(|error| tracing::warn!(%error, "cannot create an io_uring, so this disk uses worker threads")).ok();
+        }
+        tasks.journal = Some(context.spawn_pinned(index, |context| {
+            let queue = DiskQueue::for_files(
+                context,
+                StoreFiles::new(self.clone(), None),
+                tasks.clone(),
+                (),
+            );
+            Ok(JournalTask {
+                journal: lock_mutex(&self.journal).take().expect("the tasks start once"),
+                queue,
+            })
+        })?);
+        Ok(started.insert(tasks).clone())
+    }
+
+    fn notify_journal(&self, message: JournalMessage) {
+        if let Some(DiskTasks { journal: Some(mailbox), .. }) = &*lock_mutex(&self.tasks) {
+            mailbox.send(message);
+        }
+    }
+
+    pub fn uses_journal(&self) -> bool {
+        self.uses_journal
     }
 
     pub fn get_engine(&self) -> DiskEngine {
@@ -90,9 +174,13 @@ impl Disk {
         self.uses_direct_io
     }
 
-    /// Returns `None` unless the disk was opened with `allows_fault_injection`.
-    pub fn get_fault_injector(&self) -> Option<&FaultInjector> {
-        self.fault_injector.as_ref()
+    /// Replaces the injected faults, and returns whether they changed, which needs `allows_fault_injection`.
+    /// The requests that a queue holds follow the change in its task's next turn.
+    pub fn set_faults(&self, faults: DiskFaults) -> bool {
+        let is_changed =
+            self.fault_injector.as_ref().is_some_and(|injector| injector.set_faults(faults));
+        self.notify_journal(JournalMessage::Refresh);
+        is_changed
     }
 
     /// Blocks.
@@ -101,26 +189,33 @@ impl Disk {
         Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
     }
 
-    /// Returns the space of all stores, with each hard-linked file counted once. It blocks for one
+    /// Returns the space of the journal and all stores, with each hard-linked file counted once. It blocks for one
     /// system call per file.
     pub fn measure_used_bytes(&self) -> io::Result<u64> {
-        let mut used_bytes = 0;
+        let mut directories = vec![self.get_journal_directory()];
         for volume in self.list_volumes()? {
             let stores = ignore_not_found(fs::read_dir(self.get_volume_directory(volume)))?;
             for store in stores.into_iter().flatten() {
-                // One unreadable store must not hide the usage of the others.
-                let files = store_files::list_store_directory(&store?.path()).unwrap_or_default();
-                let shares = files.iter().map(|info| info.allocated_bytes / info.link_count.max(1));
-                used_bytes += shares.sum::<u64>();
+                directories.push(store?.path());
             }
         }
-        Ok(used_bytes)
+        // One unreadable store must not hide the usage of the others.
+        let files = directories
+            .iter()
+            .flat_map(|directory| list_store_directory(directory).unwrap_or_default());
+        Ok(files.map(|info| info.allocated_bytes / info.link_count.max(1)).sum())
     }
 
     /// Deletes every store of `volume`, none of which may have a request in flight. Blocks.
     pub fn delete_volume(&self, volume: VolumeId) -> io::Result<()> {
         ignore_not_found(fs::remove_dir_all(self.get_volume_directory(volume)))?;
-        sync_directory(&self.directory)
+        sync_directory(&self.directory)?;
+        self.notify_journal(JournalMessage::RemoveVolume(volume));
+        Ok(())
+    }
+
+    fn get_journal_directory(&self) -> PathBuf {
+        self.directory.join("journal")
     }
 
     fn get_volume_directory(&self, volume: VolumeId) -> PathBuf {

@@ -13,11 +13,11 @@ use pipevol_store::disk::{
 use rustix::io::Errno;
 
 use super::faults::{ActiveFaults, FaultInjector};
-use super::ring::Ring;
+use super::journal_task::JournalMessage;
+use super::ring::RingTransfer;
 use super::store_files::StoreFiles;
 use super::transfer::Transfer;
-use super::workers::WorkerPool;
-use super::{Disk, DiskEngine};
+use super::{Disk, DiskEngine, DiskTasks};
 use crate::{Context, lock_mutex};
 
 /// In each turn, the owning task calls `handle_timeout`, submits requests and drains completions.
@@ -25,16 +25,14 @@ use crate::{Context, lock_mutex};
 /// than `poll_timeout`. The store bounds the number of requests.
 pub struct DiskQueue {
     shared: Arc<Shared>,
-    context: Context,
-    /// That of the disk, or `Threads` once a ring could not be created.
+    /// That of the disk, or `Threads` if its ring could not be created.
     engine: DiskEngine,
-    ring: Option<Arc<Ring>>,
-    /// `update_ring` has run in this turn.
-    is_ring_current: bool,
-    /// The syncs of this turn, on a file system in memory. They need only one thread's wake-up.
-    sync_batch: Vec<(PendingRequest, DiskOperation)>,
-    /// Requests that an injected fault holds, with their submission times.
-    held: VecDeque<(Instant, DiskRequest)>,
+    tasks: DiskTasks,
+    /// The transfers of this turn.
+    ring_batch: Vec<RingTransfer>,
+
+    /// Requests that an injected fault holds, with their submission times. The second queue has the syncs.
+    held: [VecDeque<(Instant, DiskRequest)>; 2],
     drained: Vec<(DiskRequestId, DiskResult)>,
 }
 
@@ -49,7 +47,7 @@ struct Shared {
 pub(super) struct PendingRequest {
     shared: Arc<Shared>,
     id: DiskRequestId,
-    volume: VolumeId,
+    pub volume: VolumeId,
     is_completed: bool,
 }
 
@@ -60,39 +58,52 @@ impl DiskQueue {
         disk: Arc<Disk>,
         key: ShardKey,
         guard: impl Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let tasks = disk.find_or_start_tasks(context)?;
+        Ok(Self::for_files(context, StoreFiles::new(disk, Some(key)), tasks, guard))
+    }
+
+    pub(super) fn for_files(
+        context: &Context,
+        files: StoreFiles,
+        tasks: DiskTasks,
+        guard: impl Send + Sync + 'static,
     ) -> Self {
-        let engine = disk.engine;
+        let engine = match files.disk.engine {
+            DiskEngine::IoUring if tasks.ring.is_none() => DiskEngine::Threads,
+            engine => engine,
+        };
         let shared = Shared {
-            files: StoreFiles::new(disk, key),
+            files,
             completions: Mutex::default(),
             waker: context.get_waker().clone(),
             _guard: Box::new(guard),
         };
         Self {
             shared: Arc::new(shared),
-            context: context.clone(),
             engine,
-            ring: None,
-            is_ring_current: false,
-            sync_batch: Vec::new(),
-            held: VecDeque::new(),
+            tasks,
+            ring_batch: Vec::new(),
+
+            held: Default::default(),
             drained: Vec::new(),
         }
     }
 
     pub fn submit_request(&mut self, now: Instant, request: DiskRequest) {
-        if self.shared.files.disk.fault_injector.is_none() {
+        // The journal's own queue applies the faults to its requests.
+        if self.shared.files.disk.fault_injector.is_none()
+            || matches!(request.operation, DiskOperation::Journal(_))
+        {
             return self.start_request(request);
         }
-        self.held.push_back((now, request));
+        self.held[usize::from(request.operation.is_sync())].push_back((now, request));
         self.handle_timeout(now);
     }
 
     pub fn finish_turn(&mut self) {
-        self.is_ring_current = false;
-        if !self.sync_batch.is_empty() {
-            let batch = std::mem::take(&mut self.sync_batch);
-            self.spawn_operations(&self.shared.files.disk.workers.syncs, batch);
+        if let Some(ring) = &self.tasks.ring {
+            ring.send_batch(&mut self.ring_batch);
         }
     }
 
@@ -106,34 +117,50 @@ impl DiskQueue {
     }
 
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        self.get_release_time(now, &self.get_faults_of_held_requests()?)
+        let active = self.get_faults_of_held_requests()?;
+        [false, true]
+            .into_iter()
+            .filter_map(|is_sync| self.get_release_time(now, &active, is_sync))
+            .min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
         let Some(active) = self.get_faults_of_held_requests() else { return };
         let error_rate = active.faults.error_rate;
-        while self.get_release_time(now, &active).is_some_and(|release_time| release_time <= now)
-            && let Some((_, request)) = self.held.pop_front()
-        {
-            if error_rate > 0.0 && rand::random::<f64>() < error_rate {
-                self.shared.push_completion(request.id, Err(Errno::IO.into()));
-            } else {
-                self.start_request(request);
+        for is_sync in [false, true] {
+            while self
+                .get_release_time(now, &active, is_sync)
+                .is_some_and(|release_time| release_time <= now)
+                && let Some((_, request)) = self.held[usize::from(is_sync)].pop_front()
+            {
+                if error_rate > 0.0 && rand::random::<f64>() < error_rate {
+                    self.shared.push_completion(request.id, Err(Errno::IO.into()));
+                } else {
+                    self.start_request(request);
+                }
             }
         }
     }
 
     fn get_faults_of_held_requests(&self) -> Option<ActiveFaults> {
         let injector = self.shared.files.disk.fault_injector.as_ref();
-        injector.filter(|_| !self.held.is_empty()).map(FaultInjector::get_active_faults)
+        injector
+            .filter(|_| self.held.iter().any(|held| !held.is_empty()))
+            .map(FaultInjector::get_active_faults)
     }
 
-    /// Returns when the oldest held request may start. A stalled disk holds io_uring requests here,
-    /// without a thread. The other engines block where they make the system call.
-    fn get_release_time(&self, now: Instant, active: &ActiveFaults) -> Option<Instant> {
-        let release_time = self.held.front()?.0 + active.faults.latency;
-        let stall =
-            active.get_remaining_stall(now, false).filter(|_| self.engine == DiskEngine::IoUring);
+    /// Returns when the oldest held request may start. A stalled disk holds requests here, because an event loop
+    /// never waits for a device. Worker threads block where they make the system call.
+    fn get_release_time(
+        &self,
+        now: Instant,
+        active: &ActiveFaults,
+        is_sync: bool,
+    ) -> Option<Instant> {
+        let release_time = self.held[usize::from(is_sync)].front()?.0 + active.faults.latency;
+        let stall = active
+            .get_remaining_stall(now, is_sync && self.engine == DiskEngine::Inline)
+            .filter(|_| self.engine != DiskEngine::Threads);
         Some(stall.map_or(release_time, |remaining| release_time.max(now + remaining)))
     }
 
@@ -152,23 +179,30 @@ impl DiskQueue {
                 return self.start_transfer(id, volume, Transfer::for_write(file, offset, buffers));
             }
             DiskOperation::Sync { .. } if self.engine == DiskEngine::Inline => {
-                return self.sync_batch.push((self.create_pending_request(id, volume), operation));
+                return self.create_pending_request(id, volume).execute_operation(operation);
+            }
+            DiskOperation::Journal(request) => {
+                let (journal, key) = self
+                    .tasks
+                    .journal
+                    .as_ref()
+                    .zip(self.shared.files.key)
+                    .expect("only a store uses the journal");
+                return journal.send(JournalMessage::Request(
+                    self.create_pending_request(id, volume),
+                    key,
+                    request,
+                ));
             }
             DiskOperation::PunchHole { .. } | DiskOperation::Remove { .. } => &workers.reclamation,
             DiskOperation::Allocate { .. } => &workers.transfers,
             _ => &workers.syncs,
         };
-        self.spawn_operations(pool, vec![(self.create_pending_request(id, volume), operation)]);
-    }
-
-    /// Executes `batch` in order on one thread of `pool`, and then wakes the task.
-    fn spawn_operations(&self, pool: &WorkerPool, batch: Vec<(PendingRequest, DiskOperation)>) {
-        let waker = self.shared.waker.clone();
+        let mut request = self.create_pending_request(id, volume);
         pool.spawn_job(move || {
-            for (mut request, operation) in batch {
-                request.execute_operation(operation);
-            }
-            waker.wake();
+            request.wait_while_stalled(operation.is_sync());
+            request.execute_operation(operation);
+            request.shared.waker.wake_by_ref();
         });
     }
 
@@ -177,10 +211,13 @@ impl DiskQueue {
     }
 
     fn start_transfer(&mut self, id: DiskRequestId, volume: VolumeId, mut transfer: Transfer) {
-        self.update_ring();
         let files = &self.shared.files;
         let is_direct = files.is_direct(transfer.file);
-        if is_direct || self.ring.is_some() {
+        if transfer.file.kind == pipevol_store::disk::FileKind::Journal && crate::knob!("J", 0) == 2
+        {
+            return self.shared.push_completion(id, files.execute_transfer(volume, transfer));
+        }
+        if is_direct || self.engine == DiskEngine::IoUring {
             transfer.make_contiguous(is_direct);
         }
         if self.engine == DiskEngine::Inline {
@@ -189,33 +226,17 @@ impl DiskQueue {
         let request = self.create_pending_request(id, volume);
         let end = transfer.offset + transfer.length as u64;
         // Opening and preallocating block, so a worker does them along with the transfer.
-        if let Some(ring) = &self.ring
+        if self.engine == DiskEngine::IoUring
             && let Some(file) = files.find_open_file(volume, transfer.file)
             && !(transfer.is_write() && file.needs_preallocation(end))
         {
-            return ring.queue_transfer(request, file, transfer);
+            return self.ring_batch.push(RingTransfer { request, file, transfer });
         }
         request.transfer_on_worker(transfer);
     }
-
-    /// Selects the ring of the task's current event loop, which changes only between turns.
-    fn update_ring(&mut self) {
-        if std::mem::replace(&mut self.is_ring_current, true) {
-            return;
-        }
-        let is_usable = |ring: &Arc<Ring>| ring.is_usable(&self.context);
-        if self.engine == DiskEngine::IoUring && !self.ring.as_ref().is_some_and(is_usable) {
-            let ring = Ring::find_or_start(&self.context, &self.shared.files.disk);
-            if let Err(error) = &ring {
-                tracing::warn!(%error, "cannot create an io_uring, so this store uses worker threads");
-                self.engine = DiskEngine::Threads;
-            }
-            self.ring = ring.ok();
-        }
-    }
 }
 
-fn convert_error(error: &io::Error) -> DiskError {
+pub(super) fn convert_error(error: &io::Error) -> DiskError {
     // A medium error of a direct read is `ENODATA`. ext4 and XFS report their own failed checksums
     // as `EBADMSG` or `EUCLEAN`.
     let is_device_error = matches!(
@@ -239,9 +260,19 @@ impl Shared {
 
 impl PendingRequest {
     pub fn complete_with(&mut self, result: io::Result<DiskOutput>) {
+        self.deliver_result(result.map_err(|error| convert_error(&error)));
+    }
+
+    pub fn deliver_result(&mut self, result: DiskResult) {
         self.is_completed = true;
-        self.shared.push_completion(self.id, result);
+        lock_mutex(&self.shared.completions).push((self.id, result));
         self.shared.waker.wake_by_ref();
+    }
+
+    fn wait_while_stalled(&self, is_sync: bool) {
+        if let Some(injector) = &self.shared.files.disk.fault_injector {
+            injector.wait_while_stalled(is_sync);
+        }
     }
 
     /// Blocks, and does not wake the task.
@@ -261,6 +292,7 @@ impl PendingRequest {
     pub fn transfer_on_worker(mut self, transfer: Transfer) {
         let disk = self.shared.files.disk.clone();
         disk.workers.transfers.spawn_job(move || {
+            self.wait_while_stalled(false);
             let result = self.shared.files.execute_transfer(self.volume, transfer);
             self.complete_with(result);
         });

@@ -1,37 +1,40 @@
-//! The io_uring of one disk on one event loop.
+//! The io_uring of one disk.
 //!
 //! Stores queue transfers during their turns. The ring's own task runs after them, and submits the
-//! transfers of all of them with one system call.
+//! transfers of all of them with one system call. The journal goes first, and the volumes share the rest.
 
 #![allow(unsafe_code)]
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use io_uring::{IoUring, opcode, squeue, types};
 use mio::Interest;
-use pipevol_store::disk::DiskOutput;
+use pipevol_protocol::VolumeId;
+use pipevol_store::disk::{DiskOutput, FileKind};
 use rustix::io::Errno;
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 
 use super::Disk;
+use super::fair_queue::FairQueue;
 use super::file::OpenFile;
 use super::queue::PendingRequest;
 use super::transfer::{Memory, Transfer};
-use crate::{Context, LoopIndex, Mailbox, Registration, Task, Turn};
+use crate::{Context, Registration, Task, Turn};
 
 /// The completion queue is twice this size, so it cannot overflow.
 const MAX_IN_FLIGHT: usize = 512;
 /// The wait after the kernel has refused a submission for lack of memory.
 const SUBMIT_RETRY_DELAY: Duration = Duration::from_millis(1);
 
-thread_local! {
-    static RINGS: RefCell<Vec<Weak<Ring>>> = RefCell::default();
-}
+/// A transfer costs one unit, which is about 10 µs of an SSD's time, and another for each this many bytes.
+const BYTES_PER_COST_UNIT: usize = 20 << 10;
+/// The cost in flight while several volumes use the disk. It bounds the device queue in front of a request.
+const MAX_SHARED_COST: usize = 64;
+const SHARING_DURATION: Duration = Duration::from_millis(100);
 
 pub(super) fn create_io_uring() -> io::Result<IoUring> {
     let entry_count = MAX_IN_FLIGHT as u32;
@@ -44,69 +47,22 @@ pub(super) fn create_io_uring() -> io::Result<IoUring> {
     Ok(uring)
 }
 
-/// The stores' handle to the ring's task, which exits once the handle has been dropped.
-pub(super) struct Ring {
-    loop_index: LoopIndex,
-    disk: Arc<Disk>,
-    mailbox: Mailbox<RingMessage>,
-}
-
-enum RingMessage {
-    Transfer(RingTransfer),
-    Stop,
-}
-
-struct RingTransfer {
-    request: PendingRequest,
-    file: Arc<OpenFile>,
-    transfer: Transfer,
-}
-
-impl Ring {
-    pub fn find_or_start(context: &Context, disk: &Arc<Disk>) -> io::Result<Arc<Self>> {
-        RINGS.with_borrow_mut(|rings| {
-            rings.retain(|ring| ring.upgrade().is_some_and(|ring| !ring.mailbox.is_closed()));
-            let mut running = rings.iter().filter_map(Weak::upgrade);
-            if let Some(ring) = running.find(|ring| Arc::ptr_eq(&ring.disk, disk)) {
-                return Ok(ring);
-            }
-            let uring = create_io_uring()?;
-            uring.submitter().register_files(&[disk.locked_directory.as_raw_fd()])?;
-            let mailbox = context.spawn_pinned(|context, _| {
-                Ok(RingTask {
-                    uring: context.register_source(Uring(uring), Interest::READABLE)?,
-                    waiting: VecDeque::new(),
-                    in_flight: SlotMap::new(),
-                    is_stopping: false,
-                })
-            })?;
-            let ring = Arc::new(Self {
-                loop_index: context.get_loop_index(),
-                disk: disk.clone(),
-                mailbox,
-            });
-            rings.push(Arc::downgrade(&ring));
-            Ok(ring)
-        })
-    }
-
-    pub fn is_usable(&self, context: &Context) -> bool {
-        self.loop_index == context.get_loop_index() && !self.mailbox.is_closed()
-    }
-
-    /// The source of a write must be contiguous.
-    pub fn queue_transfer(&self, request: PendingRequest, file: Arc<OpenFile>, transfer: Transfer) {
-        self.mailbox.send(RingMessage::Transfer(RingTransfer { request, file, transfer }));
-    }
-}
-
-impl Drop for Ring {
-    fn drop(&mut self) {
-        self.mailbox.send(RingMessage::Stop);
-    }
+/// The source of a write must be contiguous.
+pub(super) struct RingTransfer {
+    pub request: PendingRequest,
+    pub file: Arc<OpenFile>,
+    pub transfer: Transfer,
 }
 
 impl RingTransfer {
+    fn get_cost(&self) -> usize {
+        if self.is_journal_write() { 0 } else { 1 + self.transfer.length / BYTES_PER_COST_UNIT }
+    }
+
+    fn is_journal_write(&self) -> bool {
+        self.transfer.file.kind == FileKind::Journal && self.transfer.is_write()
+    }
+
     fn build_entry(&mut self) -> squeue::Entry {
         let descriptor = types::Fd(self.file.as_fd().as_raw_fd());
         let offset = self.transfer.offset;
@@ -159,20 +115,42 @@ impl AsFd for Uring {
     }
 }
 
-struct RingTask {
+pub(super) struct RingTask {
     uring: Registration<Uring>,
-    waiting: VecDeque<RingTransfer>,
+    journal_transfers: VecDeque<RingTransfer>,
+    /// By volume, and by whether they are writes.
+    other_transfers: FairQueue<(VolumeId, bool), RingTransfer>,
     in_flight: SlotMap<DefaultKey, RingTransfer>,
-    is_stopping: bool,
+    cost_in_flight: usize,
+    last_volume: Option<VolumeId>,
+    shared_until: Instant,
 }
 
 impl RingTask {
-    fn submit_transfers(&mut self) {
+    pub fn new(context: &Context, disk: &Disk) -> io::Result<Self> {
+        let uring = create_io_uring()?;
+        uring.submitter().register_files(&[disk.locked_directory.as_raw_fd()])?;
+        Ok(Self {
+            uring: context.register_source(Uring(uring), Interest::READABLE)?,
+            journal_transfers: VecDeque::new(),
+            other_transfers: FairQueue::new(),
+            in_flight: SlotMap::new(),
+            cost_in_flight: 0,
+            last_volume: None,
+            shared_until: Instant::now(),
+        })
+    }
+
+    fn submit_transfers(&mut self, max_cost: usize) {
         let uring = &mut self.uring.source.0;
         let mut submission_queue = uring.submission();
         while self.in_flight.len() < MAX_IN_FLIGHT
-            && let Some(mut transfer) = self.waiting.pop_front()
+            && let Some(mut transfer) = self
+                .journal_transfers
+                .pop_front()
+                .or_else(|| (self.cost_in_flight < max_cost).then(|| self.other_transfers.pop())?)
         {
+            self.cost_in_flight += transfer.get_cost();
             let entry = transfer.build_entry();
             let entry = entry.user_data(self.in_flight.insert(transfer).data().as_ffi());
             // SAFETY: `in_flight` owns the entry's heap memory and file until its completion has
@@ -191,30 +169,43 @@ impl RingTask {
     fn reap_completions(&mut self) {
         for entry in self.uring.source.0.completion() {
             let transfer = self.in_flight.remove(KeyData::from_ffi(entry.user_data()).into());
-            transfer.expect("each entry completes once").handle_result(entry.result());
+            let transfer = transfer.expect("each entry completes once");
+            self.cost_in_flight -= transfer.get_cost();
+            transfer.handle_result(entry.result());
         }
     }
 }
 
 impl Task for RingTask {
-    type Message = RingMessage;
+    type Message = RingTransfer;
 
-    fn handle_message(&mut self, _now: Instant, message: RingMessage) {
-        match message {
-            RingMessage::Transfer(transfer) => self.waiting.push_back(transfer),
-            RingMessage::Stop => self.is_stopping = true,
+    fn handle_message(&mut self, now: Instant, message: RingTransfer) {
+        if message.is_journal_write() {
+            return self.journal_transfers.push_back(message);
         }
+        let (flow, cost) =
+            ((message.request.volume, message.transfer.is_write()), message.get_cost());
+        if self.last_volume.replace(flow.0) != Some(flow.0) {
+            self.shared_until = now + SHARING_DURATION;
+        }
+        self.other_transfers.push(flow, message, cost);
     }
 
     fn run_turn(&mut self) -> Turn {
-        self.submit_transfers();
+        let max_cost = if Instant::now() < self.shared_until {
+            crate::knob!("COST", MAX_SHARED_COST)
+        } else {
+            usize::MAX
+        };
         self.reap_completions();
+        self.submit_transfers(max_cost);
+        self.reap_completions();
+        let has_waiting = !self.journal_transfers.is_empty()
+            || (!self.other_transfers.is_empty() && self.cost_in_flight < max_cost);
         if !self.uring.source.0.submission().is_empty() {
             Turn::Wait(Some(Instant::now() + SUBMIT_RETRY_DELAY))
-        } else if !self.waiting.is_empty() && self.in_flight.len() < MAX_IN_FLIGHT {
+        } else if has_waiting && self.in_flight.len() < MAX_IN_FLIGHT {
             Turn::Yield
-        } else if self.is_stopping && self.in_flight.is_empty() {
-            Turn::Exit
         } else {
             Turn::Wait(None)
         }

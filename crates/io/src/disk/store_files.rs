@@ -21,7 +21,8 @@ const STAT_BLOCK_BYTES: u64 = 512;
 
 pub(super) struct StoreFiles {
     pub disk: Arc<Disk>,
-    key: ShardKey,
+    /// Absent for the disk's journal.
+    pub key: Option<ShardKey>,
     /// Only the store's own files. Those of a clone will belong to another store.
     cached_files: Mutex<HashMap<FileId, CachedFile>>,
     /// Held while a name is opened or removed, so that a removed file is never cached.
@@ -29,21 +30,26 @@ pub(super) struct StoreFiles {
 }
 
 impl StoreFiles {
-    pub fn new(disk: Arc<Disk>, key: ShardKey) -> Self {
+    pub fn new(disk: Arc<Disk>, key: Option<ShardKey>) -> Self {
         Self { disk, key, cached_files: Mutex::default(), namespace: Mutex::default() }
     }
 
     pub fn is_direct(&self, file: FileId) -> bool {
-        self.disk.uses_direct_io && file.kind == FileKind::Segment
+        self.disk.uses_direct_io
+            && (file.kind == FileKind::Segment
+                || (file.kind == FileKind::Journal && crate::knob!("J", 0) == 1))
+    }
+
+    fn is_own_volume(&self, volume: VolumeId) -> bool {
+        self.key.is_none_or(|key| key.volume == volume)
     }
 
     /// Never waits for the disk.
     pub fn find_open_file(&self, volume: VolumeId, file: FileId) -> Option<Arc<OpenFile>> {
-        lock_mutex(&self.cached_files).get(&file).filter(|_| volume == self.key.volume)?.get_file()
+        lock_mutex(&self.cached_files).get(&file).filter(|_| self.is_own_volume(volume))?.get_file()
     }
 
     pub fn execute_transfer(&self, volume: VolumeId, transfer: Transfer) -> io::Result<DiskOutput> {
-        self.wait_while_stalled(false);
         let file = self.open_file(volume, transfer.file, transfer.is_write())?;
         transfer.execute_blocking(&file)
     }
@@ -53,9 +59,6 @@ impl StoreFiles {
         volume: VolumeId,
         operation: DiskOperation,
     ) -> io::Result<DiskOutput> {
-        let is_sync =
-            matches!(operation, DiskOperation::Sync { .. } | DiskOperation::SyncDirectory);
-        self.wait_while_stalled(is_sync);
         let open_existing = |file| self.open_file(volume, file, false);
         match operation {
             DiskOperation::List => return self.list_files(volume).map(DiskOutput::Files),
@@ -75,7 +78,9 @@ impl StoreFiles {
             DiskOperation::Read { file, offset, length, .. } => {
                 return self.read_device(volume, file, offset, length);
             }
-            DiskOperation::Write { .. } => unreachable!("writes are executed as transfers"),
+            DiskOperation::Write { .. } | DiskOperation::Journal(_) => {
+                unreachable!("the queue routes these")
+            }
         }
         Ok(DiskOutput::Done)
     }
@@ -97,14 +102,11 @@ impl StoreFiles {
         Ok(DiskOutput::Data(buffer.freeze()))
     }
 
-    fn wait_while_stalled(&self, is_sync: bool) {
-        if let Some(injector) = &self.disk.fault_injector {
-            injector.wait_while_stalled(is_sync);
-        }
-    }
-
     fn get_directory(&self, volume: VolumeId) -> PathBuf {
-        self.disk.get_volume_directory(volume).join(self.key.shard.to_string())
+        match self.key {
+            Some(key) => self.disk.get_volume_directory(volume).join(key.shard.to_string()),
+            None => self.disk.get_journal_directory(),
+        }
     }
 
     fn get_path(&self, volume: VolumeId, file: FileId) -> PathBuf {
@@ -121,7 +123,7 @@ impl StoreFiles {
         }
         let path = self.get_path(volume, id);
         let file = Arc::new(OpenFile::open(&path, creates, self.is_direct(id))?);
-        if volume == self.key.volume {
+        if self.is_own_volume(volume) {
             let cached = self.disk.file_cache.insert_file(file.clone());
             lock_mutex(&self.cached_files).insert(id, cached);
         }
@@ -138,7 +140,7 @@ impl StoreFiles {
         // Freeing the blocks is slow. It happens when this descriptor closes, outside the lock.
         let _descriptor = File::open(&path);
         let _namespace = lock_mutex(&self.namespace);
-        if volume == self.key.volume {
+        if self.is_own_volume(volume) {
             let cached = lock_mutex(&self.cached_files).remove(&file);
             self.disk.file_cache.remove_files(cached);
         }
@@ -147,7 +149,9 @@ impl StoreFiles {
 
     fn list_files(&self, volume: VolumeId) -> io::Result<Vec<FileInfo>> {
         let directory = self.get_directory(volume);
-        create_store_directory(&self.disk.get_volume_directory(volume))?;
+        if self.key.is_some() {
+            create_store_directory(&self.disk.get_volume_directory(volume))?;
+        }
         create_store_directory(&directory)?;
         list_store_directory(&directory)
     }

@@ -13,12 +13,10 @@ pub(super) struct Workers {
 }
 
 impl Workers {
-    pub fn new(is_in_memory: bool) -> io::Result<Self> {
-        // A sync in memory never waits, so more threads would only add wake-ups.
-        let sync_thread_count = if is_in_memory { 2 } else { 64 };
+    pub fn new() -> io::Result<Self> {
         Ok(Self {
             transfers: WorkerPool::new("disk-transfer", 64)?,
-            syncs: WorkerPool::new("disk-sync", sync_thread_count)?,
+            syncs: WorkerPool::new("disk-sync", 64)?,
             reclamation: WorkerPool::new("disk-reclaim", 2)?,
         })
     }

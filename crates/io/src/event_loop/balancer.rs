@@ -67,7 +67,13 @@ impl LoopLoad {
     fn get_limits(&self, volume: VolumeId) -> Limits {
         let is_main = self.main_volume == Some(volume);
         let foreign_load = if is_main { self.other_load } else { self.total_load };
-        if foreign_load <= NEGLIGIBLE_LOAD { ONE_VOLUME_LIMITS } else { SHARED_LIMITS }
+        if foreign_load <= NEGLIGIBLE_LOAD {
+            let l = crate::knob!("ONE", ONE_VOLUME_LIMITS.shedding_load);
+            Limits { packing_load: l - 150, shedding_load: l }
+        } else {
+            let l = crate::knob!("SHARED", SHARED_LIMITS.shedding_load);
+            Limits { packing_load: l * 2 / 3, shedding_load: l }
+        }
     }
 
     fn has_capacity(&self, task: TaskLoad) -> bool {

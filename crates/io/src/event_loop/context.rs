@@ -51,17 +51,27 @@ impl Context {
         self.sources.register_source(source, interest)
     }
 
-    /// It can change between two turns.
-    pub(crate) fn get_loop_index(&self) -> LoopIndex {
-        self.handle.get_loop_index()
+    /// Lets this task's event loop poll between frequent events for the next tens of milliseconds.
+    pub fn allow_polling(&self) {
+        self.handle
+            .loops
+            .get_loop(self.handle.get_loop_index())
+            .has_polling_request
+            .store(true, Ordering::Relaxed);
     }
 
-    /// Creates a task that stays on the current event loop of this one.
+    /// Takes the event loops in rotation.
+    pub(crate) fn select_pinned_loop(&self) -> LoopIndex {
+        self.handle.loops.select_pinned_loop()
+    }
+
+    /// Creates a task that stays on one event loop.
     pub(crate) fn spawn_pinned<T: Task>(
         &self,
-        create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
+        index: LoopIndex,
+        create_task: impl FnOnce(&Context) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        self.handle.loops.spawn_task(self.get_loop_index(), None, create_task)
+        self.handle.loops.spawn_task(index, None, |context, _| create_task(context))
     }
 }
 

@@ -18,7 +18,6 @@ use std::time::Instant;
 pub use context::Context;
 pub use mailbox::Mailbox;
 pub use pool::EventLoopPool;
-pub(crate) use pool::LoopIndex;
 pub use sources::Registration;
 
 /// A state machine and its sockets.

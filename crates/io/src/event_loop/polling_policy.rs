@@ -1,7 +1,7 @@
 //! Decides how long an event loop polls before it sleeps. See `journal/speed.md`.
 //!
-//! Waking an idle core takes longer than a batch does, so a loop with frequent events polls, and
-//! yields to any runnable thread meanwhile. A thread that computes, such as a guest's, then keeps
+//! Waking an idle core takes longer than a batch does, so a loop with frequent events polls while
+//! a client waits for it, and yields to any runnable thread meanwhile. A thread that computes, such as a guest's, then keeps
 //! the core for a whole time slice, whereas a sleeping loop would have preempted it.
 //!
 //! If a pool serves light volumes and its threads wait for cores, the polling of a busy volume
@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 use super::balancer::{Load, LoopLoad, has_light_volumes};
 use super::contention::ContentionMeter;
 
+/// How long one call of `allow_polling` lasts.
+const PERMISSION_DURATION: Duration = Duration::from_millis(50);
 const POLL_DURATION: Duration = Duration::from_micros(100);
 /// For a loop with this load from one volume, in a pool of this size. Otherwise it delays others.
 const LONG_POLL_DURATION: Duration = Duration::from_micros(300);
@@ -43,6 +45,7 @@ pub(super) struct PollingPolicy {
     /// The end of the last sleep or yield.
     running_since: Instant,
     poll_duration: Duration,
+    allowed_until: Instant,
     last_wait: Duration,
     /// When the budget for long yields is full again.
     budget_refilled_at: Instant,
@@ -56,6 +59,7 @@ impl PollingPolicy {
             is_shared: false,
             running_since: now,
             poll_duration: POLL_DURATION,
+            allowed_until: now,
             last_wait: Duration::MAX,
             budget_refilled_at: now,
         }
@@ -70,6 +74,10 @@ impl PollingPolicy {
             && load.total_load >= MIN_LONG_POLL_LOAD
             && loops.len() >= MIN_LONG_POLL_LOOP_COUNT;
         self.poll_duration = if is_long { LONG_POLL_DURATION } else { POLL_DURATION };
+    }
+
+    pub fn allow_polling(&mut self, now: Instant) {
+        self.allowed_until = now + PERMISSION_DURATION;
     }
 
     pub fn record_wait(&mut self, started_at: Instant, duration: Duration) {
@@ -90,7 +98,10 @@ impl PollingPolicy {
     /// Returns `None` if the loop should sleep at once.
     pub fn get_poll_deadline(&self, now: Instant) -> Option<Instant> {
         let is_frequent = self.last_wait < MAX_WAIT_FACTOR * self.poll_duration;
-        let is_polling = is_frequent && !self.is_contended && self.has_yield_budget(now);
+        let is_polling = now < self.allowed_until
+            && is_frequent
+            && !self.is_contended
+            && self.has_yield_budget(now);
         is_polling.then(|| now + self.poll_duration)
     }
 
@@ -112,16 +123,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn loop_polls_only_after_a_short_wait_and_while_few_yields_are_long() {
+    fn loop_polls_only_if_allowed_after_a_short_wait_and_while_few_yields_are_long() {
         let now = Instant::now();
         let mut policy = PollingPolicy::new(now);
+        policy.allow_polling(now);
         assert_eq!(policy.get_poll_deadline(now), None);
         policy.record_wait(now, POLL_DURATION);
         policy.record_yield(now, Duration::from_hours(1));
         assert_eq!(policy.get_poll_deadline(now), Some(now + POLL_DURATION));
         policy.record_yield(now, MAX_CHARGED_YIELD);
         assert_eq!(policy.get_poll_deadline(now), None);
-        assert!(policy.get_poll_deadline(now + Duration::from_secs(1)).is_some());
+        let later = now + Duration::from_secs(1);
+        assert_eq!(policy.get_poll_deadline(later), None);
+        policy.allow_polling(later);
+        assert!(policy.get_poll_deadline(later).is_some());
     }
 
     #[test]
@@ -129,6 +144,7 @@ mod tests {
         let now = Instant::now();
         let mut policy = PollingPolicy::new(now);
         policy.record_wait(now, POLL_DURATION);
+        policy.allow_polling(now);
         let due_at = now + POLL_DURATION + YIELD_INTERVAL;
         assert!(!policy.is_yield_due(due_at));
         policy.is_contended = true;

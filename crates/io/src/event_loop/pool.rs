@@ -1,7 +1,7 @@
 //! The thread-safe side of the event loops: spawning tasks, and delivering them to a loop.
 
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -38,7 +38,11 @@ impl EventLoopPool {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let default_count = (core_count / CORES_PER_LOOP).min(MAX_DEFAULT_LOOP_COUNT);
         let loops = (0..loop_count.unwrap_or(default_count).max(1)).map(|_| EventLoop::default());
-        Self(Arc::new(Loops { loops: loops.collect(), next_task_id: 1.into() }))
+        Self(Arc::new(Loops {
+            loops: loops.collect(),
+            next_task_id: 1.into(),
+            pinned_count: 0.into(),
+        }))
     }
 
     /// Calls `create_task` with the task's own context and mailbox, and then runs the task.
@@ -69,6 +73,7 @@ impl Drop for EventLoopPool {
 pub(super) struct Loops {
     loops: Vec<EventLoop>,
     next_task_id: AtomicUsize,
+    pinned_count: AtomicUsize,
 }
 
 /// Aligned, so that two loops never poll the same cache line.
@@ -77,6 +82,7 @@ pub(super) struct Loops {
 pub(super) struct EventLoop {
     pub inbox: Mutex<Inbox>,
     pub load: PublishedLoad,
+    pub has_polling_request: AtomicBool,
     poll_waker: OnceLock<mio::Waker>,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
@@ -100,6 +106,10 @@ impl Inbox {
 impl Loops {
     pub fn get_loop(&self, index: LoopIndex) -> &EventLoop {
         &self.loops[index.0]
+    }
+
+    pub fn select_pinned_loop(&self) -> LoopIndex {
+        LoopIndex(self.pinned_count.fetch_add(1, Ordering::Relaxed) % self.loops.len())
     }
 
     pub fn list_loads(&self, now: Instant) -> Vec<LoopLoad> {

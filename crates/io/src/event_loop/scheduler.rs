@@ -49,6 +49,14 @@ pub(super) fn start_thread(
                 let now = Instant::now();
                 scheduler.expire_timers(now);
                 scheduler.balance_load(now);
+                if scheduler
+                    .loops
+                    .get_loop(index)
+                    .has_polling_request
+                    .swap(false, Ordering::Relaxed)
+                {
+                    scheduler.poller.policy.allow_polling(now);
+                }
             }
         })?;
     Ok((thread, poll_waker))

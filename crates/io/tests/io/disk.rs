@@ -183,7 +183,7 @@ fn defaults_follow_the_file_system_and_exclude_fault_injection() {
     for (directory, expected) in cases {
         let disk = Disk::open(directory.path(), DEFAULT_OPTIONS).unwrap();
         assert_eq!((disk.get_engine(), disk.uses_direct_io()), expected);
-        assert!(disk.get_fault_injector().is_none());
+        assert!(!disk.set_faults(pipevol_io::DiskFaults { error_rate: 1.0, ..Default::default() }));
     }
 }
 

@@ -19,6 +19,7 @@ pub const KEY: ShardKey = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) }
 pub const DEFAULT_OPTIONS: DiskOptions = DiskOptions {
     engine: None,
     uses_direct_io: None,
+    uses_journal: None,
     max_open_files: 4,
     allows_fault_injection: false,
 };
@@ -74,7 +75,7 @@ impl DiskDriver {
         let ((sender, completions), (guard, activity)) = (channel(), channel());
         let task_disk = disk.clone();
         let mailbox = spawn_task(&pool, |context| {
-            let mut queue = DiskQueue::new(context, task_disk, KEY, guard);
+            let mut queue = DiskQueue::new(context, task_disk, KEY, guard).unwrap();
             move |requests: Vec<Option<DiskRequest>>| {
                 let now = Instant::now();
                 queue.handle_timeout(now);
@@ -119,8 +120,6 @@ impl DiskDriver {
 impl Drop for DiskDriver {
     /// A failed test must not leave a thread blocked in a stall.
     fn drop(&mut self) {
-        if let Some(injector) = self.disk.get_fault_injector() {
-            injector.set_faults(Default::default());
-        }
+        self.disk.set_faults(Default::default());
     }
 }

@@ -22,7 +22,7 @@ fn start_driver(engine: DiskEngine, faults: DiskFaults) -> DiskDriver {
 }
 
 fn set_faults(driver: &DiskDriver, faults: DiskFaults) {
-    driver.disk.get_fault_injector().unwrap().set_faults(faults);
+    driver.disk.set_faults(faults);
 }
 
 fn build_stall(holds_only_syncs: bool, duration: Duration) -> DiskFaults {

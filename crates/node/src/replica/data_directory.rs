@@ -114,6 +114,7 @@ fn build_disk_options(config: &ReplicaConfig) -> DiskOptions {
             DiskEngineName::Threads => DiskEngine::Threads,
         }),
         uses_direct_io: config.direct_io,
+        uses_journal: config.journal,
         max_open_files: max_open_files / config.data_dirs.len(),
         allows_fault_injection: config.fault_injection,
     }

@@ -122,7 +122,7 @@ impl ReplicaHost {
         let witness = monitor.directory.witnesses.open_witness(key)?;
         let config = ReplicaShardConfig {
             key,
-            tuning: self.tuning.clone(),
+            tuning: self.tuning.clone().with_journal(monitor.directory.disk.uses_journal()),
             cache: self.index_cache.clone(),
             directory_locks: monitor.directory_locks.clone(),
             random_seed: rand::random(),
@@ -130,14 +130,7 @@ impl ReplicaHost {
         };
         let (activity, guard) = oneshot::channel();
         let mailbox = self.event_loops.spawn_task(key.volume, |context, _| {
-            Ok(ShardTask::new(
-                context,
-                config,
-                monitor,
-                witness,
-                self.summary_sender.clone(),
-                guard,
-            ))
+            ShardTask::new(context, config, monitor, witness, self.summary_sender.clone(), guard)
         })?;
         self.shards.insert((disk, key), ShardHandle { mailbox, activity });
         Ok(&self.shards[&(disk, key)])
@@ -170,8 +163,7 @@ impl ReplicaHost {
             error_rate: settings.io_error_rate,
         };
         let disks = self.disks.values().map(|monitor| &monitor.directory.disk);
-        let injectors = disks.filter_map(|disk| disk.get_fault_injector());
-        if injectors.filter(|injector| injector.set_faults(faults)).count() > 0 {
+        if disks.filter(|disk| disk.set_faults(faults)).count() > 0 {
             tracing::info!(?faults, "changed the injected disk faults");
             self.refresh_shards();
         }

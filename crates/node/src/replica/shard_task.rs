@@ -62,7 +62,12 @@ impl LinkEntry {
             && self.link.queued_bytes() < MAX_QUEUED_BYTES
     }
 
-    fn deliver_frames(&mut self, id: LinkId, shard: &mut ReplicaShard) -> Result<(), LinkError> {
+    fn deliver_frames(
+        &mut self,
+        id: LinkId,
+        shard: &mut ReplicaShard,
+        context: &Context,
+    ) -> Result<(), LinkError> {
         if !std::mem::take(&mut self.has_buffered_frames) {
             self.link.receive()?;
         }
@@ -70,11 +75,14 @@ impl LinkEntry {
         let now = Instant::now();
         for _ in 0..MAX_FRAMES_PER_TURN {
             let Some(frame) = self.link.poll_frame::<Request>()? else { return Ok(()) };
-            // The link's grant covers only the epoch of its first frame.
-            if matches!(frame.message, Request::Open(_)) {
-                return Err(io::Error::other("the controller sent a second Open").into());
+            match frame.message {
+                // The link's grant covers only the epoch of its first frame.
+                Request::Open(_) => {
+                    return Err(io::Error::other("the controller sent a second Open").into());
+                }
+                Request::AllowPolling => context.allow_polling(),
+                _ => shard.handle_request(now, id, frame),
             }
-            shard.handle_request(now, id, frame);
         }
         self.has_buffered_frames = true;
         Ok(())
@@ -90,9 +98,9 @@ impl ShardTask {
         witness: Option<WitnessFile>,
         summaries: SummarySender,
         guard: impl Send + Sync + 'static,
-    ) -> Self {
-        Self {
-            disk_queue: DiskQueue::new(context, monitor.directory.disk.clone(), config.key, guard),
+    ) -> io::Result<Self> {
+        Ok(Self {
+            disk_queue: DiskQueue::new(context, monitor.directory.disk.clone(), config.key, guard)?,
             key: config.key,
             shard: ReplicaShard::new(config),
             summaries,
@@ -101,7 +109,7 @@ impl ShardTask {
             witness,
             monitor,
             context: context.clone(),
-        }
+        })
     }
 
     fn add_link(&mut self, now: Instant, stream: Stream, frame: Frame<Request>) {
@@ -123,7 +131,7 @@ impl ShardTask {
     fn receive_requests(&mut self) {
         self.links.retain(|id, entry| {
             !entry.has_input() || {
-                let result = entry.deliver_frames(*id, &mut self.shard);
+                let result = entry.deliver_frames(*id, &mut self.shard, &self.context);
                 check_link_result(&mut self.shard, *id, result)
             }
         });

@@ -242,7 +242,9 @@ fn inject_read_error(offset: u64) {
 
 #[test]
 fn unreadable_unflushed_block_does_not_stop_the_takeover_after_a_power_loss() {
-    let cluster = TestCluster::start_with_options("overrides.replica-1.disk_engine = 'threads'");
+    let cluster = TestCluster::start_with_options(
+        "overrides.replica-1 = { disk_engine = 'threads', journal = false }",
+    );
     let volume = create_filled_volume(&cluster);
     let unflushed = Pattern(2).generate_bytes(DATA.end..DATA.end + BLOCK_BYTES);
     cluster.run_command("fault set replica-1 --flush-stall 59s --every 60s");

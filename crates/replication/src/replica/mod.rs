@@ -6,7 +6,7 @@ mod opening;
 mod sequencer;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
     Epoch, Fence, Frame, Message, Refusal, Request, Response, ShardKey, StoreError, StoreReply,
@@ -22,6 +22,8 @@ use self::sequencer::Sequencer;
 use crate::directory_locks::{DirectoryLock, DirectoryLocks};
 use crate::exchange::LinkId;
 
+/// A volume in recovery mode may be waiting for the summary.
+const INSPECTION_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the requests that wait for the store's reply.
 const MAX_PENDING_REPLY_COUNT: usize = 1 << 16;
 
@@ -83,6 +85,7 @@ pub struct ReplicaShard {
     store: Option<Store>,
     is_recovered: bool,
     inspector: Inspector,
+    inspection_retry_at: Option<Instant>,
     /// A failed store is opened again only once these have completed.
     disk_request_count: usize,
     directory_lock: Option<DirectoryLock>,
@@ -112,6 +115,7 @@ impl ReplicaShard {
             store: None,
             is_recovered: false,
             inspector: Inspector::default(),
+            inspection_retry_at: None,
             disk_request_count: 0,
             directory_lock: None,
             clone_locks: BTreeMap::new(),
@@ -204,13 +208,21 @@ impl ReplicaShard {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
+        if self.inspection_retry_at.take_if(|time| *time <= now).is_some() {
+            self.inspect_store(now);
+        }
         if let Some(store) = &mut self.store {
             store.handle_timeout(now);
         }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.store.as_ref()?.poll_timeout()
+        self.store
+            .as_ref()
+            .and_then(Store::poll_timeout)
+            .into_iter()
+            .chain(self.inspection_retry_at)
+            .min()
     }
 
     pub fn poll_action(&mut self, now: Instant) -> Option<ReplicaAction> {
@@ -219,6 +231,10 @@ impl ReplicaShard {
                 return Some(ReplicaAction::RecordWitness(witness));
             }
             if let Some(action) = self.actions.pop_front() {
+                if let ReplicaAction::PublishSummary(summary) = &action {
+                    self.inspection_retry_at = matches!(summary, Err(StoreError::Io(_)))
+                        .then(|| now + INSPECTION_RETRY_DELAY);
+                }
                 return Some(action);
             }
             let store = self.store.as_mut()?;
@@ -257,6 +273,7 @@ impl ReplicaShard {
             Request::Open(_) | Request::Store(StoreRequest::SetFence(_)) => {
                 return refuse("the fence cannot change on an open link");
             }
+            Request::AllowPolling => {}
             Request::Ping => self.send_response(Response::Pong),
             Request::Confirm => {
                 self.is_confirmed = true;

@@ -98,7 +98,8 @@ impl Inspector<'_> {
         if let Interruption::PowerLoss { seed } = interruption {
             disk.lose_power(&mut Random::seed_from_u64(seed));
         }
-        let (tuning, cache, now) = (self.tuning.clone(), IndexCache::new(16 << 20), *START_INSTANT);
+        let (tuning, cache, now) =
+            (self.tuning.clone().with_journal(false), IndexCache::new(16 << 20), *START_INSTANT);
         let options = StoreOptions { key, tuning, cache, discards_damaged: false, random_seed: 0 };
         let mut store = RecoveredStore { store: Store::open(options, now), disk, key, now };
         while store.wait_for_event()? != StoreEvent::Opened {}

@@ -23,6 +23,8 @@ const REPORT_DELAY: Duration = Duration::from_millis(20);
 pub(crate) enum DiskFault {
     PowerLoss,
     FailedSync(ShardKey),
+    /// It fails only the stores that have unsynced entries and then sync them.
+    FailedJournalSync,
     Wipe,
     OldImage,
     /// In a manifest or a log, which can cost the whole store.
@@ -59,6 +61,7 @@ pub(super) struct DiskRecord {
     pub has_damaged_data: bool,
     pub has_damaged_index: bool,
     pub damaged_at: Option<Time>,
+    has_failed_journal_sync: bool,
     pub first_filled_at: Option<Time>,
 }
 
@@ -150,13 +153,14 @@ impl LossModel {
         observations.list_members(volume).iter().copied().filter(is_durable).collect()
     }
 
-    /// Whether a controller has confirmed each member since its last fault. Damage does not
-    /// always make it open the store again.
+    /// Whether a controller has confirmed each member since its last fault. Damage or a failed sync of the
+    /// journal does not always make it open the store again.
     pub fn are_members_confirmed(&self, observations: &Observations, volume: VolumeId) -> bool {
         observations.list_members(volume).iter().all(|disk| {
             let record = self.get_disk(*disk);
             record.has_damaged_metadata
                 || record.has_damaged_data
+                || record.has_failed_journal_sync
                 || observations
                     .iter_shards(volume)
                     .all(|key| self.get_loss(*disk, key) == Loss::None)
@@ -242,6 +246,9 @@ impl LossModel {
                 record.has_damaged_index |= matches!(fault, DiskFault::DamagedIndex);
                 record.damaged_at = Some(now);
                 (record.has_damaged_data, record.unsynced_lost_at) = (true, Some(now));
+            }
+            DiskFault::FailedJournalSync => {
+                (record.has_failed_journal_sync, record.unsynced_lost_at) = (true, Some(now))
             }
             DiskFault::ReadError => record.read_failed_at = Some(now),
             DiskFault::Full => _ = record.first_filled_at.get_or_insert(now),

@@ -1,18 +1,20 @@
 //! A virtual disk: latency, stalls and I/O errors in front of a [`MemoryDisk`].
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{DiskId, ShardKey};
 use pipevol_store::disk::{DiskOperation, DiskRequest, DiskRequestId, DiskResult, FileKind};
+use pipevol_store::journal::{JOURNAL_KEY, Journal, JournalTuning};
 use pipevol_store::memory_disk::{MemoryDisk, PendingRequest};
 use pipevol_supervision::VolumeMarkers;
 use rand::Rng;
 
 use super::Context;
 use crate::checkers::DiskFault;
+use crate::clock::START_INSTANT;
 use crate::environment::Environment;
-use crate::message::NodeId;
+use crate::message::{Machine, Message, NodeId, Route};
 use crate::random::{Random, RandomExt};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,12 +59,86 @@ pub(super) struct VirtualDisk {
     /// Each request with the store that issued it.
     requests: BTreeMap<u64, (ShardKey, PendingRequest)>,
     stalled_ids: Vec<u64>,
+    /// Absent while the node's process is down.
+    pub journal: Option<Journal<u64>>,
+    /// The id and the time of the event that wakes the journal.
+    journal_timer: Option<(u64, Instant)>,
+    /// The unanswered requests of stores that still exist.
+    journal_requests: BTreeMap<u64, (ShardKey, DiskRequestId)>,
 }
 
 impl VirtualDisk {
     pub fn new(node: NodeId, latency: Duration, image: DiskImage) -> Self {
-        let (faults, requests, stalled_ids) = Default::default();
-        Self { image, loses_released_space: false, node, latency, faults, requests, stalled_ids }
+        let (faults, requests, stalled_ids, journal, journal_timer, journal_requests) =
+            Default::default();
+        Self {
+            image,
+            loses_released_space: false,
+            node,
+            latency,
+            faults,
+            requests,
+            stalled_ids,
+            journal,
+            journal_timer,
+            journal_requests,
+        }
+    }
+
+    pub fn recover_journal(&mut self, environment: &Environment) {
+        self.journal = Some(
+            self.image
+                .files
+                .recover_journal(JournalTuning::tiny(), *START_INSTANT + environment.now),
+        );
+    }
+
+    fn advance_journal(&mut self, environment: &mut Environment) {
+        let Some(mut journal) = self.journal.take() else { return };
+        let now = *START_INSTANT + environment.now;
+        while let Some(request) = journal.poll_disk_request(now) {
+            self.start_request(environment, JOURNAL_KEY, request);
+        }
+        while let Some((token, result)) = journal.poll_completion() {
+            if let Some((key, id)) = self.journal_requests.remove(&token) {
+                self.deliver_result(environment, key, id, result);
+            }
+        }
+        if let Some(deadline) = journal.poll_timeout()
+            && self.journal_timer.is_none_or(|(_, time)| deadline < time)
+        {
+            let id = environment.allocate_id();
+            self.journal_timer = Some((id, deadline));
+            environment.schedule_disk_completion(self.node, id, deadline - now);
+        }
+        self.journal = Some(journal);
+    }
+
+    fn deliver_result(
+        &mut self,
+        environment: &mut Environment,
+        key: ShardKey,
+        id: DiskRequestId,
+        result: DiskResult,
+    ) {
+        if let (JOURNAL_KEY, Some(journal)) = (key, &mut self.journal) {
+            journal.handle_disk_completion(*START_INSTANT + environment.now, id, result);
+            return self.advance_journal(environment);
+        }
+        let machine = Machine::Store(key.volume, key.shard);
+        environment.send_message(
+            Route::for_machines(self.node, machine, machine),
+            Message::DiskCompletion(id, result),
+        );
+    }
+
+    /// `id` names a request or a timer of the journal.
+    pub fn handle_event(&mut self, context: &mut Context, id: u64) {
+        if self.journal_timer.take_if(|timer| timer.0 == id).is_some() {
+            self.advance_journal(&mut context.environment);
+        } else if let Some((key, id, result)) = self.complete_request(context, id) {
+            self.deliver_result(&mut context.environment, key, id, result);
+        }
     }
 
     pub fn start_request(
@@ -72,13 +148,21 @@ impl VirtualDisk {
         request: DiskRequest,
     ) {
         let id = environment.allocate_id();
+        if let DiskOperation::Journal(operation) = request.operation {
+            self.journal_requests.insert(id, (key, request.id));
+            self.journal
+                .as_mut()
+                .expect("the process is running")
+                .handle_request(id, key, *operation);
+            return self.advance_journal(environment);
+        }
         self.requests.insert(id, (key, self.image.files.start_request(key.shard, request)));
         let delay = environment.random.sample_latency(self.latency + self.faults.extra_latency);
         environment.schedule_disk_completion(self.node, id, delay);
     }
 
     /// Returns `None` if the request is stalled or was interrupted.
-    pub fn complete_request(
+    fn complete_request(
         &mut self,
         context: &mut Context,
         id: u64,
@@ -86,6 +170,9 @@ impl VirtualDisk {
         let (_, request) = self.requests.get(&id)?;
         let faults = &self.faults;
         let (is_sync, error_probability, fault) = match request.operation {
+            DiskOperation::Sync { .. } if request.key == JOURNAL_KEY => {
+                (true, faults.sync_error_probability, Some(DiskFault::FailedJournalSync))
+            }
             DiskOperation::Sync { .. } => {
                 (true, faults.sync_error_probability, Some(DiskFault::FailedSync(request.key)))
             }
@@ -142,6 +229,7 @@ impl VirtualDisk {
         random: &mut Random,
         is_selected: impl Fn(ShardKey) -> bool,
     ) {
+        self.journal_requests.retain(|_, (key, _)| !is_selected(*key));
         for (_, (_, request)) in self.requests.extract_if(.., |_, (key, _)| is_selected(*key)) {
             self.image.files.interrupt_request(request, random);
         }

@@ -250,6 +250,10 @@ impl Cluster {
             FileKind::Segment => DiskFault::DamagedData,
             FileKind::Index => DiskFault::DamagedIndex,
             FileKind::Manifest | FileKind::Log => DiskFault::DamagedMetadata,
+            FileKind::Journal => {
+                context.checkers.observe_fault(*id, DiskFault::DamagedData);
+                DiskFault::DamagedMetadata
+            }
         };
         context.checkers.observe_fault(*id, fault);
     }

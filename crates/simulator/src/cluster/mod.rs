@@ -314,7 +314,7 @@ impl Cluster {
             Some(Step::Turn(turn)) => self.run_turn(turn)?,
             Some(Step::DiskCompletion { node, request_id }) => {
                 let (replica, context) = self.get_replica(node);
-                replica.complete_disk_request(context, request_id);
+                replica.disk.handle_event(context, request_id);
             }
             None => {}
         }

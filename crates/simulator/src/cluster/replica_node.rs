@@ -46,6 +46,7 @@ pub(super) struct ReplicaProcess {
 
 impl ReplicaNode {
     pub fn start_process(&mut self, context: &mut Context) {
+        self.disk.recover_journal(&context.environment);
         let DiskImage { id, files, .. } = &self.disk.image;
         let inventory =
             StoreInventory::new(files.list_directories().into_iter().map(|key| (*id, key)));
@@ -77,6 +78,7 @@ impl ReplicaNode {
     pub fn end_process(&mut self, context: &mut Context) -> Vec<Route> {
         let Some(process) = self.process.take() else { return Vec::new() };
         self.disk.interrupt_requests(&mut context.environment.random, |_| true);
+        self.disk.journal = None;
         process.links.into_values().chain([process.agent.route]).collect()
     }
 
@@ -90,14 +92,6 @@ impl ReplicaNode {
         self.process.as_ref().is_some_and(|process| {
             process.is_stopping && process.shards.values().all(ReplicaShard::is_stopped)
         })
-    }
-
-    pub fn complete_disk_request(&mut self, context: &mut Context, request_id: u64) {
-        if let Some((key, id, result)) = self.disk.complete_request(context, request_id) {
-            let machine = Machine::Store(key.volume, key.shard);
-            let route = Route::for_machines(self.node, machine, machine);
-            context.environment.send_message(route, Message::DiskCompletion(id, result));
-        }
     }
 
     pub fn run_turn(&mut self, context: &mut Context, turn: Turn) {
@@ -264,6 +258,7 @@ impl ReplicaNode {
         self.witnesses.retain(|(_, key), _| key.volume != volume);
         self.disk.interrupt_requests(&mut environment.random, |key| key.volume == volume);
         process.inventory.remove_replica(deletion.disk, volume);
+        self.disk.journal.iter_mut().for_each(|journal| journal.remove_volume(volume));
         let DiskImage { files, markers, .. } = &mut self.disk.image;
         deletion.marker.into_iter().for_each(|marker| markers.set_marker(volume, marker));
         for key in files.list_directories().into_iter().filter(|key| key.volume == volume) {

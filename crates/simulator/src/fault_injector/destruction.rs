@@ -2,6 +2,7 @@
 
 use pipevol_protocol::ShardKey;
 use pipevol_store::disk::FileKind;
+use pipevol_store::journal::JOURNAL_KEY;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -88,8 +89,14 @@ impl FaultInjector {
         let Some(key) = key.or(disk.list_directories().choose(&mut self.random).copied()) else {
             return;
         };
+        // The journal has a part of each store's log.
+        let key = if kinds.contains(&FileKind::Log) && self.random.random_ratio(1, 4) {
+            JOURNAL_KEY
+        } else {
+            key
+        };
         let files = disk.list_files(key).into_iter().filter(|info| info.size_bytes > 0);
-        let files = files.filter(|info| kinds.contains(&info.file.kind));
+        let files = files.filter(|info| kinds.contains(&info.file.kind) || key == JOURNAL_KEY);
         let Some(info) = files.choose(&mut self.random) else { return };
         let bit_offset = self.random.random_range(0..8 * info.size_bytes);
         let damage = match self.random.random_range(0..8) {

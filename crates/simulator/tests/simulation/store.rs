@@ -84,7 +84,7 @@ fn damaged_file_is_detected_served_from_a_peer_and_repaired() -> CheckResult {
     for kind in [FileKind::Segment, FileKind::Index, FileKind::Log, FileKind::Manifest] {
         for damage in damages {
             let mut simulation =
-                start_empty_volume(build_small_config(0), VolumeConfig::default())?;
+                start_empty_volume(build_in_place_config(0), VolumeConfig::default())?;
             for request in (0..40).map(build_write).chain([Request::Flush]) {
                 simulation.execute_request(request)?.unwrap();
             }
@@ -175,6 +175,25 @@ fn flush_with_one_failed_sync(
     simulation.submit_request(Request::Flush);
     simulation.wait_for_replies()?;
     Ok(simulation.cluster.list_completions().last().unwrap().result.clone().map(drop))
+}
+
+#[test]
+fn journal_sync_that_fails_once_evicts_its_replica() -> CheckResult {
+    assert_reaches_path("a sync of the journal failed", || {
+        (0..10).try_for_each(|seed| {
+            let store_tuning = pipevol_store::StoreTuning::default().with_journal(true);
+            let mut simulation = start_used_volume(ClusterConfig {
+                seed,
+                store_tuning,
+                inspection_probability: 1.0,
+                ..Default::default()
+            })?;
+            simulation.run_for(2 * SECOND)?;
+            assert_eq!(flush_with_one_failed_sync(&mut simulation, 0)?, Ok(()));
+            assert_eq!(simulation.get_eviction_count(), 1);
+            simulation.check_recovery()
+        })
+    })
 }
 
 #[test]

@@ -39,7 +39,17 @@ pub fn build_read(block: u64) -> Request {
 pub fn build_small_config(seed: u64) -> ClusterConfig {
     let shard_limits =
         ShardLimits { scan_entry_count: 8, copy_version_count: 4, ..Default::default() };
-    ClusterConfig { seed, shard_limits, store_tuning: StoreTuning::tiny(), ..Default::default() }
+    ClusterConfig {
+        seed,
+        shard_limits,
+        store_tuning: StoreTuning::tiny().with_journal(true),
+        ..Default::default()
+    }
+}
+
+/// For scenarios that damage or sync the store's own files, which a journal would restore or replace.
+pub fn build_in_place_config(seed: u64) -> ClusterConfig {
+    ClusterConfig { store_tuning: StoreTuning::tiny(), ..build_small_config(seed) }
 }
 
 /// Starts a cluster with an empty [`VOLUME`] that is attached on [`CONTROLLER`].
@@ -64,7 +74,7 @@ pub fn start_single_copy(seed: u64) -> CheckResult<Simulation> {
     let config = ClusterConfig {
         replica_node_count: 1,
         controller_node_count: 1,
-        ..build_small_config(seed)
+        ..build_in_place_config(seed)
     };
     start_empty_volume(
         config,

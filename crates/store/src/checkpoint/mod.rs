@@ -55,6 +55,7 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
     let log_sync = sync_all_batches(context);
     // An evacuation must not copy a slot whose write is still in flight.
     let last_batch = context.log.borrow().appended.batch;
+    context.scheduler.wait_until(|| context.writeback.borrow().written.batch >= last_batch).await;
     wait_until_held(context, last_batch).await;
     let index = build_index(context, &frozen).await?;
 

@@ -4,5 +4,7 @@ pub mod reader;
 pub mod record;
 pub mod replay;
 pub mod reserve;
+pub mod routing;
 pub mod sync;
+pub mod writeback;
 pub mod writer;

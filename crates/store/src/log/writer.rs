@@ -1,19 +1,17 @@
 //! Groups operations into batches, and tracks which batches are held and which are durable.
 //!
-//! A batch's data writes and its log record go to the disk together. It is held when they and all
-//! earlier batches have completed.
+//! A batch is stored once the journal or the store's own files have its log record and its data. It is held
+//! when it and all earlier batches are stored.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use pipevol_protocol::{Checksum, Position, Sequence, VolumeId, define_counter};
-use smallvec::{SmallVec, smallvec};
+use pipevol_protocol::{Checksum, Position, Sequence, define_counter};
 
-use super::record::{LogOperation, LogPosition, get_log_file};
-use crate::disk::{DiskOperation, DiskRequestId, FileId, FileKind};
+use super::record::{LogOperation, LogPosition};
+use crate::disk::DiskRequestId;
 use crate::envelope::{HEADER_BYTES, Structure, append_value};
-use crate::scheduler::Scheduler;
-use crate::slot::{SLOT_BYTES, Slot, WriteBatch};
+use crate::slot::{SLOT_BYTES, Slot};
 
 /// Bounds the time that recovery spends on one record.
 const RECORD_BYTES: usize = 16 << 10;
@@ -33,28 +31,40 @@ pub struct BatchEnd {
     pub block_count: u64,
 }
 
+/// How a sealed batch is stored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Route {
+    Appending(DiskRequestId),
+    Journaled,
+    InPlace,
+}
+
 struct Batch {
     end: BatchEnd,
-    /// The batch's requests have consecutive ids up to this one.
-    last_request: DiskRequestId,
-    request_count: u64,
-    completed_count: u64,
-    files: SmallVec<[FileId; 3]>,
+    route: Route,
 }
 
 #[derive(Default)]
 pub struct LogWriter {
     /// The open batch's record, or nothing if no batch is open.
     record: Vec<u8>,
-    data: WriteBatch,
+    /// The open batch's data.
+    pub data: Vec<(Slot, Bytes)>,
     /// The checksum of the last sealed record.
     pub checksum: Checksum,
     /// Includes the open batch, except in its log position.
     pub appended: BatchEnd,
     pub operation_count: u64,
-    in_flight: VecDeque<Batch>,
+    /// The sealed batches after `durable`.
+    batches: VecDeque<Batch>,
     pub held: BatchEnd,
     pub durable: BatchEnd,
+    /// Durable in the store's own files.
+    pub synced: BatchEnd,
+    /// The last held batch that is not in the journal.
+    last_in_place: BatchNumber,
+    /// The last batch that may be in the journal, until it is released. Recovered entries count as zero.
+    pub unreleased: Option<BatchNumber>,
     /// The last batch that changed the catalog or the lost ranges, or replaced the position.
     barrier: BatchNumber,
     /// The last batch that changed what a query returns.
@@ -62,8 +72,8 @@ pub struct LogWriter {
     last_repair: BatchNumber,
     /// The batches that a sync must cover. A later target must not delay an earlier one.
     sync_targets: BTreeSet<BatchNumber>,
-    /// The files with completed writes that no sync has covered.
-    pub dirty_files: BTreeSet<FileId>,
+    /// The same for syncs of the store's own files.
+    file_sync_targets: BTreeSet<BatchNumber>,
 }
 
 impl LogWriter {
@@ -76,7 +86,7 @@ impl LogWriter {
     /// Adds data to the batch of the next operation.
     pub fn add_data(&mut self, first: Slot, bytes: Bytes) {
         self.appended.block_count += bytes.len() as u64 / SLOT_BYTES;
-        self.data.add_write(first, bytes);
+        self.data.push((first, bytes));
     }
 
     /// `position` is the store's position after `operation`. Returns whether the batch is full.
@@ -107,62 +117,54 @@ impl LogWriter {
         !self.record.is_empty()
     }
 
-    /// Submits the open batch. Returns the position at the end of its record.
-    pub fn seal_batch(
-        &mut self,
-        scheduler: &Scheduler,
-        volume: VolumeId,
-        switches_log: bool,
-    ) -> LogPosition {
-        let LogPosition { number, offset } = self.appended.log;
-        let mut files: SmallVec<_> = smallvec![get_log_file(number)];
-        let mut request_count = 1;
-        for (file, write) in self.data.drain_writes(FileKind::Segment) {
-            scheduler.submit_request(volume, write);
-            request_count += 1;
-            if files.last() != Some(&file) {
-                files.push(file);
-            }
-        }
+    /// Ends the open batch, and returns its record. [`Self::add_batch`] must follow.
+    pub fn seal_record(&mut self, switches_log: bool) -> Bytes {
         self.checksum = Structure::LogRecord.seal_envelope(&mut self.record);
-        let record_end = LogPosition { number, offset: offset + self.record.len() as u64 };
-        let buffers = smallvec![Bytes::copy_from_slice(&self.record)];
+        let record = Bytes::copy_from_slice(&self.record);
         self.record.clear();
-        let write = DiskOperation::Write { file: files[0], offset, buffers };
-        let last_request = scheduler.submit_request(volume, write);
-        self.appended.log =
-            if switches_log { LogPosition::at_start(number + 1) } else { record_end };
-        let end = self.appended;
-        self.in_flight.push_back(Batch {
-            end,
-            last_request,
-            request_count,
-            completed_count: 0,
-            files,
-        });
-        record_end
-    }
-
-    /// The index of the batch in flight that request `id` belongs to.
-    pub fn find_batch(&self, id: DiskRequestId) -> Option<usize> {
-        let index = self.in_flight.partition_point(|batch| batch.last_request < id);
-        let batch = self.in_flight.get(index)?;
-        (batch.last_request.0 - id.0 < batch.request_count).then_some(index)
-    }
-
-    /// Records the success of request `id`. Returns whether another batch is now held.
-    pub fn complete_request(&mut self, id: DiskRequestId) -> bool {
-        if let Some(index) = self.find_batch(id) {
-            self.in_flight[index].completed_count += 1;
+        self.appended.log.offset += record.len() as u64;
+        if switches_log {
+            self.appended.log = LogPosition::at_start(self.appended.log.number + 1);
         }
-        let previous = self.held.batch;
-        while let Some(batch) =
-            self.in_flight.pop_front_if(|batch| batch.completed_count == batch.request_count)
+        record
+    }
+
+    pub fn add_batch(&mut self, route: Route) {
+        self.batches.push_back(Batch { end: self.appended, route });
+    }
+
+    /// Returns false if request `id` is not the append of a batch.
+    pub fn finish_append(&mut self, id: DiskRequestId, route: Route) -> bool {
+        let mut unheld = self.batches.range_mut(self.count_batches_through(self.held.batch)..);
+        unheld
+            .find(|batch| batch.route == Route::Appending(id))
+            .map(|batch| batch.route = route)
+            .is_some()
+    }
+
+    /// `written` is the last batch in the store's files. Data beyond `max_block_count` is not reported yet,
+    /// which slows the writer to the rate of the writeback.
+    pub fn advance_held(&mut self, written: BatchNumber, max_block_count: u64) {
+        for Batch { end, route } in
+            self.batches.range(self.count_batches_through(self.held.batch)..)
         {
-            self.held = batch.end;
-            self.dirty_files.extend(batch.files);
+            match route {
+                Route::Journaled
+                    if end.block_count <= max_block_count.max(self.held.block_count) => {}
+                Route::InPlace if end.batch <= written => self.last_in_place = end.batch,
+                _ => break,
+            }
+            self.held = *end;
         }
-        self.held.batch > previous
+    }
+
+    pub fn is_awaiting_writeback(&self) -> bool {
+        let mut unheld = self.batches.range(self.count_batches_through(self.held.batch)..);
+        unheld.next().is_some_and(|batch| !matches!(batch.route, Route::Appending(_)))
+    }
+
+    fn count_batches_through(&self, batch: BatchNumber) -> usize {
+        batch.0.saturating_sub(self.durable.batch.0) as usize
     }
 
     /// Changes with a lower stamp are held. `None` means that all changes are.
@@ -184,21 +186,60 @@ impl LogWriter {
         self.appended.batch
     }
 
-    /// Asks for a sync that does not wait for the batches after the one that has `through`.
-    pub fn request_sync(&mut self, through: Sequence) {
-        let ends = [&self.durable, &self.held].into_iter();
-        let covering = (ends.chain(self.in_flight.iter().map(|batch| &batch.end)))
-            .find(|end| end.batch >= self.barrier && end.position.sequence >= through);
-        self.add_sync_target(covering.unwrap_or(&self.appended).batch);
+    /// Asks for a sync of everything so far in the store's own files.
+    pub fn request_file_sync(&mut self) -> BatchNumber {
+        self.file_sync_targets
+            .extend(Some(self.appended.batch).filter(|batch| *batch > self.synced.batch));
+        self.appended.batch
     }
 
-    pub fn can_start_sync(&self) -> bool {
-        self.sync_targets.first().is_some_and(|target| *target <= self.held.batch)
+    /// Asks for a sync that does not wait for the batches after the one that has `through`.
+    pub fn request_sync(&mut self, through: Sequence) {
+        let covers = |end: &BatchEnd| end.batch >= self.barrier && end.position.sequence >= through;
+        if !covers(&self.durable) {
+            let index = self.batches.partition_point(|batch| !covers(&batch.end));
+            self.add_sync_target(
+                self.batches.get(index).map_or(self.appended, |batch| batch.end).batch,
+            );
+        }
+    }
+
+    /// The last held batch that waits for a sync, if a sync of the journal makes it durable.
+    pub fn find_journal_sync_target(&self) -> Option<BatchEnd> {
+        let target = *self.sync_targets.range(..=self.held.batch).next_back()?;
+        (self.last_in_place <= self.durable.batch)
+            .then(|| self.batches[self.count_batches_through(target) - 1].end)
+    }
+
+    /// What a sync of the store's files covers, if `written` is the last batch in them.
+    pub fn get_file_sync_end(&self, written: BatchEnd) -> BatchEnd {
+        std::cmp::min_by_key(written, self.held, |end| end.batch)
+    }
+
+    pub fn has_file_sync_target(&self) -> bool {
+        !self.file_sync_targets.is_empty()
+    }
+
+    pub fn needs_file_sync(&self, written: BatchNumber) -> bool {
+        let has_target =
+            |targets: &BTreeSet<_>, end| targets.first().is_some_and(|target| *target <= end);
+        has_target(&self.file_sync_targets, written.min(self.held.batch))
+            || (self.last_in_place > self.durable.batch
+                && has_target(&self.sync_targets, self.held.batch))
+    }
+
+    pub fn finish_file_sync(&mut self, covered: BatchEnd) {
+        self.synced = covered;
+        self.file_sync_targets.retain(|target| *target > covered.batch);
+        self.finish_sync(covered);
     }
 
     pub fn finish_sync(&mut self, covered: BatchEnd) {
-        self.durable = covered;
-        self.sync_targets.retain(|target| *target > covered.batch);
+        if covered.batch > self.durable.batch {
+            self.batches.drain(..self.count_batches_through(covered.batch));
+            self.durable = covered;
+            self.sync_targets.retain(|target| *target > covered.batch);
+        }
     }
 
     fn add_sync_target(&mut self, batch: BatchNumber) {

@@ -7,6 +7,8 @@ mod inode;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use pipevol_protocol::{ShardIndex, ShardKey};
 use rand::Rng;
@@ -15,6 +17,8 @@ use self::inode::{Change, Contents, Inode};
 use crate::disk::{
     DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileId, FileInfo,
 };
+use crate::journal::request::JournalOperation;
+use crate::journal::{JOURNAL_KEY, Journal, JournalRequest, JournalTuning};
 
 /// The logical time of the inode's creation.
 type InodeId = u64;
@@ -160,8 +164,40 @@ impl MemoryDisk {
             DiskOperation::DropCache { file } => {
                 self.update_inode(self.find_inode(key, file)?, Inode::drop_cache);
             }
+            DiskOperation::Journal(request) => return self.query_journal(key, *request),
         }
         Ok(DiskOutput::Done)
+    }
+
+    /// Recovers the disk's journal, as a starting process does.
+    pub fn recover_journal<T>(&mut self, tuning: JournalTuning, now: Instant) -> Journal<T> {
+        let volumes = Vec::from_iter(self.directories.keys().map(|key| key.volume));
+        let execute = |operation| {
+            self.execute_request(
+                JOURNAL_KEY.shard,
+                DiskRequest { id: DiskRequestId(0), volume: JOURNAL_KEY.volume, operation },
+            )
+        };
+        Journal::recover(tuning, now, &volumes, execute).expect("no request fails")
+    }
+
+    /// Lets a caller that runs no journal open a store, whose tuning must not use the journal.
+    fn query_journal(&mut self, key: ShardKey, request: JournalRequest) -> DiskResult {
+        match request.operation {
+            JournalOperation::Read(extent) => {
+                let (id, operation) = (DiskRequestId(0), extent.build_read());
+                self.execute_request(
+                    JOURNAL_KEY.shard,
+                    DiskRequest { id, volume: JOURNAL_KEY.volume, operation },
+                )
+            }
+            JournalOperation::Release { .. } => Ok(DiskOutput::Done),
+            _ => {
+                let mut journal = self.recover_journal(JournalTuning::tiny(), Instant::now());
+                journal.handle_request((), key, request);
+                journal.poll_completion().expect("an append or a sync needs a running journal").1
+            }
+        }
     }
 
     /// Fails a request with EIO. A failed write has a partial effect. As in Linux, a failed sync
@@ -215,7 +251,7 @@ impl MemoryDisk {
     }
 
     pub fn list_directories(&self) -> Vec<ShardKey> {
-        self.directories.keys().copied().collect()
+        self.directories.keys().copied().filter(|key| *key != JOURNAL_KEY).collect()
     }
 
     pub fn list_files(&self, key: ShardKey) -> Vec<FileInfo> {

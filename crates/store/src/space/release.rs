@@ -15,6 +15,7 @@ pub async fn observe_files(context: &Context, files: &[FileInfo]) {
         match info.file.kind {
             FileKind::Segment => context.slots.borrow_mut().observe_file(info),
             FileKind::Index => context.pages.borrow_mut().observe_file(info),
+            FileKind::Journal => {}
             FileKind::Manifest | FileKind::Log => {
                 context.metadata_files.borrow_mut().extend_file(info.file, info.size_bytes);
             }

@@ -31,7 +31,10 @@ impl SpaceRetries {
         // A repeated sync can succeed without the data of the one that failed.
         if !matches!(
             request.operation,
-            DiskOperation::Read { .. } | DiskOperation::Sync { .. } | DiskOperation::SyncDirectory
+            DiskOperation::Read { .. }
+                | DiskOperation::Sync { .. }
+                | DiskOperation::SyncDirectory
+                | DiskOperation::Journal(_)
         ) {
             self.requests.insert(request.id, request.clone());
         }

@@ -6,7 +6,7 @@
 mod state;
 pub mod version2;
 
-use pipevol_protocol::{Checksum, Generation, Sequence, ShardKey};
+use pipevol_protocol::{Checksum, Generation, Sequence, ShardIndex, ShardKey, VolumeId};
 use serde::{Deserialize, Serialize};
 
 pub use self::state::{StoredCatalogChange, StoredFence, StoredLineage, StoredState};
@@ -51,6 +51,12 @@ pub struct StoredKey {
 impl From<ShardKey> for StoredKey {
     fn from(ShardKey { volume, shard }: ShardKey) -> Self {
         Self { volume: StoredId(volume.0), shard: shard.0 }
+    }
+}
+
+impl From<StoredKey> for ShardKey {
+    fn from(StoredKey { volume, shard }: StoredKey) -> Self {
+        Self { volume: VolumeId(volume.0), shard: ShardIndex(shard) }
     }
 }
 

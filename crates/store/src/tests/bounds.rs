@@ -172,7 +172,7 @@ fn recovery_reads_no_more_at_ten_times_the_data() {
         let state = driver.store.get_state();
         let driver = reopen_store(driver, 256 * MIB);
         assert_eq!(driver.store.get_state(), state);
-        let [manifest, log, index, segment] = driver.io_counts.map(|counts| counts.read_bytes);
+        let [manifest, log, index, segment, _] = driver.io_counts.map(|counts| counts.read_bytes);
         assert!(
             manifest + log < 4 * MIB && index == 0 && segment <= 32 * MIB,
             "{:?}",
@@ -215,7 +215,7 @@ fn snapshots_cost_one_log_write_and_do_not_slow_reads() {
         driver.apply_mutations([Mutation::ChangeCatalog(CreateSnapshot(SnapshotId(id)))]);
         assert_eq!(
             driver.io_counts.map(|counts| counts.write_count + counts.read_count),
-            [0, 1, 0, 0]
+            [0, 1, 0, 0, 0]
         );
         write_randomly(&mut driver, 256 * MIB, MIB, |_| {});
     }

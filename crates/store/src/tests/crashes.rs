@@ -89,8 +89,10 @@ pub fn check_space_returns(driver: &mut Driver) {
 impl Scenario {
     fn new(seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
+        let mut options = choose_options(&mut random);
+        options.tuning.uses_journal = !seed.is_multiple_of(3);
         Self {
-            driver: Driver::new(MemoryDisk::default(), choose_options(&mut random)),
+            driver: Driver::new(MemoryDisk::default(), options),
             workload: Workload::new(random),
             is_open: false,
             expects_failure: false,
@@ -214,12 +216,9 @@ impl Scenario {
         }
         self.has_failed_index_read |= read_kind == Some(FileKind::Index);
         self.expects_failure |= !matches!(read_kind, Some(FileKind::Index | FileKind::Segment));
-        let id = request.id;
-        driver.store.handle_disk_completion(
-            driver.now,
-            id,
-            driver.disk.fail_request(request, random),
-        );
+        let (key, id) = (request.key, request.id);
+        let result = driver.disk.fail_request(request, random);
+        driver.deliver_result(key, id, result);
     }
 
     fn restart_store(&mut self, loses_power: bool) {
@@ -358,6 +357,7 @@ fn store_matches_the_model_after_a_fault_at_every_step() {
     };
     let (seed, reference) = (0..1000)
         .map(run_without_faults)
+        .filter(|(_, scenario)| scenario.driver.options.tuning.uses_journal)
         .find(|(_, scenario)| scenario.has_run_all_background_work() && scenario.step_count < 600)
         .expect("no short workload has a clone, a snapshot deletion and a compaction");
     for (step, fault) in

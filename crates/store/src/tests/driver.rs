@@ -6,7 +6,10 @@ use std::time::Instant;
 
 use pipevol_protocol::*;
 
-use crate::disk::{DiskError, DiskOperation, DiskOutput, FileId, FileKind};
+use crate::disk::{
+    DiskError, DiskOperation, DiskOutput, DiskRequestId, DiskResult, FileId, FileKind,
+};
+use crate::journal::{JOURNAL_KEY, Journal, JournalTuning};
 use crate::memory_disk::{MemoryDisk, PendingRequest};
 use crate::{IndexCache, Result, Store, StoreEvent, StoreOptions, StoreTuning};
 
@@ -69,6 +72,7 @@ pub struct FullScan {
 pub struct Driver {
     pub disk: MemoryDisk,
     pub store: Store,
+    pub journal: Journal<DiskRequestId>,
     pub options: StoreOptions,
     pub now: Instant,
     pub pending: Vec<PendingRequest>,
@@ -78,15 +82,16 @@ pub struct Driver {
     /// Selects the requests that fail with EIO.
     pub is_failing: fn(&DiskOperation) -> bool,
     /// Indexed by [`FileKind`].
-    pub io_counts: [IoCounts; 4],
+    pub io_counts: [IoCounts; 5],
 }
 
 impl Driver {
     /// Starts recovery, and executes none of its requests.
-    pub fn new(disk: MemoryDisk, options: StoreOptions) -> Self {
+    pub fn new(mut disk: MemoryDisk, options: StoreOptions) -> Self {
         let (now, (pending, events, io_counts)) = (Instant::now(), Default::default());
         let store = Store::open(options.clone(), now);
         Self {
+            journal: disk.recover_journal(JournalTuning::tiny(), now),
             disk,
             store,
             options,
@@ -110,14 +115,27 @@ impl Driver {
     }
 
     pub fn collect_outputs(&mut self) {
-        while let Some(request) = self.store.poll_disk_request(self.now) {
-            self.pending.push(self.disk.start_request(KEY.shard, request));
+        loop {
+            while let Some(request) = self
+                .store
+                .poll_disk_request(self.now)
+                .or_else(|| self.journal.poll_disk_request(self.now))
+            {
+                match request.operation {
+                    DiskOperation::Journal(operation) => {
+                        self.journal.handle_request(request.id, self.options.key, *operation)
+                    }
+                    _ => self.pending.push(self.disk.start_request(KEY.shard, request)),
+                }
+            }
+            let Some((id, result)) = self.journal.poll_completion() else { break };
+            self.store.handle_disk_completion(self.now, id, result);
         }
         self.events.extend(std::iter::from_fn(|| self.store.poll_event()));
     }
 
     pub fn complete_request(&mut self, request: PendingRequest) {
-        let (id, mut read_kind) = (request.id, None);
+        let (key, id, mut read_kind) = (request.key, request.id, None);
         match &request.operation {
             DiskOperation::Read { file, .. } => read_kind = Some(file.kind),
             DiskOperation::Write { file, buffers, .. } => {
@@ -135,12 +153,23 @@ impl Driver {
             self.io_counts[kind as usize].read_count += 1;
             self.io_counts[kind as usize].read_bytes += bytes.len() as u64;
         }
-        self.store.handle_disk_completion(self.now, id, result);
+        self.deliver_result(key, id, result);
+    }
+
+    pub fn deliver_result(&mut self, key: ShardKey, id: DiskRequestId, result: DiskResult) {
+        match key {
+            JOURNAL_KEY => self.journal.handle_disk_completion(self.now, id, result),
+            _ => self.store.handle_disk_completion(self.now, id, result),
+        }
     }
 
     /// Advances the clock to the store's timeout. Returns false if it has none.
     pub fn fire_timeout(&mut self) -> bool {
-        let Some(timeout) = self.store.poll_timeout() else { return false };
+        let Some(timeout) =
+            self.store.poll_timeout().into_iter().chain(self.journal.poll_timeout()).min()
+        else {
+            return false;
+        };
         self.now = self.now.max(timeout);
         self.store.handle_timeout(self.now);
         true

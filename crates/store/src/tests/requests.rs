@@ -24,7 +24,10 @@ fn a_batch_is_one_data_write_and_one_log_write() {
         driver.store.handle_request(driver.now, StoreRequest::Mutate { first_sequence, mutations });
     }
     driver.complete_requests();
-    assert_eq!(driver.io_counts.map(|counts| counts.write_count + counts.read_count), [0, 1, 0, 1]);
+    assert_eq!(
+        driver.io_counts.map(|counts| counts.write_count + counts.read_count),
+        [0, 1, 0, 1, 0]
+    );
     assert_eq!(
         (driver.events.len(), driver.store.get_progress().held.sequence),
         (1, Sequence(100))

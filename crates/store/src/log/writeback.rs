@@ -1,0 +1,137 @@
+//! Writes sealed batches to the store's own files, in groups.
+//!
+//! The journal holds a batch meanwhile, so its blocks can wait for those of adjacent slots.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use pipevol_protocol::{BLOCK_SIZE, VolumeId};
+use smallvec::{SmallVec, smallvec};
+
+use super::record::{LogPosition, get_log_file};
+use super::writer::BatchEnd;
+use crate::disk::{DiskOperation, DiskRequestId, FileId, FileKind};
+use crate::scheduler::Scheduler;
+use crate::slot::{Slot, WriteBatch};
+
+struct Group {
+    /// Absent if the log records stay queued.
+    end: Option<BatchEnd>,
+    block_count: u64,
+    /// The group's requests have consecutive ids up to this one.
+    last_request: DiskRequestId,
+    request_count: u64,
+    completed_count: u64,
+    files: SmallVec<[FileId; 3]>,
+    cached_slots: Vec<Slot>,
+}
+
+#[derive(Default)]
+pub struct Writeback {
+    data: WriteBatch,
+    /// The queued records of each log, with the position of the first.
+    records: Vec<(LogPosition, SmallVec<[Bytes; 1]>)>,
+    queued_end: BatchEnd,
+    pub queued_block_count: u64,
+    /// The blocks that are queued or in flight.
+    unwritten_block_count: u64,
+    /// The journaled blocks among them, for reads.
+    cached_blocks: HashMap<Slot, Bytes, FixedState>,
+    queued_cached_slots: Vec<Slot>,
+    in_flight: VecDeque<Group>,
+    /// Every batch up to here is in the store's files.
+    pub written: BatchEnd,
+    /// The files with completed writes that no sync has covered.
+    pub dirty_files: BTreeSet<FileId>,
+}
+
+impl Writeback {
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.in_flight.is_empty()
+    }
+
+    /// The store's block count at which `max_unwritten_blocks` would be unwritten.
+    pub fn get_block_limit(&self, max_unwritten_blocks: u64) -> u64 {
+        (self.queued_end.block_count + max_unwritten_blocks)
+            .saturating_sub(self.unwritten_block_count)
+    }
+
+    /// Data that `is_cached` can be read before it is written.
+    pub fn add_data(&mut self, first: Slot, bytes: Bytes, is_cached: bool) {
+        let block_count = bytes.len() / BLOCK_SIZE;
+        if is_cached {
+            for (slot, block) in (first.0..).map(Slot).zip(bytes.chunks(BLOCK_SIZE)) {
+                self.cached_blocks.insert(slot, bytes.slice_ref(block));
+                self.queued_cached_slots.push(slot);
+            }
+        }
+        self.queued_block_count += block_count as u64;
+        self.unwritten_block_count += block_count as u64;
+        self.data.add_write(first, bytes);
+    }
+
+    /// The record's data must have been added.
+    pub fn add_record(&mut self, position: LogPosition, record: Bytes, end: BatchEnd) {
+        match self.records.last_mut().filter(|(first, _)| first.number == position.number) {
+            Some((_, records)) => records.push(record),
+            None => self.records.push((position, smallvec![record])),
+        }
+        self.queued_end = end;
+    }
+
+    /// The contents of `slot`, if they may not be in its file yet.
+    pub fn find_block(&self, slot: Slot) -> Option<&Bytes> {
+        self.cached_blocks.get(&slot)
+    }
+
+    /// Submits the queued data. Only a sync needs the records, so they wait unless `includes_records`.
+    pub fn start_group(&mut self, scheduler: &Scheduler, volume: VolumeId, includes_records: bool) {
+        let log_count = if includes_records { self.records.len() } else { 0 };
+        let log_writes =
+            self.records.drain(..log_count).map(|(LogPosition { number, offset }, buffers)| {
+                let file = get_log_file(number);
+                (file, DiskOperation::Write { file, offset, buffers })
+            });
+        let (mut files, mut request_count, mut last_request) = (SmallVec::new(), 0, None);
+        for (file, write) in self.data.drain_writes(FileKind::Segment).chain(log_writes) {
+            last_request = Some(scheduler.submit_request(volume, write));
+            request_count += 1;
+            if files.last() != Some(&file) {
+                files.push(file);
+            }
+        }
+        self.in_flight.extend(last_request.map(|last_request| Group {
+            end: includes_records.then_some(self.queued_end),
+            block_count: std::mem::take(&mut self.queued_block_count),
+            last_request,
+            request_count,
+            completed_count: 0,
+            files,
+            cached_slots: std::mem::take(&mut self.queued_cached_slots),
+        }));
+    }
+
+    /// The index of the group in flight that request `id` belongs to.
+    pub fn find_group(&self, id: DiskRequestId) -> Option<usize> {
+        let index = self.in_flight.partition_point(|group| group.last_request < id);
+        let group = self.in_flight.get(index)?;
+        (group.last_request.0 - id.0 < group.request_count).then_some(index)
+    }
+
+    /// Records the success of request `id`. Returns whether a group has ended.
+    pub fn complete_request(&mut self, id: DiskRequestId) -> bool {
+        let Some(index) = self.find_group(id) else { return false };
+        self.in_flight[index].completed_count += 1;
+        let group_count = self.in_flight.len();
+        while let Some(group) =
+            self.in_flight.pop_front_if(|group| group.completed_count == group.request_count)
+        {
+            self.written = group.end.unwrap_or(self.written);
+            self.unwritten_block_count -= group.block_count;
+            self.dirty_files.extend(group.files);
+            group.cached_slots.iter().for_each(|slot| _ = self.cached_blocks.remove(slot));
+        }
+        self.in_flight.len() < group_count
+    }
+}
