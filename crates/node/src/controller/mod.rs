@@ -16,6 +16,7 @@ mod listener;
 mod nbd_negotiation;
 mod nbd_prover;
 mod nbd_task;
+mod pacer;
 mod pipeline;
 mod shard_task;
 mod supervisor;

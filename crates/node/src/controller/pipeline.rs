@@ -2,7 +2,7 @@
 //! shards, and counters.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Waker;
+
 use std::time::{Duration, Instant};
 
 use pipevol_api::IoCounters;
@@ -13,6 +13,7 @@ use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig, S
 use super::circuit_breaker::{CircuitBreaker, Probe};
 use super::connection_set::SocketState;
 use super::limiter::{Admission, ClientLimiter, VolumeLimiter};
+use super::pacer::Pacer;
 use super::shard_task::ShardInput;
 
 /// A connection is not read while it has this many outstanding requests.
@@ -67,12 +68,13 @@ pub struct PipelineConfig {
 /// `advance` again.
 pub struct Pipeline<C> {
     config: PipelineConfig,
-    waker: Waker,
+    context: Context,
+    pacer: Pacer,
     router: RequestRouter<RequestOwner<C>>,
     /// Includes the deferred and the rejected requests.
     request_count: usize,
     reserved_bytes: u64,
-    /// For each shard, the requests that the current `advance` sends.
+    /// For each shard, the requests that the pacer holds.
     batches: Vec<Vec<ShardInput>>,
     limiter: Option<ClientLimiter>,
     deferred: Option<DeferredRequest<C>>,
@@ -109,7 +111,8 @@ impl<C> Pipeline<C> {
             io_timeout: config.settings.io_timeout,
         });
         let mut pipeline = Self {
-            waker: context.get_waker().clone(),
+            context: context.clone(),
+            pacer: Pacer::new(Instant::now()),
             router,
             request_count: 0,
             reserved_bytes: 0,
@@ -141,8 +144,9 @@ impl<C> Pipeline<C> {
         self.router.set_size(snapshot_size_bytes.unwrap_or(settings.size_bytes));
         self.router.set_io_timeout(settings.io_timeout);
         let inflight_count = self.count_inflight_requests();
-        let join_limiter =
-            |volume| ClientLimiter::new(volume, client, self.waker.clone(), inflight_count);
+        let join_limiter = |volume| {
+            ClientLimiter::new(volume, client, self.context.get_waker().clone(), inflight_count)
+        };
         self.limiter = settings.limiter.clone().map(join_limiter);
     }
 
@@ -169,7 +173,10 @@ impl<C> Pipeline<C> {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let retry_at = self.deferred.as_ref().and_then(|request| request.retry_at);
-        [self.router.poll_timeout(), retry_at, self.close_deadline].into_iter().flatten().min()
+        [self.router.poll_timeout(), retry_at, self.close_deadline, self.pacer.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Whether a write waits for [`Self::handle_socket_state`] with a newer proof.
@@ -211,7 +218,12 @@ impl<C> Pipeline<C> {
             limiter.admit_request(now, context.1.get_payload_bytes())
         });
         match admission {
-            Admission::Granted => self.router.submit(now, RequestOwner::Client(context), operation),
+            Admission::Granted => {
+                let is_plain_write =
+                    matches!(operation, Operation::Write { is_durable: false, .. });
+                self.pacer.record_request(is_plain_write.then_some(context.1.length_bytes));
+                self.router.submit(now, RequestOwner::Client(context), operation);
+            }
             Admission::Deferred(retry_at) => {
                 self.deferred = Some(DeferredRequest { context, operation, retry_at });
             }
@@ -228,8 +240,14 @@ impl<C> Pipeline<C> {
         self.router.handle_timeout(now);
         let inflight_count = self.count_inflight_requests();
         self.execute_actions(now, complete_request);
-        for (shard, batch) in self.config.shards.iter().zip(&mut self.batches) {
-            shard.send_batch(batch);
+        if self.pacer.record_depth(now, self.count_inflight_requests()) {
+            self.context.allow_polling();
+            self.batches.iter_mut().for_each(|batch| batch.push(ShardInput::AllowPolling));
+        }
+        if self.pacer.poll_dispatch(now) {
+            for (shard, batch) in self.config.shards.iter().zip(&mut self.batches) {
+                shard.send_batch(batch);
+            }
         }
         let completed_count = inflight_count - self.count_inflight_requests();
         if let Some(limiter) = self.limiter.as_mut().filter(|_| completed_count > 0) {

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use pipevol_io::{Context, Link, LinkConnector, LinkError, Mailbox, Task, Turn};
-use pipevol_protocol::{ShardIndex, ShardKey};
+use pipevol_protocol::{Epoch, Frame, Request, ShardIndex, ShardKey};
 use pipevol_replication::{
     ClientId, LinkId, ShardAction, ShardCommand, ShardController, ShardLimits, ShardReport,
     ShardRequest,
@@ -18,6 +18,8 @@ pub enum ShardInput {
     Command(ShardCommand),
     AddClient(ClientId, Mailbox<ClientInput>),
     RemoveClient(ClientId),
+    /// A client's rate depends on the latency of its requests.
+    AllowPolling,
     Exit,
 }
 
@@ -59,6 +61,15 @@ impl Task for ShardTask {
             ShardInput::RemoveClient(id) => {
                 self.clients.retain(|client| client.id != id);
                 self.controller.handle_client_closed(id);
+            }
+            ShardInput::AllowPolling => {
+                self.context.allow_polling();
+                for (_, link) in &mut self.links {
+                    link.queue_frame(Frame {
+                        epoch: Epoch::default(),
+                        message: Request::AllowPolling,
+                    });
+                }
             }
             ShardInput::Exit => self.is_exiting = true,
         }
