@@ -6,8 +6,8 @@ use std::time::Duration;
 pub const SLOW_TIMEOUT: Duration = Duration::from_millis(400);
 /// A replica is dead when its pending I/O has made no progress for this long.
 pub const DEAD_TIMEOUT: Duration = Duration::from_secs(5);
-/// Replaces [`DEAD_TIMEOUT`] for requests whose cost grows with the store.
-pub(crate) const BULK_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// Precedes [`DEAD_TIMEOUT`] for a clone, whose cost grows with the store.
+pub(crate) const CLONE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a disconnected member may take to return, if no request waits for it.
 pub(crate) const IDLE_EVICTION_DELAY: Duration = Duration::from_secs(1);
 

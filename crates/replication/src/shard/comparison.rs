@@ -3,6 +3,7 @@
 //! The current replicas' scans merge into an *expected* scan, in which each block comes from a replica
 //! whose index is intact there. A replica is rebuilt or repaired by making it equal to that.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use pipevol_protocol::{
@@ -78,7 +79,9 @@ impl Scan {
         let lost_ranges = scans.iter().map(|scan| scan.lost_ranges.clone());
         let lost_ranges = lost_ranges.reduce(|left, right| {
             intersect_ranges(&left, &right, |left, right| {
-                [left, right].into_iter().min_by_key(|range| range.stamp)
+                [left, right]
+                    .into_iter()
+                    .min_by_key(|range| (range.stamp, Reverse(range.trimmed_generations.len())))
             })
         });
         let entries = join_scans(scans).filter_map(|(key, row)| {
@@ -212,6 +215,16 @@ pub(super) fn find_correction(
     let differences = Differences::from_iter(differences);
     if !differences.is_empty() {
         return Some(Correction::CopyVersions(differences));
+    }
+    // A trim follows the versions, because the blocks that were written after it must not read as zeros.
+    let ranges = intersect_ranges(&expected.lost_ranges, &target.lost_ranges, |own, other| {
+        own.trimmed_generations
+            .iter()
+            .any(|generation| !other.trimmed_generations.contains(generation))
+            .then_some(own)
+    });
+    if !ranges.is_empty() {
+        return Some(Correction::SetLostRanges { ranges, is_lost: true });
     }
     let ranges = subtract_ranges(&target.lost_ranges, &expected.lost_ranges);
     (!ranges.is_empty()).then_some(Correction::SetLostRanges { ranges, is_lost: false })

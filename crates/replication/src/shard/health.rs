@@ -148,6 +148,9 @@ impl ShardController {
 
     /// Runs at each check interval.
     pub(super) fn check_peers(&mut self, now: Instant) {
+        if self.replicas.iter_members().all(|peer| self.is_stalled(now, peer)) {
+            self.shared_stall_at = Some(now);
+        }
         let most_held = self.replicas.iter_required().map(|peer| peer.held).max();
         for index in (0..self.replicas.peers.len()).rev() {
             let peer = &mut self.replicas.peers[index];
@@ -160,7 +163,7 @@ impl ShardController {
             let peer = &self.replicas.peers[index];
             let is_open = peer.get_open_link().is_some();
             // A silent link is kept for a while, because this process may be the one that paused.
-            let is_link_dead = !is_open || self.is_unresponsive(now, peer, DEAD_TIMEOUT);
+            let is_link_dead = !is_open || self.is_unresponsive(now, peer, 2 * DEAD_TIMEOUT);
             match self.diagnose_peer(now, peer) {
                 Some(failure) if is_link_dead || !self.is_retained(peer) => {
                     self.fail_link(now, index, failure);
@@ -228,26 +231,39 @@ impl ShardController {
             || self.durability.has_pending_sync()
     }
 
-    /// Whether `peer` has left a request unanswered for `margin` beyond its timeout.
-    fn is_unresponsive(&self, now: Instant, peer: &Peer, margin: Duration) -> bool {
-        let Some(link) = &peer.link else { return false };
-        let is_overdue = |deadline: Instant| deadline + margin <= now;
-        let is_dead =
-            |since: Option<Instant>| since.is_some_and(|since| is_overdue(since + DEAD_TIMEOUT));
-        let queries = self.replicas.queries.values();
-        let mut unanswered = queries.filter(|query| query.link == link.id && query.reply.is_none());
-        let has_overdue_io =
-            is_dead((!link.unheld_frames.is_empty()).then_some(link.write_progress_at))
-                || is_dead((link.sync_requested > peer.durable).then_some(link.sync_progress_at))
-                || unanswered.any(|query| is_overdue(query.deadline));
+    /// The start of the longest wait for `peer` that has made no progress.
+    fn find_wait_start(&self, peer: &Peer) -> Option<Instant> {
+        let link = peer.link.as_ref()?;
+        let queries = self
+            .replicas
+            .queries
+            .values()
+            .filter(|query| query.link == link.id && query.reply.is_none());
+        let disk_waits = [
+            (!link.unheld_frames.is_empty()).then_some(link.write_progress_at),
+            (link.sync_requested > peer.durable).then_some(link.sync_progress_at),
+            queries.filter_map(|query| query.expected_at).min(),
+        ];
+        let link_waits =
+            [(!link.is_open).then_some(link.dialed_at), link.pending_ping.map(|ping| ping.sent_at)];
         // A full store holds its changes until it has space, and still serves reads.
-        is_dead((!link.is_open).then_some(link.dialed_at))
-            || is_dead(link.pending_ping.map(|ping| ping.sent_at))
-            || (has_overdue_io && !peer.is_full)
+        disk_waits.into_iter().filter(|_| !peer.is_full).chain(link_waits).flatten().min()
+    }
+
+    fn is_unresponsive(&self, now: Instant, peer: &Peer, timeout: Duration) -> bool {
+        self.find_wait_start(peer).is_some_and(|start| start + timeout <= now)
+    }
+
+    fn is_stalled(&self, now: Instant, peer: &Peer) -> bool {
+        self.is_unresponsive(now, peer, SLOW_TIMEOUT / 2)
+            || peer
+                .suspicion
+                .as_ref()
+                .is_some_and(|suspicion| suspicion.failure == Failure::Unresponsive)
     }
 
     fn diagnose_peer(&self, now: Instant, peer: &Peer) -> Option<Failure> {
-        if self.is_unresponsive(now, peer, Duration::ZERO) {
+        if self.is_unresponsive(now, peer, DEAD_TIMEOUT) {
             return Some(Failure::Unresponsive);
         }
         let link = peer.get_open_link().filter(|_| self.phase == Phase::Serving)?;
@@ -267,16 +283,22 @@ impl ShardController {
     fn send_pings(&mut self, now: Instant, is_active: bool, suspected_at: Option<Instant>) {
         let interval = if is_active { ACTIVE_PING_INTERVAL } else { IDLE_PING_INTERVAL };
         let latest_round = self.replicas.rounds.latest();
+        // A round needs every answer, so further pings to the faster members would confirm nothing sooner.
+        let may_start_round = self
+            .replicas
+            .iter_required()
+            .filter_map(Peer::get_open_link)
+            .all(|link| link.pending_ping.is_none());
         for peer in &mut self.replicas.peers {
-            let needs_confirmation = peer.is_required() && peer.confirmed_round < latest_round;
+            let needs_confirmation =
+                peer.is_required() && peer.confirmed_round < latest_round && may_start_round;
             let link = peer.link.as_mut();
             let Some(link) = link.filter(|link| link.is_open && link.pending_ping.is_none()) else {
                 continue;
             };
-            if link.answered_ping_at + interval <= now
-                || Some(link.answered_ping_at) < suspected_at
-                || needs_confirmation
-            {
+            let is_due = link.answered_ping_at + interval <= now
+                || Some(link.answered_ping_at) < suspected_at;
+            if needs_confirmation || is_due {
                 link.pending_ping =
                     Some(Ping { sent_at: now, round: self.replicas.rounds.close_round() });
                 self.replicas.outbox.send_request(link.id, Request::Ping);
@@ -312,7 +334,18 @@ impl ShardController {
         peer: &Peer,
         suspicion: &Suspicion,
     ) -> Option<Report> {
-        let failure = suspicion.failure.clone();
+        // The timers start when another member has completed its requests.
+        let is_excused = |timeout| {
+            is_recent(self.shared_stall_at, now, timeout)
+                && self.replicas.iter_members().count() > 1
+        };
+        let failure = match &suspicion.failure {
+            Failure::Slow | Failure::Unresponsive if is_excused(SLOW_TIMEOUT) => return None,
+            Failure::Unresponsive if is_excused(DEAD_TIMEOUT) => {
+                peer.get_open_link().and(Some(Failure::Slow))?
+            }
+            failure => failure.clone(),
+        };
         let delay = match failure {
             Failure::Disconnected if !self.has_waiting_request() => IDLE_EVICTION_DELAY,
             // Replicas that share a file system fill up together, and report it at different times.

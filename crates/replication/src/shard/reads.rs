@@ -20,7 +20,8 @@ use crate::exchange::{Failure, LinkId, ReadKind, Requester, ShardOutput, get_zer
 const MIN_HEDGE_DELAY: Duration = Duration::from_micros(500);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// Reads that arrive together go to one replica, up to this many blocks, to share system calls.
-const BATCH_BLOCK_COUNT: u64 = 32;
+/// Larger batches gain nothing, because every member gets a ping anyway.
+const BATCH_BLOCK_COUNT: u64 = 6;
 
 slotmap::new_key_type! { pub(super) struct ReadKey; }
 

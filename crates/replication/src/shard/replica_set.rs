@@ -17,7 +17,7 @@ use super::outbox::{Outbox, ShardAction};
 use super::peer::{LinkState, Peer, Role};
 use super::reads::ReadKey;
 use crate::exchange::LinkId;
-use crate::timing::{BULK_REQUEST_TIMEOUT, DEAD_TIMEOUT};
+use crate::timing::CLONE_TIMEOUT;
 
 slotmap::new_key_type! {
     /// Sent as the tag. It carries a generation, so a late or duplicate reply matches nothing.
@@ -34,8 +34,8 @@ pub(super) enum QueryOwner {
 pub(super) struct Query {
     pub link: LinkId,
     pub owner: QueryOwner,
-    /// The replica is dead if it has not replied by then.
-    pub deadline: Instant,
+    /// A missing reply counts against the replica from then on.
+    pub expected_at: Option<Instant>,
     /// Kept here until the owning job polls for it.
     pub reply: Option<Box<StoreReply>>,
 }
@@ -197,12 +197,14 @@ impl ReplicaSet {
         }
         self.queries.insert_with_key(|key| {
             let request = build_request(Tag(key.data().as_ffi()));
-            let timeout = match request {
-                StoreRequest::Clone { .. } | StoreRequest::GetUsage { .. } => BULK_REQUEST_TIMEOUT,
-                _ => DEAD_TIMEOUT,
+            let expected_at = match request {
+                StoreRequest::Clone { .. } => Some(now + CLONE_TIMEOUT),
+                // Its time grows with the store, and no client request waits for it.
+                StoreRequest::GetUsage { .. } => None,
+                _ => Some(now),
             };
             self.outbox.send_store_request(link, request);
-            Query { link, owner, deadline: now + timeout, reply: None }
+            Query { link, owner, expected_at, reply: None }
         })
     }
 

@@ -17,6 +17,9 @@ use crate::environment::Time;
 /// A disk whose reads fail for this long counts as damaged.
 const READ_ERROR_PERIOD: Duration = Duration::from_secs(30);
 
+/// A rebuild can act on a scan this old, from before a scrub ended a lost range that was fully rewritten.
+const MAX_SCAN_AGE: Duration = Duration::from_secs(2);
+
 /// What one request marks as lost.
 #[derive(Debug)]
 pub(super) enum LostMark {
@@ -79,7 +82,16 @@ pub(super) fn check_lost_mark(
             LostMark::Versions(keys) => {
                 keys.iter().any(|key| scan.entries.get(key).is_some_and(has_intact_data))
             }
-            LostMark::Range(blocks) => !scan.is_lost(blocks.start) || !scan.is_lost(blocks.end - 1),
+            LostMark::Range(blocks) => [blocks.start, blocks.end - 1].iter().any(|block| {
+                let mut ended = checkers
+                    .ended_lost_ranges
+                    .iter()
+                    .filter(|(_, other, _)| (other.disk, other.key) == (disk, link.key));
+                !scan.is_lost(*block)
+                    && !ended.any(|(time, _, range)| {
+                        range.contains(block) && checkers.now < *time + MAX_SCAN_AGE
+                    })
+            }),
         };
         if is_intact {
             return report_violation(format!(

@@ -102,6 +102,7 @@ pub(crate) struct Checkers {
     revocation: RevocationChecker,
     staleness: StalenessChecker,
     inspections: Vec<Inspection>,
+    ended_lost_ranges: Vec<(Time, LinkKey, pipevol_protocol::BlockRange)>,
     inspection_probability: f64,
     random: Random,
 }
@@ -121,6 +122,7 @@ impl Checkers {
             revocation: RevocationChecker::default(),
             staleness: StalenessChecker::default(),
             inspections: Vec::new(),
+            ended_lost_ranges: Vec::new(),
             inspection_probability,
             random,
         }
@@ -193,6 +195,14 @@ impl Checkers {
             self.acknowledgement.record_mutation(link.key, position, mutation);
         }
         self.unreadable.record_request(&self.observations, link, request);
+        if let pipevol_protocol::Request::Store(StoreRequest::SetLostRange {
+            range,
+            is_lost: false,
+            ..
+        }) = request
+        {
+            self.ended_lost_ranges.push((self.now, link, range.blocks.clone()));
+        }
         self.inspections
             .extend(LostMark::from_request(request).map(|mark| Inspection::LostMark(link, mark)));
         if *request == pipevol_protocol::Request::Store(StoreRequest::Discard) {

@@ -367,6 +367,39 @@ fn old_image_that_starts_first_never_displaces_its_peers() -> CheckResult {
 }
 
 #[test]
+fn stall_of_every_member_evicts_none() -> CheckResult {
+    for (seconds, pauses_processes) in
+        [1, 7, 12].into_iter().flat_map(|seconds| [(seconds, false), (seconds, true)])
+    {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        for node in REPLICAS {
+            match pauses_processes {
+                true => simulation.cluster.pause_node(node),
+                false => simulation.cluster.set_disk_faults(
+                    node,
+                    DiskFaults { stalls_all_requests: true, ..Default::default() },
+                ),
+            }
+        }
+        simulation.submit_request(build_write(0));
+        simulation.run_for(seconds * SECOND)?;
+        for node in REPLICAS {
+            simulation.cluster.start_node(node);
+            simulation.cluster.set_disk_faults(node, DiskFaults::default());
+            simulation.run_for(100 * MILLISECOND)?;
+        }
+        simulation.wait_for_replies()?;
+        assert_eq!(
+            simulation.get_eviction_count(),
+            0,
+            "{seconds} s, pauses_processes: {pauses_processes}"
+        );
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn hung_disk_is_evicted_from_a_set_of_two_within_seconds() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
     simulation.reduce_members(&REPLICAS[1..])?;
