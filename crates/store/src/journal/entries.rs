@@ -20,8 +20,8 @@ struct StoreEntries {
     /// This many leading entries are from before the store opened.
     loaded_count: usize,
     durable_marker: LogPosition,
-    /// A sync of some entries has failed since the store opened.
-    has_failed: bool,
+    /// The last entry that a failed sync has dropped, until the store releases it or opens again.
+    dropped_position: Option<LogPosition>,
 }
 
 #[derive(Default)]
@@ -67,7 +67,7 @@ impl EntryTable {
         self.remove_stores(|other| other.0 == id.0 && other != id);
         let Some(store) = self.stores.get_mut(&id) else { return JournalTail::default() };
         store.entries.make_contiguous().sort_by_key(|(entry, _)| entry.position);
-        (store.loaded_count, store.has_failed) = (0, false);
+        (store.loaded_count, store.dropped_position) = (0, None);
         self.release_entries(id, start);
         let Some(store) = self.stores.get_mut(&id) else { return JournalTail::default() };
         store.loaded_count = store.entries.len();
@@ -82,7 +82,11 @@ impl EntryTable {
             store.entries.range(loaded_count..).take_while(|(entry, _)| entry.position < end);
         let released_count = loaded_count + covered.count();
         self.released_segments.extend(store.entries.drain(..released_count).map(get_segment));
-        if store.entries.is_empty() && store.durable_marker <= end && !store.has_failed {
+        store.dropped_position.take_if(|position| *position < end);
+        if store.entries.is_empty()
+            && store.durable_marker <= end
+            && store.dropped_position.is_none()
+        {
             self.stores.remove(&id);
         }
     }
@@ -93,12 +97,17 @@ impl EntryTable {
             .extend(removed.flat_map(|(_, store)| store.entries).map(get_segment));
     }
 
+    /// Whether a recovery could end before the store's next entry.
+    pub fn has_gap(&self, id: StoreId) -> bool {
+        self.stores.get(&id).is_some_and(|store| store.dropped_position.is_some())
+    }
+
     /// The round that covers the store's entries below `end`, the last of which it has appended since it
     /// opened. Returns `None` if a sync has failed.
     pub fn find_round(&self, id: StoreId, end: LogPosition) -> Option<SyncRound> {
         let Some(store) = self.stores.get(&id) else { return Some(SyncRound(0)) };
         let last = store.entries.iter().rfind(|(entry, _)| entry.position < end);
-        (!store.has_failed).then(|| last.map_or(SyncRound(0), |(_, round)| *round))
+        store.dropped_position.is_none().then(|| last.map_or(SyncRound(0), |(_, round)| *round))
     }
 
     /// Drops the entries that `synced` does not cover, as a power loss could, and fails their stores.
@@ -109,7 +118,8 @@ impl EntryTable {
             let (kept, dropped): (_, VecDeque<_>) =
                 store.entries.drain(..).partition(|(_, round)| *round <= synced);
             store.entries = kept;
-            store.has_failed |= !dropped.is_empty();
+            let positions = dropped.iter().map(|(entry, _)| entry.position);
+            store.dropped_position = positions.chain(store.dropped_position).max();
             self.released_segments.extend(dropped.into_iter().map(get_segment));
         }
     }

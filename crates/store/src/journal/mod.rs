@@ -62,6 +62,10 @@ impl JournalTuning {
     }
 }
 
+fn build_gap_error() -> DiskError {
+    DiskError::Other("an earlier sync of the journal failed".into())
+}
+
 enum Purpose<T> {
     WriteFrame { number: u64 },
     SyncSegment,
@@ -143,7 +147,7 @@ impl<T> Journal<T> {
                 Some(round) => {
                     return self.sync_waiters.push(SyncWaiter { token, store, end, round });
                 }
-                None => Err(DiskError::Other("an earlier sync of the journal failed".into())),
+                None => Err(build_gap_error()),
             },
             JournalOperation::Release { end } => {
                 self.entries.release_entries(store, end);
@@ -270,14 +274,17 @@ impl<T> Journal<T> {
         while let Some(frame) = self.frames.pop_front_if(|frame| frame.is_written) {
             self.answered_frame_count += 1;
             for (token, (store, entry)) in frame.entries {
-                if frame.error.is_some() {
+                let error = frame
+                    .error
+                    .clone()
+                    .or_else(|| self.entries.has_gap(store).then(build_gap_error));
+                if error.is_some() {
                     self.entries.released_segments.push(entry.data.segment);
                 } else {
                     self.dirty_segments.insert(entry.data.segment);
                     self.entries.add_entry(store, entry, self.started_round.successor());
                 }
-                self.completions
-                    .push_back((token, frame.error.clone().map_or(Ok(DiskOutput::Done), Err)));
+                self.completions.push_back((token, error.map_or(Ok(DiskOutput::Done), Err)));
             }
         }
     }

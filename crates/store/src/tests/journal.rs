@@ -1,13 +1,15 @@
 //! A store whose recent batches are only in the disk's journal.
 
-use pipevol_protocol::{Sequence, StoreError, StoreRequest};
+use pipevol_protocol::{Sequence, ShardKey, StoreError, StoreRequest, VolumeId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::driver::*;
 use crate::StoreTuning;
-use crate::disk::{DiskOperation, FileId, FileKind};
+use crate::disk::{DiskOperation, DiskRequestId, FileId, FileKind};
 use crate::journal::JOURNAL_KEY;
+use crate::journal::request::{Incarnation, JournalOperation, JournalRequest, NewEntry};
+use crate::log::record::LogPosition;
 use crate::memory_disk::MemoryDisk;
 
 /// Block 0 has value 0, and the journal has a segment.
@@ -107,4 +109,33 @@ fn store_opens_and_reads_while_its_journaled_blocks_lack_space() {
     assert!(driver.store.get_progress().space.is_full && !driver.store.has_blocked_change());
     let mut driver = Driver::open(driver.disk, driver.options).unwrap();
     assert_eq!(driver.read_blocks(0..3), [0, 1, 2].map(get_content));
+}
+
+#[test]
+fn store_writes_in_place_until_it_has_synced_what_a_failed_sync_of_another_dropped() {
+    let mut driver = open_journaling_store();
+    driver.apply_mutations([build_write(1, 1)]);
+    driver.is_failing = |operation| matches!(operation, DiskOperation::Sync { .. });
+    let key = ShardKey { volume: VolumeId(99), ..driver.options.key };
+    let entry =
+        NewEntry { position: LogPosition::at_start(0), record: vec![0].into(), data: Vec::new() };
+    for operation in
+        [JournalOperation::Append(entry), JournalOperation::Sync { end: LogPosition::at_start(1) }]
+    {
+        let request = JournalRequest { incarnation: Incarnation(1), operation };
+        driver.journal.handle_request(DiskRequestId(u64::MAX), key, request);
+        while let Some(request) = driver.journal.poll_disk_request(driver.now) {
+            driver.complete_request(driver.disk.start_request(JOURNAL_KEY.shard, request));
+        }
+        assert!(driver.journal.poll_completion().is_some());
+    }
+    driver.is_failing = |_| false;
+    for block in 2..5 {
+        driver.io_counts = Default::default();
+        driver.apply_mutations([build_write(block, block)]);
+        assert_ne!(driver.io_counts[FileKind::Log as usize].write_count, 0);
+    }
+    driver.wait_until_idle();
+    driver.is_stalled = is_store_change;
+    assert!(commit_block(&mut driver, 5));
 }
