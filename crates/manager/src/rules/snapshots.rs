@@ -349,6 +349,10 @@ impl Manager {
             }
             return;
         }
+        // A clone that was recovered before its source has its own membership.
+        if self.volumes[&id].record.clone_source != Some(source_id) {
+            return;
+        }
         let healthy_set = source.membership.healthy_set.clone();
         let shard_count = self.volumes[&id].record.shard_count;
         self.store_membership(id, Membership::for_clone(healthy_set, shard_count, epoch));

@@ -515,6 +515,32 @@ fn clone_that_is_pending_in_old_metadata_waits_for_its_last_member() -> CheckRes
 }
 
 #[test]
+fn recovery_of_a_source_keeps_the_record_of_its_recovered_clone() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let request = prepare_clone(&mut simulation)?;
+    let backup = prepare_restored_records(copy_metadata_during(&mut simulation, request)?).unwrap();
+    let update = UpdateVolumeRequest { replica_count: Some(2), ..Default::default() };
+    simulation.execute_command(AdminRequest::Volume(CLONE, VolumeAction::Update(update)))?;
+    simulation.run_for(5 * SECOND)?;
+    let members = simulation.cluster.list_member_nodes(CLONE);
+    simulation.kill_all_nodes()?;
+    // Only the source then has a loss to accept.
+    simulation
+        .cluster
+        .wipe_disk(REPLICAS.into_iter().find(|node| !members.contains(node)).unwrap())?;
+    restart_from_metadata(&mut simulation, backup, false)?;
+    simulation.run_for(SECOND)?;
+    simulation.execute_command(AdminRequest::RecoverMetadata { accepts_losses: false })?;
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!(call_manager(&mut simulation, |manager, _| manager.count_recovering_volumes())?, 1);
+    let key = format!("volumes/{CLONE}");
+    let expected = simulation.cluster.get_metadata()[&key].clone();
+    recover_metadata(&mut simulation, true)?;
+    assert_eq!(simulation.cluster.get_metadata()[&key], expected);
+    simulation.check_recovery()
+}
+
+#[test]
 fn manager_with_empty_metadata_deletes_no_replica() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
     let records = simulation.cluster.get_metadata().clone();
