@@ -17,6 +17,7 @@ use super::comparison::{Correction, Differences, Scan, find_correction, find_dam
 use super::copy::{Copying, send_repair};
 use super::jobs::JobId;
 use super::log::get_range;
+use super::loss_guard::{LossGuard, Restoration};
 use super::replica_set::{QueryKey, QueryOutcome, QueryOwner, ReplicaSet};
 use crate::exchange::{CheckSummary, LinkId};
 
@@ -31,6 +32,8 @@ const UNREADABLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A store usually records a lost range within one checkpoint.
 const PROVISIONAL_SCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// The delay of the next scan after the [`LossGuard`] has refused a mark.
+const REFUSED_MARK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Mode {
@@ -54,6 +57,8 @@ pub(super) struct Context<'a> {
     pub copy_version_count: usize,
     /// The copies that each chunk may have in flight, and the chunks of each traversal.
     pub concurrency: usize,
+    /// For the chunks of the other jobs.
+    pub restorations: &'a mut Vec<Restoration>,
 }
 
 /// What the chunks of a traversal have found.
@@ -62,7 +67,7 @@ pub(super) struct ChunkResults {
     pub summary: CheckSummary,
     pub first_unreadable_at: Option<Instant>,
     pub has_lost_range: bool,
-    /// When a lost range of the sources was first about to replace versions on the target.
+    /// When a lost range of the sources was first about to replace data or zeros on the target.
     pub first_erasure_at: Option<Instant>,
 }
 
@@ -95,6 +100,7 @@ pub(super) struct Chunk {
     unreadable_round_count: usize,
     /// Versions that no member could read, and that the target now marks as lost.
     lost_versions: BTreeMap<VersionKey, Option<Content>>,
+    loss_guard: LossGuard,
     unrepaired_count: u64,
 }
 
@@ -110,6 +116,7 @@ impl Chunk {
             unreadable_round_count: 0,
             scans_all_members: false,
             lost_versions: BTreeMap::new(),
+            loss_guard: LossGuard::default(),
             unrepaired_count: 0,
         }
     }
@@ -138,8 +145,7 @@ impl Chunk {
             Mutation::ChangeCatalog(_) => (0..BlockIndex::MAX, true),
             _ => (get_range(mutation), matches!(mutation, Mutation::Trim(_))),
         };
-        if range.end <= self.first_block() || self.ranges[self.ranges.len() - 1].end <= range.start
-        {
+        if !self.overlaps(&range) {
             return;
         }
         let live = LiveMutation { range, generation, excludes_all_versions };
@@ -148,6 +154,16 @@ impl Chunk {
             State::Copying(copying) => live.exclude_from(&mut copying.differences),
             State::Waiting { .. } | State::Finished => {}
         }
+    }
+
+    pub fn observe_restoration(&mut self, restoration: &Restoration) {
+        if self.overlaps(&restoration.blocks) && self.loss_guard.observe_restoration(restoration) {
+            self.lost_versions.retain(|key, _| !restoration.blocks.contains(&key.block));
+        }
+    }
+
+    fn overlaps(&self, range: &BlockRange) -> bool {
+        self.first_block() < range.end && range.start < self.ranges[self.ranges.len() - 1].end
     }
 
     /// Every sequenced mutation must have been transmitted.
@@ -172,14 +188,17 @@ impl Chunk {
 
     fn start_scan(&mut self, context: &mut Context) {
         let Some(mut links) = context.replicas.list_member_links() else { return };
+        let target = match self.mode {
+            Mode::Rebuild { target, .. } | Mode::RepairWithTarget(target) => Some(target),
+            Mode::Verify | Mode::Repair => None,
+        };
+        self.loss_guard = LossGuard::new(links.iter().copied().chain(target).collect());
         let (mut limit, mut verifies_data) = (context.scan_entry_count.div_ceil(8), true);
         if let Mode::Rebuild { .. } = self.mode {
             links.truncate(if self.scans_all_members { links.len() } else { 1 });
             (limit, verifies_data) = (context.scan_entry_count, false);
         }
-        if let Mode::Rebuild { target, .. } | Mode::RepairWithTarget(target) = self.mode {
-            links.push(target);
-        }
+        links.extend(target);
         if self.is_delimited() {
             // Copies and live writes add versions, and should seldom split the chunk again.
             limit *= 2;
@@ -241,19 +260,15 @@ impl Chunk {
                     return State::Waiting { until: context.now };
                 }
                 let correction = self.plan_rebuild(context, &scans, exact_prefix);
-                let target_index = scans.len() - 1;
                 // The delay lets a takeover choose the target as its source instead.
-                if let Some(Correction::SetLostRanges { ranges, is_lost: true }) = &correction
-                    && ranges
-                        .iter()
-                        .any(|range| !scans[target_index].find_entries(&range.blocks).is_empty())
+                if let Some(Correction::SetLostRanges { is_lost: true, .. }) = &correction
                     && let until = *results.first_erasure_at.get_or_insert(context.now)
                         + UNREADABLE_RETRY_INTERVAL
                     && context.now < until
                 {
                     return State::Waiting { until };
                 }
-                correction.map(|correction| (target_index, correction))
+                correction.map(|correction| (scans.len() - 1, correction))
             }
             _ => self.plan_repair(context, &mut results.summary, links, &scans),
         };
@@ -262,9 +277,22 @@ impl Chunk {
             return State::Waiting { until: context.now + UNREADABLE_RETRY_INTERVAL };
         };
         match correction {
+            Correction::SetLostRanges { ranges, is_lost: true }
+                if !ranges
+                    .iter()
+                    .all(|range| self.loss_guard.permits_mark(context.replicas, &range.blocks)) =>
+            {
+                tracing::debug!("outdated scan marks no range as lost");
+                State::Waiting { until: context.now + REFUSED_MARK_INTERVAL }
+            }
             Correction::SetLostRanges { ranges, is_lost } => {
                 tracing::debug!("repair changes a lost range");
                 for range in ranges {
+                    if !is_lost {
+                        context
+                            .restorations
+                            .push(Restoration { link: target, blocks: range.blocks.clone() });
+                    }
                     let build_request =
                         |tag| StoreRequest::SetLostRange { tag, token, range, is_lost };
                     let query = context.replicas.send_query(
@@ -391,30 +419,26 @@ impl Chunk {
         let is_timed_out = results
             .first_unreadable_at
             .is_some_and(|since| since + UNREADABLE_TIMEOUT <= context.now);
-        // A member that has just joined or reconnected may have an intact copy.
-        let has_tried_all = context.replicas.iter_required().all(|peer| {
-            let link = peer.get_open_link();
-            link.is_some_and(|link| copying.sources.contains(&link.id))
-        });
-        let is_exhausted = is_timed_out && has_tried_all;
-        let marks_lost = is_exhausted && self.unreadable_round_count >= READ_ATTEMPT_COUNT;
-        copying.advance_transfers(context, marks_lost);
-        if marks_lost {
+        let marks_lost = is_timed_out && self.unreadable_round_count >= READ_ATTEMPT_COUNT;
+        copying.advance_transfers(context, &self.loss_guard, marks_lost);
+        if !copying.marked_versions.is_empty() {
             tracing::debug!("rebuild marks unreadable versions as lost");
-            let unreadable =
-                copying.differences.iter().filter(|(key, _)| copying.unreadable_keys.contains(key));
-            self.lost_versions.extend(unreadable);
+            self.lost_versions.append(&mut copying.marked_versions);
         }
         if !copying.is_finished() {
             return State::Copying(copying);
         }
 
         let mut until = context.now;
+        if copying.has_refused_mark {
+            tracing::debug!("outdated scan marks no version as lost");
+            until += REFUSED_MARK_INTERVAL;
+        }
         if !copying.unreadable_keys.is_empty() && matches!(self.mode, Mode::Rebuild { .. }) {
             tracing::debug!("rebuild source could not read a version");
             self.unreadable_round_count += 1;
 
-            if self.unreadable_round_count >= READ_ATTEMPT_COUNT && !is_exhausted {
+            if self.unreadable_round_count >= READ_ATTEMPT_COUNT && !is_timed_out {
                 results.first_unreadable_at.get_or_insert(context.now);
                 until += UNREADABLE_RETRY_INTERVAL;
             }
@@ -443,7 +467,7 @@ impl LiveMutation {
 
 #[cfg(test)]
 mod tests {
-    use pipevol_protocol::{CatalogChange, SnapshotId};
+    use pipevol_protocol::{CatalogChange, ShardIndex, ShardKey, SnapshotId, VolumeId};
 
     use super::*;
 
@@ -457,5 +481,22 @@ mod tests {
         let deletion = Mutation::ChangeCatalog(CatalogChange::DeleteSnapshot(SnapshotId(1)));
         chunk.observe_mutation(&deletion, Generation(1));
         assert!(matches!(chunk.state, State::Copying(copying) if copying.differences.is_empty()));
+    }
+
+    #[test]
+    fn lost_mark_does_not_replace_what_another_job_has_restored() {
+        let (now, target) = (Instant::now(), LinkId(2));
+        let key = VersionKey { block: 0, generation: Generation(0) };
+        for (link, blocks, is_refused) in
+            [(target, 0..1, true), (target, 2..3, false), (LinkId(3), 0..1, false)]
+        {
+            let mut chunk = Chunk::new(now, Mode::Repair, vec![0..1, 2..3]);
+            chunk.loss_guard = LossGuard::new(vec![target]);
+            chunk.lost_versions.insert(key, None);
+            chunk.observe_restoration(&Restoration { link, blocks });
+            let replicas = ReplicaSet::new(ShardKey { volume: VolumeId(1), shard: ShardIndex(0) });
+            assert_eq!(chunk.loss_guard.permits_mark(&replicas, &(0..1)), !is_refused);
+            assert_eq!(chunk.lost_versions.is_empty(), is_refused);
+        }
     }
 }

@@ -142,14 +142,18 @@ impl Scan {
             let readable = blocks.filter(|versions| {
                 let generations = (versions.iter().map(|entry| entry.key.generation))
                     .chain(range.trimmed_generations.iter().copied());
-                catalog.iter_views().all(|view| catalog.has_ancestor_in(view, generations.clone()))
+                // A store marks an older version as lost if the range may have had a later one.
+                versions.iter().all(|entry| entry.content != Content::Lost)
+                    && catalog
+                        .iter_views()
+                        .all(|view| catalog.has_ancestor_in(view, generations.clone()))
             });
             range.blocks.start + (readable.count() as u64) < range.blocks.end
         };
         self.lost_ranges.iter().filter(is_unreadable).cloned().collect()
     }
 
-    pub fn find_entries(&self, blocks: &BlockRange) -> &[ScanEntry] {
+    fn find_entries(&self, blocks: &BlockRange) -> &[ScanEntry] {
         let later =
             &self.entries[self.entries.partition_point(|entry| entry.key.block < blocks.start)..];
         &later[..later.partition_point(|entry| entry.key.block < blocks.end)]
@@ -313,6 +317,14 @@ mod tests {
         expected.inherit_versions(&build_scan(&[(1, 7)], 0..0), Sequence(5), &Catalog::default());
         let contents = expected.entries.iter().map(|entry| (entry.key.generation.0, entry.content));
         assert_eq!(Vec::from_iter(contents), [(0, Content::Data(Checksum(7))), (1, Content::Zero)]);
+    }
+
+    #[test]
+    fn lost_version_does_not_end_its_lost_range() {
+        let mut scan = build_scan(&[(1, 1)], 1..2);
+        assert_eq!(scan.list_unreadable_ranges(&Catalog::default()), []);
+        scan.entries[0].content = Content::Lost;
+        assert_eq!(scan.list_unreadable_ranges(&Catalog::default()), scan.lost_ranges);
     }
 
     #[test]

@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeInclusive};
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, BlockRange, BlockRun, Content, RepairToken, StoreReply, StoreRequest,
-    VersionKey,
+    BLOCK_SIZE, BlockData, BlockIndex, BlockRange, BlockRun, Content, RepairToken, StoreReply,
+    StoreRequest, VersionKey, append_range,
 };
 
 use super::chunk::Context;
 use super::comparison::Differences;
+use super::loss_guard::{LossGuard, Restoration};
 use super::reads::split_runs;
 use super::replica_set::{QueryKey, QueryOutcome, QueryOwner};
 use crate::exchange::LinkId;
@@ -38,6 +39,9 @@ pub(super) struct Copying {
     transfers: Vec<Transfer>,
     /// Every source has answered without an intact copy of these.
     pub unreadable_keys: BTreeSet<VersionKey>,
+    /// The unreadable versions that have been marked as lost.
+    pub marked_versions: Differences,
+    pub has_refused_mark: bool,
 }
 
 impl Copying {
@@ -47,7 +51,7 @@ impl Copying {
         token: RepairToken,
         differences: Differences,
     ) -> Self {
-        let (transfers, unreadable_keys) = Default::default();
+        let (transfers, unreadable_keys, marked_versions, has_refused_mark) = Default::default();
         Self {
             sources,
             target,
@@ -56,6 +60,8 @@ impl Copying {
             cursor: Bound::Unbounded,
             transfers,
             unreadable_keys,
+            marked_versions,
+            has_refused_mark,
         }
     }
 
@@ -65,7 +71,12 @@ impl Copying {
     }
 
     /// With `marks_lost`, an unreadable version is marked as lost. Otherwise its block is skipped.
-    pub fn advance_transfers(&mut self, context: &mut Context, marks_lost: bool) {
+    pub fn advance_transfers(
+        &mut self,
+        context: &mut Context,
+        guard: &LossGuard,
+        marks_lost: bool,
+    ) {
         for transfer in std::mem::take(&mut self.transfers) {
             let (Transfer::Reading { query, .. } | Transfer::Writing { query }) = transfer;
             match (context.replicas.poll_queries(&[query]), transfer) {
@@ -81,7 +92,7 @@ impl Copying {
                             batch.intact_data.insert(key, data);
                         }
                     }
-                    self.advance_batch(context, batch, marks_lost);
+                    self.advance_batch(context, batch, guard, marks_lost);
                 }
                 // The next scan finds what an interrupted transfer has left.
                 _ => {}
@@ -90,7 +101,7 @@ impl Copying {
         while self.transfers.len() < context.concurrency
             && let Some(batch) = self.take_batch(context)
         {
-            self.advance_batch(context, batch, marks_lost);
+            self.advance_batch(context, batch, guard, marks_lost);
         }
     }
 
@@ -109,7 +120,13 @@ impl Copying {
     }
 
     /// Asks the next source for the data that `batch` still lacks, or else sends it to the target.
-    fn advance_batch(&mut self, context: &mut Context, mut batch: Batch, marks_lost: bool) {
+    fn advance_batch(
+        &mut self,
+        context: &mut Context,
+        mut batch: Batch,
+        guard: &LossGuard,
+        marks_lost: bool,
+    ) {
         let missing = self.differences.range(batch.keys.clone()).filter(|(key, content)| {
             matches!(content, Some(Content::Data(_))) && !batch.intact_data.contains_key(key)
         });
@@ -125,8 +142,15 @@ impl Copying {
             }
             _ => {
                 self.unreadable_keys.extend(&keys);
-                let skipped_keys = if marks_lost { &[] } else { &keys[..] };
-                Transfer::Writing { query: self.write_batch(context, batch, skipped_keys) }
+                let differences = self.differences.range(batch.keys.clone());
+                let lost = differences.filter(|(_, content)| **content == Some(Content::Lost));
+                let mut skipped_blocks =
+                    BTreeSet::from_iter(lost.map(|(key, _)| key).chain(&keys).map(|key| key.block));
+                skipped_blocks
+                    .retain(|&block| !guard.permits_mark(context.replicas, &(block..block + 1)));
+                self.has_refused_mark |= !skipped_blocks.is_empty();
+                skipped_blocks.extend(keys.iter().filter(|_| !marks_lost).map(|key| key.block));
+                Transfer::Writing { query: self.write_batch(context, batch, &skipped_blocks) }
             }
         };
         let (Transfer::Reading { query, .. } | Transfer::Writing { query }) = transfer;
@@ -136,28 +160,39 @@ impl Copying {
     }
 
     fn write_batch(
-        &self,
+        &mut self,
         context: &mut Context,
         mut batch: Batch,
-        skipped_keys: &[VersionKey],
+        skipped_blocks: &BTreeSet<BlockIndex>,
     ) -> QueryKey {
         let copied_bytes = (batch.intact_data.len() * BLOCK_SIZE) as u64;
         context
             .replicas
             .update_statistics(self.target, |statistics| statistics.copied_bytes += copied_bytes);
-        let is_sent =
-            |key: &VersionKey| skipped_keys.iter().all(|skipped| skipped.block != key.block);
+        let is_sent = |key: &VersionKey| !skipped_blocks.contains(&key.block);
         let differences = self.differences.range(batch.keys).filter(|(key, _)| is_sent(key));
+        let mut restored_ranges = Vec::new();
         let versions = differences.map(|(key, content)| {
             let run = match (content, batch.intact_data.remove(key)) {
                 (_, Some(data)) => BlockRun::Data(data),
                 (None, _) => BlockRun::Absent(1),
                 (Some(Content::Zero), _) => BlockRun::Zero(1),
-                (Some(Content::Lost | Content::Data(_)), _) => BlockRun::Lost(1),
+                (Some(Content::Lost), _) => BlockRun::Lost(1),
+                (Some(Content::Data(_)), _) => {
+                    self.marked_versions.insert(*key, *content);
+                    BlockRun::Lost(1)
+                }
             };
+            if !matches!(run, BlockRun::Lost(_)) {
+                append_range(&mut restored_ranges, key.block..key.block + 1);
+            }
             (*key, run)
         });
-        send_repair(context, self.target, self.token, Vec::new(), versions.collect())
+        let (versions, link) = (versions.collect(), self.target);
+        context
+            .restorations
+            .extend(restored_ranges.into_iter().map(|blocks| Restoration { link, blocks }));
+        send_repair(context, link, self.token, Vec::new(), versions)
     }
 }
 

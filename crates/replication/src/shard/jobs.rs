@@ -7,7 +7,7 @@ use pipevol_protocol::{
 };
 
 use super::broadcast::Broadcast;
-use super::chunk::{Context, Mode};
+use super::chunk::{Chunk, Context, Mode};
 use super::health::is_recent;
 use super::replica_set::{QueryKey, ReplicaSet};
 use super::traversal::Traversal;
@@ -91,14 +91,14 @@ impl JobTable {
     }
 
     pub fn observe_mutation(&mut self, mutation: &Mutation, generation: Generation) {
-        for (_, job) in &mut self.jobs {
-            if let Job::Traversal { traversal, .. } = job {
-                traversal
-                    .chunks
-                    .iter_mut()
-                    .for_each(|chunk| chunk.observe_mutation(mutation, generation));
-            }
-        }
+        self.iter_chunks().for_each(|chunk| chunk.observe_mutation(mutation, generation));
+    }
+
+    fn iter_chunks(&mut self) -> impl Iterator<Item = &mut Chunk> {
+        self.jobs.iter_mut().flat_map(|(_, job)| match job {
+            Job::Traversal { traversal, .. } => &mut traversal.chunks[..],
+            Job::Broadcast { .. } => &mut [],
+        })
     }
 
     pub fn start_broadcast(&mut self, broadcast: Broadcast) {
@@ -234,7 +234,8 @@ impl ShardController {
     ) -> bool {
         let has_active_client = self.phase == Phase::Serving
             && is_recent(self.last_request_at, now, CLIENT_ACTIVITY_PERIOD);
-        traversal.advance(&mut Context {
+        let mut restorations = Vec::new();
+        let context = &mut Context {
             now,
             job,
             replicas: &mut self.replicas,
@@ -242,8 +243,16 @@ impl ShardController {
             scan_entry_count: self.limits.scan_entry_count,
             copy_version_count: self.limits.copy_version_count,
             concurrency: if has_active_client { 1 } else { IDLE_CONCURRENCY },
-        });
-        let is_finished = traversal.get_cursor() >= BLOCK_LIMIT;
+            restorations: &mut restorations,
+        };
+        traversal.advance(context);
+        // Power loss could undo a repair from the copy that is about to be erased.
+        let needs_sync = matches!(purpose, Purpose::Check(Check::BeforeErasure(_)));
+        let is_finished = traversal.get_cursor() >= BLOCK_LIMIT
+            && (!needs_sync || traversal.advance_final_sync(context));
+        for chunk in self.jobs.iter_chunks() {
+            restorations.iter().for_each(|restoration| chunk.observe_restoration(restoration));
+        }
         let wake_time = traversal.get_wake_time(now).filter(|_| !is_finished);
         self.jobs.wake_time = self.jobs.wake_time.into_iter().chain(wake_time).min();
 

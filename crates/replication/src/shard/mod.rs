@@ -14,6 +14,7 @@ mod health;
 mod jobs;
 
 mod log;
+mod loss_guard;
 mod outbox;
 mod peer;
 mod reads;

@@ -32,6 +32,7 @@ pub(super) struct Traversal {
     chunk_interval: Duration,
     next_chunk_at: Instant,
     pub results: ChunkResults,
+    sync_queries: Option<Vec<QueryKey>>,
 }
 
 impl Traversal {
@@ -45,6 +46,7 @@ impl Traversal {
             chunk_interval,
             next_chunk_at: start + chunk_interval,
             results: ChunkResults::default(),
+            sync_queries: None,
         }
     }
 
@@ -106,6 +108,22 @@ impl Traversal {
         if let Some(listing) = &mut self.listing {
             listing.persist_cursor(context, cursor);
         }
+    }
+
+    /// Makes what the scans have seen durable on the members. Returns whether that has ended.
+    pub fn advance_final_sync(&mut self, context: &mut Context) -> bool {
+        let Context { now, job, ref mut replicas, .. } = *context;
+        if self.sync_queries.is_none() {
+            self.sync_queries = replicas.list_member_links().map(|links| {
+                replicas.broadcast_query(now, &links, job, |tag| StoreRequest::SyncAll { tag })
+            });
+        }
+        match self.sync_queries.as_ref().map(|queries| replicas.poll_queries(queries)) {
+            Some(QueryOutcome::Pending) => return false,
+            Some(QueryOutcome::Answered(_)) => {}
+            Some(QueryOutcome::Interrupted) | None => self.results.summary.has_failed_repair = true,
+        }
+        true
     }
 
     fn add_pending_ranges(&mut self, mut ranges: Vec<BlockRange>) {

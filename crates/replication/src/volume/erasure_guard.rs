@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pipevol_protocol::DiskId;
 
 use super::context::VolumeContext;
-use crate::exchange::{Check, CheckSummary, Command};
+use crate::exchange::{Check, CheckSummary, Command, Failure};
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DOUBLING_COUNT: u32 = 12;
@@ -30,6 +30,7 @@ pub(super) struct ErasureGuard {
     compared_replicas: BTreeSet<DiskId>,
     has_unreadable_data: bool,
     running: Option<RunningCheck>,
+    has_surplus: bool,
     last_check_id: u64,
     unreadable_check_count: u32,
     retry_at: Option<Instant>,
@@ -116,7 +117,19 @@ impl ErasureGuard {
         self.running.iter_mut().for_each(|check| _ = check.members.remove(&member));
     }
 
-    /// No copy is about to be erased, so a later erasure needs a new check.
+    /// A check counts for one period with a surplus replica, or else with a stale one on a full disk.
+    pub fn expire_checks(&mut self, context: &mut VolumeContext) {
+        let has_surplus = context.spec.replicas.len() > context.spec.replica_count.into();
+        let had_surplus = std::mem::replace(&mut self.has_surplus, has_surplus);
+        let has_full_target = context.trackers.iter().any(|(disk, tracker)| {
+            tracker.last_failure == Some(Failure::Full) && !context.committer.is_member(*disk)
+        });
+        if has_surplus != had_surplus || !(has_surplus || has_full_target) {
+            self.end_operation(context);
+        }
+    }
+
+    /// A later erasure needs a new check.
     pub fn end_operation(&mut self, context: &mut VolumeContext) {
         self.checked_members.clear();
         self.compared_replicas.clear();

@@ -117,16 +117,7 @@ impl VolumeController {
 
     pub(super) fn advance_serving(&mut self, now: Instant) {
         self.report_full_member();
-        let has_full_replica = self
-            .context
-            .trackers
-            .values()
-            .any(|tracker| tracker.last_failure == Some(Failure::Full));
-        if self.context.spec.replicas.len() <= self.context.spec.replica_count.into()
-            && !has_full_replica
-        {
-            self.erasure_guard.end_operation(&mut self.context);
-        }
+        self.erasure_guard.expire_checks(&mut self.context);
         let tracked = self.context.trackers.keys().copied();
         let unplaced: Vec<_> =
             tracked.filter(|disk| self.context.find_replica(*disk).is_none()).collect();

@@ -53,6 +53,11 @@ pub(super) fn is_current(store: &OpenedSummary, watermark: Option<&Position>) ->
         && watermark.is_none_or(|watermark| store.rank >= *watermark)
 }
 
+/// No write is acknowledged before the first takeover commits its watermarks.
+pub(super) fn is_unwritten(watermarks: &[Position]) -> bool {
+    watermarks.iter().all(|watermark| watermark.epoch == Epoch(0))
+}
+
 fn find_best(candidates: impl Iterator<Item = Candidate>) -> Option<Candidate> {
     candidates
         .max_by_key(|candidate| (candidate.store.rank, candidate.get_assurance(), candidate.disk))
@@ -75,8 +80,7 @@ pub(super) fn select_healthy_set(
         let count_members = |least| {
             iter_current(index, true).filter(|member| member.store.continuity >= least).count()
         };
-        // No write is acknowledged before the first takeover commits its watermarks.
-        let is_unwritten = watermarks.iter().all(|watermark| watermark.epoch == Epoch(0));
+        let is_unwritten = is_unwritten(watermarks);
         count_members(if is_unwritten { Continuity::Unproven } else { Continuity::Uninterrupted })
             >= 1
             || count_members(Continuity::ProcessCrash) >= 2

@@ -14,7 +14,10 @@ use pipevol_protocol::{
 
 use super::attempt::Stage;
 use super::context::VolumeContext;
-use super::selection::{ObservedReplica, SelectionError, select_healthy_set, select_salvage_set};
+use super::selection::{
+    ObservedReplica, SelectionError, is_current, is_unwritten, select_healthy_set,
+    select_salvage_set,
+};
 use crate::exchange::{Command, Failure, ReconcilePlan, ShardStatus};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
 
@@ -332,11 +335,15 @@ impl Takeover {
             context.committer.membership.healthy_set.iter().filter(|disk| !excluded.contains(disk));
         let mut stores =
             others.filter_map(|disk| context.get_attempt(*disk)?.stores[usize::from(shard.0)]);
+        let watermarks = &context.committer.membership.watermarks;
         // A member of a salvaged healthy set may have missed acknowledged writes.
         !self.is_salvage_pending(context)
             && stores.any(|store| {
                 !store.lacks_released_writes
-                    && (self.has_served() || store.continuity > Continuity::Unproven)
+                    && (self.has_served()
+                        || store.continuity > Continuity::Unproven
+                        || (is_unwritten(watermarks)
+                            && is_current(&store, watermarks.get(usize::from(shard.0)))))
             })
     }
 

@@ -1,5 +1,6 @@
 //! Faults that hit every member must never lead to old data without an error.
 
+use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
 use pipevol_manager::rules::{SnapshotAction, VolumeAction};
 use pipevol_protocol::{OperationError, ShardIndex, ShardKey, VolumeEventKind};
@@ -131,7 +132,7 @@ fn salvage_waits_for_a_newer_replica_that_is_still_opening() -> CheckResult {
 #[test]
 fn damage_after_a_flush_and_power_loss_is_not_a_torn_tail() -> CheckResult {
     for seed in 0..10 {
-        let mut simulation = start_single_copy(seed)?;
+        let mut simulation = start_single_copy(build_in_place_config(seed))?;
         simulation.cluster.set_errors_forbidden(false);
         for request in [build_write(0), Request::Flush] {
             simulation.execute_request(request)?.unwrap();
@@ -182,4 +183,59 @@ fn old_image_does_not_displace_members_that_are_damaged_in_another_shard() -> Ch
         assert_ne!(simulation.read_block(block)?, [0; BLOCK_BYTES as usize], "block {block}");
     }
     simulation.check_recovery()
+}
+
+#[test]
+fn lost_range_of_an_unacknowledged_write_does_not_replace_zeros() -> CheckResult {
+    let mut simulation = start_empty_volume(build_small_config(0), VolumeConfig::default())?;
+    simulation.run_for(SECOND)?;
+    REPLICAS[1..].iter().for_each(|node| simulation.cluster.pause_node(*node));
+    simulation.submit_request(Request::Write {
+        offset: 0,
+        length: 128 * BLOCK_BYTES,
+        is_durable: true,
+    });
+    simulation.run_for(100 * MILLISECOND)?;
+    simulation.kill_all_nodes()?;
+    truncate_files(&mut simulation, FileKind::Index);
+    simulation.cluster.remove_all_faults();
+    assert_eq!(simulation.read_block(0)?, [0; BLOCK_BYTES as usize]);
+    simulation.check_recovery()
+}
+
+#[test]
+fn each_lower_replica_count_needs_its_own_check_after_disks_were_full() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    REPLICAS.into_iter().for_each(|node| simulation.cluster.limit_free_space(node, Some(8 << 20)));
+    simulation.wait_for_event(VolumeEventKind::VolumeFull)?;
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(5 * SECOND)?;
+    for replica_count in [2, 1] {
+        let update =
+            UpdateVolumeRequest { replica_count: Some(replica_count), ..Default::default() };
+        assert_reaches_path("members are checked before a copy is erased", || {
+            simulation
+                .execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+            simulation.run_for(5 * SECOND)
+        })?;
+        assert_eq!(simulation.cluster.list_member_nodes(VOLUME).len(), usize::from(replica_count));
+    }
+    Ok(())
+}
+
+#[test]
+fn repair_from_a_retired_replica_survives_power_loss() -> CheckResult {
+    for seed in 0..5 {
+        let mut simulation = start_used_volume(ClusterConfig { seed, ..Default::default() })?;
+        let expected = write_durable_block(&mut simulation)?;
+        truncate_files(&mut simulation, FileKind::Segment);
+        let update = UpdateVolumeRequest { replica_count: Some(1), ..Default::default() };
+        simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)));
+        simulation.wait_for_members(&REPLICAS[..1])?;
+        simulation.run_for(20 * MILLISECOND)?;
+        simulation.cut_all_power()?;
+        simulation.cluster.remove_all_faults();
+        assert!(simulation.read_block(0)? == expected);
+    }
+    Ok(())
 }

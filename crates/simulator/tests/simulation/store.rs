@@ -11,8 +11,8 @@ use crate::support::*;
 #[test]
 fn power_loss_leaves_a_whole_version_no_older_than_the_last_flush() -> CheckResult {
     let mut rollback_count = 0;
-    for seed in 0..20 {
-        let mut simulation = start_single_copy(seed)?;
+    for config in (0..20).flat_map(list_small_configs) {
+        let mut simulation = start_single_copy(config)?;
         for index in 0..40 {
             simulation
                 .execute_request(if index == 10 { Request::Flush } else { build_write(0) })?
@@ -35,8 +35,9 @@ fn store_opens_whole_after_a_fault_during_maintenance_and_again_during_recovery(
         sync_error_probability: 0.3,
         ..Default::default()
     };
-    for step in 0..60 {
-        let mut simulation = start_single_copy(step.into())?;
+    for config in (0..60).flat_map(list_small_configs) {
+        let step = config.seed as u32;
+        let mut simulation = start_single_copy(config)?;
         simulation.cluster.set_errors_forbidden(false);
         simulation.run_requests(40)?;
         simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
@@ -82,9 +83,13 @@ fn damaged_file_is_detected_served_from_a_peer_and_repaired() -> CheckResult {
     let damages =
         [Damage::FlipBit { bit_offset: 200 }, Damage::Truncate { size_bytes: 20 }, Damage::Delete];
     for kind in [FileKind::Segment, FileKind::Index, FileKind::Log, FileKind::Manifest] {
-        for damage in damages {
-            let mut simulation =
-                start_empty_volume(build_in_place_config(0), VolumeConfig::default())?;
+        for (damage, config) in damages
+            .into_iter()
+            .flat_map(|damage| list_small_configs(0).map(|config| (damage, config)))
+        {
+            // The journal can have every record of the log.
+            let needs_repair = !(config.store_tuning.uses_journal && kind == FileKind::Log);
+            let mut simulation = start_empty_volume(config, VolumeConfig::default())?;
             for request in (0..40).map(build_write).chain([Request::Flush]) {
                 simulation.execute_request(request)?.unwrap();
             }
@@ -98,7 +103,8 @@ fn damaged_file_is_detected_served_from_a_peer_and_repaired() -> CheckResult {
             simulation.check_recovery()?;
             let repairs = [VolumeEventKind::CorruptionRepaired, VolumeEventKind::ReplicaJoined];
             assert!(
-                repairs.iter().any(|event| simulation.cluster.count_events(*event) > 0),
+                !needs_repair
+                    || repairs.iter().any(|event| simulation.cluster.count_events(*event) > 0),
                 "{kind:?}, {damage:?}"
             );
             simulation.reduce_members(&REPLICAS[..1])?;
@@ -148,15 +154,17 @@ fn failed_sync_evicts_one_of_three_replicas() -> CheckResult {
 #[test]
 fn failed_sync_on_the_last_replica_loses_nothing_and_fails_nothing() -> CheckResult {
     assert_reaches_path(RESTORATION_PATH, || {
-        (0..10).try_for_each(|seed| assert_flush_is_durable(seed, flush_with_failed_sync))
+        (0..10)
+            .flat_map(list_small_configs)
+            .try_for_each(|config| assert_flush_is_durable(config, flush_with_failed_sync))
     })
 }
 
 fn assert_flush_is_durable(
-    seed: u64,
+    config: ClusterConfig,
     write_and_flush: impl FnOnce(&mut Simulation) -> CheckResult<Result<(), OperationError>>,
 ) -> CheckResult {
-    let mut simulation = start_single_copy(seed)?;
+    let mut simulation = start_single_copy(config)?;
     assert_eq!(write_and_flush(&mut simulation)?, Ok(()));
     simulation.cut_all_power()?;
     simulation.cluster.remove_all_faults();
@@ -214,7 +222,9 @@ fn sync_that_fails_once_is_never_retried_and_trusted() -> CheckResult {
         let write_and_flush =
             |simulation: &mut _| flush_with_one_failed_sync(simulation, sync_index);
         let (result, path_counts) = record_events(None, || {
-            (0..20).try_for_each(|seed| assert_flush_is_durable(seed, write_and_flush))
+            (0..20).try_for_each(|seed| {
+                assert_flush_is_durable(build_in_place_config(seed), write_and_flush)
+            })
         });
         result?;
         assert_eq!(path_counts["store failed"], 20);
@@ -335,6 +345,8 @@ fn fua_write_that_power_loss_removes_before_its_sync_is_restored() -> CheckResul
         Ok(simulation.cluster.list_completions()[0].result.clone().map(drop))
     };
     assert_reaches_path(RESTORATION_PATH, || {
-        (0..10).try_for_each(|seed| assert_flush_is_durable(seed, write_during_power_loss))
+        (0..10)
+            .flat_map(list_small_configs)
+            .try_for_each(|config| assert_flush_is_durable(config, write_during_power_loss))
     })
 }

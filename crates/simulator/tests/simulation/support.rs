@@ -52,6 +52,11 @@ pub fn build_in_place_config(seed: u64) -> ClusterConfig {
     ClusterConfig { store_tuning: StoreTuning::tiny(), ..build_small_config(seed) }
 }
 
+/// The small configuration with and without the journal.
+pub fn list_small_configs(seed: u64) -> [ClusterConfig; 2] {
+    [build_small_config(seed), build_in_place_config(seed)]
+}
+
 /// Starts a cluster with an empty [`VOLUME`] that is attached on [`CONTROLLER`].
 pub fn start_empty_volume(config: ClusterConfig, volume: VolumeConfig) -> CheckResult<Simulation> {
     let mut simulation = Simulation::start(config, WorkloadConfig::default());
@@ -70,12 +75,8 @@ pub fn start_used_volume(config: ClusterConfig) -> CheckResult<Simulation> {
     Ok(simulation)
 }
 
-pub fn start_single_copy(seed: u64) -> CheckResult<Simulation> {
-    let config = ClusterConfig {
-        replica_node_count: 1,
-        controller_node_count: 1,
-        ..build_in_place_config(seed)
-    };
+pub fn start_single_copy(config: ClusterConfig) -> CheckResult<Simulation> {
+    let config = ClusterConfig { replica_node_count: 1, controller_node_count: 1, ..config };
     start_empty_volume(
         config,
         VolumeConfig { replica_count: 1, shard_count: 1, ..Default::default() },
