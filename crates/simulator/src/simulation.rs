@@ -275,6 +275,7 @@ impl Simulation {
     /// A verification that finds damage starts its repair.
     fn verify_until_repaired(&mut self, volume: VolumeId) -> CheckResult {
         for _ in 0..MAX_VERIFY_COUNT {
+            let old_sizes = self.cluster.list_damaged_segment_sizes(volume);
             let result = self.execute_admin_request(AdminRequest::Verify(volume))?;
             progress::wait_until_healthy(self)?;
             let allowances = self.cluster.get_checkers().losses.get_allowances(volume);
@@ -282,10 +283,15 @@ impl Simulation {
                 && report.replica_count == self.cluster.get_membership(volume).healthy_set.len()
                 && (report.mismatch_count == 0 || allowances.unreadable_blocks)
             {
-                if report.mismatch_count > 0 {
-                    self.run_for(REPAIR_DURATION)?;
+                if report.mismatch_count == 0 {
+                    return Ok(());
                 }
-                return Ok(());
+                self.run_for(REPAIR_DURATION)?;
+                // A writeback that extends a truncated segment can restore a block after its verification.
+                let sizes = self.cluster.list_damaged_segment_sizes(volume);
+                if sizes.iter().all(|(file, size)| Some(size) <= old_sizes.get(file)) {
+                    return Ok(());
+                }
             }
             self.run_for(Duration::from_secs(2))?;
             progress::wait_until_healthy(self)?;

@@ -14,7 +14,7 @@ use pipevol_protocol::{
     Sequence, ShardKey, View,
 };
 
-use super::inspector::{Inspector, Interruption};
+use super::inspector::{Inspector, Interruption, ViewContents};
 use super::loss_model::{Loss, LossModel};
 use super::observations::{BLOCK_BYTES, Effect, Observations};
 use super::{CheckResult, CheckerKind, Checkers, Invocation};
@@ -216,15 +216,17 @@ pub(super) fn check_stored_data(
     });
     for block in written.chain(blocks.keys().copied()).collect::<std::collections::BTreeSet<_>>() {
         let expected = effects.clone().find_map(|effect| effect.find_content(block));
-        let stored = blocks.get(&block).copied().unwrap_or(Some(Content::Zero));
+        let get_content =
+            |blocks: &ViewContents| blocks.get(&block).copied().unwrap_or(Some(Content::Zero));
+        let stored = get_content(&blocks);
         // A rebuild marks a block as lost if damage has left no member with an intact copy.
         let has_intact_copy = |member: &DiskId| {
             let store = inspector.recover_store(*member, key, Interruption::ProcessCrash);
             let blocks = store.and_then(|mut store| store.read_view(View::Head));
-            blocks.is_ok_and(|blocks| blocks.get(&block) == Some(&expected))
+            blocks.is_ok_and(|blocks| get_content(&blocks) == expected)
         };
         let is_destroyed = stored == Some(Content::Lost)
-            && matches!(expected, Some(Content::Data(_)))
+            && (expected != Some(Content::Zero) || losses.has_damaged_index())
             && losses.get_allowances(key.volume).unreadable_blocks
             && !observations.list_members(key.volume).iter().any(has_intact_copy);
         if expected.is_some() && stored != expected && !is_destroyed {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pipevol_protocol::{
-    BlockRange, BlockRun, Content, DiskId, Request, ScanEntry, StoreRequest, VersionKey, VolumeId,
-    VolumeSpec,
+    BlockRange, BlockRun, Content, DiskId, Request, ScanEntry, ShardKey, StoreRequest, VersionKey,
+    VolumeId, VolumeSpec,
 };
 
 use super::inspector::{Inspector, StoreScan};
@@ -16,9 +16,6 @@ use crate::environment::Time;
 
 /// A disk whose reads fail for this long counts as damaged.
 const READ_ERROR_PERIOD: Duration = Duration::from_secs(30);
-
-/// A rebuild can act on a scan this old, from before a scrub ended a lost range that was fully rewritten.
-const MAX_SCAN_AGE: Duration = Duration::from_secs(2);
 
 /// What one request marks as lost.
 #[derive(Debug)]
@@ -79,19 +76,9 @@ pub(super) fn check_lost_mark(
             continue;
         };
         let is_intact = match mark {
-            LostMark::Versions(keys) => {
-                keys.iter().any(|key| scan.entries.get(key).is_some_and(has_intact_data))
-            }
-            LostMark::Range(blocks) => [blocks.start, blocks.end - 1].iter().any(|block| {
-                let mut ended = checkers
-                    .ended_lost_ranges
-                    .iter()
-                    .filter(|(_, other, _)| (other.disk, other.key) == (disk, link.key));
-                !scan.is_lost(*block)
-                    && !ended.any(|(time, _, range)| {
-                        range.contains(block) && checkers.now < *time + MAX_SCAN_AGE
-                    })
-            }),
+            LostMark::Versions(keys) => (keys.iter().filter_map(|key| scan.entries.get(key)))
+                .any(|entry| has_intact_data(checkers, (disk, link.key), &scan, entry)),
+            LostMark::Range(blocks) => !scan.is_lost(blocks.start) || !scan.is_lost(blocks.end - 1),
         };
         if is_intact {
             return report_violation(format!(
@@ -135,7 +122,8 @@ pub(super) fn check_departure(
                         && scan.is_lost(entry.key.block)
                 }
             };
-            has_intact_data(entry) && remaining.iter().all(lacks_entry)
+            has_intact_data(checkers, (disk, key), &departing, entry)
+                && remaining.iter().all(lacks_entry)
         };
         if let Some(entry) = departing.entries.values().find(is_needed) {
             return report_violation(format!(
@@ -146,8 +134,18 @@ pub(super) fn check_departure(
     Ok(())
 }
 
-fn has_intact_data(entry: &ScanEntry) -> bool {
-    matches!(entry.content, Content::Data(_)) && !entry.is_corrupt
+/// `scan` is from a recovery, which takes recent blocks from the journal. The running store reads their slots.
+fn has_intact_data(
+    checkers: &Checkers,
+    (disk, key): (DiskId, ShardKey),
+    scan: &StoreScan,
+    entry: &ScanEntry,
+) -> bool {
+    let Content::Data(checksum) = entry.content else { return false };
+    let has_damaged_slot = scan.journaled_checksums.contains(&checksum)
+        && checkers.losses.get_disk(disk).has_damaged_data
+        && checkers.unreadable.has_reported_damage(key, entry.key.block, disk);
+    !entry.is_corrupt && !has_damaged_slot
 }
 
 fn has_read_errors(checkers: &Checkers, disk: DiskId) -> bool {

@@ -8,6 +8,7 @@ use pipevol_protocol::{
     MAX_VOLUME_BYTES, Position, ScanEntry, ShardKey, ShardState, StoreError, StoreReply,
     StoreRequest, StoreResponse, Tag, VersionKey, View,
 };
+use pipevol_store::disk::{DiskOperation, DiskOutput};
 use pipevol_store::memory_disk::MemoryDisk;
 use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
 use rand::SeedableRng;
@@ -36,6 +37,8 @@ pub(super) enum Interruption {
 pub(super) struct StoreScan {
     pub position: Position,
     pub entries: BTreeMap<VersionKey, ScanEntry>,
+    /// Of the blocks that the recovery read from the journal.
+    pub journaled_checksums: Vec<Checksum>,
     lost_ranges: Vec<BlockRange>,
 }
 
@@ -51,15 +54,20 @@ pub(crate) struct Inspector<'a> {
 }
 
 impl Inspector<'_> {
-    /// Whether each of `keys` has data on one of `disks` whose stores all open.
-    pub fn has_copy_of_every_shard(&self, disks: &[DiskId], keys: &[ShardKey]) -> bool {
+    /// Whether each of `keys` has a position above `base` on one of `disks` whose stores all open.
+    pub fn has_copy_of_every_shard(
+        &self,
+        disks: &[DiskId],
+        keys: &[ShardKey],
+        base: Position,
+    ) -> bool {
         let list_positions = |disk: &DiskId| -> Option<Vec<_>> {
             let stores =
                 keys.iter().map(|key| self.recover_store(*disk, *key, Interruption::ProcessCrash));
             stores.map(|store| Some(get_complete_position(&store.ok()?.get_state()))).collect()
         };
         let copies = Vec::from_iter(disks.iter().filter_map(list_positions));
-        (0..keys.len()).all(|index| copies.iter().any(|copy| copy[index] > Position::default()))
+        (0..keys.len()).all(|index| copies.iter().any(|copy| copy[index] > base))
     }
 
     pub(super) fn scan_store(&self, disk: DiskId, key: ShardKey) -> Result<StoreScan, StoreError> {
@@ -83,7 +91,7 @@ impl Inspector<'_> {
             scan.lost_ranges.extend(lost_ranges.into_iter().map(|range| range.blocks));
             start = end;
         }
-        Ok(scan)
+        Ok(StoreScan { journaled_checksums: store.journaled_checksums, ..scan })
     }
 
     pub(super) fn recover_store(
@@ -101,7 +109,13 @@ impl Inspector<'_> {
         let (tuning, cache, now) =
             (self.tuning.clone().with_journal(false), IndexCache::new(16 << 20), *START_INSTANT);
         let options = StoreOptions { key, tuning, cache, discards_damaged: false, random_seed: 0 };
-        let mut store = RecoveredStore { store: Store::open(options, now), disk, key, now };
+        let mut store = RecoveredStore {
+            store: Store::open(options, now),
+            disk,
+            key,
+            now,
+            journaled_checksums: Vec::new(),
+        };
         while store.wait_for_event()? != StoreEvent::Opened {}
         Ok(store)
     }
@@ -112,6 +126,7 @@ pub(super) struct RecoveredStore {
     disk: MemoryDisk,
     key: ShardKey,
     now: Instant,
+    journaled_checksums: Vec<Checksum>,
 }
 
 impl RecoveredStore {
@@ -184,7 +199,12 @@ impl RecoveredStore {
         loop {
             while let Some(request) = self.store.poll_disk_request(self.now) {
                 let id = request.id;
+                let is_journal = matches!(request.operation, DiskOperation::Journal(_));
                 let result = self.disk.execute_request(self.key.shard, request);
+                if is_journal && let Ok(DiskOutput::Data(bytes)) = &result {
+                    self.journaled_checksums
+                        .extend(bytes.chunks(BLOCK_SIZE).map(Checksum::compute));
+                }
                 self.store.handle_disk_completion(self.now, id, result);
             }
             match self.store.poll_event() {

@@ -23,7 +23,7 @@ const REPORT_DELAY: Duration = Duration::from_millis(20);
 pub(crate) enum DiskFault {
     PowerLoss,
     FailedSync(ShardKey),
-    /// It fails only the stores that have unsynced entries and then sync them.
+    /// It counts against each store of the disk, until that has synced a later write or is confirmed again.
     FailedJournalSync,
     Wipe,
     OldImage,
@@ -61,13 +61,14 @@ pub(super) struct DiskRecord {
     pub has_damaged_data: bool,
     pub has_damaged_index: bool,
     pub damaged_at: Option<Time>,
-    has_failed_journal_sync: bool,
     pub first_filled_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct StoreRecord {
     sync_failed_at: Option<Time>,
+    /// When a sync of the disk's journal failed, and the last mutation that had been sent by then.
+    journal_failure: Option<(Time, Position)>,
     /// When the store sent the `Opened` that a controller last confirmed.
     confirmed_at: Option<Time>,
     /// When the store last proved that it had received a confirmation, which starts its witness.
@@ -160,10 +161,9 @@ impl LossModel {
             let record = self.get_disk(*disk);
             record.has_damaged_metadata
                 || record.has_damaged_data
-                || record.has_failed_journal_sync
                 || observations
                     .iter_shards(volume)
-                    .all(|key| self.get_loss(*disk, key) == Loss::None)
+                    .all(|key| self.get_unconfirmed_loss(*disk, key) == Loss::None)
         })
     }
 
@@ -189,6 +189,14 @@ impl LossModel {
         opens.any(|(_, open)| open.is_confirmed && times.contains(&open.sent_at))
     }
 
+    pub fn has_damaged_data(&self, disk: DiskId) -> bool {
+        self.get_disk(disk).has_damaged_data
+    }
+
+    pub(super) fn has_damaged_index(&self) -> bool {
+        self.disks.values().any(|disk| disk.has_damaged_index)
+    }
+
     pub(super) fn has_full_disk(&self) -> bool {
         self.disks.values().any(|disk| disk.first_filled_at.is_some())
     }
@@ -198,6 +206,22 @@ impl LossModel {
     }
 
     pub(super) fn get_loss(&self, disk: DiskId, key: ShardKey) -> Loss {
+        let journal_loss =
+            self.get_store(disk, key).journal_failure.map_or(Loss::None, |_| Loss::Unflushed);
+        self.get_unconfirmed_loss(disk, key).max(journal_loss)
+    }
+
+    /// Returns whether `durable` shows that a failed sync of the journal has cost the store nothing.
+    pub(super) fn end_journal_failure(&mut self, link: LinkKey, durable: Position) -> bool {
+        let Some(store) = self.stores.get_mut(&(link.disk, link.key)) else { return false };
+        let is_covered = |(failed_at, position): &mut (Time, Position)| {
+            *position < durable && self.opens[&link].sent_at < *failed_at
+        };
+        store.journal_failure.take_if(is_covered).is_some()
+    }
+
+    /// The loss from the faults that only a confirmation ends.
+    fn get_unconfirmed_loss(&self, disk: DiskId, key: ShardKey) -> Loss {
         let (record, store) = (self.get_disk(disk), self.get_store(disk, key));
         let volume = &self.volumes[&key.volume];
         let confirmed_at = store.confirmed_at.or(Some(volume.created_at));
@@ -248,7 +272,11 @@ impl LossModel {
                 (record.has_damaged_data, record.unsynced_lost_at) = (true, Some(now));
             }
             DiskFault::FailedJournalSync => {
-                (record.has_failed_journal_sync, record.unsynced_lost_at) = (true, Some(now))
+                let volumes = observations.list_volumes().into_iter();
+                for key in volumes.flat_map(|volume| observations.iter_shards(volume)) {
+                    self.stores.entry((disk, key)).or_default().journal_failure =
+                        Some((now, observations.find_last_mutation(key)));
+                }
             }
             DiskFault::ReadError => record.read_failed_at = Some(now),
             DiskFault::Full => _ = record.first_filled_at.get_or_insert(now),
@@ -294,6 +322,7 @@ impl LossModel {
             Request::Confirm => {
                 let store = self.stores.entry((link.disk, link.key)).or_default();
                 store.confirmed_at = store.confirmed_at.max(Some(open.sent_at));
+                store.journal_failure.take_if(|(failed_at, _)| *failed_at < open.sent_at);
                 (store.is_unproven, open.is_confirmed) = (false, true);
             }
             Request::Ping => open.has_ping_after_confirmation = open.is_confirmed,
@@ -348,7 +377,10 @@ impl LossModel {
         let is_known = |disk: DiskId, key: ShardKey| {
             let (record, store) = (self.get_disk(disk), self.get_store(disk, key));
             self.opens.iter().any(|(link, open)| {
-                let store_failed_at = store.sync_failed_at.filter(|_| link.key == key);
+                let store_failed_at = store
+                    .sync_failed_at
+                    .filter(|_| link.key == key)
+                    .max(store.journal_failure.map(|(time, _)| time));
                 let failed_at =
                     record.unsynced_lost_at.max(record.replaced_at).max(store_failed_at);
                 (link.disk, link.key.volume, link.epoch) == (disk, volume, membership.epoch)

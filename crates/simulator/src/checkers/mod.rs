@@ -21,7 +21,7 @@ use pipevol_api::Assignments;
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
     DiskId, ExportId, Membership, Operation, OperationResult, OwnerId, Response, StoreRequest,
-    View, VolumeId,
+    StoreResponse, View, VolumeId,
 };
 use rand::Rng;
 
@@ -102,7 +102,6 @@ pub(crate) struct Checkers {
     revocation: RevocationChecker,
     staleness: StalenessChecker,
     inspections: Vec<Inspection>,
-    ended_lost_ranges: Vec<(Time, LinkKey, pipevol_protocol::BlockRange)>,
     inspection_probability: f64,
     random: Random,
 }
@@ -122,7 +121,6 @@ impl Checkers {
             revocation: RevocationChecker::default(),
             staleness: StalenessChecker::default(),
             inspections: Vec::new(),
-            ended_lost_ranges: Vec::new(),
             inspection_probability,
             random,
         }
@@ -195,14 +193,6 @@ impl Checkers {
             self.acknowledgement.record_mutation(link.key, position, mutation);
         }
         self.unreadable.record_request(&self.observations, link, request);
-        if let pipevol_protocol::Request::Store(StoreRequest::SetLostRange {
-            range,
-            is_lost: false,
-            ..
-        }) = request
-        {
-            self.ended_lost_ranges.push((self.now, link, range.blocks.clone()));
-        }
         self.inspections
             .extend(LostMark::from_request(request).map(|mark| Inspection::LostMark(link, mark)));
         if *request == pipevol_protocol::Request::Store(StoreRequest::Discard) {
@@ -227,6 +217,10 @@ impl Checkers {
         } else if let Response::Opened(opened) = response {
             self.losses.record_opened(self.now, &self.observations, link, opened);
             self.update_allowances(link.key.volume, false);
+        } else if let Response::Store(StoreResponse::Progress(progress)) = response
+            && self.losses.end_journal_failure(link, progress.durable)
+        {
+            self.update_allowances(link.key.volume, false);
         }
     }
 
@@ -240,10 +234,10 @@ impl Checkers {
 
     /// Call before a node applies `assignments`.
     pub fn observe_assignments(&mut self, assignments: &Assignments) {
-        assignments
-            .volumes
-            .iter()
-            .for_each(|volume| self.operation_times.record_spec(self.now, &volume.spec));
+        for volume in &assignments.volumes {
+            self.operation_times.record_spec(self.now, &volume.spec);
+            self.observations.record_placement(&volume.spec);
+        }
         assignments
             .deletions
             .iter()

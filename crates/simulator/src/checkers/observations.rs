@@ -7,7 +7,7 @@ use std::ops::Bound;
 use pipevol_protocol::{
     BLOCK_SIZE, BlockIndex, BlockRange, Checksum, Content, DiskId, Epoch, Membership, Mutation,
     Position, Progress, Request, Response, Sequence, ShardIndex, ShardKey, ShardState,
-    StoreRequest, StoreResponse, VolumeId,
+    StoreRequest, StoreResponse, VolumeId, VolumeSpec,
 };
 use pipevol_replication::STRIPE_BYTES;
 
@@ -84,6 +84,8 @@ pub(crate) struct Observations {
     effects: BTreeMap<(ShardKey, Position), Effect>,
     /// The highest positions that each store has ever reported.
     progress: BTreeMap<(DiskId, ShardKey), Progress>,
+    /// The disks in each volume's latest assignment.
+    placements: BTreeMap<VolumeId, Vec<DiskId>>,
 }
 
 impl Observations {
@@ -129,7 +131,7 @@ impl Observations {
         (key, stripe / shard_count * STRIPE_BLOCKS + block % STRIPE_BLOCKS)
     }
 
-    pub(super) fn list_commits(&self, volume: VolumeId) -> &[(Time, Membership)] {
+    pub fn list_commits(&self, volume: VolumeId) -> &[(Time, Membership)] {
         &self.volumes[&volume].commits
     }
 
@@ -154,6 +156,21 @@ impl Observations {
     ) -> impl Iterator<Item = &Effect> + Clone {
         let range = (Bound::Excluded((key, after)), Bound::Included((key, through)));
         self.effects.range(range).rev().map(|(_, effect)| effect)
+    }
+
+    pub(super) fn find_last_mutation(&self, key: ShardKey) -> Position {
+        let mut positions = self.effects.keys().rev();
+        positions.find(|(other, _)| *other == key).map_or_else(Position::default, |last| last.1)
+    }
+
+    /// Whether a store of `volume` on `disk` would be the leftover of a removed replica.
+    pub fn is_removed_replica(&self, volume: VolumeId, disk: DiskId) -> bool {
+        self.placements.get(&volume).is_some_and(|disks| !disks.contains(&disk))
+            && !self.list_members(volume).contains(&disk)
+    }
+
+    pub(super) fn record_placement(&mut self, spec: &VolumeSpec) {
+        self.placements.insert(spec.id, spec.replicas.iter().map(|replica| replica.disk).collect());
     }
 
     pub(super) fn record_membership(

@@ -37,6 +37,8 @@ pub(crate) fn wait_with_salvage(
     while !simulation.run_until(SALVAGE_DELAY, &mut condition)? {
         simulation.has_aborted_wait = simulation.may_salvage
             && simulation.cluster.count_outstanding_requests() == 0
+            // The other volumes may need a recovery that accepts losses.
+            && (recovery_count > 1 || is_recovering(simulation) != Some(true))
             && has_destroyed_volume(simulation);
         let marked_count = simulation.cluster.get_checkers().unreadable.marked_replicas.len();
         let deadline = deadline + UNREADABLE_RETRY_DURATION * marked_count as u32;

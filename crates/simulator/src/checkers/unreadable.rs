@@ -23,6 +23,8 @@ pub(crate) struct UnreadableBlocks {
     reads: BTreeMap<(LinkKey, Tag), PendingRead>,
     /// When each disk last returned the block damaged, absent or lost for a known cause.
     failure_times: BTreeMap<(ShardKey, BlockIndex, DiskId), Time>,
+    /// The blocks of which a scan has reported a corrupt version.
+    corrupt_blocks: BTreeSet<(ShardKey, BlockIndex, DiskId)>,
     /// The blocks that a repair has marked as lost, and at which position.
     marks: BTreeMap<ShardKey, Vec<(BlockRange, Position)>>,
     pub marked_replicas: BTreeSet<(VolumeId, DiskId)>,
@@ -47,6 +49,16 @@ impl UnreadableBlocks {
         since: Time,
     ) -> bool {
         self.failure_times.get(&(key, block, disk)) >= Some(&since)
+    }
+
+    pub(super) fn has_reported_damage(
+        &self,
+        key: ShardKey,
+        block: BlockIndex,
+        disk: DiskId,
+    ) -> bool {
+        self.corrupt_blocks.contains(&(key, block, disk))
+            || self.has_failed(key, block, disk, Time::ZERO)
     }
 
     /// A mark that a clone inherits precedes all of the clone's mutations.
@@ -101,11 +113,12 @@ impl UnreadableBlocks {
         link: LinkKey,
         response: &Response,
     ) {
-        let Response::Store(StoreResponse::Reply { tag, reply: StoreReply::Blocks(runs) }) =
-            response
-        else {
-            return;
-        };
+        let Response::Store(StoreResponse::Reply { tag, reply }) = response else { return };
+        if let StoreReply::Entries { entries, .. } = reply {
+            let corrupt = entries.iter().filter(|entry| entry.is_corrupt);
+            self.corrupt_blocks.extend(corrupt.map(|entry| (link.key, entry.key.block, link.disk)));
+        }
+        let StoreReply::Blocks(runs) = reply else { return };
         let read = self.reads.remove(&(link, *tag)).expect("a reply follows its request");
         for (block, (run, index)) in read.blocks.into_iter().zip(iter_blocks(runs)) {
             let has_failed = match run {

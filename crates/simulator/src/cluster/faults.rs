@@ -1,5 +1,6 @@
 //! The faults that a script or the fault injector can apply to a cluster.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pipevol_checker::Request;
@@ -144,9 +145,12 @@ impl Cluster {
     pub fn cut_power(&mut self, node: NodeId) -> CheckResult {
         self.end_process(node, HostState::PoweredOff)?;
         if let Some(replica) = self.replicas.get_mut(&node) {
-            replica.witnesses.clear();
+            // A disk that is out of the host loses its witnesses too.
+            let disks = std::mem::take(&mut replica.witnesses).into_keys().map(|(disk, _)| disk);
             replica.disk.image.files.lose_power(&mut self.context.environment.random);
-            self.context.checkers.observe_fault(replica.disk.image.id, DiskFault::PowerLoss);
+            for disk in BTreeSet::from_iter(disks.chain([replica.disk.image.id])) {
+                self.context.checkers.observe_fault(disk, DiskFault::PowerLoss);
+            }
         }
         Ok(())
     }

@@ -16,12 +16,15 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use pipevol_api::ManagerPolicy;
+use pipevol_api::{ManagerPolicy, RecoveryAction};
 use pipevol_checker::{OperationId, Request};
 use pipevol_manager::rules::{Manager, Records};
-use pipevol_protocol::{Membership, Operation, VolumeEventKind, VolumeId, VolumeStatus};
+use pipevol_protocol::{
+    DiskId, Membership, Operation, Position, ShardKey, VolumeEventKind, VolumeId, VolumeStatus,
+};
 use pipevol_replication::{ClientId, ShardLimits};
 use pipevol_store::StoreTuning;
+use pipevol_store::disk::{FileId, FileKind};
 use pipevol_supervision::VolumeMarkers;
 use rand::{Rng, SeedableRng};
 
@@ -259,14 +262,48 @@ impl Cluster {
     }
 
     /// Whether the faults have left no data in some shard on any placed replica.
-    pub(crate) fn is_volume_destroyed(&self, volume: VolumeId) -> bool {
-        let disks = match self.get_volume_status(volume) {
+    /// The size of each segment of `volume` on a disk that has had damage.
+    pub(crate) fn list_damaged_segment_sizes(
+        &self,
+        volume: VolumeId,
+    ) -> BTreeMap<(DiskId, ShardKey, FileId), u64> {
+        let Checkers { observations, losses, .. } = &self.context.checkers;
+        let (images, mut sizes) =
+            (self.replicas.values().map(|replica| &replica.disk.image), BTreeMap::new());
+        for image in images.filter(|image| losses.has_damaged_data(image.id)) {
+            for key in observations.iter_shards(volume) {
+                let segments = image
+                    .files
+                    .list_files(key)
+                    .into_iter()
+                    .filter(|info| info.file.kind == FileKind::Segment);
+                sizes.extend(segments.map(|info| ((image.id, key, info.file), info.size_bytes)));
+            }
+        }
+        sizes
+    }
+
+    pub(crate) fn is_volume_destroyed(&mut self, volume: VolumeId) -> bool {
+        let mut disks = match self.get_volume_status(volume) {
             Some(status) => Vec::from_iter(status.replicas.iter().map(|replica| replica.disk)),
             None => self.replicas.values().map(|replica| replica.disk.image.id).collect(),
         };
-        let keys = Vec::from_iter(self.context.checkers.observations.iter_shards(volume));
+        let plan = self.call_manager(|manager, now| manager.get_recovery_plan(now, None));
+        let mut recoveries = plan.into_iter().flatten().flat_map(|plan| plan.volumes);
+        let (observations, mut base) = (&self.context.checkers.observations, Position::default());
+        // A recovery selects no replica that the record has removed, and no clone that never served.
+        if recoveries
+            .any(|recovery| (recovery.id, recovery.action) == (volume, RecoveryAction::Wait))
+        {
+            disks.retain(|disk| !observations.is_removed_replica(volume, *disk));
+            base.epoch = observations
+                .list_commits(volume)
+                .first()
+                .map_or(base.epoch, |(_, commit)| commit.epoch);
+        }
+        let keys = Vec::from_iter(observations.iter_shards(volume));
         !build_inspector(&self.replicas, &self.context.config)
-            .has_copy_of_every_shard(&disks, &keys)
+            .has_copy_of_every_shard(&disks, &keys, base)
     }
 
     pub(crate) fn find_overdue_operation(&self) -> Option<OperationId> {
