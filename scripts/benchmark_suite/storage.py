@@ -4,6 +4,7 @@ import shutil
 
 from harness import run_command
 from harness.cluster import create_temporary_directory
+from harness.commands import unmount_file_system
 from harness.system import read_counters
 
 from .load import GIB, MIB
@@ -34,7 +35,7 @@ def open_disk(cleanup, storage, options, size_bytes):
     run_command([*format_command, device])
     mount_point = create_temporary_directory(cleanup, directory)
     run_command(["mount", device, mount_point])
-    cleanup.callback(run_command, ["umount", mount_point])
+    cleanup.callback(unmount_file_system, mount_point)
     return mount_point
 
 

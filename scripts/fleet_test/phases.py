@@ -1,7 +1,6 @@
 """The phases of the test. Each takes the Fleet, and adds to `metrics` as results arrive."""
 
 import contextlib
-import shutil
 import signal
 import statistics
 import time
@@ -146,9 +145,7 @@ def measure_cold_start(fleet, metrics):
     cluster.kill_nodes(*cluster.list_node_names())
     if fleet.etcd:
         fleet.etcd.kill_members()
-    # A reboot clears the witnesses.
-    for directory in cluster.witness_directory.iterdir():
-        shutil.rmtree(directory)
+    cluster.clear_witnesses()
     started_at = time.monotonic()
     try:
         metrics["nodes_ready_s"] = measure_duration(fleet.restart_processes)

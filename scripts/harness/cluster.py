@@ -146,6 +146,11 @@ class TemporaryCluster:
         self.signal_nodes(signal.SIGTERM, *names)
         wait_until(lambda: not any(map(self.get_pid, names)), "stopped nodes exit")
 
+    def clear_witnesses(self):
+        """Does to the stopped replica nodes what a reboot does."""
+        for directory in self.witness_directory.iterdir():
+            shutil.rmtree(directory)
+
     def copy_logs(self, output_directory):
         Path(output_directory).mkdir(parents=True, exist_ok=True)
         for path in self.directory.glob("nodes/*/log"):

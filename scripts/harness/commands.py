@@ -88,6 +88,15 @@ def wait_until(predicate, description, timeout_s=60, interval_s=0.05):
     return value
 
 
+def unmount_file_system(mount_point):
+    """An io_uring keeps its files open for a moment after its process has exited."""
+
+    def try_unmount():
+        return subprocess.run(["umount", mount_point], capture_output=True).returncode == 0
+
+    wait_until(try_unmount, f"{mount_point} can be unmounted")
+
+
 def exit_on_stop_signals():
     """Makes SIGTERM and SIGHUP unwind the stack, so that clusters are deleted."""
     for signal_number in (signal.SIGTERM, signal.SIGHUP):

@@ -11,7 +11,8 @@ FLAGS_FIXED_NEWSTYLE_NO_ZEROES = 3
 OPT_EXPORT_NAME = 1
 REQUEST_MAGIC = 0x25609513
 SIMPLE_REPLY_MAGIC = 0x67446698
-CMD_READ, CMD_WRITE, CMD_FLUSH, CMD_TRIM = 0, 1, 3, 4
+CMD_READ, CMD_WRITE, CMD_DISC, CMD_FLUSH, CMD_TRIM = range(5)
+CMD_FLAG_FUA = 1
 
 
 def parse_socket_path(uri):
@@ -45,14 +46,14 @@ class NbdClient:
     def write_range(self, offset, data):
         self.execute_request(CMD_WRITE, offset, data=data)
 
-    def execute_request(self, command, offset=0, length=0, data=b""):
-        self.send_request(command, offset, length, data)
+    def execute_request(self, command, offset=0, length=0, data=b"", flags=0):
+        self.send_request(command, offset, length, data, flags)
         return self.receive_reply()
 
-    def send_request(self, command, offset=0, length=0, data=b""):
+    def send_request(self, command, offset=0, length=0, data=b"", flags=0):
         self._cookie += 1
         self._reply_length = length if command == CMD_READ else 0
-        fields = (REQUEST_MAGIC, 0, command, self._cookie, offset, length or len(data))
+        fields = (REQUEST_MAGIC, flags, command, self._cookie, offset, length or len(data))
         self.socket.sendall(struct.pack(">IHHQQI", *fields) + data)
 
     def receive_reply(self):

@@ -2,6 +2,7 @@
 
 import argparse
 import re
+import shutil
 import tomllib
 from pathlib import Path
 
@@ -48,6 +49,16 @@ def parse_binary_path(text):
     if not Path(text).is_file():
         raise argparse.ArgumentTypeError(f"{text} is not a file; run `cargo build --release`")
     return Path(text).resolve()
+
+
+def exit_unless_installed(parser, packages_by_program):
+    if missing := [program for program in packages_by_program if not shutil.which(program)]:
+        packages = sorted({packages_by_program[program] for program in missing})
+        parser.exit(
+            2,
+            f"error: not found: {', '.join(missing)}\n"
+            f"On Debian, run: apt-get install {' '.join(packages)}\n",
+        )
 
 
 def add_option(parser, flag, parse_value, default, description):

@@ -1,27 +1,6 @@
-"""Assertions that the workloads share."""
+"""Checks of a volume that the workloads share."""
 
-import contextlib
-import re
-
-from harness import HarnessError, report_progress, wait_until
-
-
-def require_condition(condition, message):
-    if not condition:
-        raise HarnessError(message)
-
-
-@contextlib.contextmanager
-def expect_failure(message_pattern):
-    """Raises HarnessError unless the body raises one that matches message_pattern."""
-    try:
-        yield
-    except HarnessError as error:
-        if not (match := re.search(message_pattern, str(error))):
-            raise
-        report_progress(f"failed as expected: {match[0]}")
-    else:
-        raise HarnessError(f"a check passed, expected a failure that matches {message_pattern!r}")
+from harness import wait_until
 
 
 def get_flush_count(cluster, volume):

@@ -2,19 +2,18 @@
 
 import argparse
 import os
-import shutil
 import time
 import traceback
 from pathlib import Path
 
 import harness
-from harness.options import add_option, parse_count
+from harness.guest_machine import KERNEL_OPTION, find_missing_kernel
+from harness.options import add_option, exit_unless_installed, parse_count
 from harness.results import format_metrics
 
 from . import guest, images, postgres
 from .faults import MIN_RATE
 from .file_systems import EXT4, XFS
-from .guest_machine import get_module_directory
 
 # Each has list_programs(), run_workload(cluster, options) and run_negative_tests(cluster, options).
 WORKLOADS = {"ext4": EXT4, "xfs": XFS, "postgres": postgres, "images": images, "guest": guest}
@@ -65,16 +64,9 @@ def parse_options():
         packages |= WORKLOADS[name].list_programs()
     if options.rate < MIN_RATE:
         parser.error(f"--rate is {options.rate}, expected at least {MIN_RATE}")
-    missing = {name: package for name, package in packages.items() if not shutil.which(name)}
-    has_kernel = options.kernel.is_file() and get_module_directory(options.kernel).is_dir()
-    if "guest" in options.workloads and not has_kernel:
-        missing[f"--kernel {options.kernel} with its modules"] = "linux-image-cloud-amd64"
-    if missing:
-        parser.exit(
-            2,
-            f"error: not found: {', '.join(missing)}\n"
-            f"On Debian, run: apt-get install {' '.join(sorted(set(missing.values())))}\n",
-        )
+    if "guest" in options.workloads:
+        packages |= find_missing_kernel(options.kernel)
+    exit_unless_installed(parser, packages)
     if "losetup" in packages and os.geteuid() != 0:
         parser.exit(2, "error: ext4, xfs and postgres mount a file system, which needs root\n")
     return options
@@ -95,7 +87,7 @@ def build_parser():
         ("--rate", parse_count, 100, "the limit on file operations/s or transactions/s"),
         ("--scale", parse_count, 2, "pgbench's scale factor, about 15 MiB each"),
         ("--seed", parse_count, 1, "selects the operations and their data"),
-        ("--kernel", Path, "/vmlinuz", "the guest's ROOT/boot/vmlinuz-VERSION, or a link to it"),
+        KERNEL_OPTION,
         ("--data-dir", Path, "/dev/shm", "the parent directory of the clusters"),
         ("--log-dir", Path, log_directory, "receives the nodes' logs"),
     ):

@@ -7,8 +7,9 @@ import threading
 import time
 import zlib
 
+from harness.checks import require_condition
+
 from .block_device import evict_cached_pages
-from .checks import require_condition
 
 WRITER_COUNT = 8
 FILES_PER_WRITER = 32

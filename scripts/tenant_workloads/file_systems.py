@@ -4,9 +4,10 @@ import contextlib
 import dataclasses
 
 from harness import report_progress, run_command
+from harness.checks import expect_failure
 
-from .block_device import BlockDevice
-from .checks import expect_failure, verify_replicas
+from .block_device import attach_block_device
+from .checks import verify_replicas
 from .faults import crash_tenant_host, inject_faults, revert_volume, wait_for_progress
 from .file_load import FileLoad, create_writers
 
@@ -21,7 +22,7 @@ class FileSystem:
     check_command: list
 
     def list_programs(self):
-        """Returns the package of each program that this file system needs on a BlockDevice."""
+        """Returns the package of each program that this file system needs on a LoopDevice."""
         return {
             "nbdfuse": "libnbd-bin",
             "qemu-nbd": "qemu-utils",
@@ -32,11 +33,11 @@ class FileSystem:
 
     def create_volume(self, cluster, volume, size_bytes):
         cluster.create_volume(volume, size_bytes, ["--shards", 2])
-        with BlockDevice(cluster, volume) as device:
+        with attach_block_device(cluster, volume) as device:
             run_command([*self.format_command, device.path])
 
     def check_metadata(self, cluster, volume):
-        with BlockDevice(cluster, volume) as device:
+        with attach_block_device(cluster, volume) as device:
             run_command([*self.check_command, device.path], timeout_s=600)
 
     def run_workload(self, cluster, options):
@@ -84,13 +85,13 @@ class FileSystem:
 
 @contextlib.contextmanager
 def start_load(cluster, writers, rate):
-    with BlockDevice(cluster, VOLUME) as device, device.mount_file_system() as mount_point:
+    with attach_block_device(cluster, VOLUME) as device, device.mount_file_system() as mount_point:
         with FileLoad(writers, mount_point, rate) as load:
             yield device, load
 
 
 def check_files(cluster, writers):
-    with BlockDevice(cluster, VOLUME) as device, device.mount_file_system() as mount_point:
+    with attach_block_device(cluster, VOLUME) as device, device.mount_file_system() as mount_point:
         for writer in writers:
             writer.check_files(mount_point)
 

@@ -9,30 +9,43 @@ import contextlib
 import hashlib
 import threading
 import time
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from harness import report_progress, select_free_ports
+from harness.checks import expect_failure, require_condition
+from harness.guest_machine import (
+    GUEST_PROGRAMS,
+    boot_guest,
+    format_vhost_arguments,
+    get_initramfs_root,
+)
 from harness.nbd import NbdClient
 
 from .block_device import format_qemu_nbd_options
-from .checks import check_flush_count, expect_failure, require_condition, verify_replicas
-from .guest_machine import QEMU, boot_guest, format_vhost_arguments, get_initramfs_root
+from .checks import check_flush_count, verify_replicas
 
 # The kernel's NBD driver does not reconnect by itself.
 RECONNECTING_VOLUMES = ("vhost", "nbd")
 CONNECT_STEPS = {"kernel": "connect_kernel_client", "kernel-tls": "connect_kernel_client_with_tls"}
 VOLUMES = (*RECONNECTING_VOLUMES, *CONNECT_STEPS)
 HASHED_BYTES = 8 << 20
-# Writer N of guest-init uses the start of MiB N.
+# Writer N of guest-steps.sh uses the start of MiB N.
 WRITERS_PER_DISK = 4
 
 
 def list_programs():
-    return {QEMU: "qemu-system-x86", "busybox": "busybox-static", "nbd-client": "nbd-client"}
+    return GUEST_PROGRAMS | {"nbd-client": "nbd-client"}
+
+
+def boot_tenant(cluster, options):
+    steps_path = Path(__file__).with_name("guest-steps.sh")
+    devices, programs = create_volumes(cluster), {"usr/sbin/nbd-client": "nbd-client"}
+    return boot_guest(cluster.directory, options.kernel, devices, steps_path, programs)
 
 
 def run_workload(cluster, options):
-    with boot_guest(cluster.directory, options.kernel, create_volumes(cluster)) as guest:
+    with boot_tenant(cluster, options) as guest:
         guest.run_step("check_vhost_properties")
         guest.run_step("check_snapshot")
         hashes = {volume: check_kernel_client(cluster, guest, volume) for volume in CONNECT_STEPS}
@@ -56,7 +69,7 @@ def run_workload(cluster, options):
 
 
 def run_negative_tests(cluster, options):
-    with boot_guest(cluster.directory, options.kernel, create_volumes(cluster)) as guest:
+    with boot_tenant(cluster, options) as guest:
         guest_hash = guest.run_step("hash_disk nbd")
         check_hash(cluster, "nbd", guest_hash)
         with corrupt_continuously(cluster.get_volume("nbd")["uri"]):

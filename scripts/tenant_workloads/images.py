@@ -5,9 +5,10 @@ import json
 import random
 
 from harness import report_progress, run_command
+from harness.checks import expect_failure, require_condition
 from harness.nbd import NbdClient
 
-from .checks import check_flush_count, expect_failure, require_condition, verify_replicas
+from .checks import check_flush_count, verify_replicas
 
 MEBIBYTE = 1 << 20
 SECTOR_BYTES = 512

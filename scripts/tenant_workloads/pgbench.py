@@ -5,8 +5,9 @@ import contextlib
 import signal
 from pathlib import Path
 
+from harness.checks import require_condition
+
 from .block_device import evict_cached_pages
-from .checks import require_condition
 from .postgres_server import create_user_directory
 
 CLIENT_COUNT = 8

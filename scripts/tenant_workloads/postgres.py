@@ -3,8 +3,9 @@
 import contextlib
 
 from harness import report_progress
+from harness.checks import expect_failure, require_condition
 
-from .checks import expect_failure, require_condition, verify_replicas
+from .checks import verify_replicas
 from .faults import crash_tenant_host, inject_faults, revert_volume, wait_for_progress
 from .file_load import write_durably
 from .file_systems import EXT4

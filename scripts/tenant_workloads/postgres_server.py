@@ -9,7 +9,7 @@ import tempfile
 
 from harness import BackgroundCommand, wait_until
 
-from .block_device import BlockDevice
+from .block_device import attach_block_device
 
 # PostgreSQL refuses to run as root.
 USER = "postgres"
@@ -87,7 +87,7 @@ def create_user_directory():
 @contextlib.contextmanager
 def mount_database(cluster, volume):
     """Yields a PostgresServer that is not running yet."""
-    with BlockDevice(cluster, volume) as device, device.mount_file_system() as mount_point:
+    with attach_block_device(cluster, volume) as device, device.mount_file_system() as mount_point:
         shutil.chown(mount_point, USER)
         with create_user_directory() as socket_directory:
             yield PostgresServer(device, mount_point, socket_directory)

@@ -1,6 +1,5 @@
-#!/bin/busybox sh
-# The init process of the guest. Each console line is a step index and a call of one of these
-# functions. A virtio disk is named by its serial number, and "kernel*" is the kernel's NBD device.
+# The guest's steps. A virtio disk is named by its serial number, and "kernel*" is the kernel's NBD
+# device.
 
 # Prints the kernel's name of disk $1.
 find_disk() {
@@ -139,20 +138,3 @@ check_growth() {
 hash_disk() {
     dd if="/dev/$(find_disk "$1")" bs=1M count=8 iflag=direct status=none | md5sum | cut -c 1-32
 }
-
-/bin/busybox --install -s /bin
-mount -t proc proc /proc
-mount -t sysfs sysfs /sys
-mount -t devtmpfs devtmpfs /dev
-mkdir -p /lib/modules
-mv /modules "/lib/modules/$(uname -r)"
-depmod
-modprobe virtio_pci
-modprobe virtio_blk
-echo "step 0 passed: ;"
-while read -r index call; do
-    # A subshell ignores `set -e` when it is a condition, so its status is tested afterwards.
-    output=$(set -eo pipefail; $call)
-    [ $? = 0 ] && result=passed || result=failed
-    echo "step $index $result: $output;"
-done

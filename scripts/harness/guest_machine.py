@@ -7,13 +7,22 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from harness import BackgroundCommand, HarnessError, report_progress, run_command, wait_until
-
 from .checks import require_condition
+from .commands import BackgroundCommand, HarnessError, run_command, wait_until
+from .results import report_progress
 
 QEMU = "qemu-system-x86_64"
+GUEST_PROGRAMS = {QEMU: "qemu-system-x86", "busybox": "busybox-static"}
+KERNEL_OPTION = (
+    "--kernel",
+    Path,
+    "/vmlinuz",
+    "the guest's ROOT/boot/vmlinuz-VERSION, or a link to it",
+)
 STEP_TIMEOUT_S = 600
-MODULE_PATTERN = r"(virtio(_ring|_pci.*|_blk|_net)?|(net_)?failover|nbd)\.ko.*"
+MODULE_PATTERN = (
+    r"(virtio(_ring|_pci.*|_blk|_net)?|(net_)?failover|nbd|xfs|libcrc32c|crc32c_generic)\.ko.*"
+)
 CONSOLE_TAIL_LENGTH = 1500
 
 
@@ -26,7 +35,7 @@ class Guest:
         self._wait_for_step("boot")
 
     def run_step(self, call):
-        """Calls a function of guest-init, and returns its output."""
+        """Calls a function of the guest's steps, and returns its output."""
         report_progress(f"guest: {call}")
         self._step_index += 1
         self._console_input.write(f"{self._step_index} {call}\n".encode())
@@ -54,15 +63,17 @@ class Guest:
 
 
 @contextlib.contextmanager
-def boot_guest(directory, kernel_path, device_arguments):
+def boot_guest(directory, kernel_path, device_arguments, steps_path, programs, memory="256M"):
+    """steps_path defines shell functions. programs maps guest paths to the host's programs."""
+    initramfs_path = build_initramfs(directory, kernel_path, steps_path, programs)
     # QEMU's pipe backend reads console.in and writes console.out.
     os.mkfifo(directory / "console.in")
     (directory / "console.out").touch()
     arguments = [QEMU, "-nodefaults", "-no-reboot", "-display", "none", "-accel", "tcg"]
-    arguments += ["-smp", 2, "-m", "256M", "-machine", "q35,memory-backend=memory"]
-    arguments += ["-object", "memory-backend-memfd,id=memory,size=256M,share=on"]
+    arguments += ["-smp", 2, "-m", memory, "-machine", "q35,memory-backend=memory"]
+    arguments += ["-object", f"memory-backend-memfd,id=memory,size={memory},share=on"]
     arguments += ["-serial", f"pipe:{directory}/console"]
-    arguments += ["-kernel", kernel_path, "-initrd", build_initramfs(directory, kernel_path)]
+    arguments += ["-kernel", kernel_path, "-initrd", initramfs_path]
     arguments += ["-append", "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests"]
     with open(directory / "console.in", "r+b", buffering=0) as console_input:
         with BackgroundCommand(arguments + device_arguments) as qemu:
@@ -73,13 +84,14 @@ def get_initramfs_root(directory):
     return directory / "initramfs-root"
 
 
-def build_initramfs(directory, kernel_path):
+def build_initramfs(directory, kernel_path, steps_path, programs):
     root = get_initramfs_root(directory)
     for name in ("bin", "dev", "modules", "mnt", "proc", "sys", "tmp", "usr/sbin"):
         (root / name).mkdir(parents=True)
     shutil.copy(Path(__file__).with_name("guest-init"), root / "init")
-    copy_program("busybox", root, "bin")
-    copy_program("nbd-client", root, "usr/sbin")
+    shutil.copy(steps_path, root / "steps.sh")
+    for guest_path, program in ({"bin/busybox": "busybox"} | programs).items():
+        copy_program(program, root, guest_path)
     for path in get_module_directory(kernel_path).rglob("*.ko*"):
         if re.fullmatch(MODULE_PATTERN, path.name):
             shutil.copy(path, root / "modules")
@@ -87,10 +99,10 @@ def build_initramfs(directory, kernel_path):
     return directory / "initramfs"
 
 
-def copy_program(program, root, directory_name):
+def copy_program(program, root, guest_path):
     """Copies the program and its shared libraries. ldd fails on a static program."""
     path = shutil.which(program)
-    shutil.copy(path, root / directory_name)
+    shutil.copy(path, root / guest_path)
     dependencies = subprocess.run(["ldd", path], capture_output=True, text=True).stdout
     for library in re.findall(r"/(\S+) \(0x", dependencies):
         (root / library).parent.mkdir(parents=True, exist_ok=True)
@@ -101,6 +113,13 @@ def get_module_directory(kernel_path):
     """Maps ROOT/boot/vmlinuz-VERSION to ROOT/lib/modules/VERSION."""
     path = kernel_path.resolve()
     return path.parent.parent / "lib/modules" / path.name.removeprefix("vmlinuz-")
+
+
+def find_missing_kernel(kernel_path):
+    """Returns a requirement for exit_unless_installed, or none if the kernel is complete."""
+    if kernel_path.is_file() and get_module_directory(kernel_path).is_dir():
+        return {}
+    return {f"--kernel {kernel_path} with its modules": "linux-image-cloud-amd64"}
 
 
 def format_vhost_arguments(name, socket_path):
