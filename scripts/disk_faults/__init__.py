@@ -1,0 +1,1 @@
+"""The modules of scripts/test-disk-faults."""
