@@ -40,6 +40,10 @@ impl EntryTable {
         self.stores.entry(id).or_default().entries.push_back((entry, round));
     }
 
+    pub fn count_stores(&self) -> usize {
+        self.stores.len()
+    }
+
     pub fn advance_marker(&mut self, id: StoreId, position: LogPosition) {
         let marker = &mut self.stores.entry(id).or_default().durable_marker;
         *marker = position.max(*marker);

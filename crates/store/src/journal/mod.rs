@@ -213,6 +213,7 @@ impl<T> Journal<T> {
         {
             self.write_markers();
         }
+        self.segments.set_store_count(now, self.entries.count_stores());
         if let Some(number) = self.segments.poll_creation(now) {
             self.create_segment(number);
         }
