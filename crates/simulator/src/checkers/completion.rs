@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use pipevol_checker::{OperationId, Request};
-use pipevol_protocol::{DiskId, OperationError};
+use pipevol_protocol::{DiskId, OperationError, View};
 
 use super::observations::BLOCK_BYTES;
 use super::{CheckResult, CheckerKind, Checkers, Invocation, Violation};
@@ -68,6 +68,10 @@ pub(super) fn check_error(
     };
     let has_unreadable_block =
         (bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)).any(has_no_copy);
+    // A node with an outdated assignment can still export a deleted snapshot.
+    let is_deleted = matches!(invocation.view, View::Snapshot(id)
+        if checkers.deletion_times.get(&(invocation.volume, id))
+            .is_some_and(|time| *time < invocation.invoked_at));
     let is_explained = match (error, invocation.request) {
         (OperationError::TimedOut, _) => true,
         (OperationError::NoSpace, Request::Write { .. } | Request::Zero { .. }) => {
@@ -76,7 +80,7 @@ pub(super) fn check_error(
         // It has passed the revocation checker.
         (OperationError::Revoked, _) => true,
         (OperationError::DataLost, Request::Flush) => false,
-        (OperationError::DataLost, _) if allowances.old_data => true,
+        (OperationError::DataLost, _) if allowances.old_data || is_deleted => true,
         (OperationError::DataLost, _) if has_unreadable_block => {
             allowances.unreadable_blocks
                 || healthy_sets.any(|members| members.iter().all(is_unreadable))

@@ -99,7 +99,13 @@ pub(super) fn check_departure(
 ) -> CheckResult {
     let members = checkers.observations.list_members(volume);
     let mut records = members.iter().map(|member| checkers.losses.get_disk(*member));
+    let commits = checkers.observations.list_commits(volume).iter();
+    let later_sets =
+        commits.filter(|(time, commit)| *time >= started_at && !commit.healthy_set.contains(&disk));
+    let has_replaced_member = (later_sets.flat_map(|(_, commit)| &commit.healthy_set))
+        .any(|member| checkers.losses.get_disk(*member).replaced_at >= Some(started_at));
     if has_read_errors(checkers, disk)
+        || (has_replaced_member && checkers.observations.is_removed_replica(volume, disk))
         || records.clone().all(|record| record.damaged_at.is_none())
         || records.any(|record| record.damaged_at >= Some(started_at))
     {
@@ -134,18 +140,17 @@ pub(super) fn check_departure(
     Ok(())
 }
 
-/// `scan` is from a recovery, which takes recent blocks from the journal. The running store reads their slots.
+/// `scan` is from a recovery, whose writeback can restore a slot that the running store cannot read.
 fn has_intact_data(
     checkers: &Checkers,
     (disk, key): (DiskId, ShardKey),
     scan: &StoreScan,
     entry: &ScanEntry,
 ) -> bool {
-    let Content::Data(checksum) = entry.content else { return false };
-    let has_damaged_slot = scan.journaled_checksums.contains(&checksum)
+    let has_damaged_slot = scan.has_journaled_blocks
         && checkers.losses.get_disk(disk).has_damaged_data
-        && checkers.unreadable.has_reported_damage(key, entry.key.block, disk);
-    !entry.is_corrupt && !has_damaged_slot
+        && checkers.unreadable.unrepaired_blocks.contains(&(key, entry.key.block, disk));
+    matches!(entry.content, Content::Data(_)) && !entry.is_corrupt && !has_damaged_slot
 }
 
 fn has_read_errors(checkers: &Checkers, disk: DiskId) -> bool {

@@ -37,8 +37,8 @@ pub(super) enum Interruption {
 pub(super) struct StoreScan {
     pub position: Position,
     pub entries: BTreeMap<VersionKey, ScanEntry>,
-    /// Of the blocks that the recovery read from the journal.
-    pub journaled_checksums: Vec<Checksum>,
+    /// The recovery has read blocks from the journal, and written them to the segments.
+    pub has_journaled_blocks: bool,
     lost_ranges: Vec<BlockRange>,
 }
 
@@ -91,7 +91,7 @@ impl Inspector<'_> {
             scan.lost_ranges.extend(lost_ranges.into_iter().map(|range| range.blocks));
             start = end;
         }
-        Ok(StoreScan { journaled_checksums: store.journaled_checksums, ..scan })
+        Ok(StoreScan { has_journaled_blocks: store.has_journaled_blocks, ..scan })
     }
 
     pub(super) fn recover_store(
@@ -114,7 +114,7 @@ impl Inspector<'_> {
             disk,
             key,
             now,
-            journaled_checksums: Vec::new(),
+            has_journaled_blocks: false,
         };
         while store.wait_for_event()? != StoreEvent::Opened {}
         Ok(store)
@@ -126,7 +126,7 @@ pub(super) struct RecoveredStore {
     disk: MemoryDisk,
     key: ShardKey,
     now: Instant,
-    journaled_checksums: Vec<Checksum>,
+    has_journaled_blocks: bool,
 }
 
 impl RecoveredStore {
@@ -201,10 +201,8 @@ impl RecoveredStore {
                 let id = request.id;
                 let is_journal = matches!(request.operation, DiskOperation::Journal(_));
                 let result = self.disk.execute_request(self.key.shard, request);
-                if is_journal && let Ok(DiskOutput::Data(bytes)) = &result {
-                    self.journaled_checksums
-                        .extend(bytes.chunks(BLOCK_SIZE).map(Checksum::compute));
-                }
+                self.has_journaled_blocks |=
+                    is_journal && matches!(result, Ok(DiskOutput::Data(_)));
                 self.store.handle_disk_completion(self.now, id, result);
             }
             match self.store.poll_event() {

@@ -53,7 +53,7 @@ pub(super) enum Loss {
 pub(super) struct DiskRecord {
     unsynced_lost_at: Option<Time>,
     rebooted_at: Option<Time>,
-    replaced_at: Option<Time>,
+    pub replaced_at: Option<Time>,
     pub read_failed_at: Option<Time>,
     /// Damage can stay undetected for any time, so a confirmation does not clear it.
     pub has_damaged_metadata: bool,
@@ -75,6 +75,8 @@ struct StoreRecord {
     witnessed_at: Option<Time>,
     /// What it had on stable storage when its disk was last wiped or rolled back.
     destroyed_position: Position,
+    /// It has last opened in a lower epoch than that, which its witness may still show.
+    has_lower_epoch: bool,
     /// When the store last opened at or above its watermark, without a witness.
     passed_watermark_at: Option<Time>,
     /// The store could not prove its continuity when it reopened, and is not confirmed again yet.
@@ -152,6 +154,17 @@ impl LossModel {
             observations.iter_shards(volume).all(|key| self.get_loss(*disk, key) < Loss::Flushed)
         };
         observations.list_members(volume).iter().copied().filter(is_durable).collect()
+    }
+
+    /// Whether an old image has replaced a history with a higher epoch on every member. A rebuild in a
+    /// second history does not clear that evidence.
+    pub fn has_replaced_history(&self, observations: &Observations, volume: VolumeId) -> bool {
+        observations.iter_shards(volume).any(|key| {
+            observations
+                .list_members(volume)
+                .iter()
+                .all(|disk| self.get_store(*disk, key).has_lower_epoch)
+        })
     }
 
     /// Whether a controller has confirmed each member since its last fault. Damage or a failed sync of the
@@ -300,6 +313,7 @@ impl LossModel {
         let watermark =
             membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
         let store = self.stores.entry((link.disk, link.key)).or_default();
+        store.has_lower_epoch = rank.epoch < store.destroyed_position.epoch;
         store.is_unproven =
             opened.continuity == Continuity::Unproven && store.confirmed_at.is_some();
         if Some(&rank) >= watermark && store.witnessed_at <= rebooted_at {

@@ -17,11 +17,13 @@ mod revocation;
 mod staleness;
 mod unreadable;
 
+use std::collections::BTreeMap;
+
 use pipevol_api::Assignments;
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
-    DiskId, ExportId, Membership, Operation, OperationResult, OwnerId, Response, StoreRequest,
-    StoreResponse, View, VolumeId,
+    CatalogChange, DiskId, ExportId, Membership, Mutation, Operation, OperationResult, OwnerId,
+    Response, SnapshotId, StoreRequest, StoreResponse, View, VolumeId,
 };
 use rand::Rng;
 
@@ -101,6 +103,7 @@ pub(crate) struct Checkers {
     operation_times: OperationTimes,
     revocation: RevocationChecker,
     staleness: StalenessChecker,
+    deletion_times: BTreeMap<(VolumeId, SnapshotId), Time>,
     inspections: Vec<Inspection>,
     inspection_probability: f64,
     random: Random,
@@ -120,6 +123,7 @@ impl Checkers {
             operation_times: OperationTimes::default(),
             revocation: RevocationChecker::default(),
             staleness: StalenessChecker::default(),
+            deletion_times: BTreeMap::new(),
             inspections: Vec::new(),
             inspection_probability,
             random,
@@ -191,8 +195,11 @@ impl Checkers {
     ) -> CheckResult {
         for (position, mutation) in self.observations.record_mutations(link, request) {
             self.acknowledgement.record_mutation(link.key, position, mutation);
+            if let Mutation::ChangeCatalog(CatalogChange::DeleteSnapshot(snapshot)) = mutation {
+                self.deletion_times.entry((link.key.volume, *snapshot)).or_insert(self.now);
+            }
         }
-        self.unreadable.record_request(&self.observations, link, request);
+        self.unreadable.record_request(self.now, &self.observations, link, request);
         self.inspections
             .extend(LostMark::from_request(request).map(|mark| Inspection::LostMark(link, mark)));
         if *request == pipevol_protocol::Request::Store(StoreRequest::Discard) {

@@ -251,7 +251,8 @@ fn may_need_salvage(checkers: &Checkers, volume: VolumeId) -> bool {
     // A clone of a salvaged volume may lack its snapshot.
     let has_served = observations.list_commits(volume).iter().any(|(_, commit)| is_serving(commit));
     losses.list_durable_members(observations, volume).is_empty()
-        || (losses.get_allowances(volume).old_data && !has_served)
+        || (losses.get_allowances(volume).old_data
+            && (!has_served || losses.has_replaced_history(observations, volume)))
 }
 
 fn get_state(simulation: &Simulation, volume: VolumeId) -> Option<VolumeState> {

@@ -13,6 +13,7 @@ use super::observations::{Effect, LinkKey, Observations};
 use crate::environment::Time;
 
 struct PendingRead {
+    sent_at: Time,
     blocks: Vec<BlockIndex>,
     /// For a read of the head, a position that the reply must reflect.
     head_position: Option<Position>,
@@ -23,8 +24,8 @@ pub(crate) struct UnreadableBlocks {
     reads: BTreeMap<(LinkKey, Tag), PendingRead>,
     /// When each disk last returned the block damaged, absent or lost for a known cause.
     failure_times: BTreeMap<(ShardKey, BlockIndex, DiskId), Time>,
-    /// The blocks of which a scan has reported a corrupt version.
-    corrupt_blocks: BTreeSet<(ShardKey, BlockIndex, DiskId)>,
+    /// The blocks that a scan or a read has found damaged, and to which no repair has been sent since.
+    pub unrepaired_blocks: BTreeSet<(ShardKey, BlockIndex, DiskId)>,
     /// The blocks that a repair has marked as lost, and at which position.
     marks: BTreeMap<ShardKey, Vec<(BlockRange, Position)>>,
     pub marked_replicas: BTreeSet<(VolumeId, DiskId)>,
@@ -51,16 +52,6 @@ impl UnreadableBlocks {
         self.failure_times.get(&(key, block, disk)) >= Some(&since)
     }
 
-    pub(super) fn has_reported_damage(
-        &self,
-        key: ShardKey,
-        block: BlockIndex,
-        disk: DiskId,
-    ) -> bool {
-        self.corrupt_blocks.contains(&(key, block, disk))
-            || self.has_failed(key, block, disk, Time::ZERO)
-    }
-
     /// A mark that a clone inherits precedes all of the clone's mutations.
     fn find_mark(&self, key: ShardKey, block: BlockIndex) -> Option<Position> {
         let mut marks = self.marks.get(&key).into_iter().flatten();
@@ -74,6 +65,7 @@ impl UnreadableBlocks {
 
     pub(super) fn record_request(
         &mut self,
+        now: Time,
         observations: &Observations,
         link: LinkKey,
         request: &Request,
@@ -83,14 +75,21 @@ impl UnreadableBlocks {
         match request {
             StoreRequest::Read { tag, view, range } => {
                 let head_position = (*view == View::Head).then_some(held);
-                let read = PendingRead { blocks: range.clone().collect(), head_position };
+                let read =
+                    PendingRead { sent_at: now, blocks: range.clone().collect(), head_position };
                 self.reads.insert((link, *tag), read);
             }
             StoreRequest::ReadVersions { tag, keys } => {
                 let blocks = keys.iter().map(|version| version.block).collect();
-                self.reads.insert((link, *tag), PendingRead { blocks, head_position: None });
+                self.reads.insert(
+                    (link, *tag),
+                    PendingRead { sent_at: now, blocks, head_position: None },
+                );
             }
             StoreRequest::Repair { versions, .. } => {
+                for (version, _) in versions {
+                    self.unrepaired_blocks.remove(&(key, version.block, link.disk));
+                }
                 let lost = versions.iter().filter(|(_, run)| matches!(run, BlockRun::Lost(_)));
                 self.marked_replicas.extend(lost.clone().map(|_| (key.volume, link.disk)));
                 self.marks
@@ -116,16 +115,20 @@ impl UnreadableBlocks {
         let Response::Store(StoreResponse::Reply { tag, reply }) = response else { return };
         if let StoreReply::Entries { entries, .. } = reply {
             let corrupt = entries.iter().filter(|entry| entry.is_corrupt);
-            self.corrupt_blocks.extend(corrupt.map(|entry| (link.key, entry.key.block, link.disk)));
+            self.unrepaired_blocks
+                .extend(corrupt.map(|entry| (link.key, entry.key.block, link.disk)));
         }
         let StoreReply::Blocks(runs) = reply else { return };
         let read = self.reads.remove(&(link, *tag)).expect("a reply follows its request");
+        let disk = losses.get_disk(link.disk);
+        let has_unreadable_index =
+            disk.has_damaged_index || disk.read_failed_at >= Some(read.sent_at);
         for (block, (run, index)) in read.blocks.into_iter().zip(iter_blocks(runs)) {
             let has_failed = match run {
                 BlockRun::Data(data) => !data.slice_block(index).is_intact(),
                 BlockRun::Zero(_) => false,
                 BlockRun::Absent(_) => true,
-                BlockRun::Lost(_) if losses.get_disk(link.disk).has_damaged_index => true,
+                BlockRun::Lost(_) if has_unreadable_index => true,
                 BlockRun::Lost(_) => self.find_mark(link.key, block).is_some_and(|mark| {
                     !read
                         .head_position
@@ -134,6 +137,7 @@ impl UnreadableBlocks {
             };
             if has_failed {
                 self.failure_times.insert((link.key, block, link.disk), now);
+                self.unrepaired_blocks.insert((link.key, block, link.disk));
             }
         }
     }

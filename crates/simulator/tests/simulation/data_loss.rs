@@ -204,15 +204,21 @@ fn lost_range_of_an_unacknowledged_write_does_not_replace_zeros() -> CheckResult
 }
 
 #[test]
-fn each_lower_replica_count_needs_its_own_check_after_disks_were_full() -> CheckResult {
+fn each_lower_replica_count_needs_its_own_check_after_a_member_was_full() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
-    REPLICAS.into_iter().for_each(|node| simulation.cluster.limit_free_space(node, Some(8 << 20)));
-    simulation.wait_for_event(VolumeEventKind::VolumeFull)?;
+    simulation.cluster.set_errors_forbidden(false);
+    let update = UpdateVolumeRequest { min_replica_count: Some(3), ..Default::default() };
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+    simulation.cluster.limit_free_space(REPLICAS[0], Some(8 << 20));
+    simulation.run_with_load(3 * SECOND)?;
     simulation.cluster.remove_all_faults();
     simulation.run_for(5 * SECOND)?;
     for replica_count in [2, 1] {
-        let update =
-            UpdateVolumeRequest { replica_count: Some(replica_count), ..Default::default() };
+        let update = UpdateVolumeRequest {
+            replica_count: Some(replica_count),
+            min_replica_count: Some(1),
+            ..Default::default()
+        };
         assert_reaches_path("members are checked before a copy is erased", || {
             simulation
                 .execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;

@@ -720,8 +720,7 @@ fn unmarked_copy_lets_no_cut_off_controller_evict_before_its_successor_can_repor
     let copy = simulation.cluster.get_metadata().clone();
     simulation.cluster.set_errors_forbidden(false);
     let old_client = simulation.get_client();
-    let cuts = simulation.cluster.partition_network(&[CONTROLLER, REPLICAS[0], REPLICAS[1]]);
-
+    let mut cuts = simulation.cluster.partition_network(&[CONTROLLER, REPLICAS[0], REPLICAS[1]]);
     simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?;
     let expected = write_durable_block(&mut simulation)?;
     [OTHER_CONTROLLER, REPLICAS[2]]
@@ -730,10 +729,11 @@ fn unmarked_copy_lets_no_cut_off_controller_evict_before_its_successor_can_repor
     simulation.cluster.restore_metadata(copy)?;
     simulation.cluster.discard_held_traffic();
     simulation.cluster.start_node(NodeId::Manager);
+    // The other cuts hold frames of the successor's epoch, which would fence the old controller.
+    cuts.retain(|(from, to)| [from, to].contains(&&NodeId::Manager));
     simulation.cluster.remove_cuts(&cuts);
     simulation.cluster.submit_request(&old_client, build_read(0));
     simulation.run_for(2500 * MILLISECOND)?;
-
     assert_eq!(simulation.cluster.count_outstanding_requests(), 1);
     simulation.cluster.remove_all_faults();
     simulation.run_for(10 * SECOND)?;
