@@ -7,8 +7,10 @@ use pipevol_api::EtcdConfig;
 use pipevol_protocol::ClusterId;
 use serde::{Deserialize, Deserializer, de};
 use serde_json::json;
+use tokio::sync::Mutex;
 
 use super::etcd_gateway::EtcdGateway;
+use super::etcd_history::HistoryTracker;
 use super::{Snapshot, StoreError, Transaction, TransactionOutcome};
 
 const MAX_PAGE_KEYS: usize = 1024;
@@ -23,6 +25,7 @@ pub struct EtcdStore {
     prefix: String,
     /// The first key after those with the prefix, in base64.
     range_end: String,
+    history: Mutex<HistoryTracker>,
 }
 
 // The gateway omits each field that has its default value, and writes 64-bit integers as strings.
@@ -56,6 +59,7 @@ struct RangeResponse {
 
 #[derive(Deserialize)]
 struct TransactionResponse {
+    header: Header,
     #[serde(default)]
     succeeded: bool,
     #[serde(default)]
@@ -92,7 +96,12 @@ impl EtcdStore {
         let prefix = format!("/pipevol/{cluster_id}/");
         // '0' is the successor of '/'.
         let range_end = BASE64_STANDARD.encode(format!("/pipevol/{cluster_id}0"));
-        Ok(Self { gateway: EtcdGateway::new(config)?, prefix, range_end })
+        Ok(Self {
+            gateway: EtcdGateway::new(config)?,
+            prefix,
+            range_end,
+            history: Mutex::default(),
+        })
     }
 
     /// Reads every page at the revision of the first.
@@ -140,10 +149,30 @@ impl EtcdStore {
         });
         let response: TransactionResponse = self.gateway.call_method("kv/txn", &request).await?;
         if response.succeeded {
+            let byte_count = transaction
+                .writes
+                .iter()
+                .map(|(key, value)| key.len() + value.as_ref().map_or(0, String::len))
+                .sum();
+            self.compact_if_due(response.header.revision, byte_count).await;
             return Ok(TransactionOutcome::Committed);
         }
         let guard = response.responses.into_iter().find_map(|item| item.response_range?.kvs.pop());
         Ok(TransactionOutcome::Conflict(guard.map(|entry| entry.value)))
+    }
+
+    /// A failure is harmless, and usual if etcd also compacts by itself.
+    async fn compact_if_due(&self, revision: u64, byte_count: usize) {
+        let Some(revision) = self.history.lock().await.record_commit(revision, byte_count) else {
+            return;
+        };
+        if let Err(error) = self
+            .gateway
+            .call_method::<de::IgnoredAny>("kv/compaction", &json!({ "revision": revision }))
+            .await
+        {
+            tracing::info!(%error, revision, "etcd was not compacted");
+        }
     }
 
     pub(super) async fn refresh_snapshot(&self, snapshot: &mut Snapshot) -> Result<(), StoreError> {

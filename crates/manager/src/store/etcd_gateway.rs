@@ -123,6 +123,10 @@ async fn execute_request(request: RequestBuilder) -> Result<Response, RequestErr
     if status.is_success() {
         return Ok(response);
     }
-    let body = response.json::<ErrorBody>().await;
-    Err(RequestError::Rejected(body.map_or_else(|_| status.to_string(), |body| body.message)))
+    // The gateway's own refusals, such as that of a client certificate with a Common Name, are plain text.
+    let text = response.text().await?;
+    let body = serde_json::from_str::<ErrorBody>(&text);
+    Err(RequestError::Rejected(
+        body.map_or_else(|_| format!("{status} {:.300}", text.trim()), |body| body.message),
+    ))
 }

@@ -3,6 +3,7 @@
 mod embedded;
 mod etcd;
 mod etcd_gateway;
+mod etcd_history;
 
 use std::path::PathBuf;
 

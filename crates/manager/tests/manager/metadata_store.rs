@@ -64,6 +64,20 @@ async fn embedded_store_meets_the_contract_and_refuses_a_second_user() {
 }
 
 #[tokio::test]
+async fn etcd_store_compacts_old_revisions_and_keeps_recent_ones() {
+    let etcd = EtcdCluster::start().await;
+    let store = MetadataStore::open(&Deployment::new(1, Some(&etcd)).configs[0]).unwrap();
+    let value = "x".repeat(512 << 10);
+    for _ in 0..34 {
+        commit_writes(&store, None, build_writes(&[("a", Some(&value))])).await;
+    }
+    let read_revision = async |revision: u64| {
+        etcd.call_method("kv/range", &json!({ "key": "YQ==", "revision": revision })).await.is_ok()
+    };
+    assert_eq!([read_revision(10).await, read_revision(20).await], [false, true]);
+}
+
+#[tokio::test]
 async fn etcd_store_meets_the_contract_through_compaction_and_authentication() {
     let etcd = EtcdCluster::start().await;
     let mut config = Deployment::new(1, Some(&etcd)).configs.remove(0);
