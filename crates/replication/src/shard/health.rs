@@ -148,9 +148,7 @@ impl ShardController {
 
     /// Runs at each check interval.
     pub(super) fn check_peers(&mut self, now: Instant) {
-        if self.replicas.iter_members().all(|peer| self.is_stalled(now, peer)) {
-            self.shared_stall_at = Some(now);
-        }
+        self.record_shared_stalls(now);
         let most_held = self.replicas.iter_required().map(|peer| peer.held).max();
         for index in (0..self.replicas.peers.len()).rev() {
             let peer = &mut self.replicas.peers[index];
@@ -232,7 +230,7 @@ impl ShardController {
     }
 
     /// The start of the longest wait for `peer` that has made no progress.
-    fn find_wait_start(&self, peer: &Peer) -> Option<Instant> {
+    fn find_wait_start(&self, peer: &Peer, includes_syncs: bool) -> Option<Instant> {
         let link = peer.link.as_ref()?;
         let queries = self
             .replicas
@@ -241,7 +239,7 @@ impl ShardController {
             .filter(|query| query.link == link.id && query.reply.is_none());
         let disk_waits = [
             (!link.unheld_frames.is_empty()).then_some(link.write_progress_at),
-            (link.sync_requested > peer.durable).then_some(link.sync_progress_at),
+            (includes_syncs && link.sync_requested > peer.durable).then_some(link.sync_progress_at),
             queries.filter_map(|query| query.expected_at).min(),
         ];
         let link_waits =
@@ -251,15 +249,26 @@ impl ShardController {
     }
 
     fn is_unresponsive(&self, now: Instant, peer: &Peer, timeout: Duration) -> bool {
-        self.find_wait_start(peer).is_some_and(|start| start + timeout <= now)
+        self.find_wait_start(peer, true).is_some_and(|start| start + timeout <= now)
     }
 
-    fn is_stalled(&self, now: Instant, peer: &Peer) -> bool {
-        self.is_unresponsive(now, peer, SLOW_TIMEOUT / 2)
-            || peer
-                .suspicion
-                .as_ref()
-                .is_some_and(|suspicion| suspicion.failure == Failure::Unresponsive)
+    /// The slow syncs of the other members do not excuse one that answers no write or ping.
+    fn record_shared_stalls(&mut self, now: Instant) {
+        for index in 0..self.replicas.peers.len() {
+            let is_stalled = |peer: &Peer, includes_syncs| match peer.get_open_link() {
+                Some(_) => self
+                    .find_wait_start(peer, includes_syncs)
+                    .is_some_and(|start| start + SLOW_TIMEOUT / 2 <= now),
+                None => peer
+                    .suspicion
+                    .as_ref()
+                    .is_some_and(|suspicion| suspicion.failure == Failure::Unresponsive),
+            };
+            let includes_syncs = !is_stalled(&self.replicas.peers[index], false);
+            if self.replicas.iter_members().all(|member| is_stalled(member, includes_syncs)) {
+                self.replicas.peers[index].shared_stall_at = Some(now);
+            }
+        }
     }
 
     fn diagnose_peer(&self, now: Instant, peer: &Peer) -> Option<Failure> {
@@ -335,13 +344,15 @@ impl ShardController {
         suspicion: &Suspicion,
     ) -> Option<Report> {
         // The timers start when another member has completed its requests.
-        let is_excused = |timeout| {
-            is_recent(self.shared_stall_at, now, timeout)
+        let has_recent_shared_stall = |timeout| {
+            is_recent(peer.shared_stall_at, now, timeout)
                 && self.replicas.iter_members().count() > 1
         };
         let failure = match &suspicion.failure {
-            Failure::Slow | Failure::Unresponsive if is_excused(SLOW_TIMEOUT) => return None,
-            Failure::Unresponsive if is_excused(DEAD_TIMEOUT) => {
+            Failure::Slow | Failure::Unresponsive if has_recent_shared_stall(SLOW_TIMEOUT) => {
+                return None;
+            }
+            Failure::Unresponsive if has_recent_shared_stall(DEAD_TIMEOUT) => {
                 peer.get_open_link().and(Some(Failure::Slow))?
             }
             failure => failure.clone(),

@@ -123,8 +123,7 @@ pub struct ShardController {
     last_request_at: Option<Instant>,
 
     next_check_at: Option<Instant>,
-    /// The last check at which every member was stalled. Such a delay counts against none of them.
-    shared_stall_at: Option<Instant>,
+
     next_status_at: Option<Instant>,
     reported_status: ShardStatus,
     has_link_change: bool,
@@ -157,7 +156,7 @@ impl ShardController {
             last_request_at: None,
 
             next_check_at: None,
-            shared_stall_at: None,
+
             next_status_at: None,
             reported_status: ShardStatus::default(),
             has_link_change: false,

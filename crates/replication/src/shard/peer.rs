@@ -43,6 +43,8 @@ pub(super) struct Peer {
     pub damage_count: u64,
     pub rebuild_cursor: BlockIndex,
     pub suspicion: Option<Suspicion>,
+    /// The last check at which every member had the same stall. Such a delay counts against none of them.
+    pub shared_stall_at: Option<Instant>,
     pub redial_at: Instant,
     pub redial_interval: Duration,
 }
@@ -127,6 +129,7 @@ impl Peer {
             damage_count: 0,
             rebuild_cursor: 0,
             suspicion: None,
+            shared_stall_at: None,
             redial_at: now,
             redial_interval: MIN_REDIAL_INTERVAL,
         }

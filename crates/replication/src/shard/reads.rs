@@ -1,6 +1,6 @@
 //! The read path of a shard: choice of replica, hedging, checksum verification and confirmation.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -22,6 +22,11 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// Reads that arrive together go to one replica, up to this many blocks, to share system calls.
 /// Larger batches gain nothing, because every member gets a ping anyway.
 const BATCH_BLOCK_COUNT: u64 = 6;
+
+/// Reads of this size are *bulk* reads.
+const MIN_BULK_BLOCK_COUNT: u64 = 16;
+/// Bounds the bulk reads in flight, and so the bytes in front of an acknowledgement or a ping on a link.
+const MAX_BULK_BLOCK_COUNT: u64 = 1024;
 
 slotmap::new_key_type! { pub(super) struct ReadKey; }
 
@@ -56,6 +61,8 @@ pub(super) struct FinishedRead {
 pub(super) struct ReadTable {
     reads: SlotMap<ReadKey, Read>,
     unsent: Vec<ReadKey>,
+    waiting_bulk_reads: VecDeque<ReadKey>,
+    started_bulk_reads: Vec<ReadKey>,
     hedge_timers: VecDeque<(Instant, ReadKey)>,
     /// Reads with a result, which wait for their barrier or for their round.
     answered: VecDeque<ReadKey>,
@@ -78,6 +85,8 @@ impl ReadTable {
         view: View,
         range: BlockRange,
     ) -> ReadKey {
+        let is_bulk =
+            matches!(kind, ReadKind::Data) && range.end - range.start >= MIN_BULK_BLOCK_COUNT;
         let read = Read {
             reader,
             kind,
@@ -90,7 +99,11 @@ impl ReadTable {
             result: None,
         };
         let key = self.reads.insert(read);
-        self.unsent.push(key);
+        if is_bulk {
+            self.waiting_bulk_reads.push_back(key)
+        } else {
+            self.unsent.push(key)
+        }
         key
     }
 
@@ -104,6 +117,7 @@ impl ReadTable {
             Reader::Merge => true,
         });
         self.unsent.retain(|key| self.reads.contains_key(*key));
+        self.waiting_bulk_reads.retain(|key| self.reads.contains_key(*key));
     }
 
     /// Discards every result and attempt, which belong to an epoch that has ended.
@@ -115,7 +129,12 @@ impl ReadTable {
 
     /// Queues the reads that a change of links or members has left without an outstanding query.
     pub fn requeue_interrupted_reads(&mut self, replicas: &ReplicaSet) {
-        for (key, read) in self.reads.iter_mut().filter(|(_, read)| read.result.is_none()) {
+        let waiting = BTreeSet::from_iter(&self.waiting_bulk_reads);
+        for (key, read) in self
+            .reads
+            .iter_mut()
+            .filter(|(key, read)| read.result.is_none() && !waiting.contains(key))
+        {
             read.attempts.retain(|(link, _)| replicas.find_by_link(*link).is_some());
             if read.attempts.iter().all(|(link, _)| read.damaged_links.contains(link)) {
                 self.unsent.push(key);
@@ -125,8 +144,29 @@ impl ReadTable {
         self.unsent.dedup();
     }
 
+    fn start_bulk_reads(&mut self) {
+        let count_blocks = |key: &ReadKey| {
+            self.reads
+                .get(*key)
+                .filter(|read| read.result.is_none())
+                .map_or(0, |read| read.range.end - read.range.start)
+        };
+        self.started_bulk_reads.retain(|key| count_blocks(key) > 0);
+        let mut block_count: u64 = self.started_bulk_reads.iter().map(count_blocks).sum();
+        while let Some(key) =
+            self.waiting_bulk_reads.pop_front_if(|_| block_count < MAX_BULK_BLOCK_COUNT)
+        {
+            block_count += count_blocks(&key);
+            self.started_bulk_reads.push(key);
+            self.unsent.push(key);
+        }
+    }
+
     /// Sends each queued read to the least loaded member that it has not asked yet.
     pub fn dispatch_reads(&mut self, now: Instant, replicas: &mut ReplicaSet, log: &MutationLog) {
+        if !self.waiting_bulk_reads.is_empty() {
+            self.start_bulk_reads();
+        }
         if self.unsent.is_empty() {
             return;
         }
