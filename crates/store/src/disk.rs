@@ -22,7 +22,7 @@ pub enum FileKind {
     Index,
     /// Block data. Offsets and lengths in a segment are multiples of the block size.
     Segment,
-    /// Only in the directory of the disk's journal. It has the alignment of a segment.
+    /// Only in the directory of the disk's journal.
     Journal,
 }
 

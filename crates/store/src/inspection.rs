@@ -18,7 +18,8 @@ use crate::scheduler::Scheduler;
 use crate::superblock::{SUPERBLOCK_FILE, Superblock};
 
 /// Reads the superblock, the manifest and the log, one request at a time. It changes no file and
-/// creates no directory, so it needs no lock and can be dropped at any point.
+/// creates no directory, so it needs no lock and can be dropped at any point. It also releases the
+/// store's obsolete journal entries, so it must be dropped before the store is opened.
 pub struct Inspection {
     scheduler: Rc<Scheduler>,
     task: Pin<Box<dyn Future<Output = Result<StoreSummary>>>>,

@@ -28,11 +28,11 @@ impl Timers {
         context.maintenance.borrow_mut().end_idle_period();
 
         // This bounds the data that recovery verifies.
-        let unsynced_blocks =
-            context.log.borrow().appended.block_count - context.log.borrow().synced.block_count;
+        let unsynced_blocks = context.log.borrow().appended.block_count
+            - context.log.borrow().file_synced.block_count;
         if unsynced_blocks >= tuning.sync_blocks
             && !context.is_running(Job::FileSync)
-            && !context.log.borrow().has_file_sync_target()
+            && context.log.borrow().count_pending_file_syncs() == 0
         {
             request_file_sync(context);
         }

@@ -125,9 +125,13 @@ impl Disk {
             }
             operation => files.execute_operation(JOURNAL_KEY.volume, operation),
         };
-        Journal::recover(JournalTuning::default(), Instant::now(), &volumes, |operation| {
-            execute(operation).map_err(|error| convert_error(&error))
-        })
+        Journal::recover(
+            JournalTuning::default(),
+            Instant::now(),
+            rand::random(),
+            &volumes,
+            |operation| execute(operation).map_err(|error| convert_error(&error)),
+        )
         .map_err(|error| io::Error::other(format!("cannot read the journal: {error}")))
     }
 

@@ -196,6 +196,7 @@ impl DiskQueue {
             }
             DiskOperation::PunchHole { .. } | DiskOperation::Remove { .. } => &workers.reclamation,
             DiskOperation::Allocate { .. } => &workers.transfers,
+            _ if self.shared.files.key.is_none() => &workers.journal,
             _ => &workers.syncs,
         };
         let mut request = self.create_pending_request(id, volume);
@@ -213,10 +214,7 @@ impl DiskQueue {
     fn start_transfer(&mut self, id: DiskRequestId, volume: VolumeId, mut transfer: Transfer) {
         let files = &self.shared.files;
         let is_direct = files.is_direct(transfer.file);
-        if transfer.file.kind == pipevol_store::disk::FileKind::Journal && crate::knob!("J", 0) == 2
-        {
-            return self.shared.push_completion(id, files.execute_transfer(volume, transfer));
-        }
+
         if is_direct || self.engine == DiskEngine::IoUring {
             transfer.make_contiguous(is_direct);
         }
@@ -277,13 +275,14 @@ impl PendingRequest {
 
     /// Blocks, and does not wake the task.
     fn execute_operation(&mut self, operation: DiskOperation) {
-        let is_sync = matches!(operation, DiskOperation::Sync { .. });
+        let synced_file =
+            if let DiskOperation::Sync { file } = operation { Some(file) } else { None };
         let result = self.shared.files.execute_operation(self.volume, operation);
         let mut completions = lock_mutex(&self.shared.completions);
         // The store's recovery needs new descriptors. A sync on one of them could succeed, so the
         // files are closed under the lock, which keeps that success behind this failure.
-        if is_sync && result.is_err() {
-            self.shared.files.close_files();
+        if let Some(file) = synced_file.filter(|_| result.is_err()) {
+            self.shared.files.handle_failed_sync(file);
         }
         self.is_completed = true;
         completions.push((self.id, result.map_err(|error| convert_error(&error))));

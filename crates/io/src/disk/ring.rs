@@ -192,11 +192,8 @@ impl Task for RingTask {
     }
 
     fn run_turn(&mut self) -> Turn {
-        let max_cost = if Instant::now() < self.shared_until {
-            crate::knob!("COST", MAX_SHARED_COST)
-        } else {
-            usize::MAX
-        };
+        let max_cost =
+            if Instant::now() < self.shared_until { MAX_SHARED_COST } else { usize::MAX };
         self.reap_completions();
         self.submit_transfers(max_cost);
         self.reap_completions();

@@ -34,10 +34,9 @@ impl StoreFiles {
         Self { disk, key, cached_files: Mutex::default(), namespace: Mutex::default() }
     }
 
+    /// The journal is buffered, so that an acknowledgement waits for no device. See `journal/disk-journal.md`.
     pub fn is_direct(&self, file: FileId) -> bool {
-        self.disk.uses_direct_io
-            && (file.kind == FileKind::Segment
-                || (file.kind == FileKind::Journal && crate::knob!("J", 0) == 1))
+        self.disk.uses_direct_io && file.kind == FileKind::Segment
     }
 
     fn is_own_volume(&self, volume: VolumeId) -> bool {
@@ -130,7 +129,17 @@ impl StoreFiles {
         Ok(file)
     }
 
-    pub fn close_files(&self) {
+    /// A store then fails, but the journal continues to use its other files.
+    pub fn handle_failed_sync(&self, file: FileId) {
+        if self.key.is_some() { self.close_files() } else { self.close_file(file) }
+    }
+
+    fn close_file(&self, file: FileId) {
+        let cached = lock_mutex(&self.cached_files).remove(&file);
+        self.disk.file_cache.remove_files(cached);
+    }
+
+    fn close_files(&self) {
         let cached_files = std::mem::take(&mut *lock_mutex(&self.cached_files));
         self.disk.file_cache.remove_files(cached_files.into_values());
     }
@@ -141,8 +150,7 @@ impl StoreFiles {
         let _descriptor = File::open(&path);
         let _namespace = lock_mutex(&self.namespace);
         if self.is_own_volume(volume) {
-            let cached = lock_mutex(&self.cached_files).remove(&file);
-            self.disk.file_cache.remove_files(cached);
+            self.close_file(file);
         }
         ignore_not_found(fs::remove_file(&path)).map(drop)
     }

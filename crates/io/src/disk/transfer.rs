@@ -27,7 +27,7 @@ impl Transfer {
     pub fn for_read(file: FileId, offset: u64, length: usize) -> Self {
         // A store caches metadata for a long time, which would pin a pooled buffer.
         let buffer = match file.kind {
-            FileKind::Segment | FileKind::Journal => allocate_aligned(length),
+            FileKind::Segment => allocate_aligned(length),
             _ => BytesMut::with_capacity(length),
         };
         Self { file, offset, length, memory: Memory::Destination(buffer) }

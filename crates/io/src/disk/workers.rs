@@ -4,11 +4,12 @@ use std::io;
 
 use tokio::runtime::{Builder, Runtime};
 
-/// The pools are separate, so that stalled syncs never delay a write, and a long list of removals
+/// The pools are separate, so that stalled syncs never delay a write or a flush, and a long list of removals
 /// delays neither.
 pub(super) struct Workers {
     pub transfers: WorkerPool,
     pub syncs: WorkerPool,
+    pub journal: WorkerPool,
     pub reclamation: WorkerPool,
 }
 
@@ -17,6 +18,7 @@ impl Workers {
         Ok(Self {
             transfers: WorkerPool::new("disk-transfer", 64)?,
             syncs: WorkerPool::new("disk-sync", 64)?,
+            journal: WorkerPool::new("disk-journal", 16)?,
             reclamation: WorkerPool::new("disk-reclaim", 2)?,
         })
     }

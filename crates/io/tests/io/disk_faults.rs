@@ -57,23 +57,20 @@ fn writes_pass_any_number_of_stalled_syncs() {
         }
         assert!(driver.completions.recv_timeout(OBSERVATION_TIME).is_err());
         set_faults(&driver, DiskFaults::default());
-        (0..100).for_each(|_| assert_eq!(driver.wait_for_success(), 1));
+        // This request gives the task the turn in which it sees the change.
+        driver.submit_operation(1, build_sync(0));
+        (0..101).for_each(|_| assert_eq!(driver.wait_for_success(), 1));
     }
 }
 
 #[test]
-fn disk_stall_blocks_the_event_loop_only_with_the_inline_engine() {
+fn disk_stall_does_not_block_the_event_loop() {
     for engine in list_engines() {
         let driver = start_driver(engine, build_stall(false, ONE_HOUR));
         driver.submit_operation(1, build_write(0));
         assert!(driver.completions.recv_timeout(OBSERVATION_TIME).is_err());
         // The first probe may get its turn before the write does.
-        let first_probe = probe_loop(&driver.pool);
-        let timeout = if engine == DiskEngine::Inline { OBSERVATION_TIME } else { TEST_TIMEOUT };
-        let second_probe = first_probe.recv_timeout(timeout).map(|()| probe_loop(&driver.pool));
-        let is_running =
-            second_probe.as_ref().is_ok_and(|probe| probe.recv_timeout(timeout).is_ok());
-        assert_eq!(is_running, engine != DiskEngine::Inline);
+        (0..2).for_each(|_| probe_loop(&driver.pool).recv_timeout(TEST_TIMEOUT).unwrap());
         set_faults(&driver, DiskFaults::default());
         driver.submit_operation(1, build_write(0));
         assert_eq!([driver.wait_for_success(), driver.wait_for_success()], [1, 1]);

@@ -7,17 +7,16 @@ use serde::{Deserialize, Serialize};
 
 use super::request::{Incarnation, JournalEntry, JournalExtent, NewEntry};
 use crate::disk::{DiskOperation, FileId, FileKind};
-use crate::envelope::{Structure, append_value, start_envelope};
+use crate::envelope::{HEADER_BYTES, Structure, append_value, start_envelope};
 use crate::log::record::LogPosition;
 use crate::slot::SLOT_BYTES;
 use crate::stored::StoredKey;
 
-/// The files below this number hold the durable markers, and are written in turn.
-pub const FIRST_SEGMENT: u64 = 2;
-/// Bounds the work that a block of tenant data can cause in a scan.
-pub const MAX_HEADER_BYTES: usize = 64 << 10;
+/// The files below this number hold the durable markers, and are written in turn. The others are segments.
+pub const MARKER_FILE_COUNT: u64 = 2;
+
 /// Covers the other fields of an [`EntryHeader`], and the envelope.
-const MAX_ENTRY_OVERHEAD_BYTES: usize = 96;
+const MAX_ENTRY_OVERHEAD_BYTES: usize = 104;
 
 pub type StoreId = (ShardKey, Incarnation);
 
@@ -54,7 +53,7 @@ impl EntryHeader {
 /// An upper bound of a frame's size.
 #[derive(Clone, Copy, Default)]
 pub struct FrameSize {
-    pub header_bytes: usize,
+    header_bytes: usize,
     data_blocks: u32,
 }
 
@@ -91,9 +90,10 @@ pub fn build_write(number: u64, first_block: u32, buffers: Vec<Bytes>) -> DiskOp
     DiskOperation::Write { file: get_journal_file(number), offset, buffers: buffers.into() }
 }
 
-/// Returns whole blocks.
-pub fn encode_list(structure: Structure, items: &[impl Serialize]) -> Bytes {
+/// Returns whole blocks for file `number`. That of a segment is random, so no tenant data can pass for a frame.
+pub fn encode_list(structure: Structure, number: u64, items: &[impl Serialize]) -> Bytes {
     let mut buffer = start_envelope(BLOCK_SIZE);
+    buffer.extend(number.to_le_bytes());
     append_value(&mut buffer, &items);
     structure.seal_envelope(&mut buffer);
     buffer.resize(buffer.len().next_multiple_of(BLOCK_SIZE), 0);
@@ -101,8 +101,16 @@ pub fn encode_list(structure: Structure, items: &[impl Serialize]) -> Bytes {
 }
 
 /// Returns `None` unless `bytes` start with an intact list.
-pub fn decode_list<T: DeserializeOwned>(structure: Structure, bytes: &[u8]) -> Option<Vec<T>> {
-    structure.take_value(&mut structure.open_envelope(bytes).ok()?.payload).ok()
+pub fn decode_list<T: DeserializeOwned>(
+    structure: Structure,
+    number: u64,
+    bytes: &[u8],
+) -> Option<Vec<T>> {
+    let prefix = number.to_le_bytes();
+    bytes.get(HEADER_BYTES..)?.strip_prefix(&prefix)?;
+    structure
+        .take_value(&mut structure.open_envelope(bytes).ok()?.payload.strip_prefix(&prefix)?)
+        .ok()
 }
 
 /// The entries of a frame whose data starts at `first_block` of `segment`.

@@ -19,8 +19,8 @@ use pipevol_protocol::{BLOCK_SIZE, ShardIndex, ShardKey, VolumeId};
 
 use self::entries::{EntryTable, SyncRound};
 use self::format::{
-    EntryHeader, FIRST_SEGMENT, FrameSize, MAX_HEADER_BYTES, StoreId, build_write, encode_list,
-    get_journal_file, locate_entries,
+    EntryHeader, FrameSize, MARKER_FILE_COUNT, StoreId, build_write, encode_list, get_journal_file,
+    locate_entries,
 };
 use self::jobs::JobQueue;
 use self::request::{JournalEntry, JournalOperation, NewEntry};
@@ -112,10 +112,10 @@ pub struct Journal<T> {
 }
 
 impl<T> Journal<T> {
-    fn new(tuning: JournalTuning) -> Self {
+    fn new(tuning: JournalTuning, random_seed: u64) -> Self {
         Self {
             tuning,
-            segments: SegmentTable::new(tuning),
+            segments: SegmentTable::new(tuning, random_seed),
             entries: EntryTable::default(),
             jobs: JobQueue::new(),
             completions: VecDeque::new(),
@@ -217,21 +217,22 @@ impl<T> Journal<T> {
         if let Some(number) = self.segments.poll_creation(now) {
             self.create_segment(number);
         }
-        // A sync of a removed file fails.
-        if self.running_sync_count == 0 && self.sync_waiters.is_empty() {
+        self.answer_syncs(now);
+        if self.running_sync_count == 0 {
+            // A sync of a removed file fails.
             self.segments
                 .take_surplus(now)
                 .into_iter()
                 .for_each(|number| self.remove_segment(number));
+            self.start_sync();
+            self.answer_syncs(now);
         }
-        self.advance_syncs(now);
     }
 
     /// Takes at least one queued entry.
     fn write_frame(&mut self, now: Instant) {
         let (mut size, mut entry_count) = (FrameSize::default(), 0);
         while let Some(next) = self.queued.get(entry_count).map(|queued| size.add_entry(&queued.2))
-            && next.header_bytes <= MAX_HEADER_BYTES
             && next.count_blocks() <= self.tuning.max_frame_blocks
         {
             (size, entry_count) = (next, entry_count + 1);
@@ -257,7 +258,7 @@ impl<T> Journal<T> {
             headers.push(EntryHeader::new(store, &entry));
             buffers.extend(entry.data);
         }
-        buffers[0] = encode_list(Structure::JournalFrame, &headers);
+        buffers[0] = encode_list(Structure::JournalFrame, segment, &headers);
         let entries =
             locate_entries(headers, segment, first_block + (buffers[0].len() / BLOCK_SIZE) as u32);
         let number = self.answered_frame_count + self.frames.len() as u64;
@@ -290,15 +291,21 @@ impl<T> Journal<T> {
         }
     }
 
-    fn advance_syncs(&mut self, now: Instant) {
+    fn answer_syncs(&mut self, now: Instant) {
         for waiter in self.sync_waiters.extract_if(.., |waiter| waiter.round <= self.synced_round) {
             self.entries.advance_marker(waiter.store, waiter.end);
             self.marker_deadline.get_or_insert(now + MARKER_DELAY);
             self.completions.push_back((waiter.token, Ok(DiskOutput::Done)));
         }
-        if self.running_sync_count == 0 && !self.sync_waiters.is_empty() {
+    }
+
+    fn start_sync(&mut self) {
+        if !self.sync_waiters.is_empty() {
             self.started_round = self.started_round.successor();
             self.running_sync_count = self.dirty_segments.len();
+            if self.running_sync_count == 0 {
+                self.synced_round = self.started_round;
+            }
             for file in std::mem::take(&mut self.dirty_segments).into_iter().map(get_journal_file) {
                 self.jobs.start_job(Purpose::SyncSegment, vec![DiskOperation::Sync { file }]);
             }
@@ -325,14 +332,14 @@ impl<T> Journal<T> {
 
     /// The markers are outside the segments, so a truncated or deleted segment cannot pass for a torn one.
     fn write_markers(&mut self) {
-        let number = self.marker_write_count % FIRST_SEGMENT;
-        let bytes = encode_list(Structure::JournalMarkers, &self.entries.list_markers());
+        let number = self.marker_write_count % MARKER_FILE_COUNT;
+        let bytes = encode_list(Structure::JournalMarkers, number, &self.entries.list_markers());
         let mut operations = vec![
             build_write(number, 0, vec![bytes]),
             DiskOperation::Sync { file: get_journal_file(number) },
         ];
         operations.extend(
-            (self.marker_write_count < FIRST_SEGMENT).then_some(DiskOperation::SyncDirectory),
+            (self.marker_write_count < MARKER_FILE_COUNT).then_some(DiskOperation::SyncDirectory),
         );
         self.jobs.start_job(Purpose::WriteMarkers, operations);
         self.is_writing_markers = true;
@@ -342,6 +349,7 @@ impl<T> Journal<T> {
         let fill_blocks = FILL_BLOCKS.min(self.tuning.segment_blocks) as usize;
         let zeros = Bytes::from(vec![0; fill_blocks * BLOCK_SIZE]);
         let first_blocks = (0..self.tuning.segment_blocks).step_by(fill_blocks);
+        // The listing creates the directory.
         let mut operations = vec![DiskOperation::List];
         operations
             .extend(first_blocks.map(|block| build_write(number, block, vec![zeros.clone()])));

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::record::LogPosition;
 
-/// Random. It tells a store from the earlier ones in its directory, and its entries from tenant data that
-/// looks like a frame. A store that has never used a journal may have the default.
+/// Random. It tells a store from the earlier ones in its directory. A store
+/// that has never used a journal may have the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 use pipevol_protocol::{BLOCK_SIZE, VolumeId};
 
 use super::entries::SyncRound;
-use super::format::{DurableMarker, FIRST_SEGMENT, MAX_HEADER_BYTES, decode_list, locate_entries};
+use super::format::{DurableMarker, MARKER_FILE_COUNT, decode_list, locate_entries};
 use super::request::JournalExtent;
 use super::{Journal, JournalTuning};
 use crate::disk::{DiskError, DiskOperation, DiskOutput, DiskResult, FileInfo, FileKind};
@@ -24,35 +24,45 @@ impl<T> Journal<T> {
     pub fn recover(
         tuning: JournalTuning,
         now: Instant,
+        random_seed: u64,
         volumes: &[VolumeId],
         mut execute: impl FnMut(DiskOperation) -> DiskResult,
     ) -> Result<Self, DiskError> {
-        let mut journal = Self::new(tuning);
+        let mut journal = Self::new(tuning, random_seed);
         let DiskOutput::Files(mut files) = execute(DiskOperation::List)? else {
             unreachable!("a listing returns files");
         };
         files.retain(|info| info.file.kind == FileKind::Journal);
         let has_durable_names = files.is_empty() || execute(DiskOperation::SyncDirectory).is_ok();
+        let (mut total_block_count, mut total_bad_count) = (0, 0);
         for FileInfo { file, size_bytes, .. } in files {
             let is_synced = execute(DiskOperation::Sync { file }).is_ok();
             execute(DiskOperation::DropCache { file })?;
             let block_count = (size_bytes / SLOT_BYTES).min(MAX_FILE_BLOCKS) as u32;
-            let bytes = read_file(file.number, block_count, &mut execute)?;
-            if file.number < FIRST_SEGMENT {
-                journal.load_markers(&bytes);
+            let (bytes, bad_count) = read_file(file.number, block_count, &mut execute)?;
+            total_block_count += block_count as usize;
+            total_bad_count += bad_count;
+            if file.number < MARKER_FILE_COUNT {
+                journal.load_markers(file.number, &bytes);
             } else {
-                let is_reusable =
-                    has_durable_names && is_synced && block_count >= tuning.segment_blocks;
+                let is_reusable = has_durable_names
+                    && is_synced
+                    && bad_count == 0
+                    && block_count >= tuning.segment_blocks;
                 journal.segments.add_segment(now, file.number, is_reusable);
                 journal.load_frames(file.number, &bytes);
             }
+        }
+        // Nothing is given up while the whole disk fails, because it may return.
+        if total_bad_count > 0 && total_bad_count == total_block_count {
+            return Err(DiskError::Device);
         }
         journal.entries.remove_stores(|(key, _)| !volumes.contains(&key.volume));
         Ok(journal)
     }
 
-    fn load_markers(&mut self, bytes: &[u8]) {
-        for marker in decode_list(Structure::JournalMarkers, bytes).unwrap_or_default() {
+    fn load_markers(&mut self, number: u64, bytes: &[u8]) {
+        for marker in decode_list(Structure::JournalMarkers, number, bytes).unwrap_or_default() {
             let DurableMarker { key, incarnation, position } = marker;
             self.entries.advance_marker((key.into(), incarnation), position);
         }
@@ -60,9 +70,11 @@ impl<T> Journal<T> {
 
     fn load_frames(&mut self, segment: u64, bytes: &[u8]) {
         for offset in (0..bytes.len()).step_by(BLOCK_SIZE) {
-            let header = &bytes[offset..bytes.len().min(offset + MAX_HEADER_BYTES)];
+            let header = &bytes[offset..];
             let Some(header_bytes) = Structure::JournalFrame.parse_length(header) else { continue };
-            let Some(headers) = decode_list(Structure::JournalFrame, header) else { continue };
+            let Some(headers) = decode_list(Structure::JournalFrame, segment, header) else {
+                continue;
+            };
             let first_block = (offset + header_bytes).div_ceil(BLOCK_SIZE) as u32;
             for (id, entry) in locate_entries(headers, segment, first_block) {
                 self.segments.add_reference(segment);
@@ -72,12 +84,13 @@ impl<T> Journal<T> {
     }
 }
 
-/// A bad sector reads as zeros. If no block of a read is readable, the disk itself has failed.
+/// Also returns the number of unreadable blocks, which read as zeros.
 fn read_file(
     segment: u64,
     block_count: u32,
     execute: &mut impl FnMut(DiskOperation) -> DiskResult,
-) -> Result<Vec<u8>, DiskError> {
+) -> Result<(Vec<u8>, usize), DiskError> {
+    let mut bad_count = 0;
     let mut contents = vec![0; block_count as usize * BLOCK_SIZE];
     let mut read_blocks = |first_block, block_count| {
         if let DiskOutput::Data(bytes) =
@@ -90,11 +103,11 @@ fn read_file(
     for start in (0..block_count).step_by(READ_BLOCKS as usize) {
         let end = block_count.min(start + READ_BLOCKS);
         match read_blocks(start, end - start) {
-            Err(DiskError::Device) if end - start == 1 => {}
-            Err(DiskError::Device)
-                if (start..end).filter(|block| read_blocks(*block, 1).is_ok()).count() > 0 => {}
+            Err(DiskError::Device) => {
+                bad_count += (start..end).filter(|block| read_blocks(*block, 1).is_err()).count()
+            }
             result => result?,
         }
     }
-    Ok(contents)
+    Ok((contents, bad_count))
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::JournalTuning;
-use super::format::FIRST_SEGMENT;
+use super::format::MARKER_FILE_COUNT;
 
 /// A free segment is removed after this long. One that is referenced for this long belongs to a store that
 /// is closed or stuck, and no longer counts toward the limit.
@@ -37,12 +37,12 @@ pub struct SegmentTable {
 }
 
 impl SegmentTable {
-    pub fn new(tuning: JournalTuning) -> Self {
+    pub fn new(tuning: JournalTuning, random_seed: u64) -> Self {
         Self {
             tuning,
             segments: BTreeMap::new(),
             cursor: None,
-            next_number: FIRST_SEGMENT,
+            next_number: MARKER_FILE_COUNT + random_seed / 2,
             needs_segment: false,
             reserve_count: 0,
             is_creating: false,
@@ -53,7 +53,7 @@ impl SegmentTable {
 
     pub fn add_segment(&mut self, now: Instant, number: u64, is_reusable: bool) {
         self.segments.insert(number, Segment { reference_count: 0, used_at: now, is_reusable });
-        self.next_number = self.next_number.max(number.saturating_add(1));
+
         self.trim_deadline.get_or_insert(now + MAX_AGE);
     }
 
@@ -111,7 +111,10 @@ impl SegmentTable {
         (self.needs_segment && !self.is_creating && may_retry()).then(|| {
             self.is_creating = true;
             self.next_number += 1;
-            self.next_number - 1
+            while self.segments.contains_key(&self.next_number) {
+                self.next_number += 1;
+            }
+            self.next_number
         })
     }
 

@@ -47,7 +47,8 @@ impl<'a> Replay<'a> {
         superblock: Superblock,
     ) -> Result<Self> {
         let tail = superblock.load_journal_tail(context.directory()).await?;
-        context.log.borrow_mut().unreleased = (!tail.entries.is_empty()).then(Default::default);
+        context.log.borrow_mut().last_unreleased_batch =
+            (!tail.entries.is_empty()).then(Default::default);
         let mut reader = LogReader::new(context.directory(), &superblock, tail);
         let position = context.contents.borrow().metadata.state.position;
         context.log.borrow_mut().resume_at(position, reader.position, superblock.log_checksum);

@@ -8,6 +8,9 @@ use crate::journal::request::{JournalOperation, NewEntry};
 use crate::slot::SLOT_BYTES;
 use crate::space::monitor::Pressure;
 
+/// A store whose own files no longer sync releases no entry, so it must stop occupying the journal.
+const MAX_PENDING_FILE_SYNC_COUNT: usize = 4;
+
 pub fn seal_batch(context: &Context, switches_log: bool) {
     let is_journaled = select_journal(context);
     let (log, writeback) = (&mut *context.log.borrow_mut(), &mut *context.writeback.borrow_mut());
@@ -21,7 +24,7 @@ pub fn seal_batch(context: &Context, switches_log: bool) {
         let append = JournalOperation::Append(NewEntry { position, record: record.clone(), data });
         let request = context.superblock.borrow().current.build_journal_request(append);
         route = Route::Appending(context.scheduler.submit_request(volume, request));
-        log.unreleased = Some(log.appended.batch);
+        log.last_unreleased_batch = Some(log.appended.batch);
     }
     log.add_batch(route);
     log.data.drain(..).for_each(|(first, bytes)| writeback.add_data(first, bytes, is_journaled));
@@ -43,7 +46,9 @@ fn select_journal(context: &Context) -> bool {
     if block_count == 0 && !writeback.is_empty() {
         return true;
     }
-    block_count <= tuning.max_journaled_batch_blocks && context.get_pressure() == Pressure::Normal
+    block_count <= tuning.max_journaled_batch_blocks
+        && context.log.borrow().count_pending_file_syncs() <= MAX_PENDING_FILE_SYNC_COUNT
+        && context.get_pressure() == Pressure::Normal
 }
 
 /// Returns false if request `id` is not an append. A batch that the journal has refused is written in place.

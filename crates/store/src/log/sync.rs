@@ -23,8 +23,8 @@ pub async fn sync_written_batches(context: &Context) -> Result<()> {
     // Without a durable marker, recovery would take damage to these batches for a torn tail.
     context.superblock.borrow_mut().current.durable_marker = covered.log;
     save_superblock(context).await?;
-    if context.log.borrow().unreleased.is_some() {
-        context.log.borrow_mut().unreleased.take_if(|batch| *batch <= covered.batch);
+    if context.log.borrow().last_unreleased_batch.is_some() {
+        context.log.borrow_mut().last_unreleased_batch.take_if(|batch| *batch <= covered.batch);
         execute_journal_operation(context, JournalOperation::Release { end: covered.log }).await?;
     }
     context.log.borrow_mut().finish_file_sync(covered);
@@ -49,7 +49,7 @@ pub fn request_file_sync(context: &Context) -> BatchNumber {
 /// Calls [`request_file_sync`] at once. The future is ready when that sync has finished.
 pub fn sync_all_batches(context: &Context) -> impl Future<Output = ()> {
     let batch = request_file_sync(context);
-    context.scheduler.wait_until(move || context.log.borrow().synced.batch >= batch)
+    context.scheduler.wait_until(move || context.log.borrow().file_synced.batch >= batch)
 }
 
 /// Asks for a sync of every operation so far, for [`wait_until_durable`].
@@ -62,7 +62,7 @@ pub fn request_full_sync(context: &Context) -> BatchNumber {
 pub fn wait_until_durable(context: &Context, batch: BatchNumber) -> impl Future<Output = ()> {
     context.scheduler.wait_until(move || {
         let (log, is_blocked) = (context.log.borrow(), context.space_retries.borrow().is_blocked());
-        batch <= if is_blocked { log.durable.batch } else { log.synced.batch }
+        batch <= if is_blocked { log.durable.batch } else { log.file_synced.batch }
     })
 }
 

@@ -60,11 +60,11 @@ pub struct LogWriter {
     pub held: BatchEnd,
     pub durable: BatchEnd,
     /// Durable in the store's own files.
-    pub synced: BatchEnd,
+    pub file_synced: BatchEnd,
     /// The last held batch that is not in the journal.
     last_in_place: BatchNumber,
     /// The last batch that may be in the journal, until it is released. Recovered entries count as zero.
-    pub unreleased: Option<BatchNumber>,
+    pub last_unreleased_batch: Option<BatchNumber>,
     /// The last batch that changed the catalog or the lost ranges, or replaced the position.
     barrier: BatchNumber,
     /// The last batch that changed what a query returns.
@@ -189,7 +189,7 @@ impl LogWriter {
     /// Asks for a sync of everything so far in the store's own files.
     pub fn request_file_sync(&mut self) -> BatchNumber {
         self.file_sync_targets
-            .extend(Some(self.appended.batch).filter(|batch| *batch > self.synced.batch));
+            .extend(Some(self.appended.batch).filter(|batch| *batch > self.file_synced.batch));
         self.appended.batch
     }
 
@@ -216,8 +216,8 @@ impl LogWriter {
         std::cmp::min_by_key(written, self.held, |end| end.batch)
     }
 
-    pub fn has_file_sync_target(&self) -> bool {
-        !self.file_sync_targets.is_empty()
+    pub fn count_pending_file_syncs(&self) -> usize {
+        self.file_sync_targets.len()
     }
 
     pub fn needs_file_sync(&self, written: BatchNumber) -> bool {
@@ -229,7 +229,7 @@ impl LogWriter {
     }
 
     pub fn finish_file_sync(&mut self, covered: BatchEnd) {
-        self.synced = covered;
+        self.file_synced = covered;
         self.file_sync_targets.retain(|target| *target > covered.batch);
         self.finish_sync(covered);
     }

@@ -171,6 +171,7 @@ impl MemoryDisk {
 
     /// Recovers the disk's journal, as a starting process does.
     pub fn recover_journal<T>(&mut self, tuning: JournalTuning, now: Instant) -> Journal<T> {
+        let random_seed = self.time;
         let volumes = Vec::from_iter(self.directories.keys().map(|key| key.volume));
         let execute = |operation| {
             self.execute_request(
@@ -178,7 +179,7 @@ impl MemoryDisk {
                 DiskRequest { id: DiskRequestId(0), volume: JOURNAL_KEY.volume, operation },
             )
         };
-        Journal::recover(tuning, now, &volumes, execute).expect("no request fails")
+        Journal::recover(tuning, now, random_seed, &volumes, execute).expect("no request fails")
     }
 
     /// Lets a caller that runs no journal open a store, whose tuning must not use the journal.
