@@ -17,13 +17,3 @@ const MAX_IO_SLICES: usize = 1024;
 pub fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
 }
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("K_", $name)).ok().and_then(|v| v.parse().ok())
-        });
-        V.map_or($default, |v| v as _)
-    }};
-}

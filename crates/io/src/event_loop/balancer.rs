@@ -2,7 +2,7 @@
 //!
 //! Tasks share the first loop that has capacity, so a request seldom has to wake a thread. A busy
 //! loop keeps its heaviest task and sheds the others, so a busy volume gets several cores. Volumes
-//! share a loop only at a low load, where none waits for another. See `journal/task-migration.md`.
+//! share a loop only at a lower load. See `journal/task-migration.md` and `journal/pacing.md`.
 
 use std::cmp::Reverse;
 
@@ -23,8 +23,8 @@ struct Limits {
     shedding_load: Load,
 }
 
-const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 700, shedding_load: 850 };
-const SHARED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300 };
+const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 500, shedding_load: 650 };
+const SHARED_LIMITS: Limits = Limits { packing_load: 400, shedding_load: 600 };
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
 const NEGLIGIBLE_LOAD: Load = 40;
 /// A task moves between two busy loops only if the load beside it falls by this much.
@@ -67,13 +67,7 @@ impl LoopLoad {
     fn get_limits(&self, volume: VolumeId) -> Limits {
         let is_main = self.main_volume == Some(volume);
         let foreign_load = if is_main { self.other_load } else { self.total_load };
-        if foreign_load <= NEGLIGIBLE_LOAD {
-            let l = crate::knob!("ONE", ONE_VOLUME_LIMITS.shedding_load);
-            Limits { packing_load: l - 150, shedding_load: l }
-        } else {
-            let l = crate::knob!("SHARED", SHARED_LIMITS.shedding_load);
-            Limits { packing_load: l * 2 / 3, shedding_load: l }
-        }
+        if foreign_load <= NEGLIGIBLE_LOAD { ONE_VOLUME_LIMITS } else { SHARED_LIMITS }
     }
 
     fn has_capacity(&self, task: TaskLoad) -> bool {

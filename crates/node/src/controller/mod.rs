@@ -16,13 +16,13 @@ mod listener;
 mod nbd_negotiation;
 mod nbd_prover;
 mod nbd_task;
-mod pacer;
 mod pipeline;
 mod shard_task;
 mod supervisor;
 mod vhost_queue_task;
 mod vhost_server;
 mod volume_task;
+mod write_batcher;
 
 use std::io;
 use std::net::SocketAddr;

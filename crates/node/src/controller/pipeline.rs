@@ -13,8 +13,8 @@ use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig, S
 use super::circuit_breaker::{CircuitBreaker, Probe};
 use super::connection_set::SocketState;
 use super::limiter::{Admission, ClientLimiter, VolumeLimiter};
-use super::pacer::Pacer;
 use super::shard_task::ShardInput;
+use super::write_batcher::WriteBatcher;
 
 /// A connection is not read while it has this many outstanding requests.
 const MAX_REQUEST_COUNT: usize = 2048;
@@ -69,12 +69,12 @@ pub struct PipelineConfig {
 pub struct Pipeline<C> {
     config: PipelineConfig,
     context: Context,
-    pacer: Pacer,
+    batcher: WriteBatcher,
     router: RequestRouter<RequestOwner<C>>,
     /// Includes the deferred and the rejected requests.
     request_count: usize,
     reserved_bytes: u64,
-    /// For each shard, the requests that the pacer holds.
+    /// For each shard, the requests that the batcher holds.
     batches: Vec<Vec<ShardInput>>,
     limiter: Option<ClientLimiter>,
     deferred: Option<DeferredRequest<C>>,
@@ -112,7 +112,7 @@ impl<C> Pipeline<C> {
         });
         let mut pipeline = Self {
             context: context.clone(),
-            pacer: Pacer::new(Instant::now()),
+            batcher: WriteBatcher::new(Instant::now()),
             router,
             request_count: 0,
             reserved_bytes: 0,
@@ -173,7 +173,7 @@ impl<C> Pipeline<C> {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let retry_at = self.deferred.as_ref().and_then(|request| request.retry_at);
-        [self.router.poll_timeout(), retry_at, self.close_deadline, self.pacer.get_deadline()]
+        [self.router.poll_timeout(), retry_at, self.close_deadline, self.batcher.get_deadline()]
             .into_iter()
             .flatten()
             .min()
@@ -221,7 +221,7 @@ impl<C> Pipeline<C> {
             Admission::Granted => {
                 let is_plain_write =
                     matches!(operation, Operation::Write { is_durable: false, .. });
-                self.pacer.record_request(is_plain_write.then_some(context.1.length_bytes));
+                self.batcher.record_request(is_plain_write.then_some(context.1.length_bytes));
                 self.router.submit(now, RequestOwner::Client(context), operation);
             }
             Admission::Deferred(retry_at) => {
@@ -240,11 +240,11 @@ impl<C> Pipeline<C> {
         self.router.handle_timeout(now);
         let inflight_count = self.count_inflight_requests();
         self.execute_actions(now, complete_request);
-        if self.pacer.record_depth(now, self.count_inflight_requests()) {
+        if self.batcher.record_depth(now, self.count_inflight_requests()) {
             self.context.allow_polling();
             self.batches.iter_mut().for_each(|batch| batch.push(ShardInput::AllowPolling));
         }
-        if self.pacer.poll_dispatch(now) {
+        if self.batcher.poll_dispatch(now) {
             for (shard, batch) in self.config.shards.iter().zip(&mut self.batches) {
                 shard.send_batch(batch);
             }

@@ -15,10 +15,10 @@ const MIN_LIMITED_WINDOW_COUNT: u32 = 5;
 /// With fewer requests in a window, polling saves a small part of their time.
 const MIN_REQUEST_COUNT: usize = 20;
 /// The longest time between two batches.
-const BATCH_INTERVAL_US: u64 = 400;
+const BATCH_INTERVAL: Duration = Duration::from_micros(400);
 const MAX_BATCH_BYTES: u64 = 512 << 10;
 
-pub struct Pacer {
+pub struct WriteBatcher {
     /// One bit for each window.
     limited_windows: u8,
     window_peak_depth: usize,
@@ -32,12 +32,12 @@ pub struct Pacer {
     /// Of the current and the previous period.
     peak_depths: [usize; 2],
     dispatched_at: Instant,
-    held_count: usize,
-    held_bytes: u64,
+    queued_count: usize,
+    queued_bytes: u64,
     has_urgent_request: bool,
 }
 
-impl Pacer {
+impl WriteBatcher {
     pub fn new(now: Instant) -> Self {
         Self {
             limited_windows: 0,
@@ -50,8 +50,8 @@ impl Pacer {
             window_count: 0,
             peak_depths: [0; 2],
             dispatched_at: now,
-            held_count: 0,
-            held_bytes: 0,
+            queued_count: 0,
+            queued_bytes: 0,
             has_urgent_request: false,
         }
     }
@@ -59,8 +59,8 @@ impl Pacer {
     /// `write_bytes` is absent unless the request is a write without FUA.
     pub fn record_request(&mut self, write_bytes: Option<u64>) {
         self.request_count += 1;
-        self.held_count += 1;
-        self.held_bytes += write_bytes.unwrap_or(0);
+        self.queued_count += 1;
+        self.queued_bytes += write_bytes.unwrap_or(0);
         self.has_urgent_request |= write_bytes.is_none();
     }
 
@@ -90,26 +90,65 @@ impl Pacer {
 
     fn is_depth_limited(&self) -> bool {
         self.limited_windows.count_ones() >= MIN_LIMITED_WINDOW_COUNT
-            || pipevol_io::knob!("MODE", 0) == 1
     }
 
-    /// Returns whether the held requests leave now. They wait only while earlier ones are in flight.
+    /// Returns whether the queued requests leave now. They wait only while earlier ones are in flight.
     pub fn poll_dispatch(&mut self, now: Instant) -> bool {
         let is_waiting = self.get_deadline().is_some_and(|deadline| now < deadline)
-            && (self.depth > self.held_count
-                || (pipevol_io::knob!("ACK", 1) == 0 && self.peak_depths[1] > 3))
-            && self.held_bytes < MAX_BATCH_BYTES
+            && self.depth > self.queued_count
+            && self.queued_bytes < MAX_BATCH_BYTES
             && !(self.is_depth_limited() || self.has_urgent_request);
-        if !is_waiting && self.held_count > 0 {
-            (self.dispatched_at, self.held_count, self.held_bytes, self.has_urgent_request) =
+        if !is_waiting && self.queued_count > 0 {
+            (self.dispatched_at, self.queued_count, self.queued_bytes, self.has_urgent_request) =
                 (now, 0, 0, false);
         }
         !is_waiting
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        (self.held_count > 0).then(|| {
-            self.dispatched_at + Duration::from_micros(pipevol_io::knob!("PACE", BATCH_INTERVAL_US))
+        (self.queued_count > 0).then(|| self.dispatched_at + BATCH_INTERVAL)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_micros(50);
+
+    /// Returns whether polling was allowed during one second with one request in each step.
+    fn allows_polling(get_depth: impl Fn(u32) -> u32) -> bool {
+        let start = Instant::now();
+        let mut batcher = WriteBatcher::new(start);
+        (0..20_000).any(|step| {
+            batcher.record_request(Some(4096));
+            batcher.record_depth(start + step * STEP, get_depth(step) as usize)
         })
+    }
+
+    #[test]
+    fn only_a_client_that_keeps_its_queue_full_allows_polling() {
+        assert!(allows_polling(|step| u32::from(step % 3 > 0)));
+        assert!(allows_polling(|step| 64 - step % 32));
+        assert!(!allows_polling(|step| u32::from(step % 3 == 0)));
+        assert!(!allows_polling(|step| if step % 2000 == 0 { 30 } else { 20 }));
+    }
+
+    #[test]
+    fn write_waits_only_behind_another_and_only_until_the_deadline() {
+        let start = Instant::now();
+        let mut batcher = WriteBatcher::new(start);
+        let submit_request = |batcher: &mut WriteBatcher, write_bytes, depth| {
+            batcher.record_request(write_bytes);
+            batcher.record_depth(start, depth);
+            batcher.poll_dispatch(start)
+        };
+        assert!(submit_request(&mut batcher, Some(4096), 1));
+        assert!(!submit_request(&mut batcher, Some(4096), 2));
+        assert!(submit_request(&mut batcher, None, 3));
+        assert!(submit_request(&mut batcher, Some(MAX_BATCH_BYTES), 4));
+        assert!(!submit_request(&mut batcher, Some(4096), 5));
+        assert!(batcher.poll_dispatch(batcher.get_deadline().unwrap()));
+        assert_eq!(batcher.get_deadline(), None);
     }
 }
