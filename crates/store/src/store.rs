@@ -15,7 +15,7 @@ use crate::directory::build_io_error;
 use crate::disk::{DiskRequest, DiskRequestId, DiskResult};
 use crate::log::reserve::{extend_log_reserve, has_log_reserve};
 use crate::log::routing::{advance_held, finish_append, seal_batch};
-use crate::log::sync::{sync_journal, sync_written_batches};
+use crate::log::sync::{sync_journal, sync_standalone_record, sync_written_batches};
 use crate::maintenance::{needs_round, run_round};
 use crate::manifest::StoreMetadata;
 use crate::pacing::Pacer;
@@ -132,7 +132,7 @@ impl Store {
         let result = self.context.space_retries.borrow_mut().filter_result(id, result);
         match result.and_then(|result| self.context.scheduler.deliver_result(id, result)) {
             None => {}
-            Some(result) if finish_append(&self.context, id, result.is_ok()) => {}
+            Some(result) if finish_append(&self.context, id, result.as_ref().err()) => {}
             Some(Err(error)) => self.fail(build_io_error("write batch", &error)),
             Some(Ok(_)) if self.context.writeback.borrow_mut().complete_request(id) => {}
             Some(Ok(_)) => return,
@@ -285,6 +285,14 @@ impl Store {
         let written = context.writeback.borrow().written.batch;
         if !context.is_running(Job::FileSync) && context.log.borrow().needs_file_sync(written) {
             self.spawn_job(Job::FileSync, sync_written_batches);
+        }
+        if context.space_retries.borrow().is_blocked()
+            && !context.is_running(Job::FileSync)
+            && let Some((batch, record)) = context.log.borrow().find_standalone_record()
+        {
+            self.spawn_job(Job::FileSync, async move |context| {
+                sync_standalone_record(context, batch, record).await
+            });
         }
         if !context.is_running(Job::JournalSync)
             && let Some(target) = context.log.borrow().find_journal_sync_target()

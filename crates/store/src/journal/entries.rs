@@ -40,10 +40,6 @@ impl EntryTable {
         self.stores.entry(id).or_default().entries.push_back((entry, round));
     }
 
-    pub fn count_stores(&self) -> usize {
-        self.stores.len()
-    }
-
     pub fn advance_marker(&mut self, id: StoreId, position: LogPosition) {
         let marker = &mut self.stores.entry(id).or_default().durable_marker;
         *marker = position.max(*marker);
@@ -106,11 +102,13 @@ impl EntryTable {
         self.stores.get(&id).is_some_and(|store| store.dropped_position.is_some())
     }
 
-    /// The round that covers the store's entries below `end`, the last of which it has appended since it
-    /// opened. Returns `None` if a sync has failed.
+    /// The round that covers the store's entries below `end`. Returns `None` if a sync has failed.
     pub fn find_round(&self, id: StoreId, end: LogPosition) -> Option<SyncRound> {
         let Some(store) = self.stores.get(&id) else { return Some(SyncRound(0)) };
-        let last = store.entries.iter().rfind(|(entry, _)| entry.position < end);
+        let mut appended = store.entries.range(store.loaded_count..);
+        let last = appended
+            .rfind(|(entry, _)| entry.position < end)
+            .or_else(|| store.entries.range(..store.loaded_count).max_by_key(|(_, round)| *round));
         store.dropped_position.is_none().then(|| last.map_or(SyncRound(0), |(_, round)| *round))
     }
 

@@ -213,7 +213,6 @@ impl<T> Journal<T> {
         {
             self.write_markers();
         }
-        self.segments.set_store_count(now, self.entries.count_stores());
         if let Some(number) = self.segments.poll_creation(now) {
             self.create_segment(number);
         }
@@ -247,9 +246,10 @@ impl<T> Journal<T> {
         let queued = self.queued.drain(..entry_count.max(1));
         let Some((segment, first_block)) = location.flatten() else {
             tracing::debug!("journal has no space for an entry");
-            return self
-                .completions
-                .extend(queued.map(|(token, ..)| (token, Err(DiskError::NoSpace))));
+            return self.completions.extend(queued.map(|(token, store, _)| {
+                let has_gap = self.entries.has_gap(store);
+                (token, Err(if has_gap { build_gap_error() } else { DiskError::NoSpace }))
+            }));
         };
         let (mut tokens, mut headers, mut buffers) = (Vec::new(), Vec::new(), vec![Bytes::new()]);
         for (token, store, entry) in queued {

@@ -10,8 +10,6 @@ use super::format::MARKER_FILE_COUNT;
 /// is closed or stuck, and no longer counts toward the limit.
 const MAX_AGE: Duration = Duration::from_secs(10);
 const CREATION_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// On a full disk, a store with entries needs this much of the journal to open and to join an epoch.
-const RESERVE_BLOCKS_PER_STORE: usize = 8;
 
 struct Segment {
     /// The entries, written or in flight, that are not released.
@@ -29,8 +27,6 @@ pub struct SegmentTable {
     next_number: u64,
     /// An allocation has left too few free segments.
     needs_segment: bool,
-    /// The additional free segments for [`RESERVE_BLOCKS_PER_STORE`].
-    reserve_count: usize,
     is_creating: bool,
     creation_failed_at: Option<Instant>,
     trim_deadline: Option<Instant>,
@@ -44,7 +40,6 @@ impl SegmentTable {
             cursor: None,
             next_number: MARKER_FILE_COUNT + random_seed / 2,
             needs_segment: false,
-            reserve_count: 0,
             is_creating: false,
             creation_failed_at: None,
             trim_deadline: None,
@@ -89,13 +84,6 @@ impl SegmentTable {
     pub fn remove_reference(&mut self, now: Instant, number: u64) {
         self.get_segment(number).reference_count -= 1;
         self.trim_deadline.get_or_insert_with(|| now + MAX_AGE);
-    }
-
-    pub fn set_store_count(&mut self, now: Instant, store_count: usize) {
-        let count = store_count * RESERVE_BLOCKS_PER_STORE / self.tuning.segment_blocks as usize;
-        if std::mem::replace(&mut self.reserve_count, count) < count {
-            self.update_demand(now);
-        }
     }
 
     /// Writes no further frame to any existing segment.
@@ -156,7 +144,7 @@ impl SegmentTable {
     }
 
     fn get_spare_target(&self, now: Instant) -> usize {
-        1 + self.reserve_count + self.count_active_segments(now) / 4
+        1 + self.count_active_segments(now) / 4
     }
 
     fn count_active_segments(&self, now: Instant) -> usize {

@@ -3,7 +3,7 @@
 use super::record::get_log_file;
 use super::writer::Route;
 use crate::context::Context;
-use crate::disk::DiskRequestId;
+use crate::disk::{DiskError, DiskRequestId};
 use crate::journal::request::{JournalOperation, NewEntry};
 use crate::slot::SLOT_BYTES;
 use crate::space::monitor::Pressure;
@@ -26,7 +26,7 @@ pub fn seal_batch(context: &Context, switches_log: bool) {
         route = Route::Appending(context.scheduler.submit_request(volume, request));
         log.last_unreleased_batch = Some(log.appended.batch);
     }
-    log.add_batch(route);
+    log.add_batch(route, (is_journaled && log.data.is_empty()).then(|| (position, record.clone())));
     log.data.drain(..).for_each(|(first, bytes)| writeback.add_data(first, bytes, is_journaled));
     writeback.add_record(position, record, log.appended);
     if !is_journaled {
@@ -52,9 +52,9 @@ fn select_journal(context: &Context) -> bool {
 }
 
 /// Returns false if request `id` is not an append. A batch that the journal has refused is written in place.
-pub fn finish_append(context: &Context, id: DiskRequestId, is_success: bool) -> bool {
-    let route = if is_success { Route::Journaled } else { Route::InPlace };
-    let is_append = context.log.borrow_mut().finish_append(id, route);
+pub fn finish_append(context: &Context, id: DiskRequestId, error: Option<&DiskError>) -> bool {
+    let (is_append, is_success) =
+        (context.log.borrow_mut().finish_append(id, error), error.is_none());
     // Started now, a group does not delay the append at the device.
     if is_append
         && (!is_success

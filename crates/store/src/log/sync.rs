@@ -1,11 +1,16 @@
 //! Makes held batches durable, in the disk's journal or in the store's own files. One sync of the files runs
 //! at a time, because the kernel reports a write-back error to only one of two concurrent syncs of a file.
 
-use super::routing::{seal_batch, start_writeback};
+use bytes::Bytes;
+use smallvec::smallvec;
+
+use super::record::{LogPosition, get_log_file};
+use super::routing::{advance_held, seal_batch, start_writeback};
 use super::writer::{BatchEnd, BatchNumber};
 use crate::Result;
 use crate::context::Context;
-use crate::directory::build_io_error;
+use crate::directory::{AbsentFile, build_io_error};
+use crate::disk::DiskOperation;
 use crate::journal::request::JournalOperation;
 use crate::superblock::save_superblock;
 
@@ -28,6 +33,22 @@ pub async fn sync_written_batches(context: &Context) -> Result<()> {
         execute_journal_operation(context, JournalOperation::Release { end: covered.log }).await?;
     }
     context.log.borrow_mut().finish_file_sync(covered);
+    Ok(())
+}
+
+/// Stores a batch without data while the journal is full and its blocks lack space in the segments. The store
+/// could otherwise not open or join an epoch.
+pub async fn sync_standalone_record(
+    context: &Context,
+    batch: BatchNumber,
+    (position, record): (LogPosition, Bytes),
+) -> Result<()> {
+    let file = get_log_file(position.number);
+    let write = DiskOperation::Write { file, offset: position.offset, buffers: smallvec![record] };
+    context.directory().execute_all("write log", [write], AbsentFile::Fail).await?;
+    context.directory().sync_files(&[file]).await?;
+    context.log.borrow_mut().finish_standalone_record(batch);
+    advance_held(context);
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use pipevol_protocol::{Checksum, Position, Sequence, define_counter};
 
 use super::record::{LogOperation, LogPosition};
-use crate::disk::DiskRequestId;
+use crate::disk::{DiskError, DiskRequestId};
 use crate::envelope::{HEADER_BYTES, Structure, append_value};
 use crate::slot::{SLOT_BYTES, Slot};
 
@@ -35,6 +35,7 @@ pub struct BatchEnd {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Route {
     Appending(DiskRequestId),
+    /// Or it has no data, and its record is synced in the log.
     Journaled,
     InPlace,
 }
@@ -42,6 +43,8 @@ pub enum Route {
 struct Batch {
     end: BatchEnd,
     route: Route,
+    /// The record of a batch without data, while it need not wait for the writeback of earlier batches.
+    standalone_record: Option<(LogPosition, Bytes)>,
 }
 
 #[derive(Default)]
@@ -129,23 +132,40 @@ impl LogWriter {
         record
     }
 
-    pub fn add_batch(&mut self, route: Route) {
-        self.batches.push_back(Batch { end: self.appended, route });
+    pub fn add_batch(&mut self, route: Route, standalone_record: Option<(LogPosition, Bytes)>) {
+        self.batches.push_back(Batch { end: self.appended, route, standalone_record });
     }
 
     /// Returns false if request `id` is not the append of a batch.
-    pub fn finish_append(&mut self, id: DiskRequestId, route: Route) -> bool {
+    pub fn finish_append(&mut self, id: DiskRequestId, error: Option<&DiskError>) -> bool {
         let mut unheld = self.batches.range_mut(self.count_batches_through(self.held.batch)..);
-        unheld
-            .find(|batch| batch.route == Route::Appending(id))
-            .map(|batch| batch.route = route)
-            .is_some()
+        let Some(batch) = unheld.find(|batch| batch.route == Route::Appending(id)) else {
+            return false;
+        };
+        batch.route = error.map_or(Route::Journaled, |_| Route::InPlace);
+        // After another error, the journal may lack the earlier batches too.
+        batch.standalone_record.take_if(|_| error != Some(&DiskError::NoSpace));
+        true
+    }
+
+    /// The first batch that is not held, if a write of its record stores it.
+    pub fn find_standalone_record(&self) -> Option<(BatchNumber, (LogPosition, Bytes))> {
+        let batch = self.batches.get(self.count_batches_through(self.held.batch));
+        let batch = batch.filter(|batch| batch.route == Route::InPlace)?;
+        Some((batch.end.batch, batch.standalone_record.clone()?))
+    }
+
+    pub fn finish_standalone_record(&mut self, number: BatchNumber) {
+        if number > self.held.batch {
+            let index = self.count_batches_through(number) - 1;
+            self.batches[index].route = Route::Journaled;
+        }
     }
 
     /// `written` is the last batch in the store's files. Data beyond `max_block_count` is not reported yet,
     /// which slows the writer to the rate of the writeback.
     pub fn advance_held(&mut self, written: BatchNumber, max_block_count: u64) {
-        for Batch { end, route } in
+        for Batch { end, route, .. } in
             self.batches.range(self.count_batches_through(self.held.batch)..)
         {
             match route {

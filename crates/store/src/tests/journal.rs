@@ -139,3 +139,18 @@ fn store_writes_in_place_until_it_has_synced_what_a_failed_sync_of_another_dropp
     driver.is_stalled = is_store_change;
     assert!(commit_block(&mut driver, 5));
 }
+
+#[test]
+fn store_opens_on_a_full_disk_after_earlier_opens_have_filled_the_journal() {
+    let mut driver = open_journaling_store();
+    driver.disk.set_capacity_bytes(driver.disk.get_used_bytes());
+    assert!(commit_block(&mut driver, 1) && commit_block(&mut driver, 2));
+    for seed in 0..100 {
+        if seed >= 90 {
+            driver.disk.lose_power(&mut SmallRng::seed_from_u64(seed));
+        }
+        driver = Driver::open(driver.disk, driver.options).unwrap();
+        assert_eq!(driver.read_blocks(0..3), [0, 1, 2].map(get_content));
+        assert!(driver.store.get_progress().space.is_full);
+    }
+}
