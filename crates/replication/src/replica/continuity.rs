@@ -60,12 +60,33 @@ impl ContinuityTracker {
         if self.continuity != Continuity::Unproven {
             self.witness.held = Some(Position { epoch: fence_epoch, ..held });
         }
-        self.witness.durable = self.witness.durable.max(durable.unwrap_or_default());
+        let (Some(durable), old) = (durable, self.witness.durable) else { return };
+        // Two epochs with one number are from two histories, whose positions have no order.
+        let is_other_history =
+            durable.epoch != old.epoch && durable.epoch.number() == old.epoch.number();
+        self.witness.durable = if is_other_history { durable } else { durable.max(old) };
     }
 
     /// Returns the witness if it has changed since the last call.
     pub fn poll_witness(&mut self) -> Option<Witness> {
         (std::mem::replace(&mut self.recorded, self.witness) != self.witness)
             .then_some(self.witness)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn second_history_replaces_the_witness_and_an_earlier_epoch_does_not() {
+        let build_position = |epoch| Position { epoch, ..Default::default() };
+        for (number, expected) in [(5, Continuity::Unproven), (4, Continuity::RolledBack)] {
+            let witness = Witness { held: None, durable: build_position(Epoch::new(5, 9)) };
+            let mut tracker = ContinuityTracker::new(witness);
+            let position = build_position(Epoch::new(number, 1));
+            tracker.record_progress(position.epoch, position, Some(position));
+            assert_eq!(tracker.get_continuity(position), expected);
+        }
     }
 }
