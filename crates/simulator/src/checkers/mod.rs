@@ -287,7 +287,12 @@ impl Checkers {
         }
         let removed =
             previous.healthy_set.iter().filter(|disk| !membership.healthy_set.contains(disk));
-        for disk in removed.filter(|_| membership.eviction_count == previous.eviction_count) {
+        let is_successor = membership
+            .iter_epoch_ends()
+            .any(|end| end.epoch == previous.epoch && end >= previous.get_stamp());
+        let is_abandoned = !is_successor && self.losses.get_allowances(volume).old_data;
+        let is_retirement = membership.eviction_count == previous.eviction_count && !is_abandoned;
+        for disk in removed.filter(|_| is_retirement) {
             self.inspect_departure((volume, *disk), true);
         }
         let has_lost_writes = is_serving && self.losses.take_destroyed_write_flag(volume);
@@ -298,9 +303,6 @@ impl Checkers {
         if has_lost_writes && !self.revocation.has_active_export(volume, &membership) {
             self.history.begin_rollback(volume);
         }
-        let is_successor = membership
-            .iter_epoch_ends()
-            .any(|end| end.epoch == previous.epoch && end >= previous.get_stamp());
         if membership.salvage_count != previous.salvage_count || !is_successor {
             self.history.forget_rewritten_blocks(self.now, volume);
         }

@@ -61,7 +61,7 @@ pub(crate) fn wait_with_salvage(
     Ok(())
 }
 
-/// Also ends the drains that old metadata has brought back, and forgets what an accepted loss has removed.
+/// Also ends the drains that old metadata has brought back.
 pub(crate) fn wait_for_recovered_metadata(simulation: &mut Simulation) -> CheckResult {
     simulation.run_for(STABLE_DURATION)?;
     wait_with_salvage(simulation, "the end of recovery mode", |simulation| {
@@ -70,6 +70,14 @@ pub(crate) fn wait_for_recovered_metadata(simulation: &mut Simulation) -> CheckR
     for node in simulation.cluster.list_replica_nodes() {
         simulation.retry_admin_request(AdminRequest::Node(node, NodeAction::Uncordon))?;
     }
+    forget_lost_objects(simulation)?;
+    // A salvage accepts losses too.
+    wait_until_healthy(simulation)?;
+    forget_lost_objects(simulation)
+}
+
+/// Forgets the volumes and snapshots that an accepted loss has removed.
+fn forget_lost_objects(simulation: &mut Simulation) -> CheckResult {
     for (volume, mut snapshots) in simulation.inventory.clone() {
         if !simulation.cluster.get_checkers().losses.get_allowances(volume).old_data {
             continue;
