@@ -51,3 +51,32 @@ stay away for over 2 s. One fault kind now does all three, and 10 of the first 5
 
 Marking intact blocks as lost in a rebuild's last round was tried as a ninth bug. It has no effect,
 because earlier rounds have already copied them.
+
+## Twenty bugs
+
+With the disk journal, random seeds caught all twenty, in 5 minutes on a busy 32-core VM. The script stops at seed 4,999.
+
+| Bug | Seed | Checker |
+|---|---|---|
+| `acknowledge-two-of-three` | 0 | Acknowledgement |
+| `apply-in-arrival-order` | 3 | History |
+| `read-from-rebuilding-replica` | 0 | Staleness |
+| `read-without-confirmation` | 9 | Staleness |
+| `accept-earlier-ping` | 2494 | Acknowledgement |
+| `evict-before-commit` | 0 | Acknowledgement |
+| `trust-restarted-replica` | 18 | History |
+| `skip-sync` | 0 | Identity |
+| `skip-journal-sync` | 0 | Acknowledgement |
+| `trust-failed-journal-sync` | 311 | Identity |
+| `reuse-slot-too-early` | 13 | Identity |
+| `epoch-without-random-id` | 38 | Acknowledgement |
+| `skip-write-fence` | 2 | History |
+| `index-damage-loses-store` | 8 | Identity |
+| `retain-no-writes` | 17 | Revocation |
+| `skip-revocation` | 710 | History |
+| `evict-sole-durable-member` | 3404 | Revocation |
+| `ignore-durable-witness` | 1060 | History |
+| `ignore-min-replicas` | 1 | Acknowledgement |
+| `erase-on-trust` | 297 | Erasure |
+
+`accept-earlier-ping` and `evict-sole-durable-member` are rare, so an unrelated change can move either beyond the limit.

@@ -61,3 +61,38 @@ CPU on a 2-core VM) and a second fault 2,345,650 (9 s). So the tests raise one b
 
 With the fence in the witness, three larger bounds have no violation. From the first row, a second
 takeover gives 3,162,476 states, a second fault 1,884,389, and two writes and proposals 3,666,554.
+
+## Recovery
+
+The newest record that any node reports can still be old, because a commit takes effect before a replica
+stores its copy. With `--weakness awaits-only-known-members`, the model finds this in 16 steps:
+
+1. The only member is A, and the metadata is backed up.
+2. B joins and A is evicted. The backup is restored, and a write that only B has is acknowledged.
+3. Every node reports. No store has a copy of the eviction, so the recovered record lists A.
+4. A takeover reaches only A, which has never restarted, and serves without the write.
+
+The recovered membership therefore lists the replicas with data in `awaited_replicas`. The first takeover must
+reach them all, and their positions show which is current. Its commit of the watermarks clears the list. Awaiting nobody
+(`trusts-rewritten-members`) also fails, and so does reporting no loss once the known members have
+reported (`expects-only-known-members`).
+
+## Size with confirmation rounds, retained writes and recovery
+
+No row has a violation, and each of the 24 weakened rules has a counterexample.
+`cargo test -p pipevol-model -- --include-ignored` took 177 s on a busy 32-core VM.
+
+| Shards | Writes | Proposals | Takeovers | Faults | Restores | States |
+|---|---|---|---|---|---|---|
+| 1 | 1 | 1 | 1 | 1 | 0 | 305,320 |
+| 1 | 1 | 0 | 1 | 2 | 0 | 473,519 |
+| 1 | 1 | 0 | 2 | 1 | 0 | 555,261 |
+| 2 | 2 | 1 | 1 | 0 | 0 | 325,041 |
+| 1 | 2 | 2 | 1 | 0 | 0 | 176,766 |
+| 1 | 1 | 1 | 1 | 0 | 1 | 466,099 |
+| 1 | 1 | 0 | 2 | 0 | 1 | 632,158 |
+| 1 | 1 | 2 | 1 | 1 | 0 | 865,459 |
+| 1 | 1 | 2 | 1 | 0 | 1 | 3,162,572 |
+| 1 | 1 | 1 | 2 | 0 | 1 | 11,256,229 |
+
+The last three rows are ignored by default.

@@ -247,3 +247,58 @@ displaced the unanswered one of epoch 4. The replica now compares with the last 
 In seeds 121328684509 and 121328703475, a cut delayed a dead process's registration and report until its successor
 had started with a new disk. The manager marked that disk as lost. It now refuses a replaced process while a later
 one is up. Refusing it for good could lock out the live one, because incarnations have no order.
+
+## Damage on several replicas, old metadata and the disk journal
+
+Each run used fresh seeds on a 32-core VM, after the fixes for the previous one.
+
+| Run | Seeds | Violations | In the product |
+|---|---|---|---|
+| 1 | 77,346 | 22 | 12 |
+| 2 | 79,909 | 8 | 2 |
+| 3 | 200,000 | 6 | 2 |
+| 4 | 211,739 | 3 | 1 |
+| 5 | 200,000 | 2 | 1 |
+
+The first 7,479 seeds, before run 1, found two bugs. An inspection that failed once with `EIO` was never retried, so
+recovery mode waited for good. A repair did not copy the trims of a range that both members had lost.
+
+### Bugs in the product
+
+| Run | Seeds | Cause | Fix |
+|---|---|---|---|
+| 1 | 6 | Two jobs worked on one range. One restored a version from a rebuild target, or finished a member. The other then marked it as lost from an older scan, in some seeds over the restored copy. | `LossGuard` refuses a mark after a restoration or a change of members. |
+| 1 | 2 | A takeover's source had an unacknowledged write and a lost range. The takeover tried another source only if the range would replace versions, so zeros became `EIO`. | It always tries. |
+| 1 | 2 | A member that had once been full kept the check before an erasure valid for good. | A check counts for one operation. |
+| 1 | 1 | A `Lost` version counted as a rewrite, which ended its lost range. A later version was then missing without a trace, and repair refused the divergence. | It does not count. |
+| 1 | 1 | A clone was recovered before its source, whose recovery then replaced the clone's membership. | Only an unfinished clone is completed. |
+| 2 | 1 | A replica was retired before the repairs from it were synced. | The check ends with a sync. |
+| 2 | 1 | Two attempts had created a clone's stores. The later one had a lost range, and its higher position made it overwrite the intact one. | Before the first write, any current member may be the source. |
+| 3, 5 | 2 | A witness from another history outlasted a rebuild, so a current member counted as rolled back. | An epoch with the same number replaces it. One with a lower number may be a deposed controller's and does not, so the progress checker allows a salvage there. |
+| 3, 4 | 2 | On a full disk with a full journal, a takeover's records waited behind blocks that lacked space. | A record without data is synced in the log by itself. |
+
+The first fix for the last row (086d81f) kept spare journal segments for each store. Run 4 failed with it, because
+the disk can fill before a segment is created, so it was removed. To test the second fix, 30,000 seeds ran with a journal of
+one segment and full disks at their end. It was reached in 1,130, and none failed.
+
+Narrowing the allowance for a failed journal sync showed one more by reading. A store whose entries that sync had dropped
+kept appending behind the gap. Its appends are now refused until its own files are synced.
+
+### False alarms
+
+| Run | Seeds | Cause | Change |
+|---|---|---|---|
+| 1 | 7 | The writeback extended a truncated segment after the last verification, which restored a block that ends in zeros. | The verification repeats if a segment on a damaged disk has grown. |
+| 1, 3 | 2 | The checker's recovery restored a slot that the running store could not read. | After a replay of journaled blocks, a block that the store reported as damaged counts as such until it is repaired. |
+| 1, 2 | 4 | Recovery mode waited with only removed replicas or unopened clone stores left. | That volume counts as destroyed. |
+| 2 | 2 | The run ended for a destroyed volume before the operator had recovered the others. | It recovers first. |
+| 2 | 1 | A disk was out of its host during a reboot, which still cleared its witness. | The loss model counts that reboot. |
+| 2 | 1 | The only member lost the index page of a trimmed block. | Zeros may be lost to index damage if no member has them. |
+| 3 | 1 | A store answered `Lost` while its index reads failed. | That is evidence for a failed read. |
+| 3 | 1 | A resumed node still exported a deleted snapshot. | Reads after the deletion may fail. |
+| 3 | 1 | Old images replaced the checked members between a replica's removal and its deletion. | That is damage during the operation. |
+| 4 | 2 | An accepted loss abandoned a history, whose members counted as retired. | They do not. |
+| 5 | 1 | A snapshot was in no backup and no disk image, and the salvage came after the list of lost snapshots was made. | The list is made again. |
+
+The first guess was that the difference between a running store and its recovered copy explained many seeds. It
+explained one of the 22. An allowance of 2 s for outdated scans had hidden part of the first product bug, and is gone.
