@@ -117,6 +117,7 @@ pub struct CommitRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub enum CommitOutcome {
     /// The stored membership after the compare-and-swap, whether or not it swapped.
     Current(Membership),

@@ -89,8 +89,8 @@ impl Manager {
         else {
             return is_up.then_some(CommitOutcome::NotAssigned).ok_or_else(create_pending_error);
         };
-        if !self.are_records_checked()
-            && !(is_up
+        if !(self.are_records_checked()
+            || is_up
                 && self.recovery.excludes_successor(
                     self.get_view(),
                     id,

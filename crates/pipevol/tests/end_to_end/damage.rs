@@ -242,17 +242,25 @@ fn inject_read_error(offset: u64) {
 
 #[test]
 fn unreadable_unflushed_block_does_not_stop_the_takeover_after_a_power_loss() {
-    let cluster = TestCluster::start_with_options(
+    check_unreadable_unflushed_block("overrides.replica-1.disk_engine = 'threads'");
+    check_unreadable_unflushed_block(
         "overrides.replica-1 = { disk_engine = 'threads', journal = false }",
     );
+}
+
+fn check_unreadable_unflushed_block(options: &str) {
+    let cluster = TestCluster::start_with_options(options);
     let volume = create_filled_volume(&cluster);
     let unflushed = Pattern(2).generate_bytes(DATA.end..DATA.end + BLOCK_BYTES);
     cluster.run_command("fault set replica-1 --flush-stall 59s --every 60s");
     let mut client = pipevol_bench::BlockClient::connect(&volume.uri).unwrap();
     client.write_at(DATA.end, &unflushed).unwrap();
+    let (_, offset) = wait_until(
+        || volume.find_stored_blocks("replica-1", &unflushed),
+        |found| !found.is_empty(),
+    )[0];
     cluster.simulate_reboot();
     cluster.start_nodes(&["manager-1"]).unwrap();
-    let (_, offset) = volume.find_stored_blocks("replica-1", &unflushed)[0];
     std::thread::scope(|scope| {
         scope.spawn(|| {
             inject_read_error(offset);

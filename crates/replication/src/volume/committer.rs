@@ -9,6 +9,7 @@ use pipevol_protocol::{CommitOutcome, CommitRequest, DiskId, Membership, OwnerId
 
 use crate::timing::compute_retry_delay;
 
+#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub(super) enum Settlement {
     /// This owner's record has advanced from `previous`: to the proposal or, if the manager refused
     /// that, to a copy of `previous`.

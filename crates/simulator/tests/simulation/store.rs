@@ -54,7 +54,7 @@ fn store_opens_whole_after_a_fault_during_maintenance_and_again_during_recovery(
         simulation.workload.add_requests(100);
         for delay in [step * 150 * MICROSECOND, step * 80 * MICROSECOND] {
             simulation.run_for(delay)?;
-            if step % 2 == 0 {
+            if step.is_multiple_of(2) {
                 simulation.cut_all_power()?;
             } else {
                 simulation.cluster.set_disk_faults(REPLICAS[0], io_errors);
