@@ -259,6 +259,7 @@ Each run used fresh seeds on a 32-core VM, after the fixes for the previous one.
 | 3 | 200,000 | 6 | 2 |
 | 4 | 211,739 | 3 | 1 |
 | 5 | 200,000 | 2 | 1 |
+| 6 | 200,000 | 3 | 2 |
 
 The first 7,479 seeds, before run 1, found two bugs. An inspection that failed once with `EIO` was never retried, so
 recovery mode waited for good. A repair did not copy the trims of a range that both members had lost.
@@ -274,6 +275,8 @@ recovery mode waited for good. A repair did not copy the trims of a range that b
 | 1 | 1 | A clone was recovered before its source, whose recovery then replaced the clone's membership. | Only an unfinished clone is completed. |
 | 2 | 1 | A replica was retired before the repairs from it were synced. | The check ends with a sync. |
 | 2 | 1 | Two attempts had created a clone's stores. The later one had a lost range, and its higher position made it overwrite the intact one. | Before the first write, any current member may be the source. |
+| 6 | 1 | A takeover copied its source's `Lost` version over a member's intact one. | It tries another source first, as for a lost range. |
+| 6 | 1 | A rebuild expected the `Zero` of a trim that no view sees. No store lists that, so it was copied forever. | It is skipped. |
 | 3, 5 | 2 | A witness from another history outlasted a rebuild, so a current member counted as rolled back. | An epoch with the same number replaces it. One with a lower number may be a deposed controller's and does not, so the progress checker allows a salvage there. |
 | 3, 4 | 2 | On a full disk with a full journal, a takeover's records waited behind blocks that lacked space. | A record without data is synced in the log by itself. |
 
@@ -296,7 +299,7 @@ kept appending behind the gap. Its appends are now refused until its own files a
 | 2 | 1 | The only member lost the index page of a trimmed block. | Zeros may be lost to index damage if no member has them. |
 | 3 | 1 | A store answered `Lost` while its index reads failed. | That is evidence for a failed read. |
 | 3 | 1 | A resumed node still exported a deleted snapshot. | Reads after the deletion may fail. |
-| 3 | 1 | Old images replaced the checked members between a replica's removal and its deletion. | That is damage during the operation. |
+| 3, 6 | 2 | The checked members were rolled back or evicted between a replica's removal and its deletion. | That is damage during the operation. |
 | 4 | 2 | An accepted loss abandoned a history, whose members counted as retired. | They do not. |
 | 5 | 1 | A snapshot was in no backup and no disk image, and the salvage came after the list of lost snapshots was made. | The list is made again. |
 

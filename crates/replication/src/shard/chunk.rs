@@ -67,7 +67,7 @@ pub(super) struct ChunkResults {
     pub summary: CheckSummary,
     pub first_unreadable_at: Option<Instant>,
     pub has_lost_range: bool,
-    /// When a lost range of the sources was first about to replace data or zeros on the target.
+    /// When a loss of the sources was first about to replace data or zeros on the target.
     pub first_erasure_at: Option<Instant>,
 }
 
@@ -261,7 +261,7 @@ impl Chunk {
                 }
                 let correction = self.plan_rebuild(context, &scans, exact_prefix);
                 // The delay lets a takeover choose the target as its source instead.
-                if let Some(Correction::SetLostRanges { is_lost: true, .. }) = &correction
+                if correction.as_ref().is_some_and(Correction::marks_loss)
                     && let until = *results.first_erasure_at.get_or_insert(context.now)
                         + UNREADABLE_RETRY_INTERVAL
                     && context.now < until

@@ -28,6 +28,17 @@ pub(super) enum Correction {
     CopyVersions(Differences),
 }
 
+impl Correction {
+    pub fn marks_loss(&self) -> bool {
+        match self {
+            Self::SetLostRanges { is_lost, .. } => *is_lost,
+            Self::CopyVersions(differences) => {
+                differences.values().any(|content| *content == Some(Content::Lost))
+            }
+        }
+    }
+}
+
 type Row = SmallVec<[Option<ScanEntry>; 3]>;
 
 /// Joins sorted scans by key. Each row has one column for each scan.
@@ -179,6 +190,18 @@ impl Scan {
         })
     }
 
+    /// Whether later versions hide `key` from every view. No store lists such a version.
+    fn is_hidden(&self, key: VersionKey, catalog: &Catalog) -> bool {
+        let versions = self.find_entries(&(key.block..key.block + 1)).iter();
+        let later = versions
+            .map(|entry| entry.key.generation)
+            .filter(|generation| *generation > key.generation);
+        let mut views =
+            catalog.iter_views().filter(|view| catalog.is_ancestor(key.generation, *view));
+        later.clone().next().is_some()
+            && views.all(|view| catalog.has_ancestor_in(view, later.clone()))
+    }
+
     /// Whether an ancestor of `key` has a version that is not `Zero`.
     fn hides_content(&self, key: VersionKey, catalog: &Catalog) -> bool {
         let older = &self.entries[..self.entries.partition_point(|entry| entry.key < key)];
@@ -210,6 +233,14 @@ pub(super) fn find_correction(
         let is_corrupt = |entry: Option<ScanEntry>| entry.is_some_and(|entry| entry.is_corrupt);
         let content = get_content(row[0]);
         let is_different = content != get_content(row[1]) || is_corrupt(row[1]);
+        // The trim of a lost range can add such a version to `expected`.
+        if is_different
+            && row[1].is_none()
+            && content == Some(Content::Zero)
+            && expected.is_hidden(key, catalog)
+        {
+            return None;
+        }
         // Without an intact copy, only a version that the target lacks altogether needs a mark.
         match is_corrupt(row[0]) {
             true => row[1].is_none().then_some((key, Some(Content::Lost))),
@@ -317,6 +348,18 @@ mod tests {
         expected.inherit_versions(&build_scan(&[(1, 7)], 0..0), Sequence(5), &Catalog::default());
         let contents = expected.entries.iter().map(|entry| (entry.key.generation.0, entry.content));
         assert_eq!(Vec::from_iter(contents), [(0, Content::Data(Checksum(7))), (1, Content::Zero)]);
+    }
+
+    #[test]
+    fn trim_that_a_later_version_hides_is_not_copied() {
+        let snapshots = vec![(pipevol_protocol::SnapshotId(1), Generation(0))];
+        let catalog = Catalog { head: Generation(2), snapshots, ..Default::default() };
+        let mut target = build_scan(&[(1, 7), (1, 8)], 0..0);
+        target.entries[1].key.generation = Generation(2);
+        let mut expected = target.clone();
+        let key = VersionKey { block: 1, generation: Generation(1) };
+        expected.entries.insert(1, ScanEntry { key, content: Content::Zero, is_corrupt: false });
+        assert!(find_correction(&expected, &target, &catalog).is_none());
     }
 
     #[test]

@@ -99,13 +99,17 @@ pub(super) fn check_departure(
 ) -> CheckResult {
     let members = checkers.observations.list_members(volume);
     let mut records = members.iter().map(|member| checkers.losses.get_disk(*member));
+    // An order to delete can arrive after the member that was checked for it has failed.
     let commits = checkers.observations.list_commits(volume).iter();
     let later_sets =
         commits.filter(|(time, commit)| *time >= started_at && !commit.healthy_set.contains(&disk));
-    let has_replaced_member = (later_sets.flat_map(|(_, commit)| &commit.healthy_set))
-        .any(|member| checkers.losses.get_disk(*member).replaced_at >= Some(started_at));
+    let has_failed_member =
+        (later_sets.flat_map(|(_, commit)| &commit.healthy_set)).any(|member| {
+            !members.contains(member)
+                || checkers.losses.get_disk(*member).replaced_at >= Some(started_at)
+        });
     if has_read_errors(checkers, disk)
-        || (has_replaced_member && checkers.observations.is_removed_replica(volume, disk))
+        || (has_failed_member && checkers.observations.is_removed_replica(volume, disk))
         || records.clone().all(|record| record.damaged_at.is_none())
         || records.any(|record| record.damaged_at >= Some(started_at))
     {
