@@ -260,6 +260,7 @@ Each run used fresh seeds on a 32-core VM, after the fixes for the previous one.
 | 4 | 211,739 | 3 | 1 |
 | 5 | 200,000 | 2 | 1 |
 | 6 | 200,000 | 3 | 2 |
+| 7 | 200,000 | 2 | 2, both [open](#open-bugs) |
 
 The first 7,479 seeds, before run 1, found two bugs. An inspection that failed once with `EIO` was never retried, so
 recovery mode waited for good. A repair did not copy the trims of a range that both members had lost.
@@ -305,3 +306,12 @@ kept appending behind the gap. Its appends are now refused until its own files a
 
 The first guess was that the difference between a running store and its recovered copy explained many seeds. It
 explained one of the 22. An allowance of 2 s for outdated scans had hidden part of the first product bug, and is gone.
+
+### Open bugs
+
+Run 7 used commit 44ca591 and the seeds from 26236644639.
+
+| Seed | Cause | Possible fix |
+|---|---|---|
+| 26236663418 | The check before an erasure reads data and index pages, but not the log or the manifest. A lower replica count kept only a store with a damaged log, and its next restart lost the volume. | Verify or rewrite those files in that check. |
+| 26236781354 | Both members were wiped during a clone. The takeover adopted a stale replica that had the record of the intent's completion but no store of the clone, so the clone stayed unavailable. | Repeat a clone after an adoption. |
