@@ -93,6 +93,8 @@ pub struct Context {
     pub damage: RefCell<DamageTracker>,
     pub maintenance: RefCell<PendingMaintenance>,
     pub metadata_files: RefCell<MetadataFiles>,
+    /// See [`StoreTuning::max_journaled_period_blocks`].
+    pub has_high_write_rate: Cell<bool>,
     running_jobs: [Cell<bool>; 5],
     durable_names: RefCell<BTreeSet<FileId>>,
 }
@@ -117,6 +119,7 @@ impl Context {
             damage: RefCell::default(),
             maintenance: RefCell::default(),
             metadata_files: RefCell::default(),
+            has_high_write_rate: Cell::new(false),
             running_jobs: Default::default(),
             durable_names: RefCell::default(),
         }

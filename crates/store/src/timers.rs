@@ -13,6 +13,8 @@ pub struct Timers {
     space_check_deadline: Option<Instant>,
     idle_deadline: Option<Instant>,
     retry_deadline: Option<Instant>,
+    /// The store's block count at the last sync deadline.
+    period_start_block_count: u64,
 }
 
 impl Timers {
@@ -27,6 +29,7 @@ impl Timers {
         self.idle_deadline = None;
         context.maintenance.borrow_mut().end_idle_period();
 
+        context.has_high_write_rate.update(|was_high| was_high || self.is_write_rate_high(context));
         // This bounds the data that recovery verifies.
         let unsynced_blocks = context.log.borrow().appended.block_count
             - context.log.borrow().file_synced.block_count;
@@ -36,6 +39,11 @@ impl Timers {
         {
             request_file_sync(context);
         }
+    }
+
+    fn is_write_rate_high(&self, context: &Context) -> bool {
+        context.log.borrow().appended.block_count
+            > self.period_start_block_count + context.tuning.max_journaled_period_blocks
     }
 
     pub fn schedule_retry(&mut self, now: Instant, context: &Context) {
@@ -63,6 +71,8 @@ impl Timers {
             context.space_retries.borrow_mut().start_retry();
         }
         if self.sync_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            context.has_high_write_rate.set(self.is_write_rate_high(context));
+            self.period_start_block_count = context.log.borrow().appended.block_count;
             request_file_sync(context);
         }
         if self.writeback_deadline.take_if(|deadline| *deadline <= now).is_some() {

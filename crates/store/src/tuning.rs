@@ -29,6 +29,9 @@ pub struct StoreTuning {
     pub uses_journal: bool,
     /// A batch with more data bypasses the journal.
     pub(crate) max_journaled_batch_blocks: u64,
+    /// A store that writes more in one `sync_delay` bypasses the journal, because writing that much twice
+    /// saturates the device.
+    pub(crate) max_journaled_period_blocks: u64,
     /// The most held blocks that are only in the journal.
     pub(crate) max_unwritten_blocks: u64,
     /// Journaled blocks are written to their slots in groups of this size, or after this delay.
@@ -76,6 +79,7 @@ impl Default for StoreTuning {
             full_reserve_bytes: 96 << 20,
             uses_journal: false,
             max_journaled_batch_blocks: 128,
+            max_journaled_period_blocks: 8192,
             max_unwritten_blocks: 2048,
             writeback_blocks: 32,
             writeback_delay: Duration::from_millis(50),
@@ -112,6 +116,7 @@ impl StoreTuning {
             full_reserve_bytes: 2 << 20,
             uses_journal: false,
             max_journaled_batch_blocks: 12,
+            max_journaled_period_blocks: 256,
             max_unwritten_blocks: 32,
             writeback_blocks: 8,
             writeback_delay: Duration::from_millis(50),

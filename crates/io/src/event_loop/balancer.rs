@@ -2,8 +2,7 @@
 //!
 //! Tasks share the first loop that has capacity, so a request seldom has to wake a thread. A busy
 //! loop keeps its heaviest task and sheds the others, so a busy volume gets several cores. Volumes
-//! share a loop only at a low load, where none waits for another.
-//! See `journal/task-migration.md` and `journal/pacing.md`.
+//! share a loop only at a low load, where none waits for another. See `journal/task-migration.md`.
 
 use std::cmp::Reverse;
 
@@ -24,7 +23,7 @@ struct Limits {
     shedding_load: Load,
 }
 
-const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 500, shedding_load: 650 };
+const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 700, shedding_load: 850 };
 const SHARED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300 };
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
 const NEGLIGIBLE_LOAD: Load = 40;
@@ -185,12 +184,12 @@ mod tests {
     #[test]
     fn light_volumes_leave_a_busy_one_and_share_a_loop() {
         let mixed = [(1, 300), (1, 300), (2, 10), (3, 10)];
-        assert_eq!(list_moves(0, &[&mixed, &[(1, 200)], &[(4, 100)], &[]]), [(2, 2), (3, 2)]);
+        assert_eq!(list_moves(0, &[&mixed, &[(1, 400)], &[(4, 100)], &[]]), [(2, 2), (3, 2)]);
     }
 
     #[test]
     fn task_returns_to_the_first_loop_with_capacity_for_its_volume() {
-        assert_eq!(list_moves(2, &[&[(2, 200)], &[(1, 200)], &[(1, 200), (1, 150)]]), [(0, 1)]);
+        assert_eq!(list_moves(2, &[&[(2, 200)], &[(1, 400)], &[(1, 200), (1, 150)]]), [(0, 1)]);
         assert_eq!(list_moves(0, &[&[(1, 200), (1, 100)], &[]]), []);
     }
 

@@ -14,6 +14,8 @@ const MIN_MEAN_DEPTH_RATIO: f32 = 0.45;
 const MIN_LIMITED_WINDOW_COUNT: u32 = 5;
 /// With fewer requests in a window, polling saves a small part of their time.
 const MIN_REQUEST_COUNT: usize = 20;
+/// With more, batching and sleeping lengthen the tail, so the client is treated as depth-limited.
+const MAX_BATCHED_REQUEST_COUNT: usize = 600;
 /// The longest time between two batches.
 const BATCH_INTERVAL: Duration = Duration::from_micros(400);
 const MAX_BATCH_BYTES: u64 = 512 << 10;
@@ -79,6 +81,7 @@ impl WriteBatcher {
             && self.peak_depths.iter().all(|other| peak_depth >= other - other / 16)
             && self.request_seconds
                 >= MIN_MEAN_DEPTH_RATIO * peak_depth as f32 * elapsed.as_secs_f32();
+        let is_limited = is_limited || self.request_count > MAX_BATCHED_REQUEST_COUNT;
         self.limited_windows = self.limited_windows << 1 | u8::from(is_limited);
         (self.window_started_at, self.request_seconds, self.request_count) = (now, 0.0, 0);
         self.window_count = (self.window_count + 1) % PEAK_WINDOW_COUNT;

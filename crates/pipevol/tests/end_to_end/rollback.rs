@@ -79,7 +79,8 @@ fn power_loss_on_every_member_loses_neither_flushed_nor_unflushed_data() {
 #[test]
 fn export_fails_after_a_lost_write_until_it_is_attached_again() {
     let cluster = TestCluster::start();
-    let volume = cluster.create_named_volume("db", "--size 64M --shards 1");
+    // The minimum prevents the eviction of a replica that a busy machine makes slow.
+    let volume = cluster.create_named_volume("db", "--size 64M --shards 1 --min-replicas 3");
     write_pattern(&volume.uri, 0..MIB, Pattern(1));
 
     cluster.run_command(&format!("fault set replica-1 {SYNC_STALL_FLAGS}"));

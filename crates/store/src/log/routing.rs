@@ -47,6 +47,7 @@ fn select_journal(context: &Context) -> bool {
         return true;
     }
     block_count <= tuning.max_journaled_batch_blocks
+        && !context.has_high_write_rate.get()
         && context.log.borrow().count_pending_file_syncs() <= MAX_PENDING_FILE_SYNC_COUNT
         && context.get_pressure() == Pressure::Normal
 }
