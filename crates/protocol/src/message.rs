@@ -184,6 +184,9 @@ pub enum StoreRequest {
     GetUsage { tag: Tag },
     /// Fails the store with [`StoreError::Discarded`]. The next open deletes its files.
     Discard,
+    /// As `SyncAll`, but it also replaces the superblock, the manifest and the log, whose damage only
+    /// a restart would find. The reply does not wait for that while the disk refuses writes for lack of space.
+    Checkpoint { tag: Tag },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -308,6 +311,7 @@ impl StoreRequest {
     pub fn get_tag_mut(&mut self) -> Option<&mut Tag> {
         match self {
             Self::SyncAll { tag }
+            | Self::Checkpoint { tag }
             | Self::Read { tag, .. }
             | Self::ListAllocated { tag, .. }
             | Self::ListChanged { tag, .. }

@@ -82,7 +82,7 @@ impl ReplicaDirective {
 
 /// An operation that spans shards. It is complete once [`crate::Membership::completed_intent`] reaches
 /// its id. Until then each new owner executes it again, unless every shard's
-/// [`crate::Catalog::completed_intent`] has reached it.
+/// [`crate::Catalog::completed_intent`] has reached it. A clone does not advance that value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {
     pub id: IntentId,

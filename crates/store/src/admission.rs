@@ -20,7 +20,9 @@ use crate::index::lookup::find_cached_location;
 use crate::index::lost::LostRanges;
 use crate::log::record::{Locations, LogOperation};
 use crate::log::sync::{request_full_sync, wait_until_durable, wait_until_held};
-use crate::maintenance::{MemtableLevel, get_memtable_level};
+use crate::maintenance::{
+    MemtableLevel, get_memtable_level, request_checkpoint, wait_for_checkpoint,
+};
 use crate::query::Cut;
 use crate::slot::Slot;
 use crate::space::slots::MemtableKind;
@@ -189,6 +191,14 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         StoreRequest::SyncAll { tag } => {
             let batch = request_full_sync(context);
             reply_later!(tag, context = context.clone(), {
+                wait_until_durable(&context, batch).await;
+                Result::Ok(StoreReply::Done)
+            });
+        }
+        StoreRequest::Checkpoint { tag } => {
+            let (batch, log_number) = (request_full_sync(context), request_checkpoint(context));
+            reply_later!(tag, context = context.clone(), {
+                wait_for_checkpoint(&context, log_number).await;
                 wait_until_durable(&context, batch).await;
                 Result::Ok(StoreReply::Done)
             });

@@ -12,7 +12,7 @@ use crate::context::{Context, Job};
 use crate::directory::{AbsentFile, Directory};
 use crate::disk::{DiskOperation, FileId, FileKind};
 use crate::index::{BLOCK_LIMIT, Index, Partition};
-use crate::log::record::LogPosition;
+use crate::log::record::{LogPosition, get_log_file};
 use crate::log::reserve::allocate_log;
 use crate::log::sync::sync_all_batches;
 use crate::manifest::{Manifest, StoreMetadata, get_manifest_file, write_manifest};
@@ -95,7 +95,7 @@ async fn populate_directory(
     let manifest = write_manifest(directory, 0, &Manifest { metadata, damage, index }).await?;
     allocate_log(directory, LogPosition::at_start(0), &context.tuning).await?;
     // The manifest's name is new, so this syncs the directory, with the links.
-    directory.sync_files(&[get_manifest_file(0)]).await?;
+    directory.sync_files(&[get_manifest_file(0), get_log_file(0)]).await?;
     Ok(Superblock {
         status: StoreStatus::Complete,
         manifest: Some(manifest),

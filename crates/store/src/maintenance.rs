@@ -28,6 +28,8 @@ pub struct PendingMaintenance {
     /// The unfinished clones. No round starts meanwhile.
     pub clone_count: usize,
     release_slot_count: u64,
+    /// Checkpoints run until the superblock's log number reaches this one.
+    min_log_number: u64,
 }
 
 impl PendingMaintenance {
@@ -86,8 +88,25 @@ pub fn needs_round(context: &Context) -> bool {
             || needs_checkpoint(context))
 }
 
+/// Asks for a checkpoint that makes the current log obsolete. Returns the number of the next log.
+pub fn request_checkpoint(context: &Context) -> u64 {
+    let log_number = context.log.borrow().appended.log.number + 1;
+    context.maintenance.borrow_mut().min_log_number = log_number;
+    log_number
+}
+
+/// Also ready while a write waits for free space, which erasing a replica may be the only way to get.
+pub fn wait_for_checkpoint(context: &Context, log_number: u64) -> impl Future<Output = ()> {
+    context.scheduler.wait_until(move || {
+        context.superblock.borrow().get_synced_log_number() >= log_number
+            || context.space_retries.borrow().is_blocked()
+    })
+}
+
 fn needs_checkpoint(context: &Context) -> bool {
-    context.maintenance.borrow().needs_sweep
+    let maintenance = context.maintenance.borrow();
+    maintenance.needs_sweep
+        || context.superblock.borrow().get_synced_log_number() < maintenance.min_log_number
         || context.damage.borrow().needs_checkpoint()
         || context.contents.borrow().frozen.is_some()
         || get_memtable_level(context) >= MemtableLevel::NeedsCheckpoint

@@ -132,6 +132,10 @@ impl SuperblockWriter {
     pub fn has_been_saved(&self) -> bool {
         self.synced.status == StoreStatus::Complete
     }
+
+    pub fn get_synced_log_number(&self) -> u64 {
+        self.synced.log_number
+    }
 }
 
 pub async fn save_superblock(context: &Context) -> Result<()> {

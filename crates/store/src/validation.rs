@@ -122,6 +122,7 @@ pub fn accept_request(
         }
         StoreRequest::Sync { .. }
         | StoreRequest::SyncAll { .. }
+        | StoreRequest::Checkpoint { .. }
         | StoreRequest::GetUsage { .. }
         | StoreRequest::ClearDamage { .. }
         | StoreRequest::Discard => {}

@@ -200,7 +200,7 @@ impl ReplicaSet {
             let expected_at = match request {
                 StoreRequest::Clone { .. } => Some(now + CLONE_TIMEOUT),
                 // Its time grows with the store, and no client request waits for it.
-                StoreRequest::GetUsage { .. } => None,
+                StoreRequest::GetUsage { .. } | StoreRequest::Checkpoint { .. } => None,
                 _ => Some(now),
             };
             self.outbox.send_store_request(link, request);

@@ -110,12 +110,13 @@ impl Traversal {
         }
     }
 
-    /// Makes what the scans have seen durable on the members. Returns whether that has ended.
+    /// Makes what the scans have seen durable on the members, and rewrites the metadata that no scan
+    /// reads. Returns whether that has ended.
     pub fn advance_final_sync(&mut self, context: &mut Context) -> bool {
         let Context { now, job, ref mut replicas, .. } = *context;
         if self.sync_queries.is_none() {
             self.sync_queries = replicas.list_member_links().map(|links| {
-                replicas.broadcast_query(now, &links, job, |tag| StoreRequest::SyncAll { tag })
+                replicas.broadcast_query(now, &links, job, |tag| StoreRequest::Checkpoint { tag })
             });
         }
         match self.sync_queries.as_ref().map(|queries| replicas.poll_queries(queries)) {

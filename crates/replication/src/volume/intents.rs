@@ -10,7 +10,8 @@ use crate::exchange::{Command, ShardStatus};
 
 pub(super) struct RunningIntent {
     id: IntentId,
-    /// The replicas record the completion before the metadata store does.
+    /// The replicas record the completion before the metadata store does. A clone is repeated instead,
+    /// because a rebuild target would get that record without the clone's store.
     needs_record: bool,
     pub sequenced_count: u16,
     pub durable_count: u16,
@@ -47,7 +48,7 @@ impl VolumeController {
             None => {
                 self.intent = Some(RunningIntent {
                     id,
-                    needs_record: true,
+                    needs_record: !matches!(action, IntentAction::Clone { .. }),
                     sequenced_count: 0,
                     durable_count: 0,
                 });

@@ -261,7 +261,6 @@ impl Cluster {
         check_members(&self.context.checkers, &inspector, volume, comparison)
     }
 
-    /// Whether the faults have left no data in some shard on any placed replica.
     /// The size of each segment of `volume` on a disk that has had damage.
     pub(crate) fn list_damaged_segment_sizes(
         &self,
@@ -283,6 +282,7 @@ impl Cluster {
         sizes
     }
 
+    /// Whether the faults have left no data in some shard on any placed replica.
     pub(crate) fn is_volume_destroyed(&mut self, volume: VolumeId) -> bool {
         let mut disks = match self.get_volume_status(volume) {
             Some(status) => Vec::from_iter(status.replicas.iter().map(|replica| replica.disk)),

@@ -3,7 +3,7 @@
 use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
 use pipevol_manager::rules::{SnapshotAction, VolumeAction};
-use pipevol_protocol::{OperationError, ShardIndex, ShardKey, VolumeEventKind};
+use pipevol_protocol::{OperationError, ShardIndex, ShardKey, VolumeEventKind, VolumeState};
 use pipevol_store::disk::FileKind;
 
 use crate::support::*;
@@ -19,6 +19,15 @@ fn replace_disks(
     }
     simulation.start_nodes(&REPLICAS);
     Ok(replaced)
+}
+
+/// Lowers the replica count to 1, which keeps replica 0.
+fn retire_other_replicas_and_cut_power(simulation: &mut Simulation) -> CheckResult {
+    let update = UpdateVolumeRequest { replica_count: Some(1), ..Default::default() };
+    simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)));
+    simulation.wait_for_members(&REPLICAS[..1])?;
+    simulation.run_for(20 * MILLISECOND)?;
+    simulation.cut_all_power()
 }
 
 fn copy_disks(simulation: &Simulation) -> [DiskImage; 3] {
@@ -235,13 +244,79 @@ fn repair_from_a_retired_replica_survives_power_loss() -> CheckResult {
         let mut simulation = start_used_volume(ClusterConfig { seed, ..Default::default() })?;
         let expected = write_durable_block(&mut simulation)?;
         truncate_files(&mut simulation, FileKind::Segment);
-        let update = UpdateVolumeRequest { replica_count: Some(1), ..Default::default() };
-        simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)));
-        simulation.wait_for_members(&REPLICAS[..1])?;
-        simulation.run_for(20 * MILLISECOND)?;
-        simulation.cut_all_power()?;
+        retire_other_replicas_and_cut_power(&mut simulation)?;
         simulation.cluster.remove_all_faults();
         assert!(simulation.read_block(0)? == expected);
     }
     Ok(())
+}
+
+#[test]
+fn lower_replica_count_rewrites_the_damaged_metadata_of_the_remaining_store() -> CheckResult {
+    for kind in [FileKind::Log, FileKind::Manifest] {
+        for config in [ClusterConfig::default(), build_in_place_config(0)] {
+            let mut simulation = start_used_volume(config)?;
+            let expected = write_durable_block(&mut simulation)?;
+            // The idle checkpoint would also replace the damaged files.
+            simulation.run_for(60 * SECOND)?;
+            simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+            simulation.run_for(2 * SECOND)?;
+            truncate_files(&mut simulation, kind);
+            retire_other_replicas_and_cut_power(&mut simulation)?;
+            simulation.cluster.remove_all_faults();
+            assert!(simulation.read_block(0)? == expected, "{kind:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn store_opens_on_a_full_disk_after_a_checkpoint_and_power_loss() -> CheckResult {
+    for seed in 0..5 {
+        let mut simulation = start_used_volume(ClusterConfig { seed, ..Default::default() })?;
+        let expected = write_durable_block(&mut simulation)?;
+        retire_other_replicas_and_cut_power(&mut simulation)?;
+        simulation.cluster.limit_free_space(REPLICAS[0], Some(0));
+        simulation.start_nodes(&[REPLICAS[0], NodeId::Manager, CONTROLLER]);
+        assert!(simulation.read_block(0)? == expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn pending_clone_is_repeated_on_an_adopted_rebuild_target() -> CheckResult {
+    assert_reaches_path("takeover adopts a replica from outside the healthy set", || {
+        // The members' syncs stall at each point of the clone, until it completes first.
+        for delay_ms in 1.. {
+            let mut simulation =
+                Simulation::start(ClusterConfig::default(), WorkloadConfig::default());
+            simulation.run_for(10 * MILLISECOND)?;
+            let empty_images = copy_disks(&simulation);
+            simulation.create_volume(VOLUME, VolumeConfig::default())?;
+            write_durable_block(&mut simulation)?;
+            let (request, members) = (prepare_clone(&mut simulation)?, &REPLICAS[..2]);
+            simulation.reduce_members(members)?;
+            let previous_intent = simulation.cluster.get_membership(VOLUME).completed_intent;
+            simulation.start_admin_request(request);
+            simulation.run_for(delay_ms * MILLISECOND)?;
+            for node in members {
+                let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
+                simulation.cluster.set_disk_faults(*node, faults);
+            }
+            simulation.cluster.start_node(REPLICAS[2]);
+            simulation.run_for(2 * SECOND)?;
+            if simulation.cluster.get_membership(VOLUME).completed_intent > previous_intent {
+                break;
+            }
+            for (node, image) in members.iter().zip(empty_images) {
+                simulation.cluster.restore_disk(*node, image)?;
+            }
+            simulation.cluster.remove_all_faults();
+            simulation.wait_until(60 * SECOND, "a healthy clone", |simulation| {
+                let status = simulation.cluster.get_volume_status(CLONE);
+                status.is_some_and(|status| status.state == VolumeState::Healthy)
+            })?;
+        }
+        Ok(())
+    })
 }

@@ -17,7 +17,7 @@ use crate::context::{Context, Job};
 use crate::damage::increment_damage_count;
 use crate::index::memtable::MemtableCut;
 use crate::index::{Block, Index, Partition, StampedRange};
-use crate::log::record::{LogOperation, LogPosition};
+use crate::log::record::{LogOperation, LogPosition, get_log_file};
 use crate::log::reserve::extend_log_reserve;
 use crate::log::sync::{sync_all_batches, wait_until_held};
 use crate::manifest::{Manifest, get_manifest_file, write_manifest};
@@ -49,6 +49,8 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
     if context.contents.borrow().frozen.is_none() {
         let next_log = LogPosition::at_start(context.log.borrow().appended.log.number + 1);
         extend_log_reserve(context, next_log).await?;
+        // After power loss, the store needs this reserve to open on a full disk.
+        context.directory().sync_files(&[get_log_file(next_log.number)]).await?;
         context.execute_operation(&LogOperation::SwitchLog);
     }
     let frozen = context.contents.borrow().frozen.clone().expect("the memtable was just frozen");
