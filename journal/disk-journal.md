@@ -60,6 +60,23 @@ Three more runs on a quiet host, with the final batching:
 Buffering takes the device out of the acknowledgement, and data that nobody flushes is written once. It costs a flush
 0.4 ms. A write on the event loop saves a thread's wake-up, but can block in the file system, and with it every ping.
 
+## Choosing by load
+
+The runs above had no flush stall. With it, on 8 GiB and alternately with release 0.1.0, commit 695bc40 journaled and
+batched everything:
+
+| Case | Release 0.1.0 | 695bc40 |
+|---|---|---|
+| Main job: p99, ms | 2.9, 2.8, 7.5 | **86, 5.1, 28** |
+| Its flush p50, ms; cores | 5.3, 3.7, 4.9; 13 to 14 | 4.3, 1.9, 3.3; 7.2 to 8.5 |
+| Depth 256: thousands of writes/s; p99, ms | 141 to 145; 3.5 | **115 to 121; 10 to 12** |
+| 15 volumes at 2,000 writes/s: p99, ms | 61, 61, 45 | 2.6, 3.0, 2.9 |
+
+At 80,000 writes/s the two copies are 660 MiB/s, at which this device has almost no reserve to clear the backlog of a stall.
+That is my explanation, and I did not confirm it. A store that writes more than 8,192 blocks in a second therefore bypasses the
+journal, which is about 41,000 writes/s for five shards. So the main job still takes the old path, and gains nothing yet.
+The next design to try is the second option above, for busy stores only: their records in the journal, and their data in place.
+
 ## Wrong guesses
 
 - I first bypassed the journal for a second whenever the writeback fell behind. The first batch in place then waited

@@ -28,7 +28,7 @@ are in thousandths of a loop's time. At commit 63fc753, `K_MODE=1` always polls,
 | None | 300; 500 | 11.7, 12.6, 11.9 | 1.04, 1.07, 0.90 | 6.3, 7.4, 3.1 |
 | 200 µs | 300; 500 | 10.6, 10.8, 10.4 | 1.19, 1.13, 1.10 | 5.8, 4.5, 3.6 |
 | 400 µs | 300; 500 | 9.0, 9.0, 8.3 | 1.29, 1.30, 1.21 | 3.3, 5.0, 2.6 |
-| 400 µs (chosen) | 500; 650 | 7.7, 7.4, 7.7 | 1.20, 1.14, 1.19 | 3.9, 3.3, 4.1 |
+| 400 µs | 500; 650 | 7.7, 7.4, 7.7 | 1.20, 1.14, 1.19 | 3.9, 3.3, 4.1 |
 | 400 µs | 700; 850 | 6.0, 6.7, 6.7 | 1.18, 1.23, 1.21 | 6.1, 8.4, 4.2 |
 | Always 700 µs | 700; 850 | 5.5, 5.5, 5.7 | 1.45, 1.42, 1.47 | 16, 9.8, 9.5 |
 
@@ -46,6 +46,20 @@ fuller loops need longer to clear a backlog.
 | 2,000 | 1.9 | 1.4 |
 
 So one link for all shards of a volume could save another 15 to 40%. It is not built.
+
+## The limit of 30,000 requests/s
+
+Commit 695bc40 batched at every rate, with the limits 500 and 650. Three runs each, alternately with release 0.1.0:
+
+| Load | p99 before, ms | After | Cores before | After |
+|---|---|---|---|---|
+| 2,000 writes/s | 0.8 to 1.0 | 1.1 | 3.9 | 1.3 |
+| 20,000 writes/s | 1.1 to 1.3 | 1.7 to 2.0 | 7.3 | 4.0 |
+| 80,000 writes/s on tmpfs | 2.8, 0.8, 0.8 | 1.5, 1.6, 2.2 | 11 to 13 | 5.8 |
+| 40,000 reads/s beside a stalling disk | 0.5 to 0.6 | 0.6 to 1.3 | 3.1 to 4.3 | 5.6 to 7.4 |
+
+The main job misses its p99 on a disk, and that matters more than its CPU time. So a connection above 30,000 requests/s
+gets polling and no batching, and the limits are 700 and 850 again.
 
 With 15 volumes at 2,000 writes/s, shared loops that shed at 300, 600 and 850 took 18 to 19, 14 to 16 and 10 to 11 cores, at
 a p99 of 3.2 to 3.6, 2.1 to 3.1 and 2.5 to 2.6 ms (two runs; the host stalled the third). I kept 300, because the higher limits

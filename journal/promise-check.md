@@ -4,7 +4,7 @@
 
 The simulator, the soak and the end-to-end tests share one history checker, and their scenarios follow
 the design. A mistake in either can pass all three. This check was written by a model that wrote none
-of the product. It shares no code with pipevol, and is not in the repository.
+of the product. It shares no code with pipevol. Its successor is [`scripts/check-promises`](../docs/promise-check.md).
 
 ## Method
 

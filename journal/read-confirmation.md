@@ -19,3 +19,21 @@ the same send as the reads or the sync of its round, so a lone read still takes 
 
 The lease is gone altogether. A takeover no longer waits up to 1.25 s for it, and a replica keeps no time.
 The price is that a paused member delays reads, like writes, until its eviction.
+
+## Cost
+
+Thousands of random reads/s at depth 256 on a 32-core VM, with 21 to 24 cores busy, in three alternating runs:
+
+| Build | tmpfs | Reference layout |
+|---|---|---|
+| Leases | 710, 852, 788 | 671, 747, 717 |
+| A ping whenever a link has none outstanding | 602, 643, 643 | 578, 589, 471 |
+| One round at a time on all links (chosen) | 644, 695, 705 | 564, 662, 620 |
+| No pings, which is unsafe | 764, 818, 819 | 738, 782, 693 |
+
+I expected four outstanding pings to help, by saving the wait for the next round. They gave 571 against 541 in one run.
+Spreading a batch over the members in groups of 6 blocks instead of 32 gave 708, since each gets a message anyway.
+
+An injected disk stall on tmpfs raised the read p99 to 43 ms, because the injector blocked the event loop, and with it the
+pings. It now holds the requests, as it does for io_uring. An event loop that really blocks, as on a tmpfs that is swapped
+out, still delays every read.
