@@ -233,10 +233,10 @@ pub(super) fn find_correction(
         let is_corrupt = |entry: Option<ScanEntry>| entry.is_some_and(|entry| entry.is_corrupt);
         let content = get_content(row[0]);
         let is_different = content != get_content(row[1]) || is_corrupt(row[1]);
-        // The trim of a lost range can add such a version to `expected`.
+        // In a lost range, inherited versions can hide a trim or a `Lost` version of `expected`.
         if is_different
             && row[1].is_none()
-            && content == Some(Content::Zero)
+            && matches!(content, Some(Content::Zero | Content::Lost))
             && expected.is_hidden(key, catalog)
         {
             return None;
@@ -351,15 +351,17 @@ mod tests {
     }
 
     #[test]
-    fn trim_that_a_later_version_hides_is_not_copied() {
+    fn trim_or_lost_version_that_a_later_version_hides_is_not_copied() {
         let snapshots = vec![(pipevol_protocol::SnapshotId(1), Generation(0))];
         let catalog = Catalog { head: Generation(2), snapshots, ..Default::default() };
         let mut target = build_scan(&[(1, 7), (1, 8)], 0..0);
         target.entries[1].key.generation = Generation(2);
-        let mut expected = target.clone();
         let key = VersionKey { block: 1, generation: Generation(1) };
-        expected.entries.insert(1, ScanEntry { key, content: Content::Zero, is_corrupt: false });
-        assert!(find_correction(&expected, &target, &catalog).is_none());
+        for content in [Content::Zero, Content::Lost] {
+            let mut expected = target.clone();
+            expected.entries.insert(1, ScanEntry { key, content, is_corrupt: false });
+            assert!(find_correction(&expected, &target, &catalog).is_none());
+        }
     }
 
     #[test]
