@@ -272,11 +272,14 @@ fn lower_replica_count_rewrites_the_damaged_metadata_of_the_remaining_store() ->
 
 #[test]
 fn store_opens_on_a_full_disk_after_a_checkpoint_and_power_loss() -> CheckResult {
-    for seed in 0..5 {
-        let mut simulation = start_used_volume(ClusterConfig { seed, ..Default::default() })?;
+    for seed in 0..8 {
+        let mut simulation = start_single_copy(build_in_place_config(seed))?;
         let expected = write_durable_block(&mut simulation)?;
-        retire_other_replicas_and_cut_power(&mut simulation)?;
-        simulation.cluster.limit_free_space(REPLICAS[0], Some(0));
+        simulation.execute_request(build_write(1))?.unwrap();
+        // The idle checkpoint starts a log that no record follows.
+        simulation.run_for(60 * SECOND)?;
+        simulation.cut_all_power()?;
+        simulation.cluster.fill_disk(REPLICAS[0]);
         simulation.start_nodes(&[REPLICAS[0], NodeId::Manager, CONTROLLER]);
         assert!(simulation.read_block(0)? == expected);
     }
@@ -287,7 +290,7 @@ fn store_opens_on_a_full_disk_after_a_checkpoint_and_power_loss() -> CheckResult
 fn pending_clone_is_repeated_on_an_adopted_rebuild_target() -> CheckResult {
     assert_reaches_path("takeover adopts a replica from outside the healthy set", || {
         // The members' syncs stall at each point of the clone, until it completes first.
-        for delay_ms in 1.. {
+        for delay_us in (0..).step_by(100) {
             let mut simulation =
                 Simulation::start(ClusterConfig::default(), WorkloadConfig::default());
             simulation.run_for(10 * MILLISECOND)?;
@@ -297,14 +300,23 @@ fn pending_clone_is_repeated_on_an_adopted_rebuild_target() -> CheckResult {
             let (request, members) = (prepare_clone(&mut simulation)?, &REPLICAS[..2]);
             simulation.reduce_members(members)?;
             let previous_intent = simulation.cluster.get_membership(VOLUME).completed_intent;
-            simulation.start_admin_request(request);
-            simulation.run_for(delay_ms * MILLISECOND)?;
-            for node in members {
-                let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
-                simulation.cluster.set_disk_faults(*node, faults);
-            }
+            // The rebuild of replica 2 ends during the clone, which keeps it from joining.
             simulation.cluster.start_node(REPLICAS[2]);
-            simulation.run_for(2 * SECOND)?;
+            simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
+            simulation.start_admin_request(request);
+            for (stalled_nodes, duration) in [
+                (&REPLICAS[2..], 2 * MILLISECOND),
+                (members, 100 * MILLISECOND),
+                (&[], delay_us * MICROSECOND),
+                (members, 100 * MILLISECOND),
+            ] {
+                for node in REPLICAS {
+                    let stalls_syncs = stalled_nodes.contains(&node);
+                    let faults = DiskFaults { stalls_syncs, ..Default::default() };
+                    simulation.cluster.set_disk_faults(node, faults);
+                }
+                simulation.run_for(duration)?;
+            }
             if simulation.cluster.get_membership(VOLUME).completed_intent > previous_intent {
                 break;
             }
