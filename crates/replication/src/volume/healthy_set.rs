@@ -185,8 +185,10 @@ impl VolumeController {
                 .into_iter()
                 .flat_map(|attempt| &attempt.stores)
                 .flatten();
-            self.erasure_guard
-                .handle_join(*disk, stores.all(|store| store.rank == Position::default()));
+            // The first part of a resumed copy may be from an earlier operation.
+            let is_full_copy =
+                stores.all(|store| store.is_complete && store.rank == Position::default());
+            self.erasure_guard.handle_join(*disk, is_full_copy);
             let tracker = self.context.get_tracker(*disk);
             (tracker.attempt, tracker.last_failure, tracker.joined_at) = (None, None, Some(now));
             let message = format!(

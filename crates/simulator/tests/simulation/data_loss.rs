@@ -2,9 +2,9 @@
 
 use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
-use pipevol_manager::rules::{SnapshotAction, VolumeAction};
-use pipevol_protocol::{OperationError, ShardIndex, ShardKey, VolumeEventKind, VolumeState};
-use pipevol_store::disk::FileKind;
+use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
+use pipevol_protocol::{OperationError, ShardIndex, ShardKey, View, VolumeEventKind, VolumeState};
+use pipevol_store::disk::{FileId, FileKind};
 
 use crate::support::*;
 
@@ -331,4 +331,24 @@ fn pending_clone_is_repeated_on_an_adopted_rebuild_target() -> CheckResult {
         }
         Ok(())
     })
+}
+
+#[test]
+fn resumed_full_copy_is_checked_before_its_source_is_erased() -> CheckResult {
+    let config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
+    let volume = VolumeConfig { replica_count: 1, shard_count: 1, ..Default::default() };
+    let mut simulation = start_empty_volume(config, volume)?;
+    write_durable_block(&mut simulation)?;
+    simulation.start_admin_request(AdminRequest::Node(REPLICAS[0], NodeAction::Drain));
+    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
+    simulation.run_for(8 * MILLISECOND)?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.run_for(2 * SECOND)?;
+    let (file, damage) =
+        (FileId { kind: FileKind::Segment, number: 0 }, Damage::FlipBit { bit_offset: 0 });
+    simulation.cluster.damage_file(REPLICAS[1], FIRST_SHARD, file, damage);
+    simulation.cluster.start_node(CONTROLLER);
+    simulation.wait_for_members(&REPLICAS[1..2])?;
+    assert!(simulation.read_regions(VOLUME, View::Head)?.iter().all(Result::is_ok));
+    Ok(())
 }
