@@ -260,7 +260,12 @@ Each run used fresh seeds on a 32-core VM, after the fixes for the previous one.
 | 4 | 211,739 | 3 | 1 |
 | 5 | 200,000 | 2 | 1 |
 | 6 | 200,000 | 3 | 2 |
-| 7 | 200,000 | 2 | 2, both [open](#open-bugs) |
+| 7 | 200,000 | 2 | 2 |
+| 8, stopped early | 128,000, and 39,000 with 3703f4a | 4 | 1, and 1 unexplained |
+| 9 | 200,000 | 2 | 2, of which one is a [documented limit](#open-violations) |
+
+Run 9 used the code of commit 6fc747f and the seeds from 1083976854595. The fix that followed it (b728f84) has passed
+only the scripted tests, the 1,000 fixed seeds and 2,417 fresh ones.
 
 The first 7,479 seeds, before run 1, found two bugs. An inspection that failed once with `EIO` was never retried, so
 recovery mode waited for good. A repair did not copy the trims of a range that both members had lost.
@@ -307,11 +312,39 @@ kept appending behind the gap. Its appends are now refused until its own files a
 The first guess was that the difference between a running store and its recovered copy explained many seeds. It
 explained one of the 22. An allowance of 2 s for outdated scans had hidden part of the first product bug, and is gone.
 
-### Open bugs
+### Bugs of runs 7 to 9
 
-Run 7 used commit 44ca591 and the seeds from 26236644639.
+| Seed | Effect | Cause | Fix |
+|---|---|---|---|
+| 26236663418 | Lost volume | The check before an erasure read no superblock, manifest or log. A lower replica count kept only a store with a damaged log. | The check ends with a checkpoint. |
+| 26236781354 | Unavailable clone | Both members were wiped during a clone. The adopted rebuild target had the record of its completion, but no store of the clone. | A clone gets no such record, so a takeover repeats it. |
+| None | Unavailable volume | A new log's reserve was not synced. After power loss, the store could not open on a full disk. | A checkpoint and a clone sync it. |
+| 329878478666 | Endless rebuild | Inherited versions hid a `Lost` version, which the target therefore never listed. | It is skipped, like a hidden trim. |
+| 1083977006250 | Lost blocks | A move resumed the copy of a cancelled move, whose segment was damaged in between. It counted as written in full, so its source was retired without a check. | A resumed copy is checked. |
 
-| Seed | Cause | Possible fix |
-|---|---|---|
-| 26236663418 | The check before an erasure reads data and index pages, but not the log or the manifest. A lower replica count kept only a store with a damaged log, and its next restart lost the volume. | Verify or rewrite those files in that check. |
-| 26236781354 | Both members were wiped during a clone. The takeover adopted a stale replica that had the record of the intent's completion but no store of the clone, so the clone stayed unavailable. | Repeat a clone after an adoption. |
+A checkpoint also repairs the metadata, which reading it back would not. The erasure does not wait for a checkpoint that
+gets `ENOSPC`, because it may be the only way to free space. Damage on such a disk can therefore still go unnoticed.
+
+The first tests for the clone and for the reserve were wrong: without its fix, one failed for another reason and one
+passed. The four scripted tests now fail without their fixes. The endless rebuild has a unit test.
+
+### Open violations
+
+No checker was changed for these. The three seeds of run 8 were replayed on ab2f9e2 without 3703f4a.
+
+| Run | Seed | Class | Cause |
+|---|---|---|---|
+| 9 | 1083976975045 | Lost flushed write and stale read, without an error | The only member crashed 6 ms after a sync, before the journal's marker. Every node then lost power, and that journal segment was truncated, which looks like a torn tail. [The guarantees](../docs/guarantees.md) list this limit. Removing it costs a second sync for each flush. |
+| 8 | 329878441267 | Checker | The manifest of the only replica was damaged, and the check of full disks still required reads after a restart. An allowance would also have hidden seed 26236663418. |
+| 8 | 329878521185 | Checker | An accepted loss selected a history whose only copy of a block was truncated. The checker required a verification without mismatches. |
+| 8 | 329878450651 | Availability, unexplained | After a fork, one member had a damaged superblock and the other had the second history. The volume asked for a salvage, which the checker did not allow. |
+
+### Limits of the checkers
+
+A second reading of the changes for the false alarms found none that allows a stale or torn read. These are wider
+than their causes:
+
+- The erasure checker allows the deletion of a removed replica once any other member has left, even by a planned retirement.
+- It skips a shard if a remaining store does not open, so only the progress checker found seed 26236663418.
+- Index damage on any disk allows a `Lost` version in place of zeros, if no member has the zeros.
+- The allowed salvage after a replaced history excuses a real loss of availability.
