@@ -77,6 +77,14 @@ That is my explanation, and I did not confirm it. A store that writes more than 
 journal, which is about 41,000 writes/s for five shards. So the main job still takes the old path, and gains nothing yet.
 The next design to try is the second option above, for busy stores only: their records in the journal, and their data in place.
 
+With the bypass, the main job's p99 was 3.1, 7.2, 7.3 and 9.0 ms, against 3.6, 2.7, 3.9 and 7.1 for the release. A build
+from before the journal was also worse, in six of six pairs with uniform addresses, so the cause may be older. Without
+[retained writes](retained-writes.md) that build gave 2.2, 1.8 and 1.6 ms on 3 GiB, and with them 2.4, 4.6 and 1.7.
+
+At 20,000 writes/s, p99 rose from 1.1 ms to 2.0 to 3.0 in 3 s trials. I blamed the batching, but without it p99 was 2.8 to
+4.1, with p99.9 at 13 to 18. A later trial on the same cluster, at 40,000 writes/s, had p99 0.9 to 1.7 and a flush p50 of 0.9
+(the release: 1.0 to 2.5, and 2.3). So I suspect the journal's growth in the first trial, and have not confirmed that.
+
 ## Wrong guesses
 
 - I first bypassed the journal for a second whenever the writeback fell behind. The first batch in place then waited
