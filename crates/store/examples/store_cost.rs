@@ -195,14 +195,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let (cache, now) = (IndexCache::new(budget_mib.parse::<u64>()? << 20), Instant::now());
     let store = Store::open(
-        StoreOptions {
-            key: KEY,
-            tuning,
-            cache,
-            discards_damaged: false,
-            held_position: None,
-            random_seed: 1,
-        },
+        StoreOptions { key: KEY, tuning, cache, discards_damaged: false, random_seed: 1 },
         now,
     );
     let (disk, last_sequence, totals, eviction_offset) = Default::default();

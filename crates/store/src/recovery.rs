@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use pipevol_protocol::{Checksum, Position, StoreError};
+use pipevol_protocol::{Checksum, StoreError};
 
 use crate::Result;
 use crate::checkpoint::free_unused_space;
@@ -24,12 +24,7 @@ use crate::superblock::{
 };
 
 /// Returns once the recovered state is durable.
-pub async fn open_store(
-    context: &Context,
-    discards_damaged: bool,
-    random_seed: u64,
-    held_position: Option<Position>,
-) -> Result<()> {
+pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: u64) -> Result<()> {
     let files = context.directory().list_files().await?;
     let mut has_damage = false;
     let recovered = async {
@@ -37,7 +32,7 @@ pub async fn open_store(
         if let Some(superblock) = &superblock {
             check_superblock(superblock)?;
             observe_files(context, &files).await;
-            has_damage = load_state(context, superblock, &files, held_position).await?;
+            has_damage = load_state(context, superblock, &files).await?;
         }
         Ok(superblock)
     };
@@ -87,7 +82,6 @@ async fn load_state(
     context: &Context,
     superblock: &Superblock,
     files: &[FileInfo],
-    held_position: Option<Position>,
 ) -> Result<bool> {
     if let Some(manifest) = superblock.manifest {
         let manifest = read_manifest(context.directory(), superblock.log_number, manifest).await?;
@@ -96,7 +90,7 @@ async fn load_state(
     }
     let replay = Replay::apply_synced_records(context, *superblock).await?;
     let has_short_file = has_short_file(context, files);
-    Ok(replay.apply_tail(held_position).await? || has_short_file)
+    Ok(replay.apply_tail().await? || has_short_file)
 }
 
 /// Whether a file in the listing `files` ends before a slot or page that the store uses, or is absent.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use pipevol_protocol::{
-    EncodedRecordCopy, Fence, Position, Progress, ShardKey, ShardState, StoreError, StoreRequest,
+    EncodedRecordCopy, Fence, Progress, ShardKey, ShardState, StoreError, StoreRequest,
     StoreResponse,
 };
 
@@ -36,9 +36,6 @@ pub struct StoreOptions {
     pub discards_damaged: bool,
     /// Makes the log of a new store differ from that of any other.
     pub random_seed: u64,
-    /// What the store is known to have acknowledged since the host started, with the epoch of its fence. No
-    /// write up to there is torn.
-    pub held_position: Option<Position>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,8 +84,7 @@ unsafe impl Send for Store {}
 impl Store {
     /// Starts recovery, which creates the store if it is absent.
     pub fn open(options: StoreOptions, now: Instant) -> Self {
-        let StoreOptions { key, tuning, cache, discards_damaged, random_seed, held_position } =
-            options;
+        let StoreOptions { key, tuning, cache, discards_damaged, random_seed } = options;
         let context = Rc::new(Context::new(key, tuning, cache));
         let mut store = Self {
             context: context.clone(),
@@ -103,9 +99,7 @@ impl Store {
             last_input_at: now,
         };
         store.tasks.spawn_task(&store.context, async move {
-            open_store(&context, discards_damaged, random_seed, held_position)
-                .await
-                .map(|()| Outcome::Opened)
+            open_store(&context, discards_damaged, random_seed).await.map(|()| Outcome::Opened)
         });
         store.handle_timeout(now);
         store

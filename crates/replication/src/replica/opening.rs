@@ -83,7 +83,6 @@ impl ReplicaShard {
             cache: self.config.cache.clone(),
             discards_damaged,
             random_seed: self.config.random_seed,
-            held_position: self.continuity.get_held_position(),
         };
         // Recovery publishes the summary.
         self.inspector.cancel_inspection();

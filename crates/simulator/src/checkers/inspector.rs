@@ -108,14 +108,7 @@ impl Inspector<'_> {
         }
         let (tuning, cache, now) =
             (self.tuning.clone().with_journal(false), IndexCache::new(16 << 20), *START_INSTANT);
-        let options = StoreOptions {
-            key,
-            tuning,
-            cache,
-            discards_damaged: false,
-            held_position: None,
-            random_seed: 0,
-        };
+        let options = StoreOptions { key, tuning, cache, discards_damaged: false, random_seed: 0 };
         let mut store = RecoveredStore {
             store: Store::open(options, now),
             disk,

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use pipevol_protocol::{BLOCK_SIZE, Checksum, Position};
+use pipevol_protocol::{BLOCK_SIZE, Checksum};
 
 use super::reader::{LogReader, Record};
 use super::record::{LogOperation, get_log_file};
@@ -40,16 +40,6 @@ fn get_segment_file(location: &Location) -> FileId {
     build_file_id(FileKind::Segment, location.slot.file_number())
 }
 
-/// Whether the next record belongs to the mutations up to `held_position`.
-fn precedes_position(context: &Context, held_position: Option<Position>) -> bool {
-    let metadata = &context.contents.borrow().metadata;
-    held_position.is_some_and(|held| {
-        [metadata.fence.epoch, metadata.state.position.epoch] == [held.epoch; 2]
-            && metadata.state.lineage.rebuild.is_none()
-            && metadata.state.position.sequence < held.sequence
-    })
-}
-
 impl<'a> Replay<'a> {
     /// Applies the records that are durable in the store's own files.
     pub async fn apply_synced_records(
@@ -77,15 +67,15 @@ impl<'a> Replay<'a> {
     }
 
     /// Applies the other records, and leaves the log writer at their end. What came from the journal is
-    /// queued for the writeback, and the rest is synced. Returns whether an acknowledged block is damaged.
-    pub async fn apply_tail(mut self, held_position: Option<Position>) -> Result<bool> {
-        while self.apply_group(held_position).await? {}
+    /// queued for the writeback, and the rest is synced. Returns whether a flushed block is damaged.
+    pub async fn apply_tail(mut self) -> Result<bool> {
+        while self.apply_group().await? {}
         self.context.directory().sync_files(&Vec::from_iter(self.unsynced_files)).await?;
         Ok(self.has_damaged_block)
     }
 
     /// Verifies and applies the next records. Returns whether the log continues.
-    async fn apply_group(&mut self, held_position: Option<Position>) -> Result<bool> {
+    async fn apply_group(&mut self) -> Result<bool> {
         let (context, mut records, mut block_count) = (self.context, Vec::new(), 0);
         while block_count.max(records.len()) < GROUP_BLOCKS
             && let Some(record) = self.reader.read_record().await?
@@ -109,9 +99,7 @@ impl<'a> Replay<'a> {
                 let verify_again = async || verify_blocks(context, &[*location]).await.remove(0);
                 if retry_read(context, result, verify_again).await? == Some(true) {
                     self.unsynced_files.insert(get_segment_file(location));
-                } else if record.start < self.reader.durable_marker
-                    || precedes_position(context, held_position)
-                {
+                } else if record.start < self.reader.durable_marker {
                     self.has_damaged_block = true;
                 } else {
                     tracing::debug!("store recovery ended at a record with torn data");

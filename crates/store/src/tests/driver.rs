@@ -37,14 +37,7 @@ pub fn build_write(block: BlockIndex, value: u64) -> Mutation {
 
 pub fn build_options(tuning: StoreTuning, budget_bytes: u64) -> StoreOptions {
     let cache = IndexCache::new(budget_bytes);
-    StoreOptions {
-        key: KEY,
-        tuning,
-        cache,
-        discards_damaged: false,
-        held_position: None,
-        random_seed: 7,
-    }
+    StoreOptions { key: KEY, tuning, cache, discards_damaged: false, random_seed: 7 }
 }
 
 /// One content for each block of `runs`, or `None` for one that is absent or corrupt.
