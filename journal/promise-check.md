@@ -177,3 +177,22 @@ The first three were found on a debug build, before these runs.
 The independent client does not use vhost-user-blk, NBD over TLS or block status. These runs had no separate hosts,
 real power loss, full ext4, partition between managers and etcd, or etcd with TLS. No restore involved a cut-off
 controller.
+
+## Fourth check
+
+Another model ran `scripts/check-promises` at commit 8a9d9b5. [The counts](../docs/verification.md#long-run) are in the manual.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| After SIGKILL everywhere and one flipped bit in an unsynced block of each replica, reads return old data. | `damage_unflushed_blocks`, both runs on tmpfs. On ext4, the journal has a second copy. | **Open** |
+| On disks that another program has filled, trims wait for space, and reads behind them time out. | `fill_disks`, seed 11721277 | **Open** |
+| The simulator's inspector drops a damaged tail, and then counts an older version as intact. | Seed 549489320733 | Probably the checker |
+| A hole in a recreated segment matches a block of zeros. | Seed 549489354225 | Probably the checker |
+| A replica that `metadata recover` gave up rejoins at once. | Seeds 549489366231 and 549489396474 | Probably the checker |
+
+Commit ed4838e let recovery keep every record up to the witness, with its bad blocks marked. The episode then passed 12
+of 12 runs. But 12 of 118,788 seeds failed, most with damage on an undamaged disk, so it is reverted. My unconfirmed explanation
+is an old image with a torn tail, which is below the witness too. The rule should probably apply only if the chain of records
+reaches the witness.
+
+No episode covers damage to the journal, a full ext4, stopped clocks or the scrub.
