@@ -16,16 +16,15 @@ pub const CHUNK_BLOCKS: usize = 128;
 
 /// Returns the blocks at `locations` with their stored checksums, unverified.
 pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<[BlockRun; 1]> {
-    let find_unwritten =
-        |location: &Location| context.writeback.borrow().find_block(location.slot).cloned();
+    let is_written =
+        |location: &Location| context.writeback.borrow().find_block(location.slot).is_none();
     let is_same_extent = |location: &Location, next: &Location| {
-        (location.slot.precedes(next.slot, 1)
-            && find_unwritten(location).or(find_unwritten(next)).is_none())
+        (location.slot.precedes(next.slot, 1) && is_written(location) && is_written(next))
             || (location.slot == next.slot && !next.slot.has_data())
     };
     let start_read = |extent: &[Location]| {
         let (directory, first) = (context.directory(), extent[0].slot);
-        let unwritten = find_unwritten(&extent[0]);
+        let unwritten = context.writeback.borrow().find_block(first).cloned();
         let read = (first.has_data() && unwritten.is_none()).then(|| {
             read_extent(directory, FileKind::Segment, first, extent.len(), ReadSource::PageCache)
         });

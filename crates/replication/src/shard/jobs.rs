@@ -250,8 +250,8 @@ impl ShardController {
         let needs_sync = matches!(purpose, Purpose::Check(Check::BeforeErasure(_)));
         let is_finished = traversal.get_cursor() >= BLOCK_LIMIT
             && (!needs_sync || traversal.advance_final_sync(context));
-        for chunk in self.jobs.iter_chunks() {
-            restorations.iter().for_each(|restoration| chunk.observe_restoration(restoration));
+        for restoration in &restorations {
+            self.jobs.iter_chunks().for_each(|chunk| chunk.observe_restoration(restoration));
         }
         let wake_time = traversal.get_wake_time(now).filter(|_| !is_finished);
         self.jobs.wake_time = self.jobs.wake_time.into_iter().chain(wake_time).min();

@@ -173,24 +173,20 @@ impl MemoryDisk {
     pub fn recover_journal<T>(&mut self, tuning: JournalTuning, now: Instant) -> Journal<T> {
         let random_seed = self.time;
         let volumes = Vec::from_iter(self.directories.keys().map(|key| key.volume));
-        let execute = |operation| {
-            self.execute_request(
-                JOURNAL_KEY.shard,
-                DiskRequest { id: DiskRequestId(0), volume: JOURNAL_KEY.volume, operation },
-            )
-        };
+        let execute = |operation| self.execute_in_journal_directory(operation);
         Journal::recover(tuning, now, random_seed, &volumes, execute).expect("no request fails")
+    }
+
+    fn execute_in_journal_directory(&mut self, operation: DiskOperation) -> DiskResult {
+        let request = DiskRequest { id: DiskRequestId(0), volume: JOURNAL_KEY.volume, operation };
+        self.execute_request(JOURNAL_KEY.shard, request)
     }
 
     /// Lets a caller that runs no journal open a store, whose tuning must not use the journal.
     fn query_journal(&mut self, key: ShardKey, request: JournalRequest) -> DiskResult {
         match request.operation {
             JournalOperation::Read(extent) => {
-                let (id, operation) = (DiskRequestId(0), extent.build_read());
-                self.execute_request(
-                    JOURNAL_KEY.shard,
-                    DiskRequest { id, volume: JOURNAL_KEY.volume, operation },
-                )
+                self.execute_in_journal_directory(extent.build_read())
             }
             JournalOperation::Release { .. } => Ok(DiskOutput::Done),
             _ => {
