@@ -34,10 +34,10 @@ class Case:
     comparisons: dict = dataclasses.field(default_factory=dict)
     # A function of disk_probe.py, which builds the fio jobs that correspond to the load.
     build_probe_jobs: Callable | None = None
+    # Replaces `measure` for --model, which skips the case if this is None.
+    measure_model: Callable | None = None
     supports_peers: bool = False
     needs_new_fixture: bool = False
-    # Such a case runs once for each variant, and only with --binary.
-    is_long: bool = False
 
     def list_variants(self, options):
         """Varies one dimension at a time, unless the full matrix is requested."""

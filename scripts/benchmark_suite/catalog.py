@@ -1,5 +1,6 @@
 """Every case, by group."""
 
+import math
 import signal
 from functools import partial
 
@@ -25,6 +26,11 @@ PEER_VOLUME_BYTES = 6 * GIB
 SMALL_VOLUME_BYTES = GIB
 MAX_SHORT_DURATION_S = 10
 INDEX_ENTRY_BYTES = 16
+REPLICA_FAULTS = {
+    "killed": partial(failure_cases.signal_replica, signal_number=signal.SIGKILL),
+    "paused": partial(failure_cases.signal_replica, signal_number=signal.SIGSTOP),
+    "partitioned": failure_cases.partition_replica,
+}
 
 
 class Templates:
@@ -53,7 +59,12 @@ class Templates:
 
     def build_main_case(self, name, description, rate=MAIN_RATE, writes=None, **fields):
         load = (writes or self.writes).replace_rate(rate * self.options.rate_scale)
-        defaults = {"spec": self.volume, "measure": load_cases.measure_main_job, "varied": HEADLINE}
+        defaults = {
+            "spec": self.volume,
+            "measure": load_cases.measure_main_job,
+            "measure_model": load_cases.measure_main_job,
+            "varied": HEADLINE,
+        }
         return Case(name, description, load.replace_fields(flush_rate=500), **defaults | fields)
 
     def build_server_case(self, name, description, rate, **fields):
@@ -61,6 +72,7 @@ class Templates:
         defaults = {
             "spec": self.server,
             "measure": tenant_cases.measure_tenants,
+            "measure_model": tenant_cases.measure_tenants,
             "varied": HEADLINE,
         }
         return Case(name, description, load.replace_fields(flush_rate=100), **defaults | fields)
@@ -91,7 +103,8 @@ def iter_main_job_cases(templates):
     yield build_probed_case("main-xfs", "The same on xfs", defaults=ON_XFS)
     for rate in (20_000, 2000):
         yield build_case(f"main-{rate // 1000}k", f"The main job at {rate:,} writes/s", rate)
-    build_search_case = partial(build_case, measure=load_cases.measure_max_rate)
+    search = load_cases.measure_max_rate
+    build_search_case = partial(build_case, measure=search, measure_model=search)
     yield build_search_case("max-rate", "The main job's highest rate with a p99 under 2 ms")
     yield build_search_case("max-rate-tmpfs", "The same on tmpfs", 4 * MAIN_RATE, fixed=ON_TMPFS)
     for activity, measure in (
@@ -100,23 +113,31 @@ def iter_main_job_cases(templates):
     ):
         description = f"The main job at 40,000 writes/s during a {activity}"
         yield build_case(f"main-{activity}", description, 40_000, measure=measure, varied=ADDRESSES)
+    for state, inject_fault in REPLICA_FAULTS.items():
+        yield build_case(
+            f"main-{state}",
+            f"The main job's longest write when a replica is {state}",
+            writes=templates.short_writes,
+            measure=partial(failure_cases.measure_main_job_failover, inject_fault=inject_fault),
+            varied=(),
+        )
     yield from iter_main_job_volume_cases(templates)
 
 
 def iter_main_job_volume_cases(templates):
     options = templates.options
     trial_bytes = int(MAIN_RATE * options.rate_scale * options.duration * BLOCK_BYTES)
+    overwritten_share = 1 - math.exp(-trial_bytes / options.large_size)
     yield templates.build_main_case(
         "main-snapshots",
-        "The main job on two copies of --large-size, for ten periods with a snapshot in each",
+        "The main job on two copies of --large-size, for five periods with a new snapshot in each",
         spec=FixtureSpec(
             options.large_size // MIB * MIB,
             replica_count=2,
-            growth_bytes=min(trial_bytes // 2, options.large_size),
+            growth_bytes=int(overwritten_share * options.large_size),
         ),
         measure=store_cases.measure_periodic_snapshots,
         varied=ADDRESSES,
-        is_long=True,
     )
     yield templates.build_main_case(
         "main-empty",
@@ -186,6 +207,7 @@ def iter_disk_cases(templates):
         templates.volume,
         varied=HEADLINE,
         build_probe_jobs=disk_probe.build_commit_jobs,
+        measure_model=load_cases.measure_load,
     )
     build_case = partial(Case, fixed=SEQUENTIAL, build_probe_jobs=disk_probe.build_transfer_jobs)
     writes = Load(request_size=MIB, queue_depth=8, duration=templates.options.duration)
@@ -226,6 +248,7 @@ def iter_write_cases(templates):
         spec=templates.volume,
         varied=HEADLINE,
         build_probe_jobs=disk_probe.build_transfer_jobs,
+        measure_model=load_cases.measure_load,
     )
     build_tmpfs_case = partial(build_case, fixed=ON_TMPFS, supports_peers=True)
     for load in (templates.writes, templates.serial_writes):
@@ -282,11 +305,7 @@ def iter_curve_cases(templates):
 
 
 def iter_failure_cases(templates):
-    for state, inject_fault in (
-        ("killed", partial(failure_cases.signal_replica, signal_number=signal.SIGKILL)),
-        ("paused", partial(failure_cases.signal_replica, signal_number=signal.SIGSTOP)),
-        ("partitioned", failure_cases.partition_replica),
-    ):
+    for state, inject_fault in REPLICA_FAULTS.items():
         yield Case(
             f"replica-{state}",
             f"The longest write at peak load when a replica is {state}",

@@ -178,6 +178,8 @@ def build_parser():
         parser.add_argument(f"--{name}", action="append", choices=values, help=description)
     parser.add_argument("--full-matrix", action="store_true", help="run every combination")
     parser.add_argument("--no-probe", action="store_true", help="do not measure the disk with fio")
+    description = "also measure this build of experiments/write_path_model, as a control"
+    parser.add_argument("--model", type=parse_binary_path, metavar="BINARY", help=description)
     add_list("--baseline", parse_binary_path, "BINARY", "also measure this build")
     add_list("--compare", parse_setting, "ROLE.KEY=VALUE", "also measure with this config key")
     add_list("--compare-shards", parse_count, "N", "also measure with this shard count")

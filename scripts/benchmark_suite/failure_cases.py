@@ -67,6 +67,11 @@ def measure_failover(fixture, load, inject_fault):
     return measurement.compute_metrics() | {"timeline": timeline}
 
 
+def measure_main_job_failover(fixture, load, inject_fault):
+    with fixture.inject_faults({DISK_NODE: FLUSH_STALL_FLAGS}):
+        return measure_failover(fixture, load, inject_fault)
+
+
 def measure_rebuild(fixture, _load):
     rebuild = RebuildObserver(fixture.cluster, fixture.volume)
     fixture.erase_replica(DISK_NODE)

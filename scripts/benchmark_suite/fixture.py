@@ -3,8 +3,9 @@
 import contextlib
 import dataclasses
 import shutil
+import time
 
-from harness import TemporaryCluster, get_allocated_bytes, wait_until
+from harness import TemporaryCluster, get_allocated_bytes, report_progress, wait_until
 
 from .load import GIB, Export, Load
 from .sampler import Sampler
@@ -62,6 +63,9 @@ class FixtureSpec:
         copy_bytes = int(self.volume_count * volume_bytes + GROWTH_SPACE_FACTOR * self.growth_bytes)
         disk_bytes = 0 if self.storage == "tmpfs" else copy_bytes
         return disk_bytes, self.replica_count * copy_bytes - disk_bytes
+
+    def create_fixture(self, options):
+        return Fixture(self, options)
 
 
 class Fixture:
@@ -127,6 +131,11 @@ class Fixture:
     def start_nodes(self):
         self.cluster.start_nodes()
         self._update_pids()
+
+    def save_logs(self):
+        directory = self.options.output.with_suffix(".logs") / time.strftime("%H%M%S")
+        self.cluster.copy_logs(directory)
+        report_progress(f"the nodes' logs are in {directory}")
 
     def wait_until_healthy(self):
         def are_healthy():

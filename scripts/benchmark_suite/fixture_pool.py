@@ -1,11 +1,7 @@
 """Keeps the fixtures of alternating subjects, as far as memory and disk space allow."""
 
 import contextlib
-import time
 
-from harness import report_progress
-
-from .fixture import Fixture
 from .requirements import UnmetRequirement
 from .storage import describe_space_shortage
 
@@ -39,13 +35,11 @@ class FixturePool:
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(lambda: fixture and fixture.close())
             self.release_resources(*required_space)
-            fixture = fixture or Fixture(spec, self.options)
+            fixture = fixture or spec.create_fixture(self.options)
             try:
                 yield fixture
             except Exception:
-                directory = self.options.output.with_suffix(".logs") / time.strftime("%H%M%S")
-                fixture.cluster.copy_logs(directory)
-                report_progress(f"the nodes' logs are in {directory}")
+                fixture.save_logs()
                 raise
             if not is_single_use:
                 cleanup.pop_all()

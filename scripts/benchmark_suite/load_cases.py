@@ -7,7 +7,8 @@ from .fixture import DISK_NODE
 from .load import GIB, TARGET_P99_MS
 from .measurement import measure_prefill, run_measurement
 
-FLUSH_STALL_FLAGS = ("--flush-stall=50ms", "--every=1s")
+FLUSH_STALL_MS = 50
+FLUSH_STALL_FLAGS = (f"--flush-stall={FLUSH_STALL_MS}ms", "--every=1s")
 DISK_STALL_FLAGS = ("--disk-stall=50ms", "--every=1s")
 DISK_LATENCY_FLAGS = ("--latency=100us",)
 # A store finishes its background work this long after its last request.

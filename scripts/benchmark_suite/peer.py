@@ -1,4 +1,4 @@
-"""Another NBD server, in the role of a fixture."""
+"""Other NBD servers, in the role of a fixture."""
 
 import contextlib
 
@@ -7,27 +7,32 @@ from .load import Export
 from .sampler import Sampler
 
 
-class PeerFixture:
-    """Has the part of Fixture's interface that the cases with supports_peers use."""
+class ExternalFixture:
+    """The part of Fixture's interface that needs no cluster. A subclass adds the exports."""
 
-    def __init__(self, uri, pids, size_bytes, options):
+    def __init__(self, pids, disk_directory):
         self._pids = pids
-        self._disk_directory = options.disk_dir if options.peer_storage == "disk" else None
-        self.export = Export(options.client, uri, size_bytes)
-        self.exports = [self.export]
-        # The export may be smaller than size_bytes.
-        self.export.size_bytes = self.export.fill_range()["options"]["size_bytes"]
-        age_export(self.export, options)
+        self._disk_directory = disk_directory
 
     def create_sampler(self):
         return Sampler(lambda: self._pids, self._disk_directory)
 
     def reach_steady_state(self):
-        """The warm-up is a peer's only preparation for a trial."""
+        """The warm-up is the only preparation for a trial."""
 
     def inject_faults(self, _flags_by_node):
-        """A peer runs without the faults."""
+        """The server has no `fault set`."""
         return contextlib.nullcontext()
 
     def count_evictions(self):
         return 0
+
+
+class PeerFixture(ExternalFixture):
+    def __init__(self, uri, pids, size_bytes, options):
+        super().__init__(pids, options.disk_dir if options.peer_storage == "disk" else None)
+        self.export = Export(options.client, uri, size_bytes)
+        self.exports = [self.export]
+        # The export may be smaller than size_bytes.
+        self.export.size_bytes = self.export.fill_range()["options"]["size_bytes"]
+        age_export(self.export, options)

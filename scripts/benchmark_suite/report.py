@@ -37,7 +37,18 @@ TABLES = (
     },
 )
 HEADINGS = {key: heading for table in TABLES for key, heading in table.items()}
-PROGRESS_KEYS = ("iops", "p99_ms", "flush_p50_ms", "cores")
+PROGRESS_KEYS = (
+    "iops",
+    "p50_ms",
+    "p99_ms",
+    "p999_ms",
+    "max_ms",
+    "flush_p50_ms",
+    "cores",
+    "stolen_cores",
+    "device_writes_per_s",
+    "eviction_count",
+)
 LABEL_HEADER = ("Case", "Variant", "Subject")
 
 
@@ -92,7 +103,7 @@ def select_specific_metrics(metrics):
 
 
 def format_progress(metrics):
-    common_metrics = {key: metrics[key] for key in PROGRESS_KEYS if key in metrics}
+    common_metrics = {HEADINGS[key]: metrics[key] for key in PROGRESS_KEYS if key in metrics}
     return format_metrics(common_metrics | select_specific_metrics(metrics))
 
 

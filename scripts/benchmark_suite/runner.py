@@ -38,7 +38,7 @@ def run_batch(pairs, subjects, pool, deadline, result_log):
             record = run_trial(case, variant, subject, pool, deadline)
             result_log.append_record(record)
             # A repeat of a failed trial would probably spend another timeout.
-            if case.is_long or "metrics" not in record:
+            if "metrics" not in record:
                 remaining.remove((case, variant, subject))
 
 

@@ -12,7 +12,7 @@ from .measurement import compute_quantiles, run_measurement
 
 OVERWRITE_PASS_COUNT = 5
 SNAPSHOT_COUNT = 5
-SNAPSHOT_PERIOD_COUNT = 10
+SNAPSHOT_PERIOD_COUNT = 5
 TRIM_REQUEST_BYTES = 1 << 30
 TRIM_TIMEOUT_S = 60
 
@@ -27,16 +27,18 @@ def measure_write_cost(fixture, load):
 
 
 def measure_periodic_snapshots(fixture, load):
-    """Runs the main job for several periods of load.duration. A snapshot lives for half of each."""
+    """Runs the main job for several periods of load.duration. Each replaces the one snapshot."""
 
     def cycle_snapshots(run):
         started_at = time.monotonic()
         for index in range(SNAPSHOT_PERIOD_COUNT):
-            for phase, arguments in ((0, ["create"]), (0.5, ["delete", "--yes"])):
-                time.sleep(max(0, started_at + (index + phase) * period_s - time.monotonic()))
-                run.check_running()
-                fixture.cluster.run_command("snapshot", *arguments, f"{fixture.volume}@at-{index}")
+            time.sleep(max(0, started_at + index * period_s - time.monotonic()))
+            run.check_running()
+            if index > 0:
+                fixture.cluster.run_command("snapshot", "delete", snapshot, "--yes")
+            fixture.cluster.run_command("snapshot", "create", snapshot)
 
+    snapshot = f"{fixture.volume}@periodic"
     period_s = load.duration
     load = load.replace_fields(
         duration=SNAPSHOT_PERIOD_COUNT * period_s, histogram_interval=period_s
@@ -44,6 +46,7 @@ def measure_periodic_snapshots(fixture, load):
     fixture.reach_steady_state()
     with fixture.inject_faults({DISK_NODE: FLUSH_STALL_FLAGS}):
         measurement = run_measurement(fixture, [load], action=cycle_snapshots)
+    fixture.cluster.run_command("snapshot", "delete", snapshot, "--yes")
     histograms = measurement.reports[0]["latency_histograms"]
     p99s_ms = [compute_quantiles(buckets)["p99_ms"] for buckets in histograms]
     timeline = [(index * period_s, p99_ms) for index, p99_ms in enumerate(p99s_ms)]

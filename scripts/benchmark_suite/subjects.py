@@ -8,6 +8,9 @@ import shlex
 from harness import run_command
 
 from . import disk_probe
+from .load import MIB
+from .load_cases import measure_main_job, measure_max_rate
+from .model import ModelSpec
 from .peer import PeerFixture
 
 MAIN_SUBJECT = "pipevol"
@@ -21,8 +24,8 @@ class ClusterSubject:
     name: str
     changes: dict
 
-    def is_applicable(self, case, _variant):
-        return self.name == MAIN_SUBJECT or not case.is_long
+    def is_applicable(self, _case, _variant):
+        return True
 
     def run_trial(self, case, variant, load, pool):
         options = pool.options
@@ -32,6 +35,25 @@ class ClusterSubject:
         with pool.acquire_fixture(spec, case.needs_new_fixture) as fixture:
             fixture.prepare_trial(variant["frontend"])
             return case.measure(fixture, load)
+
+
+@dataclasses.dataclass
+class ModelSubject:
+    """The control: it shows what this machine allows at the time. It always uses NBD."""
+
+    binary: str
+    name = "model"
+
+    def is_applicable(self, case, _variant):
+        return case.measure_model is not None
+
+    def run_trial(self, case, variant, load, pool):
+        volume_bytes = min(case.spec.filled_bytes or math.inf, pool.options.size // MIB * MIB)
+        spec = ModelSpec(self.binary, volume_bytes, case.spec.volume_count, variant["storage"])
+        with pool.acquire_fixture(spec, is_single_use=False) as fixture:
+            is_main_job = case.measure_model in (measure_main_job, measure_max_rate)
+            fixture.start_nodes(has_flush_stall=is_main_job)
+            return case.measure_model(fixture, load)
 
 
 class ProbeSubject:
@@ -104,5 +126,6 @@ def list_subjects(options):
     for name, uri in options.peer:
         pids = dict(options.peer_pids).get(name, [])
         subjects.append(PeerSubject(name, uri, pids, options.peer_storage))
+    subjects += [ModelSubject(options.model)] if options.model else []
     subjects += [] if options.no_probe else [ProbeSubject()]
     return subjects + [ReferenceSubject(*pair) for pair in options.reference]

@@ -29,6 +29,15 @@ def read_stat_fields(pid):
     return dict(enumerate(text.rpartition(")")[2].split(), start=3))
 
 
+def list_child_pids(parent_pid):
+    pids = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if int(read_stat_fields(path.name)[4]) == parent_pid:
+                pids.append(int(path.name))
+    return pids
+
+
 def read_counters(path):
     """Parses the numeric lines of a file such as /proc/meminfo, and converts kB to bytes."""
     rows = [line.split() for line in Path(path).read_text().splitlines()]
