@@ -64,3 +64,34 @@ gets polling and no batching, and the limits are 700 and 850 again.
 With 15 volumes at 2,000 writes/s, shared loops that shed at 300, 600 and 850 took 18 to 19, 14 to 16 and 10 to 11 cores, at
 a p99 of 3.2 to 3.6, 2.1 to 3.1 and 2.5 to 2.6 ms (two runs; the host stalled the third). I kept 300, because the higher limits
 let a busy volume's tasks join the light ones, and I have not measured that.
+
+## One rule at every rate
+
+The limit of 30,000 requests/s excluded the one load that matters, and it blamed batching for a tail that came from waiting for the
+device. Temporary switches in commit 962f96b imitated an acknowledgement from memory, twice the space and one round of syncs. The main
+job on 2 GiB, five trials of 6 s:
+
+| Shards | Batching | Write p99, ms | Flush p50, ms | Cores |
+|---|---|---|---|---|
+| 5 | No | 2.3, 1.8, 3.4, 16, 3.0 | 1.9–12 | 9.3–11.4 |
+| 5 | Yes | 1.7, 2.3, 2.5, 3.2, 14 | 1.7–3.6 | 4.8–5.6 |
+| 2 | No | 0.9, 1.2, 176, 4.7, 26 | 1.2–3.3 | 6.5–7.0 |
+| 2 | Yes | 1.4, 1.8, 1.96, 1.7, 16 | 1.3–2.6 | 3.5–4.0 |
+| 1 | No | 0.5, 24, 8.9, 13, 1.8 | 0.8–2.3 | 4.3–5.7 |
+| 1 | Yes | 1.5, 3.6, 134, 49, 27 | 1.1–2.2 | 2.6–3.1 |
+
+So the limit is deleted, and the default is two shards. One has too little headroom to clear a backlog.
+
+The limit had also hidden a weakness of the test for a full queue, which needed the peak depth in five of eight windows. A fast
+closed loop keeps part of its queue in the socket or the client, so it can miss the peak, and would alternate between the two modes.
+The connection now infers the queue's size once, from four equal peaks in a row, and keeps it until the depth exceeds it. After that
+the mean depth of one window decides. A client that falls behind again gets polling after 20 ms instead of 100, and one that has
+caught up is batched after 20 ms instead of 80. The tests beside `write_batcher.rs` run these clients on virtual time.
+
+Rules without a test for a full queue, which I rejected by argument and did not measure:
+
+| Rule | Objection |
+|---|---|
+| Always wait for the previous batch | A closed loop at depth 2 to 128 has one batch in flight, so the client, controller and replicas never overlap. |
+| Send when the waiting writes outnumber those in flight | An open loop then sends at least two batches in each round trip. |
+| Either of them | Neither says when to poll, which depth 1 needs. |

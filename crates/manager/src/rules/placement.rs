@@ -13,8 +13,8 @@ use super::state::Disk;
 const FULL_LOAD: u64 = 1 << 30;
 const FULL_REPLICA_COUNT: u64 = 64;
 const CORES_PER_SHARD: usize = 4;
-/// More shards gain little speed for their CPU time and space. See `journal/speed.md`.
-const MAX_DEFAULT_SHARD_COUNT: usize = 5;
+/// Each further shard adds messages to a batch and syncs to a flush. See `journal/pacing.md`.
+const MAX_DEFAULT_SHARD_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct DiskRank {

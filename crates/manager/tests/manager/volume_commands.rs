@@ -88,7 +88,7 @@ fn update_returns_once_the_controller_has_the_new_settings() {
 
 #[test]
 fn default_shard_count_follows_the_smallest_node() {
-    for (core_count, expected_count) in [(3, 1), (8, 2), (32, 5), (128, 5)] {
+    for (core_count, expected_count) in [(3, 1), (8, 2), (128, 2)] {
         let mut fleet = Fleet::new(1, 1, 1);
         for (name, core_count) in [("c0", 128), ("r0", core_count)] {
             fleet.get_node_mut(name).registration.core_count = core_count;

@@ -1,0 +1,130 @@
+use std::collections::VecDeque;
+
+use super::*;
+
+const STEP: Duration = Duration::from_micros(10);
+const SECOND: Duration = Duration::from_secs(1);
+/// No depth in these tests reaches this rate, so the client runs a closed loop.
+const UNLIMITED_RATE: u32 = 10_000_000;
+
+/// A client, a batcher and replicas, on virtual time.
+struct Simulation {
+    now: Instant,
+    batcher: WriteBatcher,
+    queue_size: usize,
+    /// Writes whose scheduled time has passed.
+    unsent_count: f64,
+    queued_count: usize,
+    /// The reply time of each dispatched write.
+    replies: VecDeque<Instant>,
+}
+
+#[derive(Debug, Default)]
+struct Counts {
+    batch_count: u32,
+    polling_window_count: u32,
+    waiting_step_count: u32,
+}
+
+impl Simulation {
+    fn new(queue_size: usize) -> Self {
+        let now = Instant::now();
+        let (batcher, replies) = (WriteBatcher::new(now), VecDeque::new());
+        Self { now, batcher, queue_size, unsent_count: 0.0, queued_count: 0, replies }
+    }
+
+    fn get_depth(&self) -> usize {
+        self.queued_count + self.replies.len()
+    }
+
+    fn run_client(&mut self, rate: u32, duration: Duration) -> Counts {
+        let (mut counts, ends_at) = (Counts::default(), self.now + duration);
+        while self.now < ends_at {
+            self.now += STEP;
+            self.unsent_count += f64::from(rate) * STEP.as_secs_f64();
+            while self.unsent_count >= 1.0 && self.get_depth() < self.queue_size {
+                self.unsent_count -= 1.0;
+                self.queued_count += 1;
+                self.batcher.record_request(Some(4096));
+            }
+            while self.replies.pop_front_if(|time| *time <= self.now).is_some() {}
+            counts.polling_window_count +=
+                u32::from(self.batcher.record_depth(self.now, self.get_depth()));
+            if !self.batcher.poll_dispatch(self.now) {
+                counts.waiting_step_count += 1;
+            } else if self.queued_count > 0 {
+                counts.batch_count += 1;
+                // One round trip in a hundred is slow.
+                let round_trip_us = if counts.batch_count % 100 == 0 { 900 } else { 300 };
+                let replied_at = self.now + Duration::from_micros(round_trip_us);
+                self.replies.resize(self.get_depth(), replied_at);
+                self.queued_count = 0;
+            }
+        }
+        counts
+    }
+}
+
+#[test]
+fn client_with_its_own_rate_is_batched_without_polling() {
+    for rate in [20_000, 80_000, 160_000] {
+        let counts = Simulation::new(256).run_client(rate, SECOND);
+        assert!(
+            counts.batch_count < 3400 && counts.polling_window_count == 0,
+            "{rate}: {counts:?}"
+        );
+    }
+}
+
+#[test]
+fn closed_loop_client_gets_polling_and_never_waits() {
+    let mut simulation = Simulation::new(0);
+    for queue_size in [1, 256, 2, 64] {
+        simulation.queue_size = queue_size;
+        simulation.run_client(UNLIMITED_RATE, (MIN_EQUAL_PEAK_COUNT + 1) * WINDOW_DURATION);
+        let counts = simulation.run_client(UNLIMITED_RATE, 10 * WINDOW_DURATION);
+        assert_eq!(
+            (counts.polling_window_count, counts.waiting_step_count),
+            (10, 0),
+            "{queue_size}"
+        );
+    }
+}
+
+#[test]
+fn client_with_a_backlog_catches_up_and_is_batched_again() {
+    let mut simulation = Simulation::new(256);
+    simulation.unsent_count = 80_000.0;
+    assert!(simulation.run_client(80_000, 8 * WINDOW_DURATION).polling_window_count > 0);
+    assert!(simulation.unsent_count < 1.0);
+    let counts = simulation.run_client(80_000, SECOND);
+    assert!(counts.batch_count < 3400 && counts.polling_window_count == 0, "{counts:?}");
+}
+
+#[test]
+fn serial_flushes_allow_no_polling() {
+    let start = Instant::now();
+    let mut batcher = WriteBatcher::new(start);
+    for index in 0..500 {
+        batcher.record_request(None);
+        assert!(!batcher.record_depth(start + index * SECOND / 500, 1));
+    }
+}
+
+#[test]
+fn write_waits_only_behind_another_and_only_until_the_deadline() {
+    let start = Instant::now();
+    let mut batcher = WriteBatcher::new(start);
+    let submit_request = |batcher: &mut WriteBatcher, write_bytes, depth| {
+        batcher.record_request(write_bytes);
+        batcher.record_depth(start, depth);
+        batcher.poll_dispatch(start)
+    };
+    assert!(submit_request(&mut batcher, Some(4096), 1));
+    assert!(!submit_request(&mut batcher, Some(4096), 2));
+    assert!(submit_request(&mut batcher, None, 3));
+    assert!(submit_request(&mut batcher, Some(MAX_BATCH_BYTES), 4));
+    assert!(!submit_request(&mut batcher, Some(4096), 5));
+    assert!(batcher.poll_dispatch(batcher.get_deadline().unwrap()));
+    assert_eq!(batcher.get_deadline(), None);
+}
