@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use pipevol_files::replace_private_file;
-use pipevol_protocol::{ClusterId, CommitRequest};
+use pipevol_protocol::{ClusterId, CommitRequest, PROTOCOL_VERSIONS};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -183,6 +183,7 @@ impl Shared {
         let permissions = permissions.cloned().unwrap_or_default();
         let report = NodeReport {
             software_version: Some(env!("CARGO_PKG_VERSION").into()),
+            protocol_versions: Some(PROTOCOL_VERSIONS),
             revocations: permissions.revocations.clone(),
             ..report
         };

@@ -74,6 +74,8 @@ pub struct NodeInfo {
     pub rack: Option<String>,
     /// The pipevol version. Absent until the node has reported to the current leader.
     pub version: Option<String>,
+    /// Why the manager refuses the node's version, and what to do. Such a node counts as down.
+    pub refusal: Option<String>,
     /// Unix time. Also absent for a manager, which issues its own certificate.
     pub certificate_expires_at_ms: Option<u64>,
     /// The volumes that have their controller or a replica on this node.
@@ -98,8 +100,8 @@ impl fmt::Display for DuplicateDisk {
         write!(
             formatter,
             "{path:?} is a copy of a disk of node {owner}, and is not used; keep both while any \
-             volume is not healthy. To move the disk, restart {owner} without it, or run `pipevol \
-             node remove {owner}`"
+             volume is not healthy. If it is the original disk, restart {owner} without it, or run \
+             `pipevol node remove {owner}` if that host is gone"
         )
     }
 }
@@ -166,6 +168,8 @@ pub struct ClusterStatus {
     /// The volumes that wait for `metadata recover` or for reports, including those without a record.
     #[serde(default)]
     pub recovering_volume_count: usize,
+    /// Why the metadata store may stop accepting writes, and what to do.
+    pub metadata_warning: Option<String>,
     /// Sums over the disks of the replica nodes that are up.
     pub capacity_bytes: u64,
     pub available_bytes: u64,
@@ -261,6 +265,9 @@ pub struct EventQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct MetadataBackup {
     pub cluster_id: ClusterId,
+    /// The backups of metadata formats 1 and 2 lack it.
+    #[serde(default)]
+    pub format_version: u32,
     pub records: BTreeMap<String, String>,
 }
 

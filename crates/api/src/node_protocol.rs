@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -63,6 +64,8 @@ pub struct NodeReport {
     pub applied_version: AssignmentsVersion,
     /// The agent sets this.
     pub software_version: Option<String>,
+    /// The agent sets this. Releases 0.1.0 and 0.2.0 omit it.
+    pub protocol_versions: Option<RangeInclusive<u16>>,
     /// Unix time. The agent sets this if it renews the certificate.
     pub certificate_expires_at_ms: Option<u64>,
     /// Replica nodes only.

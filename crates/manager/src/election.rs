@@ -148,9 +148,11 @@ impl Candidate {
             are_records_checked: writer.are_records_checked(),
         };
         // Decoding precedes the claim, so that it does not use up the first lease.
-        let rules = Manager::new(options, &records, Instant::now())?;
-        drop(records);
-        let Some(claimed_at) = writer.commit_writes(Writes::new()).await? else {
+        let rules = writer
+            .verify_records(&records)
+            .and_then(|()| Manager::new(options, &records, Instant::now()))
+            .map_err(|error| self.store.create_damage_error(error))?;
+        let Some(claimed_at) = writer.commit_current_format(records).await? else {
             tracing::info!("another manager claimed the leadership first");
             return Ok(());
         };

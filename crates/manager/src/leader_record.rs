@@ -12,13 +12,16 @@ use pipevol_protocol::ClusterId;
 use serde::{Deserialize, Serialize};
 
 use crate::ManagerError;
-use crate::rules::{DecodeError, Records, Writes};
-use crate::store::{MetadataStore, StoreError, Transaction, TransactionOutcome};
+use crate::rules::{DecodeError, Records, Writes, split_writes};
+use crate::store::{
+    MetadataStore, StoreError, Transaction, TransactionOutcome, add_checksum, has_checksum,
+    verify_record, verify_records,
+};
 
 pub const LEADER_KEY: &str = "leader";
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The first term converts the records of version 1.
-const FORMAT_VERSION: u32 = 2;
+/// The first term converts the records of earlier versions.
+pub const FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,6 +49,14 @@ struct LeaderRecord {
     are_records_checked: bool,
 }
 
+impl LeaderRecord {
+    fn decode(value: &str) -> Result<Self, DecodeError> {
+        let record: Self = serde_json::from_str(value)
+            .map_err(|error| DecodeError { key: LEADER_KEY.into(), reason: error.to_string() })?;
+        verify_record(LEADER_KEY, value, record.format_version).map(|()| record)
+    }
+}
+
 /// Writes to the store for as long as no one else does.
 pub struct FencedWriter {
     store: Arc<MetadataStore>,
@@ -65,10 +76,9 @@ impl FencedWriter {
         let expected = config.cluster_id;
         let stored_value = records.get(LEADER_KEY).cloned();
         let record = match &stored_value {
-            Some(value) => serde_json::from_str(value).map_err(|error| DecodeError {
-                key: LEADER_KEY.into(),
-                reason: error.to_string(),
-            })?,
+            Some(value) => {
+                LeaderRecord::decode(value).map_err(|error| store.create_damage_error(error))?
+            }
             None => LeaderRecord {
                 format_version: FORMAT_VERSION,
                 cluster_id: expected,
@@ -102,9 +112,29 @@ impl FencedWriter {
     /// Names `holder` in the following transactions, and returns the new term. The clock keeps
     /// terms distinct even if the store is lost.
     pub fn start_term(&mut self, holder: Holder) -> u64 {
-        (self.record.format_version, self.record.holder) = (FORMAT_VERSION, holder);
+        self.record.holder = holder;
         self.record.term = get_unix_time_ms().max(self.record.term + 1);
         self.record.term
+    }
+
+    pub fn verify_records(&self, records: &Records) -> Result<(), DecodeError> {
+        verify_records(records, self.record.format_version)
+    }
+
+    /// Stores each of `records` that lacks a checksum with one, and then the current format version.
+    /// Returns as [`Self::commit_writes`] does.
+    pub async fn commit_current_format(
+        &mut self,
+        records: Records,
+    ) -> Result<Option<Instant>, StoreError> {
+        let outdated = records.into_iter().filter(|(_, value)| !has_checksum(value));
+        for batch in split_writes(outdated.map(|(key, value)| (key, Some(value))).collect()) {
+            if self.commit_writes(batch).await?.is_none() {
+                return Ok(None);
+            }
+        }
+        self.record.format_version = FORMAT_VERSION;
+        self.commit_writes(Writes::new()).await
     }
 
     /// Retries while the store is unavailable. Returns a time before the commit, or `None` if
@@ -118,6 +148,9 @@ impl FencedWriter {
         }
         self.record.transaction_id = rand::random();
         writes.insert(LEADER_KEY.into(), Some(serde_json::json!(self.record).to_string()));
+        for (key, value) in &mut writes {
+            *value = value.as_ref().map(|value| add_checksum(key, value));
+        }
         let expected_value = self.stored_value.clone();
         self.unsettled = Some(Transaction { guard_key: LEADER_KEY, expected_value, writes });
         let sent_at = Instant::now();

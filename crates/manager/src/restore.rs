@@ -5,9 +5,9 @@ use std::sync::Arc;
 use pipevol_api::{ManagerConfig, MetadataBackup};
 
 use crate::ManagerError;
-use crate::leader_record::{FencedWriter, Holder};
-use crate::rules::{Writes, contains_volumes, prepare_restored_records, split_writes};
-use crate::store::MetadataStore;
+use crate::leader_record::{FORMAT_VERSION, FencedWriter, Holder};
+use crate::rules::{Records, Writes, contains_volumes, prepare_restored_records, split_writes};
+use crate::store::{MetadataStore, verify_records};
 
 /// Writes `backup` to the store that `config` names, which must hold no volume. The backup may
 /// come from either kind of store. No manager starts on the store until the restore is complete,
@@ -22,6 +22,10 @@ pub async fn restore_backup(
             expected: config.cluster_id,
         });
     }
+    if backup.format_version > FORMAT_VERSION {
+        return Err(ManagerError::UnknownFormat(backup.format_version));
+    }
+    verify_records(&backup.records, backup.format_version)?;
     let restored = prepare_restored_records(backup.records)?;
     let store = Arc::new(MetadataStore::open(config)?);
     let existing = store.load_snapshot().await?.records;
@@ -37,6 +41,6 @@ pub async fn restore_backup(
         writer.commit_writes(batch).await?.ok_or(ManagerError::ConcurrentRestore)?;
     }
     writer.start_term(Holder::Vacant);
-    writer.commit_writes(Writes::new()).await?.ok_or(ManagerError::ConcurrentRestore)?;
+    writer.commit_current_format(Records::new()).await?.ok_or(ManagerError::ConcurrentRestore)?;
     Ok(())
 }

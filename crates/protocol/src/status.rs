@@ -26,6 +26,8 @@ pub struct VolumeStatus {
     pub state: VolumeState,
     /// Why the volume is not healthy, and what to do.
     pub reason: Option<String>,
+    /// Present while the volume is unavailable for lack of replicas. The manager then adds the advice.
+    pub outage: Option<ReplicaOutage>,
     /// The revision of the membership that this status reflects.
     pub revision: Revision,
     /// A commit that this node or a replica knows of, and that the controller's membership lacks.
@@ -35,6 +37,24 @@ pub struct VolumeStatus {
     /// The snapshots that any shard holds, in ascending order. Empty until a takeover completes.
     #[serde(default)]
     pub snapshots: Vec<SnapshotId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaOutage {
+    pub kind: ReplicaOutageKind,
+    /// The replicas that the volume waits for.
+    pub disks: Vec<DiskId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaOutageKind {
+    /// They do not answer, and a member that does has every flushed write.
+    UnflushedWritesUnreached,
+    /// They do not answer, and may have the only copy of a flushed write.
+    FlushedWritesUnreached,
+    /// They are empty, damaged or rolled back.
+    NoCurrentMember,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

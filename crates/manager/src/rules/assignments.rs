@@ -67,7 +67,11 @@ impl Manager {
         identity: &NodeIdentity,
         request: CommitRequest,
     ) -> Result<CommitOutcome, ApiError> {
-        let is_up = self.authorize_node(identity)?.map(|node| node.is_up());
+        let node = self.authorize_node(identity)?;
+        if let Some(refusal) = node.and_then(|node| node.refusal.as_ref()) {
+            return Err(refusal.error.clone());
+        }
+        let is_up = node.map(|node| node.is_up());
         if identity.role != NodeRole::Controller {
             return Err(ErrorCode::PermissionDenied
                 .with_message("only a controller node can commit a membership"));

@@ -135,7 +135,7 @@ impl Manager {
         if self.recovery.is_recovering(volume.record.id) {
             let is_serving = self.recovery.is_serving(self.get_view(), volume.record.id);
             if is_serving { VolumeState::Degraded } else { VolumeState::Unavailable }
-        } else if volume.record.has_failed_export() {
+        } else if volume.record.has_failed_export() || volume.record.is_below_min_replicas() {
             VolumeState::Unavailable
         } else if self.is_healthy(volume) {
             VolumeState::Healthy
@@ -169,10 +169,14 @@ impl Manager {
         if let Some(source) = record.clone_source {
             return format!("it is being cloned from volume {}", self.volumes[&source].record.name);
         }
+        if let Some(refusal) = self.find_active_refusal(&self.nodes[controller]) {
+            return format!("its controller {refusal}");
+        }
         if self.nodes[controller].session.is_none() {
             return format!(
-                "its controller node {controller} is down or cut off from the manager; start that \
-                 node, or run `pipevol volume attach {name} --node NODE --force`"
+                "its controller node {controller} is down or cut off from the manager; flushed data is \
+                 not at risk. Start that node, or stop its client and run \
+                 `pipevol volume attach {name} --node NODE --force`"
             );
         }
         let Some(status) = volume.get_status() else {
@@ -185,13 +189,18 @@ impl Manager {
                  client as after a power loss"
             );
         }
+        if let Some((reason, outage)) = status.reason.as_ref().zip(status.outage.as_ref()) {
+            return format!("{reason}; {}", self.advise_on_outage(record, outage));
+        }
         let mut reasons = vec![status.reason.clone().unwrap_or_else(|| {
             format!("fewer than {} replicas are healthy", record.replica_count)
         })];
         for id in record.iter_disks().filter(|disk| self.is_rebuild_deferred(record.id, *disk)) {
             let disk = &self.disks[&id];
             let node = &disk.record.node;
-            if !disk.is_reachable() && !disk.record.is_lost {
+            if let Some(refusal) = self.find_active_refusal(&self.nodes[node]) {
+                reasons.push(refusal.into());
+            } else if !disk.is_reachable() && !disk.record.is_lost {
                 reasons.push(format!("node {node} is down or lacks its disk, so check that node"));
             } else if disk.is_reachable() && volume.is_available() {
                 reasons.push(format!("the rebuild on node {node} is queued, and starts by itself"));
@@ -287,6 +296,7 @@ impl Manager {
             host: registration.host.clone(),
             rack: registration.rack.clone(),
             version: node.software_version.clone(),
+            refusal: node.refusal.as_ref().map(|refusal| refusal.error.message.clone()),
             certificate_expires_at_ms: node.certificate_expires_at_ms,
             volume_count,
             duplicate_disks: node.list_duplicate_disks().to_vec(),

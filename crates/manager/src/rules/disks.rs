@@ -62,10 +62,13 @@ impl Manager {
         }
     }
 
-    /// Whether `disk` is out of reach, and another node waits to use a disk with its id.
-    pub(super) fn has_duplicate(&self, disk: &Disk) -> bool {
-        let mut duplicates = self.nodes.values().flat_map(Node::list_duplicate_disks);
-        !disk.is_reachable() && duplicates.any(|duplicate| duplicate.id == disk.record.id)
+    /// If `disk` is out of reach, another node that waits to use a disk with its id.
+    pub(super) fn find_duplicate_holder(&self, disk: &Disk) -> Option<&str> {
+        let has_duplicate = |node: &&Node| {
+            node.list_duplicate_disks().iter().any(|duplicate| duplicate.id == disk.record.id)
+        };
+        let node = (!disk.is_reachable()).then(|| self.nodes.values().find(has_duplicate))??;
+        Some(&node.record.name)
     }
 
     /// A copy of a data directory has the id of the original, which may be newer. So a disk changes its

@@ -114,7 +114,9 @@ impl Manager {
             let members = record.membership.healthy_set.iter().map(|disk| &self.disks[disk]);
             let (local, remote): (Vec<_>, Vec<_>) =
                 members.partition(|disk| disk.record.node == node.record.name);
-            local.iter().any(|disk| !disk.record.is_lost && !self.has_duplicate(disk))
+            local
+                .iter()
+                .any(|disk| !disk.record.is_lost && self.find_duplicate_holder(disk).is_none())
                 && !remote.iter().any(|disk| disk.is_reachable())
         };
         self.list_node_volumes(node)
@@ -138,7 +140,7 @@ impl Manager {
         ))
     }
 
-    fn find_removal_refusal_reason(&self, node: &Node) -> Option<String> {
+    pub(super) fn find_removal_refusal_reason(&self, node: &Node) -> Option<String> {
         if node.record.role == NodeRole::Manager && node.is_up() {
             return Some("it is a running manager; stop it first".into());
         }

@@ -44,6 +44,12 @@ impl<'a> RebuildLoad<'a> {
 }
 
 impl Volume {
+    /// While writes wait for another member, an unreachable replica has no grace period.
+    fn limit_grace(&self, disk: &Disk, grace: Duration) -> Duration {
+        let is_urgent = self.record.is_below_min_replicas() && !disk.is_reachable();
+        if is_urgent { Duration::ZERO } else { grace }
+    }
+
     fn is_rebuilding(&self, disk: DiskId) -> bool {
         self.get_replica_status(disk).is_some_and(|status| status.state == ReplicaState::Rebuilding)
     }
@@ -74,7 +80,10 @@ impl Manager {
 
     pub(super) fn has_exceeded_grace_period(&self, id: VolumeId, disk: DiskId) -> bool {
         let rebuild = self.rebuilds.get(&(id, disk));
-        rebuild.is_some_and(|rebuild| rebuild.failed_duration > self.get_replacement_grace())
+        rebuild.is_some_and(|rebuild| {
+            rebuild.failed_duration
+                > self.volumes[&id].limit_grace(&self.disks[&disk], self.get_replacement_grace())
+        })
     }
 
     pub(super) fn restart_grace_period(&mut self, id: VolumeId, disk: DiskId) {
@@ -90,6 +99,7 @@ impl Manager {
         let mut expired_volumes = Vec::new();
         for ((id, disk), rebuild) in &mut self.rebuilds {
             let volume = &self.volumes[id];
+            let grace = volume.limit_grace(&self.disks[disk], grace);
             let is_stalled = rebuild.is_admitted
                 && now - rebuild.active_at >= SWEEP_INTERVAL
                 && !volume.is_rebuilding(*disk);

@@ -124,11 +124,23 @@ impl RecoveryRecord {
     }
 }
 
+/// Increases with each volume that a cluster creates, even if a manager's clock goes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct CreationOrder {
+    pub term: u64,
+    pub write_count: u64,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct VolumeRecord {
     pub id: VolumeId,
-
+    /// The default for a volume that release 0.1.0 or 0.2.0 created.
+    #[serde(default)]
+    pub creation_order: CreationOrder,
     pub name: String,
+    /// The volume's former name, if a recovery could not tell which of several volumes had it last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ambiguous_name: Option<String>,
     pub size_bytes: u64,
     pub shard_count: u16,
     pub replica_count: u8,
@@ -262,6 +274,11 @@ impl VolumeRecord {
 
     pub fn is_member(&self, disk: DiskId) -> bool {
         self.membership.healthy_set.contains(&disk)
+    }
+
+    /// Whether writes wait for another member.
+    pub fn is_below_min_replicas(&self) -> bool {
+        self.membership.healthy_set.len() < self.min_replica_count.into()
     }
 
     pub fn find_export(&self, view: View) -> Option<&ExportRecord> {

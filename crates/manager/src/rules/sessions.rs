@@ -51,8 +51,16 @@ impl Manager {
         registration: Registration,
     ) -> Result<(), ApiError> {
         self.validate_registration(identity, &registration)?;
-        self.write_queue.start_group();
         let name = &identity.name;
+        if let Some(node) = self.nodes.get_mut(name) {
+            node.refusal
+                .take_if(|_| node.record.registration.incarnation != registration.incarnation);
+            if let Some(refusal) = &mut node.refusal {
+                refusal.heard_at = now;
+                return Err(refusal.error.clone());
+            }
+        }
+        self.write_queue.start_group();
         self.store_registration(now, identity, registration);
         self.end_session(now, name);
         let node = self.get_node_mut(name);
@@ -96,6 +104,10 @@ impl Manager {
         }
         (session.heard_at, session.sequence) = (now, heartbeat.sequence);
         match (heartbeat.report, session.conflicting_disks.clone()) {
+            (Some(report), _) if !session.has_reported => {
+                self.check_version(now, name, &report)?;
+                self.apply_report(now, identity, report);
+            }
             (Some(report), _) => self.apply_report(now, identity, report),
             (None, Some(disks)) => self.apply_disk_reports(now, name, disks),
             (None, None) => {}
@@ -286,9 +298,6 @@ impl Manager {
         let applied = report.applied_version;
         let applied_counter = (applied.term == self.options.term).then_some(applied.counter);
         let node = self.get_node_mut(name);
-        // The version becomes a metric label.
-        node.software_version =
-            report.software_version.filter(|version| validate_name("version", version).is_ok());
         node.certificate_expires_at_ms = report.certificate_expires_at_ms;
         let session = node.session.as_mut().expect("a heartbeat has a session");
         session.applied_counter = applied_counter;

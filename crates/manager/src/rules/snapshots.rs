@@ -303,11 +303,11 @@ impl Manager {
     ) -> Result<(), ApiError> {
         let source = &self.volumes[&source_id].record;
         let snapshot = source.find_ready_snapshot(snapshot_name)?;
-        self.validate_new_volume(id, name)?;
+        self.validate_new_volume(now, id, name)?;
         self.require_available(now, &self.volumes[&source_id])?;
         let record = VolumeRecord {
             id,
-
+            creation_order: self.get_creation_order(),
             name: name.into(),
             size_bytes: source.get_snapshot_size(snapshot),
             shard_count: source.shard_count,

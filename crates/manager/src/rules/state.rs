@@ -17,6 +17,7 @@ use super::placement::{DiskRank, DomainHashes};
 use super::queries::ActiveQuery;
 use super::records::{DiskRecord, NodeMode, NodeRecord, VolumeRecord};
 use super::sessions::Session;
+use super::versions::VersionRefusal;
 
 pub(super) struct Node {
     pub record: NodeRecord,
@@ -39,6 +40,7 @@ pub(super) struct Node {
     /// As last reported in this term, also while the node is down.
     pub software_version: Option<String>,
     pub certificate_expires_at_ms: Option<u64>,
+    pub refusal: Option<VersionRefusal>,
 }
 
 impl Node {
@@ -57,6 +59,7 @@ impl Node {
             indexed_load: None,
             software_version: None,
             certificate_expires_at_ms: None,
+            refusal: None,
         }
     }
 
@@ -187,8 +190,13 @@ impl Volume {
 impl Manager {
     pub(super) fn find_volume(&self, name: &str) -> Result<&Volume, ApiError> {
         self.volume_ids.get(name).map(|id| &*self.volumes[id]).ok_or_else(|| {
-            ErrorCode::NotFound
-                .with_message(format!("volume {name:?} does not exist; see `pipevol volume list`"))
+            ErrorCode::NotFound.with_message(match self.recovery.count_volumes() {
+                0 => format!("volume {name:?} does not exist; see `pipevol volume list`"),
+                _ => format!(
+                    "volume {name:?} does not exist in the metadata, which may be old; see \
+                     `pipevol metadata recover --dry-run`"
+                ),
+            })
         })
     }
 

@@ -67,6 +67,12 @@ impl Manager {
         }
     }
 
+    /// Whether the disk's node may still have an order that the manager has withdrawn.
+    pub(super) fn is_withdrawing_deletion(&self, disk: DiskId, volume: VolumeId) -> bool {
+        let tombstone = self.tombstones.get(&(disk, volume));
+        tombstone.is_some_and(|tombstone| tombstone.record.was_ordered && !tombstone.is_ordered)
+    }
+
     /// Whether a message about the volume's earlier replica on `disk` could still affect a new
     /// one: a deletion order, or a duplicate of a refused commit that adds it to the healthy set. A
     /// store that contradicts the record must not be replaced either.

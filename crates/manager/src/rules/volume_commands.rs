@@ -1,4 +1,4 @@
-//! Creates, changes, salvages and deletes volumes.
+//! Creates, changes and deletes volumes.
 
 use std::ops::RangeInclusive;
 use std::time::Instant;
@@ -12,7 +12,7 @@ use pipevol_protocol::{
     VolumeId,
 };
 
-use super::records::{DeletionCause, ReplicaRecord, VolumeRecord};
+use super::records::{CreationOrder, DeletionCause, ReplicaRecord, VolumeRecord};
 use super::{Manager, Outcome, VolumeAction};
 
 const IO_TIMEOUT_RANGE_MS: RangeInclusive<u64> = 100..=86_400_000;
@@ -24,7 +24,7 @@ impl Manager {
         id: VolumeId,
         request: &CreateVolumeRequest,
     ) -> Result<(), ApiError> {
-        self.validate_new_volume(id, &request.name)?;
+        self.validate_new_volume(now, id, &request.name)?;
         validate_settings(Some(request.size_bytes), request.replica_count, request.io_timeout_ms)?;
         validate_range("shard count", request.shard_count, 1..=MAX_SHARD_COUNT.into())?;
         let replica_count = request.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT);
@@ -32,7 +32,7 @@ impl Manager {
         validate_min_replica_count(min_replica_count, replica_count)?;
         let mut record = VolumeRecord {
             id,
-
+            creation_order: self.get_creation_order(),
             name: request.name.clone(),
             size_bytes: round_size(request.size_bytes),
             replica_count,
@@ -53,13 +53,22 @@ impl Manager {
         Ok(())
     }
 
-    pub(super) fn validate_new_volume(&self, id: VolumeId, name: &str) -> Result<(), ApiError> {
+    pub(super) fn validate_new_volume(
+        &self,
+        now: Instant,
+        id: VolumeId,
+        name: &str,
+    ) -> Result<(), ApiError> {
         validate_name("volume", name)?;
         if self.volume_ids.contains_key(name) || self.volumes.contains_key(&id) {
             return Err(ErrorCode::AlreadyExists
                 .with_message(format!("volume {name} already exists; choose another name")));
         }
-        Ok(())
+        self.require_known_names(now, name)
+    }
+
+    pub(super) fn get_creation_order(&self) -> CreationOrder {
+        CreationOrder { term: self.options.term, write_count: self.get_write_count() }
     }
 
     /// Waits for the first takeover. If that does not end, the volume's `reason` says why.
@@ -127,17 +136,6 @@ impl Manager {
         })
     }
 
-    /// A salvage that has ended, or that the volume recovered without, must not let a later takeover
-    /// lose data.
-    pub(super) fn clear_ended_salvage(&mut self, id: VolumeId) {
-        let volume = self.get_volume_mut(id);
-        let has_ended = volume.salvage_count <= volume.record.membership.salvage_count;
-        if volume.salvage_count > 0 && (has_ended || volume.is_available()) {
-            volume.salvage_count = 0;
-            self.notify_controller(id);
-        }
-    }
-
     fn change_settings(
         &mut self,
         now: Instant,
@@ -170,44 +168,6 @@ impl Manager {
             update_limit(&mut record.limits.max_inflight, request.max_inflight);
         });
         self.repair_volume(now, id);
-        Ok(())
-    }
-
-    fn salvage_volume(&mut self, now: Instant, id: VolumeId) -> Result<(), ApiError> {
-        let volume = &self.volumes[&id];
-        let record = &volume.record;
-        let create_error = |code: ErrorCode, problem: &str| {
-            Err(code.with_message(format!("cannot salvage volume {}: {problem}", record.name)))
-        };
-        if volume.is_available() {
-            return create_error(
-                ErrorCode::FailedPrecondition,
-                "it is available and needs no salvage",
-            );
-        }
-        if volume.get_status().is_none() {
-            let is_starting = self.nodes[&record.controller].session.is_some();
-            let code = if is_starting { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
-            return create_error(code, &self.explain_volume_state(volume));
-        }
-
-        // Otherwise the first replica to return would win, however old it is.
-        if !record.iter_disks().any(|disk| self.disks[&disk].is_reachable()) {
-            let problem =
-                "none of its replica nodes is up; start every one that still exists first";
-            return create_error(ErrorCode::FailedPrecondition, problem);
-        }
-        // A salvage can change a snapshot, and an unfinished clone would mix stores of both contents.
-        for clone in Vec::from_iter(record.iter_pending_clones()) {
-            if self.volumes.contains_key(&clone) {
-                tracing::debug!("salvage cancels an unfinished clone");
-                self.remove_volume(clone);
-            }
-        }
-        let volume = self.get_volume_mut(id);
-        volume.last_available_at = now;
-        volume.salvage_count = volume.record.membership.salvage_count + 1;
-        self.notify_controller(id);
         Ok(())
     }
 

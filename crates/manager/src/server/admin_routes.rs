@@ -14,10 +14,11 @@ use super::Server;
 use super::credential_routes::create_join_token;
 use super::openapi::DocumentedRouter;
 use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
-use crate::leader_record::LEADER_KEY;
+use crate::leader_record::{FORMAT_VERSION, LEADER_KEY};
 use crate::rules::{
     Command, Manager, NodeAction, Operation, Outcome, Page, SnapshotAction, VolumeAction,
 };
+use crate::store::verify_records;
 
 /// The arguments of a request that stores nothing.
 struct Read<'a, I> {
@@ -30,8 +31,7 @@ struct Read<'a, I> {
 
 pub fn build_router() -> Router<Arc<Server>> {
     let mut router = DocumentedRouter::new();
-    router
-        .add_read("getStatus", "GET /v1/status", |read: Read<NoInput>| Ok(read.rules.get_status()));
+    router.add_route::<NoInput, ClusterStatus, _>("getStatus", "GET /v1/status", get_status);
     router.add_read("listEvents", "GET /v1/events", |read| Ok(read.rules.list_events(read.input)));
     router.add_route::<NoInput, MetadataBackup, _>("createBackup", "GET /v1/backup", create_backup);
     router.add_route::<JoinTokenRequest, JoinToken, _>(
@@ -259,10 +259,25 @@ async fn execute_command(operator: Operator, operation: Operation) -> Reply<Outc
     Ok(Json(outcome))
 }
 
+async fn get_status(operator: Operator, _: Input<NoInput>) -> Reply<ClusterStatus> {
+    let Json(status) = operator.poll_rules(|rules, _| Ok(rules.get_status())).await?;
+    let metadata_warning = operator.server.store.find_warning().await;
+    Ok(Json(ClusterStatus { metadata_warning, ..status }))
+}
+
 async fn create_backup(operator: Operator, _: Input<NoInput>) -> Reply<MetadataBackup> {
-    let snapshot = operator.server.store.load_snapshot().await;
+    let Json(()) = operator.poll_rules(|rules, now| rules.validate_backup(now)).await?;
+    let Server { store, config, .. } = &*operator.server;
+    let snapshot = store.load_snapshot().await;
     let mut records =
         snapshot.map_err(|error| ErrorCode::Unavailable.with_message(error.to_string()))?.records;
     records.remove(LEADER_KEY);
-    Ok(Json(MetadataBackup { cluster_id: operator.server.config.cluster_id, records }))
+    verify_records(&records, FORMAT_VERSION).map_err(|error| {
+        ErrorCode::Internal.with_message(store.create_damage_error(error).to_string())
+    })?;
+    Ok(Json(MetadataBackup {
+        cluster_id: config.cluster_id,
+        format_version: FORMAT_VERSION,
+        records,
+    }))
 }

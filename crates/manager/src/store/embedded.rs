@@ -24,8 +24,12 @@ impl EmbeddedStore {
         match open_database(directory, &path) {
             Ok(database) => Ok(Self { path, database: Arc::new(database) }),
             Err(redb::Error::DatabaseAlreadyOpen) => Err(StoreError::InUse(path)),
-            Err(cause) => Err(StoreError::Embedded { path, cause: cause.into() }),
+            Err(cause) => Err(convert_error(&path, cause)),
         }
+    }
+
+    pub(super) fn get_path(&self) -> &Path {
+        &self.path
     }
 
     pub(super) async fn load_snapshot(&self) -> Result<Snapshot, StoreError> {
@@ -59,6 +63,9 @@ impl EmbeddedStore {
             }
             drop(table);
             writer.commit()?;
+            // After a crash, redb takes damage in its last commit for a torn write, and opens the
+            // previous commit. With an empty last commit, that discards no acknowledged transaction.
+            database.begin_write()?.commit()?;
             Ok(TransactionOutcome::Committed)
         })
         .await
@@ -72,13 +79,25 @@ impl EmbeddedStore {
         let result = tokio::task::spawn_blocking(move || operation(&database)).await;
         result
             .unwrap_or_else(|error| Err(std::io::Error::from(error).into()))
-            .map_err(|cause| StoreError::Embedded { path: self.path.clone(), cause: cause.into() })
+            .map_err(|cause| convert_error(&self.path, cause))
+    }
+}
+
+fn convert_error(path: &Path, cause: redb::Error) -> StoreError {
+    match cause {
+        redb::Error::Corrupted(cause) => {
+            StoreError::Damaged { location: path.display().to_string(), cause }
+        }
+        cause => StoreError::Embedded { path: path.into(), cause: cause.into() },
     }
 }
 
 fn open_database(directory: &Path, path: &Path) -> Result<Database, redb::Error> {
     create_private_directory(directory)?;
-    let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+    let database = Database::builder()
+        .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(true)
+        .create(path)?;
     let writer = database.begin_write()?;
     writer.open_table(TABLE)?;
     writer.commit()?;

@@ -19,6 +19,7 @@ const MAX_PAGE_KEYS: usize = 1024;
 const MIN_PAGE_KEYS: usize = 16;
 /// The leader writes more often than this, so a silent watch may be on a member that is cut off.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(1);
+const COMPACTED_ERROR_TEXT: &str = "revision has been compacted";
 
 pub struct EtcdStore {
     gateway: EtcdGateway,
@@ -26,6 +27,8 @@ pub struct EtcdStore {
     /// The first key after those with the prefix, in base64.
     range_end: String,
     history: Mutex<HistoryTracker>,
+    /// The revision of the first compaction that has failed since the last successful one.
+    uncompacted_revision: Mutex<Option<u64>>,
 }
 
 // The gateway omits each field that has its default value, and writes 64-bit integers as strings.
@@ -101,7 +104,12 @@ impl EtcdStore {
             prefix,
             range_end,
             history: Mutex::default(),
+            uncompacted_revision: Mutex::default(),
         })
+    }
+
+    pub(super) fn get_prefix(&self) -> &str {
+        &self.prefix
     }
 
     /// Reads every page at the revision of the first.
@@ -161,18 +169,41 @@ impl EtcdStore {
         Ok(TransactionOutcome::Conflict(guard.map(|entry| entry.value)))
     }
 
-    /// A failure is harmless, and usual if etcd also compacts by itself.
     async fn compact_if_due(&self, revision: u64, byte_count: usize) {
         let Some(revision) = self.history.lock().await.record_commit(revision, byte_count) else {
             return;
         };
-        if let Err(error) = self
-            .gateway
-            .call_method::<de::IgnoredAny>("kv/compaction", &json!({ "revision": revision }))
-            .await
-        {
-            tracing::info!(%error, revision, "etcd was not compacted");
+        if self.compact_history(revision).await.is_ok() {
+            *self.uncompacted_revision.lock().await = None;
+        } else {
+            self.uncompacted_revision.lock().await.get_or_insert(revision);
         }
+    }
+
+    async fn compact_history(&self, revision: u64) -> Result<(), StoreError> {
+        let request = json!({ "revision": revision });
+        match self.gateway.call_method::<de::IgnoredAny>("kv/compaction", &request).await {
+            Err(error) if !error.to_string().contains(COMPACTED_ERROR_TEXT) => {
+                tracing::warn!(%error, revision, "cannot compact etcd; see `pipevol status`");
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Repeats a failed compaction, so that the warning ends as soon as its cause does.
+    pub(super) async fn find_compaction_warning(&self) -> Option<String> {
+        let revision = (*self.uncompacted_revision.lock().await)?;
+        // The read fails if etcd compacts by itself.
+        self.read_next_page(&Snapshot { revision, ..Snapshot::default() }, 1).await.ok()?;
+        let Err(StoreError::Unavailable(cause)) = self.compact_history(revision).await else {
+            return None;
+        };
+        Some(format!(
+            "etcd refuses compaction ({cause}); no data is at risk, but once etcd reaches its quota, a \
+             volume that loses a replica stalls. Start etcd with `--auto-compaction-mode=revision \
+             --auto-compaction-retention=10000`, or grant the managers' etcd user the role root"
+        ))
     }
 
     pub(super) async fn refresh_snapshot(&self, snapshot: &mut Snapshot) -> Result<(), StoreError> {

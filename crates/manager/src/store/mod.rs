@@ -1,5 +1,6 @@
 //! The metadata store: string keys and values, with compare-and-swap transactions.
 
+mod checksum;
 mod embedded;
 mod etcd;
 mod etcd_gateway;
@@ -9,9 +10,11 @@ use std::path::PathBuf;
 
 use pipevol_api::ManagerConfig;
 
+pub use self::checksum::add_checksum;
+pub(crate) use self::checksum::{has_checksum, verify_record, verify_records};
 use self::embedded::EmbeddedStore;
 use self::etcd::EtcdStore;
-use crate::rules::{Records, Writes};
+use crate::rules::{DecodeError, Records, Writes};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -19,6 +22,12 @@ pub enum StoreError {
     InUse(PathBuf),
     #[error("metadata store {path} failed: {cause}")]
     Embedded { path: PathBuf, cause: Box<redb::Error> },
+    #[error(
+        "metadata store {location} is damaged: {cause}; no volume data is affected. Stop the managers, \
+         move that store aside, run `pipevol metadata restore` if you have a backup, start the \
+         managers, and run `pipevol metadata recover --skip-losses`"
+    )]
+    Damaged { location: String, cause: String },
     #[error("invalid etcd config: {0}")]
     EtcdConfig(String),
     /// A transaction that fails like this may still take effect, at any later time.
@@ -68,6 +77,22 @@ impl MetadataStore {
     /// Whether another process can write to the store while this one has it open.
     pub fn is_shared(&self) -> bool {
         matches!(self, Self::Etcd(_))
+    }
+
+    pub(crate) fn create_damage_error(&self, cause: DecodeError) -> StoreError {
+        let location = match self {
+            Self::Embedded(store) => store.get_path().display().to_string(),
+            Self::Etcd(store) => format!("{} in etcd", store.get_prefix()),
+        };
+        StoreError::Damaged { location, cause: cause.to_string() }
+    }
+
+    /// See [`pipevol_api::ClusterStatus::metadata_warning`].
+    pub async fn find_warning(&self) -> Option<String> {
+        match self {
+            Self::Embedded(_) => None,
+            Self::Etcd(store) => store.find_compaction_warning().await,
+        }
     }
 
     pub async fn load_snapshot(&self) -> Result<Snapshot, StoreError> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pipevol_api::ErrorCode::*;
 use pipevol_api::*;
-use pipevol_manager::store::{MetadataStore, Transaction, TransactionOutcome};
+use pipevol_manager::store::{MetadataStore, Transaction, TransactionOutcome, add_checksum};
 use pipevol_manager::{ManagerError, restore_backup, run_manager};
 use pipevol_protocol::*;
 use reqwest::Method;
@@ -52,7 +52,7 @@ impl Deployment {
         }
     }
 
-    async fn start_manager(&mut self, index: usize) {
+    pub async fn start_manager(&mut self, index: usize) {
         let (sender, receiver) = oneshot::channel();
         self.managers[index] =
             Some((sender, tokio::spawn(run_manager(self.configs[index].clone(), receiver))));
@@ -60,7 +60,7 @@ impl Deployment {
         wait_until("a manager leads", async || client.get_status().await.is_ok()).await;
     }
 
-    async fn stop_manager(&mut self, index: usize) {
+    pub async fn stop_manager(&mut self, index: usize) {
         let (sender, task) = self.managers[index].take().unwrap();
         drop(sender);
         task.await.unwrap().unwrap();
@@ -75,7 +75,7 @@ impl Deployment {
         .unwrap()
     }
 
-    fn create_admin(&self) -> Client {
+    pub fn create_admin(&self) -> Client {
         self.create_client(&self.credentials.admin_token)
     }
 
@@ -173,6 +173,7 @@ fn build_volume_report() -> VolumeReport {
         snapshots: Vec::new(),
         state: VolumeState::Healthy,
         reason: None,
+        outage: None,
         revision: Revision(0),
         replicas: vec![replica],
     };
@@ -467,8 +468,14 @@ async fn deposed_leader_cannot_answer_a_commit_from_its_stale_state() {
         let records = store.load_snapshot().await.unwrap().records;
         let key = format!("memberships/{volume}");
         let writes = [
-            ("leader".into(), Some(format!("{} ", records["leader"]))),
-            (key.clone(), Some(records[&key].replace("\"revision\":1", "\"revision\":2"))),
+            ("leader".into(), Some(add_checksum("leader", &format!("{} ", records["leader"])))),
+            (
+                key.clone(),
+                Some(add_checksum(
+                    &key,
+                    &records[&key].replace("\"revision\":1", "\"revision\":2"),
+                )),
+            ),
         ];
         let expected_value = records.get("leader").cloned();
         let transaction =

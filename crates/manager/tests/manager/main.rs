@@ -3,9 +3,11 @@
 mod daemon;
 mod etcd_cluster;
 mod fleet;
+mod metadata_damage;
 mod metadata_store;
 mod random_faults;
 mod recovery;
 mod repair;
 mod scale;
+mod versions;
 mod volume_commands;

@@ -1,4 +1,5 @@
-use pipevol_api::{EtcdUser, Secret};
+use axum::http::{StatusCode, Uri};
+use pipevol_api::{EtcdUser, Secret, build_http_client};
 use pipevol_manager::rules::{Writes, split_writes};
 use pipevol_manager::store::TransactionOutcome::{Committed, Conflict};
 use pipevol_manager::store::{MetadataStore, StoreError, Transaction, TransactionOutcome};
@@ -7,7 +8,7 @@ use serde_json::json;
 use crate::daemon::Deployment;
 use crate::etcd_cluster::{EtcdCluster, wait_until};
 
-async fn commit_writes(
+pub async fn commit_writes(
     store: &MetadataStore,
     expected_value: Option<&str>,
     writes: Writes,
@@ -75,6 +76,44 @@ async fn etcd_store_compacts_old_revisions_and_keeps_recent_ones() {
         etcd.call_method("kv/range", &json!({ "key": "YQ==", "revision": revision })).await.is_ok()
     };
     assert_eq!([read_revision(10).await, read_revision(20).await], [false, true]);
+}
+
+#[tokio::test]
+async fn refused_compaction_is_reported_until_etcd_is_compacted() {
+    let etcd = EtcdCluster::start().await;
+    // This proxy answers a compaction as etcd 3.5.28 answers that of a user without the role root.
+    let (endpoint, client) = (etcd.config.endpoints[0].clone(), build_http_client().unwrap());
+    let forward_request = move |uri: Uri, body: String| async move {
+        if uri.path().ends_with("compaction") {
+            return (
+                StatusCode::FORBIDDEN,
+                json!({ "message": "etcdserver: permission denied" }).to_string(),
+            );
+        }
+        let response = client.post(format!("{endpoint}{uri}")).body(body).send().await.unwrap();
+        (response.status(), response.text().await.unwrap())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = Deployment::new(1, Some(&etcd)).configs.remove(0);
+    config.etcd.as_mut().unwrap().endpoints =
+        vec![format!("http://{}", listener.local_addr().unwrap())];
+    tokio::spawn(
+        axum::serve(listener, axum::Router::new().fallback(forward_request)).into_future(),
+    );
+
+    let store = MetadataStore::open(&config).unwrap();
+    assert_eq!(store.find_warning().await, None);
+    let value = "x".repeat(512 << 10);
+    for _ in 0..17 {
+        commit_writes(&store, None, build_writes(&[("a", Some(&value))])).await;
+    }
+    let warning = store.find_warning().await.unwrap();
+    assert!(
+        warning.contains("permission denied") && warning.contains("--auto-compaction"),
+        "{warning}"
+    );
+    etcd.call_method("kv/compaction", &json!({ "revision": 10 })).await.unwrap();
+    assert_eq!(store.find_warning().await, None);
 }
 
 #[tokio::test]

@@ -95,15 +95,81 @@ fn store_without_a_record_copy_is_an_orphan_until_an_operator_deletes_it() {
     assert_eq!(["r0", "r1"].map(|node| fleet.count_stores(node)), [0, 1]);
 }
 
-#[test]
-fn recovered_volume_whose_name_is_taken_gets_its_id_as_a_suffix() {
-    let mut fleet = create_fleet();
-    let id = fleet.get_volume("db").id;
-    fleet.replace_metadata(Records::new());
+/// Volume `db` is deleted while `r0`, which has its only replica, is down. It is created again on `r1`.
+/// Returns the records from before the deletion, and the ids of the deleted and the live volume.
+fn reuse_volume_name() -> (Fleet, Records, [VolumeId; 2]) {
+    let mut fleet = Fleet::new(1, 1, 1);
     fleet.create_volume("db", 1).unwrap();
-    fleet.recover_metadata();
-    assert_eq!(fleet.list_volume_names(), ["db".into(), format!("db-{id}")]);
-    fleet.assert_converged();
+    fleet.change_volume("db", VolumeAction::Attach(Default::default())).unwrap();
+    fleet.add_node("r1", NodeRole::Replica, 1);
+    fleet.stop_node("r0");
+    fleet.run_seconds(7);
+    let (old_records, deleted_id) = (fleet.records.clone(), fleet.get_volume("db").id);
+    for action in [VolumeAction::Detach, VolumeAction::Delete] {
+        fleet.change_volume("db", action).unwrap();
+    }
+    fleet.create_volume("db", 1).unwrap();
+    fleet.run_seconds(1);
+    let live_id = fleet.get_volume("db").id;
+    fleet.start_node("r0");
+    (fleet, old_records, [deleted_id, live_id])
+}
+
+#[test]
+fn reused_name_goes_to_the_live_volume_with_restored_copied_or_empty_metadata() {
+    let transforms: [fn(Records) -> Records; 3] = [
+        |records| prepare_restored_records(records).unwrap(),
+        |records| records,
+        |_| Records::new(),
+    ];
+    for transform in transforms {
+        let (mut fleet, old_records, [deleted_id, live_id]) = reuse_volume_name();
+        fleet.replace_metadata(transform(old_records));
+        fleet.change_volume("db", VolumeAction::Attach(Default::default())).unwrap_err();
+        fleet.execute_operation(Operation::RecoverMetadata(Default::default())).unwrap();
+        assert_eq!(fleet.manager.count_recovering_volumes(), 1);
+        let renamed = format!("db-{deleted_id}");
+        fleet.restart_manager();
+        fleet.recover_metadata();
+        assert_eq!(fleet.list_volume_names(), ["db", &renamed]);
+        assert_eq!((fleet.get_volume("db").id, fleet.get_volume(&renamed).uri), (live_id, None));
+        fleet.assert_converged();
+    }
+}
+
+#[test]
+fn reused_name_goes_to_no_volume_without_evidence_of_their_order() {
+    let (mut fleet, mut old_records, ids @ [deleted_id, live_id]) = reuse_volume_name();
+    // The volumes of releases 0.1.0 and 0.2.0 all have the same creation order.
+    let parse_record = |json: &String| serde_json::from_str::<serde_json::Value>(json).unwrap();
+    let json = old_records.get_mut(&format!("volumes/{deleted_id}")).unwrap();
+    let mut record = parse_record(json);
+    record["creation_order"] =
+        parse_record(&fleet.records[&format!("volumes/{live_id}")])["creation_order"].take();
+    *json = record.to_string();
+    fleet.stop_node("c0");
+    fleet.restore_backup(old_records);
+    assert!(
+        fleet.recover_metadata().iter().all(|volume| volume
+            .loss
+            .as_ref()
+            .unwrap()
+            .contains("its name"))
+    );
+    assert_eq!(fleet.list_volume_names(), ids.map(|id| format!("db-{id}")));
+}
+
+#[test]
+fn volume_that_a_recovery_skips_blocks_backups_and_only_its_own_name() {
+    let mut fleet = create_fleet();
+    ["c0", "r0"].iter().for_each(|node| fleet.stop_node(node));
+    fleet.start_node("c0");
+    fleet.replace_metadata(Records::new());
+    assert_refused(fleet.create_volume("logs", 1), FailedPrecondition, "recovery mode");
+    fleet.execute_operation(Operation::RecoverMetadata(Default::default())).unwrap();
+    fleet.create_volume("logs", 1).unwrap();
+    assert_refused(fleet.create_volume("db", 1), FailedPrecondition, "recovery mode");
+    assert_refused(fleet.manager.validate_backup(fleet.now), FailedPrecondition, "recovery mode");
 }
 
 #[test]

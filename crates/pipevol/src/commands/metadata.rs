@@ -72,8 +72,9 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
                 .with_context(|| format!("cannot read backup {}", file.display()))?;
             let config = load_config(&manager_config)?;
             let restoration = pipevol_manager::restore_backup(&config, backup);
-            pipevol::block_on(show_progress("Restoring the metadata".into(), restoration))?;
-            let next_step = "start every node, then run `pipevol metadata recover`";
+            pipevol::block_on(show_progress("Restoring the metadata".into(), restoration))
+                .with_context(|| format!("cannot restore backup {}", file.display()))?;
+            let next_step = "start every node, then run `pipevol metadata recover --skip-losses`";
             context.print_message(&format!(
                 "Restored the metadata from {}; {next_step}",
                 file.display()

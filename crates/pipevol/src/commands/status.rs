@@ -48,6 +48,8 @@ async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[S
         let reason = format!("it may be older than {volumes}; {advice}");
         ["metadata".into(), "recovering".into(), reason]
     }));
+    let warning = status.metadata_warning.clone();
+    problems.extend(warning.map(|warning| ["metadata".into(), "growing".into(), warning]));
     problems.extend(down_nodes.into_iter().filter_map(find_node_problem));
     if status.volumes.degraded + status.volumes.unavailable > 0 {
         let mut volumes = client.list_volumes().await?;
@@ -64,7 +66,9 @@ async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[S
 
 fn find_node_problem(node: &NodeInfo) -> Option<[String; 3]> {
     let NodeInfo { name, state, host, disks, .. } = node;
-    let reason = if *state == NodeState::Down {
+    let reason = if let Some(refusal) = &node.refusal {
+        refusal.clone()
+    } else if *state == NodeState::Down {
         format!("no heartbeat; check its process on host {host}")
     } else if let Some(duplicate) = node.duplicate_disks.first() {
         duplicate.to_string()

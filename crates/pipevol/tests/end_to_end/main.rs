@@ -3,6 +3,7 @@
 //! The clusters keep their data in `TMPDIR`, so `TMPDIR=/dev/shm` runs the same tests on tmpfs.
 
 mod abandoned_writes;
+mod advice;
 mod bench;
 mod clients;
 mod commands;

@@ -263,3 +263,69 @@ fn orphan_is_deleted_only_on_the_node_that_the_operator_names() {
     wait_until(|| deleted.exists(), |exists| !exists);
     assert!(kept.exists());
 }
+
+#[test]
+fn recovery_gives_a_reused_name_to_the_live_volume() {
+    for replica_count in [1, 3] {
+        let cluster = TestCluster::start_with_options("replica_count = 4");
+        let deleted =
+            cluster.create_named_volume("db", &format!("--size 64M --replicas {replica_count}"));
+        write_pattern(&deleted.uri, DATA, Pattern(1));
+        cluster.run_command("metadata backup backup.json");
+        cluster.kill_node(&deleted.list_nodes(ReplicaState::Healthy)[0]).unwrap();
+        cluster.run_command("volume detach db");
+        cluster.run_command("volume delete db --yes");
+        write_pattern(&cluster.create_volume().uri, DATA, Pattern(2));
+        restore_backup(&cluster);
+        cluster.start_stopped_nodes();
+        recover_metadata(&cluster, "--skip-losses");
+        recover_metadata(&cluster, "");
+        assert_pattern(&cluster.attach_volume("db").uri, DATA, Pattern(2));
+    }
+}
+
+#[test]
+fn creation_and_backup_are_refused_until_the_metadata_is_recovered() {
+    let cluster = TestCluster::start();
+    write_pattern(&cluster.create_volume().uri, DATA, Pattern(1));
+    cluster.wipe_node("manager-1");
+    cluster.start_stopped_nodes();
+    for arguments in ["volume create db --size 64M", "metadata backup backup.json"] {
+        cluster.build_command(arguments).expect_failure("pipevol metadata recover");
+    }
+    recover_metadata(&cluster, "--skip-losses");
+    assert_pattern(&cluster.attach_volume("db").uri, DATA, Pattern(1));
+    cluster.run_command("metadata backup backup.json");
+}
+
+#[test]
+fn recovery_lists_and_keeps_the_export_of_an_unreported_controller_node() {
+    let cluster = TestCluster::start_with_options("controller_count = 2");
+    let volume = cluster.create_volume();
+    let controller = volume.get_info().controller;
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    cluster.wipe_node("manager-1");
+    cluster.kill_node(&controller).unwrap();
+    cluster.run_command("up --detach --only manager-1");
+    let plan = cluster.run_command("metadata recover --dry-run");
+    assert_contains(plan, &format!("the export of db on {controller}"));
+    recover_metadata(&cluster, "--skip-losses");
+    cluster.start_stopped_nodes();
+    recover_metadata(&cluster, "--skip-losses");
+    wait_until(|| volume.get_info().uri, |uri| uri.as_ref() == Some(&volume.uri));
+    assert_pattern(&volume.uri, DATA, Pattern(1));
+}
+
+#[test]
+fn manager_refuses_a_database_with_one_bad_bit() {
+    let cluster = TestCluster::start_with_options("replica_count = 1");
+    cluster.run_command("volume create db --size 64M --replicas 1");
+    cluster.stop_node("manager-1").unwrap();
+    let path = cluster.get_data_dir("manager-1").join("metadata.redb");
+    let mut image = fs::read(&path).unwrap();
+    for offset in 0..image.len() {
+        image[offset] ^= u8::from(image[offset..].starts_with(b"67108864"));
+    }
+    fs::write(&path, image).unwrap();
+    cluster.build_command("up --detach").expect_failure(&format!("{} is damaged", path.display()));
+}

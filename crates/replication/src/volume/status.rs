@@ -3,16 +3,14 @@
 use std::collections::BTreeSet;
 
 use pipevol_protocol::{
-    DiskId, Refusal, ReplicaDirective, ReplicaSpec, ReplicaState, ReplicaStatistics, ReplicaStatus,
-    ShardIndex, StoreError, VolumeState, VolumeStatus,
+    DiskId, Refusal, ReplicaDirective, ReplicaOutage, ReplicaOutageKind, ReplicaSpec, ReplicaState,
+    ReplicaStatistics, ReplicaStatus, ShardIndex, StoreError, VolumeState, VolumeStatus,
 };
 
 use super::attempt::Stage;
 use super::selection::{SelectionError, is_current};
 use super::{Phase, VolumeController};
 use crate::exchange::{Failure, PeerStatus};
-
-const SALVAGE_ADVICE: &str = "`pipevol volume salvage` continues from the best reachable copy that has data, and may lose writes";
 
 const RECOVERY_ADVICE: &str =
     "the metadata is older than the volume; start every node, and see `pipevol metadata recover`";
@@ -43,6 +41,7 @@ impl VolumeController {
         VolumeStatus {
             state,
             reason,
+            outage: self.find_replica_outage(),
             revision: self.context.committer.membership.revision,
             unrecorded_stamp: self.context.find_unrecorded_stamp(),
             replicas: replicas.collect(),
@@ -52,33 +51,16 @@ impl VolumeController {
 
     /// Why requests stall until something outside this controller changes.
     pub(super) fn describe_outage(&self) -> Option<String> {
+        if let Some(outage) = self.find_replica_outage() {
+            return Some(self.describe_replica_outage(&outage));
+        }
         let members = &self.context.committer.membership.healthy_set;
-        let is_dead = |disk: &DiskId| {
-            !matches!(self.find_failure(*disk), None | Some(Failure::Slow | Failure::Full))
-        };
-        let describe_wait = |disks: &[DiskId]| {
-            let causes: Vec<_> = disks.iter().map(|disk| self.describe_failure(*disk)).collect();
-            let causes = causes.join(", ");
-            format!(
-                "the latest writes may be only on {causes}; bring that back. If it is gone for good, {SALVAGE_ADVICE}"
-            )
-        };
         let needs_manager = match &self.phase {
             Phase::TakingOver(_) if self.context.find_unrecorded_stamp().is_some() => {
                 return Some(RECOVERY_ADVICE.to_owned());
             }
-            Phase::TakingOver(takeover) => match takeover.get_error() {
-                Some(SelectionError::Unreached(disks)) => return Some(describe_wait(disks)),
-                Some(SelectionError::NoCurrentMember) => {
-                    let nodes = self.context.join_node_names(members);
-                    return Some(format!(
-                        "the data on {nodes} is missing, damaged or old; mount the original disks. If they are gone for good, {SALVAGE_ADVICE}"
-                    ));
-                }
-                None => true,
-            },
-            Phase::Serving if members.iter().all(is_dead) => return Some(describe_wait(members)),
-            Phase::Serving => members.iter().any(is_dead),
+            Phase::TakingOver(_) => true,
+            Phase::Serving => members.iter().any(|disk| self.is_member_dead(*disk)),
             Phase::Stopping { .. } | Phase::Stopped => false,
         };
         let reason = if self.context.committer.is_recovering() {
@@ -87,6 +69,57 @@ impl VolumeController {
             "the controller cannot commit the healthy set; check the managers"
         };
         (needs_manager && self.context.committer.is_failing()).then(|| reason.to_owned())
+    }
+
+    fn find_replica_outage(&self) -> Option<ReplicaOutage> {
+        let membership = &self.context.committer.membership;
+        let members = &membership.healthy_set;
+        let has_flushed_writes = |disk: &DiskId| {
+            self.context.get_attempt(*disk).is_some_and(|attempt| attempt.stage == Stage::Opened)
+                && !self.has_lost_data(*disk)
+        };
+        let (kind, disks) = match &self.phase {
+            Phase::TakingOver(_) if self.context.find_unrecorded_stamp().is_some() => return None,
+            Phase::TakingOver(takeover) => match takeover.get_error()? {
+                // An awaited replica may belong to a later healthy set than the members.
+                SelectionError::Unreached(disks)
+                    if members.iter().any(has_flushed_writes)
+                        && !disks.iter().any(|disk| membership.awaited_replicas.contains(disk)) =>
+                {
+                    (ReplicaOutageKind::UnflushedWritesUnreached, disks)
+                }
+                SelectionError::Unreached(disks) => {
+                    (ReplicaOutageKind::FlushedWritesUnreached, disks)
+                }
+                SelectionError::NoCurrentMember => (ReplicaOutageKind::NoCurrentMember, members),
+            },
+            Phase::Serving if members.iter().all(|disk| self.is_member_dead(*disk)) => {
+                (ReplicaOutageKind::FlushedWritesUnreached, members)
+            }
+            _ => return None,
+        };
+        Some(ReplicaOutage { kind, disks: disks.clone() })
+    }
+
+    fn describe_replica_outage(&self, ReplicaOutage { kind, disks }: &ReplicaOutage) -> String {
+        let causes =
+            Vec::from_iter(disks.iter().map(|disk| self.describe_failure(*disk))).join(", ");
+        match kind {
+            ReplicaOutageKind::UnflushedWritesUnreached => {
+                format!("flushed data is not at risk, but unflushed writes may be only on {causes}")
+            }
+            ReplicaOutageKind::FlushedWritesUnreached => {
+                format!("flushed data is at risk: the latest writes may be only on {causes}")
+            }
+            ReplicaOutageKind::NoCurrentMember => format!(
+                "flushed data is at risk: the data on {} is missing, damaged or old",
+                self.context.join_node_names(disks)
+            ),
+        }
+    }
+
+    fn is_member_dead(&self, disk: DiskId) -> bool {
+        !matches!(self.find_failure(disk), None | Some(Failure::Slow | Failure::Full))
     }
 
     fn describe_degradation(&self) -> Option<String> {

@@ -136,6 +136,13 @@ impl<'a> Assessment<'a> {
         self.iter_deletion_claims().next().is_some() && !self.has_preferred_store
     }
 
+    /// Whether a controller node still has the volume. One that learns of a deletion drops it.
+    pub fn has_controller(&self) -> bool {
+        self.iter_claims().any(|claim| {
+            matches!(claim.evidence.kind, EvidenceKind::Assignment | EvidenceKind::Controller)
+        })
+    }
+
     pub fn iter_stores(&self) -> impl Iterator<Item = &'a Claim> {
         self.iter_claims().filter(|claim| claim.get_store_disk().is_some())
     }

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    ApiError, ErrorCode, Event, EventKind, Evidence, MAX_NAME_LENGTH, RecoverRequest,
-    RecoveryAction, RecoveryPlan,
+    ApiError, ErrorCode, Event, EventKind, Evidence, RecoverRequest, RecoveryAction, RecoveryPlan,
 };
 use pipevol_protocol::{CommitOutcome, CommitRequest, IntentAction, VolumeId};
 
+use super::names::{Renaming, Renamings};
 use super::rewrite::{Rewrite, RewriteOptions};
 use super::{ClusterView, Diagnosis};
 use crate::rules::Manager;
@@ -24,11 +24,7 @@ impl Manager {
         now: Instant,
         preferred_node: Option<&str>,
     ) -> Result<RecoveryPlan, ApiError> {
-        if self.is_collecting_reports(now) {
-            return Err(
-                ErrorCode::Pending.with_message("the manager is collecting the nodes' reports")
-            );
-        }
+        self.require_reports(now)?;
         preferred_node.map(|name| self.find_node(name)).transpose()?;
         Ok(self.recovery.build_plan(self.get_view(), preferred_node))
     }
@@ -54,12 +50,22 @@ impl Manager {
                 "the losses differ from the accepted ones, so nothing was changed; run `pipevol metadata recover` again",
             ));
         }
-        for volume in plan
-            .volumes
-            .iter()
-            .filter(|volume| volume.loss.is_none() || accepted_loss_digest.is_some())
-        {
-            self.end_recovery(now, volume.id, Some(request), volume.loss.as_deref());
+        let names = self.recovery.resolve_names(self.get_view(), preferred_node.as_deref());
+        self.recovery.deferred_volumes.clear();
+        for volume in &plan.volumes {
+            if volume.action == RecoveryAction::Wait
+                || (volume.loss.is_some() && accepted_loss_digest.is_none())
+            {
+                self.recovery.deferred_volumes.insert(volume.id);
+                continue;
+            }
+            self.end_recovery(
+                now,
+                volume.id,
+                Some(request),
+                volume.loss.as_deref(),
+                &names[&volume.name],
+            );
         }
         Ok(())
     }
@@ -122,12 +128,21 @@ impl Manager {
             if self.recovery.is_recovering(id)
                 && self.recovery.assess_volume(self.get_view(), id, None).is_conclusive()
             {
-                self.end_recovery(now, id, None, None);
+                self.end_recovery(now, id, None, None, &Renamings::new());
             }
         }
     }
 
-    fn is_collecting_reports(&self, now: Instant) -> bool {
+    pub(super) fn require_reports(&self, now: Instant) -> Result<(), ApiError> {
+        match self.is_collecting_reports(now) {
+            true => {
+                Err(ErrorCode::Pending.with_message("the manager is collecting the nodes' reports"))
+            }
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn is_collecting_reports(&self, now: Instant) -> bool {
         !self.warm_up.has_timed_out()
             || self.nodes.iter().any(|(name, node)| {
                 node.session.is_some()
@@ -179,6 +194,7 @@ impl Manager {
         id: VolumeId,
         request: Option<&RecoverRequest>,
         loss: Option<&str>,
+        renamings: &Renamings,
     ) {
         let preferred_node = request.and_then(|request| request.preferred_node.as_deref());
         let assessment = self.recovery.assess_volume(self.get_view(), id, preferred_node);
@@ -195,16 +211,19 @@ impl Manager {
                 format!("volume {name} no longer exists, so its record was removed")
             }
             (RecoveryAction::Wait, _) | (_, None) => return,
-            (_, Some(rewrite)) => {
+            (_, Some(mut rewrite)) => {
+                let mut message = format!("volume {name} is recovered");
+                for (renamed, renaming) in renamings {
+                    if *renamed == id {
+                        renaming.apply_to(&mut rewrite.record);
+                        name.clone_from(&renaming.new_name);
+                        message += &format!(" as {name}, because another volume had its name");
+                    } else {
+                        self.rename_volume(now, *renamed, renaming);
+                    }
+                }
                 self.install_record(now, rewrite);
-                let previous_name =
-                    std::mem::replace(&mut name, self.volumes[&id].record.name.clone());
-                let note = if name == previous_name {
-                    String::new()
-                } else {
-                    format!(" as {name}, because its name is taken")
-                };
-                format!("volume {previous_name} is recovered{note}")
+                message
             }
         };
         message.extend(loss.map(|loss| format!("; this gave up {loss}")));
@@ -214,15 +233,32 @@ impl Manager {
         self.event_log.append_event(Event { volume: Some(name), ..event }, &mut self.write_queue);
     }
 
-    fn install_record(&mut self, now: Instant, Rewrite { mut record, needs_salvage }: Rewrite) {
+    fn rename_volume(&mut self, now: Instant, id: VolumeId, renaming: &Renaming) {
+        let new_name = &renaming.new_name;
+        let Some(volume) =
+            self.volumes.get_mut(&id).filter(|volume| volume.record.name != *new_name)
+        else {
+            return;
+        };
+        let name = volume.record.name.clone();
+        if self.recovery.is_recovering(id) {
+            // A higher description version would hide the newer descriptions in its stores.
+            renaming.apply_to(&mut volume.record);
+            self.write_queue.put_record(&volume.record);
+        } else {
+            self.reconfigure_volume(now, id, |record| renaming.apply_to(record));
+        }
+        self.volume_ids.remove(&name);
+        self.volume_ids.insert(new_name.clone(), id);
+        let message =
+            format!("volume {name} is now {new_name}, because another volume had its name");
+        self.record_event(now, EventKind::RecoveryCompleted, Some(id), None, message);
+    }
+
+    fn install_record(&mut self, now: Instant, Rewrite { record, needs_salvage }: Rewrite) {
         let id = record.id;
         self.discard_old_record(now, id, Some(&record));
         self.recovery.abandoned_volumes.remove(&id);
-        if self.volume_ids.contains_key(&record.name) {
-            let suffix = format!("-{id}");
-            record.name.truncate(MAX_NAME_LENGTH - suffix.len());
-            record.name += &suffix;
-        }
         record.iter_disks().for_each(|disk| self.remove_tombstone(disk, id));
         let (epoch, salvage_count) =
             (record.membership.get_served_stamp().epoch, record.membership.salvage_count);
@@ -255,30 +291,6 @@ impl Manager {
             });
         }
         self.remove_volume(id);
-    }
-
-    /// Refuses a request for a volume in recovery mode. One of which nothing is left can be removed.
-    pub(in crate::rules) fn require_recovered(
-        &self,
-        now: Instant,
-        id: VolumeId,
-        is_removal: bool,
-    ) -> Result<(), ApiError> {
-        if !self.recovery.is_recovering(id) {
-            return Ok(());
-        }
-        let (volume, assessment) =
-            (&self.volumes[&id], self.recovery.assess_volume(self.get_view(), id, None));
-        if is_removal && assessment.get_action() == RecoveryAction::Wait {
-            return Ok(());
-        }
-        let may_end_soon = !assessment.needs_operator() && self.is_collecting_reports(now);
-        let code = if may_end_soon { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
-        Err(code.with_message(format!(
-            "volume {} accepts no request: {}",
-            volume.record.name,
-            self.explain_volume_state(volume)
-        )))
     }
 
     pub(in crate::rules) fn cancel_recovery(&mut self, now: Instant, id: VolumeId) {

@@ -7,6 +7,8 @@
 mod assessment;
 mod driver;
 mod evidence;
+mod guards;
+mod names;
 mod plan;
 mod rewrite;
 mod trust;
@@ -50,6 +52,8 @@ pub(super) struct Recovery {
     disputed_volumes: BTreeSet<VolumeId>,
     /// Volumes without a record or a store, whose controllers an operator has given up.
     abandoned_volumes: BTreeSet<VolumeId>,
+    /// The volumes that the last `metadata recover` of this term left in recovery mode.
+    deferred_volumes: BTreeSet<VolumeId>,
     /// The volumes to assess again.
     changed_volumes: BTreeSet<VolumeId>,
 }

@@ -4,7 +4,9 @@ use pipevol_api::{RecoveryAction, RecoveryPlan, VolumeRecovery};
 use pipevol_protocol::{Checksum, DiskId, VolumeId};
 
 use super::assessment::Assessment;
+use super::names::{Renaming, Renamings};
 use super::{ClusterView, Recovery};
+use crate::rules::records::VolumeRecord;
 
 impl Recovery {
     /// Lists the volumes in the order of their recovery, in which a removal frees its name first.
@@ -13,7 +15,11 @@ impl Recovery {
         view: ClusterView,
         preferred_node: Option<&str>,
     ) -> RecoveryPlan {
-        let describe = |id| self.assess_volume(view, id, preferred_node).describe_recovery();
+        let names = self.resolve_names(view, preferred_node);
+        let describe = |id| {
+            let assessment = self.assess_volume(view, id, preferred_node);
+            assessment.describe_recovery(&names[&assessment.get_name()])
+        };
         let mut volumes = Vec::from_iter(self.iter_volumes().map(describe));
         volumes.sort_by(|first, second| {
             (first.action, &first.name).cmp(&(second.action, &second.name))
@@ -73,7 +79,7 @@ impl Assessment<'_> {
             .map_or_else(|| self.id.to_string(), |record| record.name.clone())
     }
 
-    fn describe_recovery(&self) -> VolumeRecovery {
+    fn describe_recovery(&self, renamings: &Renamings) -> VolumeRecovery {
         let claims = self.claims.trusted.iter().chain(&self.claims.untrusted);
         let action = self.get_action();
         let missing_members =
@@ -84,11 +90,11 @@ impl Assessment<'_> {
             action,
             store_nodes: self.list_node_names(claims.filter_map(|claim| claim.get_store_disk())),
             missing_members: self.list_node_names(missing_members),
-            loss: self.describe_loss(action),
+            loss: self.describe_loss(action, renamings),
         }
     }
 
-    fn describe_loss(&self, action: RecoveryAction) -> Option<String> {
+    fn describe_loss(&self, action: RecoveryAction, renamings: &Renamings) -> Option<String> {
         let missing_members = self.list_missing_members();
         let missing_nodes = self.list_node_names(missing_members.iter().copied()).join(", ");
         let mut losses = Vec::new();
@@ -126,8 +132,35 @@ impl Assessment<'_> {
         } else if self.has_fork() {
             losses.push("the writes of another history".into());
         }
-
+        losses.extend(
+            renamings.iter().filter_map(|(id, renaming)| self.describe_renaming(*id, renaming)),
+        );
+        losses.extend(self.describe_lost_exports(renamings.get(&self.id)));
         (!losses.is_empty()).then(|| losses.join("; and "))
+    }
+
+    /// Another volume that is in recovery mode has its own entry in the plan.
+    fn describe_renaming(&self, id: VolumeId, renaming: &Renaming) -> Option<String> {
+        let new_name = &renaming.new_name;
+        if id == self.id {
+            return Some(format!("its name, which another volume has too, and becomes {new_name}"));
+        }
+        renaming.is_in_service.then(|| {
+            format!("the name and the exports of the listed volume, which becomes {new_name}")
+        })
+    }
+
+    fn describe_lost_exports(&self, renaming: Option<&Renaming>) -> Option<String> {
+        let VolumeRecord { controller, exports, .. } = self.description?;
+        let name = renaming.map_or_else(|| self.get_name(), |renaming| renaming.new_name.clone());
+        let advice = match self.is_renamed_to(&name) {
+            true => "",
+            false if !self.is_controller_node(controller) => ", unless that node reports first",
+            false => return None,
+        };
+        let names = Vec::from_iter(exports.iter().map(|export| export.spec.name.as_str()));
+        (!names.is_empty())
+            .then(|| format!("the export of {} on {controller}{advice}", names.join(", ")))
     }
 
     fn list_node_names(&self, disks: impl IntoIterator<Item = DiskId>) -> Vec<String> {

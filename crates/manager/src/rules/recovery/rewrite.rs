@@ -35,6 +35,16 @@ impl Assessment<'_> {
                 || (has_disk_records && self.view.warm_up.have_controllers_reported()))
     }
 
+    pub fn is_controller_node(&self, name: &str) -> bool {
+        let node = self.view.nodes.get(name).map(|node| &node.record);
+        node.is_some_and(|node| node.role == NodeRole::Controller && !node.is_removed())
+    }
+
+    /// A renamed volume loses its exports; see [`super::names::Renaming::apply_to`].
+    pub fn is_renamed_to(&self, name: &str) -> bool {
+        self.description.is_some_and(|description| description.name != name)
+    }
+
     /// Returns `None` if neither the volume's controller node nor `spare_controller` exists.
     pub fn build_rewrite(
         &self,
@@ -42,14 +52,19 @@ impl Assessment<'_> {
         spare_controller: Option<String>,
     ) -> Option<Rewrite> {
         let mut record = self.description?.clone();
-        let node = self.view.nodes.get(&record.controller).map(|node| &node.record);
-        if node.is_none_or(|node| node.role != NodeRole::Controller || node.is_removed()) {
+        if !self.is_controller_node(&record.controller) {
             (record.controller, record.exports) = (spare_controller?, Vec::new());
+        }
+        if let Some(recorded) = self.record {
+            if self.is_renamed_to(&recorded.name) {
+                record.exports.clear();
+            }
+            (record.name, record.ambiguous_name) =
+                (recorded.name.clone(), recorded.ambiguous_name.clone());
         }
         let sizes = self.iter_descriptions().map(|(description, _)| description).chain(self.record);
         record.size_bytes =
             sizes.fold(record.size_bytes, |size_bytes, other| size_bytes.max(other.size_bytes));
-        record.name = self.record.map_or(record.name, |recorded| recorded.name.clone());
 
         // Neither counter advances by 1,000 each second, so the time is above any value that is unknown.
         let claims = self.claims.trusted.iter().chain(&self.claims.untrusted);

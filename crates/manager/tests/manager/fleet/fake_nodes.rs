@@ -235,12 +235,17 @@ impl Fleet {
             ),
             QueryKind::Usage => (query.id, QueryResult::Usage(vec![(SnapshotId(1), 4096)])),
         });
+        let outage = (replica_count == 0).then(|| ReplicaOutage {
+            kind: ReplicaOutageKind::FlushedWritesUnreached,
+            disks: volume.membership.healthy_set.clone(),
+        });
         VolumeReport {
             status: VolumeStatus {
                 unrecorded_stamp: None,
                 snapshots: Vec::new(),
                 state,
-                reason: None,
+                reason: outage.as_ref().map(|_| "no member answers".into()),
+                outage,
                 revision: volume.membership.revision,
                 replicas: replicas.collect(),
             },

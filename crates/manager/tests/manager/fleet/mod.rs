@@ -108,7 +108,7 @@ impl Fleet {
         let node = FakeNode {
             identity: NodeIdentity { role, name: name.into(), serial: 1 },
             registration: Registration::for_current_process(ClusterId(1), &config, "data".as_ref()),
-            report: NodeReport::default(),
+            report: NodeReport { protocol_versions: Some(PROTOCOL_VERSIONS), ..Default::default() },
             assignments: Assignments::default(),
             is_running: false,
             has_changed: true,

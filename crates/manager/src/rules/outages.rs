@@ -1,0 +1,65 @@
+//! Chooses the least destructive action for a volume that waits for replicas. Its controller knows
+//! which data is at risk, and the manager knows why a disk is out of reach.
+
+use pipevol_protocol::{DiskId, ReplicaOutage, ReplicaOutageKind};
+
+use super::Manager;
+use super::records::VolumeRecord;
+
+impl Manager {
+    pub(super) fn advise_on_outage(&self, record: &VolumeRecord, outage: &ReplicaOutage) -> String {
+        let disks = Vec::from_iter(outage.disks.iter().copied().filter(|id| record.is_placed(*id)));
+        if let Some(advice) = disks.iter().find_map(|disk| self.advise_on_unused_disk(*disk)) {
+            return advice;
+        }
+        let nodes = Vec::from_iter(disks.iter().map(|disk| self.get_disk_node(*disk)));
+        let names = Vec::from_iter(nodes.iter().map(|node| node.record.name.as_str()));
+        let node_list = names.join(", ");
+        let salvage = format!("`pipevol volume salvage {}`", record.name);
+        let last_resort = match outage.kind {
+            ReplicaOutageKind::UnflushedWritesUnreached
+            | ReplicaOutageKind::FlushedWritesUnreached
+                if disks.iter().all(|disk| self.disks[disk].is_reachable()) =>
+            {
+                return format!(
+                    "the manager reaches {node_list}, so check the disk there and the network from \
+                     {}, and erase nothing; the volume resumes by itself",
+                    record.controller
+                );
+            }
+            ReplicaOutageKind::UnflushedWritesUnreached => {
+                let is_removable = nodes
+                    .iter()
+                    .all(|node| !node.is_up() && self.find_removal_refusal_reason(node).is_none());
+                let removals = names.iter().map(|name| format!("`pipevol node remove {name}`"));
+                let commands =
+                    if is_removable { Vec::from_iter(removals).join(" and ") } else { salvage };
+                format!(
+                    "stop the client and run {commands}, which keeps this volume's flushed data"
+                )
+            }
+            ReplicaOutageKind::FlushedWritesUnreached | ReplicaOutageKind::NoCurrentMember => {
+                format!(
+                    "{salvage} continues from the newest other copy, and loses the later writes"
+                )
+            }
+        };
+        format!(
+            "start {node_list} with the original disk, or add that disk to another node's data_dirs. \
+             Only if it is gone for good, {last_resort}"
+        )
+    }
+
+    /// How to put a disk into service that a running node has and that the manager does not use.
+    pub(super) fn advise_on_unused_disk(&self, id: DiskId) -> Option<String> {
+        if let Some(refusal) = self.find_active_refusal(self.get_disk_node(id)) {
+            return Some(refusal.into());
+        }
+        let disk = &self.disks[&id];
+        let (owner, holder) = (&disk.record.node, self.find_duplicate_holder(disk)?);
+        Some(format!(
+            "node {holder} has the disk of {owner}, or a copy of it. Start {owner} if that host still \
+             exists; otherwise `pipevol node remove {owner}` puts the disk on {holder} into service"
+        ))
+    }
+}

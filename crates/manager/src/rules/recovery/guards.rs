@@ -1,0 +1,103 @@
+//! Refuses the requests that need current metadata.
+
+use std::time::Instant;
+
+use pipevol_api::{ApiError, ErrorCode, RecoveryAction};
+use pipevol_protocol::VolumeId;
+
+use crate::rules::Manager;
+
+const RECOVERY_ADVICE: &str = "start every node, then run `pipevol metadata recover --skip-losses`";
+
+impl Manager {
+    /// A backup of incomplete metadata would replace a complete one in a rotation.
+    pub fn validate_backup(&self, now: Instant) -> Result<(), ApiError> {
+        if self.volumes.is_empty() || self.has_uninspected_stores() {
+            self.require_reports(now)?;
+        }
+        match self.recovery.records.len() {
+            0 => Ok(()),
+            volume_count => Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "cannot back up old or incomplete metadata (volumes in recovery mode: {volume_count}); \
+                 keep the earlier backups, {RECOVERY_ADVICE}"
+            ))),
+        }
+    }
+
+    /// Refuses a new volume while `name` may belong to one that the metadata lacks.
+    pub(in crate::rules) fn require_known_names(
+        &self,
+        now: Instant,
+        name: &str,
+    ) -> Result<(), ApiError> {
+        if self.has_uninspected_stores() || self.has_unrecorded_volumes() {
+            self.require_reports(now)?;
+        }
+        let blocks_creation = |id: &VolumeId| {
+            let assessment = self.recovery.assess_volume(self.get_view(), *id, None);
+            // Only a manager can have issued a description, so a faulty node cannot invent one.
+            assessment.description.is_some_and(|description| {
+                (assessment.record.is_none() || assessment.is_restored())
+                    && (description.name == name || !self.recovery.deferred_volumes.contains(id))
+            })
+        };
+        if !self.recovery.records.keys().any(blocks_creation) {
+            return Ok(());
+        }
+        Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "cannot create volume {name} in recovery mode, because a volume that the metadata lacks \
+             may have that name; {RECOVERY_ADVICE}"
+        )))
+    }
+
+    /// Refuses a request for a volume in recovery mode. One of which nothing is left can be removed.
+    pub(in crate::rules) fn require_recovered(
+        &self,
+        now: Instant,
+        id: VolumeId,
+        is_removal: bool,
+    ) -> Result<(), ApiError> {
+        if !self.recovery.is_recovering(id) {
+            return self.require_current_name(id);
+        }
+        let (volume, assessment) =
+            (&self.volumes[&id], self.recovery.assess_volume(self.get_view(), id, None));
+        if is_removal && assessment.get_action() == RecoveryAction::Wait {
+            return Ok(());
+        }
+        let may_end_soon = !assessment.needs_operator() && self.is_collecting_reports(now);
+        let code = if may_end_soon { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
+        Err(code.with_message(format!(
+            "volume {} accepts no request: {}",
+            volume.record.name,
+            self.explain_volume_state(volume)
+        )))
+    }
+
+    /// Old metadata can list a deleted volume under the name of its successor.
+    fn require_current_name(&self, id: VolumeId) -> Result<(), ApiError> {
+        let name = &self.volumes[&id].record.name;
+        if self.has_unrecorded_volumes()
+            && let Some(renamings) = self.recovery.resolve_names(self.get_view(), None).get(name)
+            && renamings.contains_key(&id)
+        {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "a volume that the metadata lacks also has the name {name}; start every node, then \
+                 see `pipevol metadata recover --dry-run`"
+            )));
+        }
+        Ok(())
+    }
+
+    fn has_unrecorded_volumes(&self) -> bool {
+        self.recovery.records.keys().any(|id| !self.volumes.contains_key(id))
+    }
+
+    /// Whether a node is still reading a store that the metadata does not place on it.
+    fn has_uninspected_stores(&self) -> bool {
+        let nodes = self.nodes.values().filter(|node| !node.has_inspected_stores());
+        nodes
+            .flat_map(|node| &node.disks)
+            .any(|id| self.disks[id].iter_unplaced_stores().next().is_some())
+    }
+}
