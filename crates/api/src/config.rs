@@ -157,13 +157,13 @@ pub struct ReplicaConfig {
     pub disk_engine: Option<DiskEngineName>,
     /// Whether block data bypasses the page cache. By default it does on a device that supports it.
     pub direct_io: Option<bool>,
-    /// Whether small writes go to the disk's journal first. By default they do, except on tmpfs, where a sync
+    /// Whether flushes commit to the disk's journal. By default they do, except on tmpfs, where a sync
     /// is free. See `journal/disk-journal.md`.
     pub journal: Option<bool>,
-    /// Overrides how stores find free slots. `journal/free-space.md` compares the strategies.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub free_space_strategy: Option<FreeSpaceStrategyName>,
-    /// A private directory on tmpfs for the evidence that the host has not rebooted. The default is
+    /// The size of each disk's staging ring in `witness_dir`. Less than 8 MiB counts as 8 MiB.
+    #[serde(default = "get_default_staging_bytes")]
+    pub staging_bytes: u64,
+    /// A private directory on tmpfs for the staging rings, and the evidence that the host has not rebooted. The default is
     /// `/dev/shm/pipevol-witness-<user id>`.
     pub witness_dir: Option<PathBuf>,
     /// Allows `pipevol fault set` on this node.
@@ -184,12 +184,8 @@ pub enum DiskEngineName {
     Threads,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FreeSpaceStrategyName {
-    FillHoles,
-    Compact,
-    Adaptive,
+fn get_default_staging_bytes() -> u64 {
+    64 << 20
 }
 
 fn get_default_index_cache_bytes() -> u64 {
@@ -206,7 +202,7 @@ impl ReplicaConfig {
             disk_engine: None,
             direct_io: None,
             journal: None,
-            free_space_strategy: None,
+            staging_bytes: get_default_staging_bytes(),
             witness_dir: None,
             fault_injection: false,
             health_listen: None,

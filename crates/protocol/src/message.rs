@@ -75,7 +75,8 @@ pub struct ShardState {
 /// The evidence that a store still holds every write that it acknowledged since its last `Confirm`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Continuity {
-    /// The store is below the durable position that is kept in volatile memory, so it is stale.
+    /// The store is stale: it is below the durable position that is kept in volatile memory, or has lost
+    /// flushed records.
     RolledBack,
     /// Power loss, a failed sync, an old image or an empty disk cannot be excluded.
     Unproven,
@@ -147,6 +148,8 @@ pub enum StoreRequest {
     /// A version is canonical if a view sees it, except that a `Zero` version is canonical only
     /// if it also has a canonical ancestor that is not `Zero`. Stores with the same mutations list
     /// the same entries, whenever their garbage collection ran.
+    ///
+    /// A verifying scan of all blocks also checks and repairs the superblock, the manifest and the log.
     Scan { tag: Tag, ranges: Vec<BlockRange>, limit: u32, verifies_data: bool },
     /// Answered by `Blocks`, one block for each key.
     ReadVersions { tag: Tag, keys: Vec<VersionKey> },

@@ -29,6 +29,7 @@ impl Replica {
         let key = ShardKey { volume, shard: ShardIndex(0) };
         let now = Instant::now();
         let shard = ReplicaShard::new(ReplicaShardConfig {
+            staging_ring: None,
             key,
             tuning: StoreTuning::tiny(),
             cache: IndexCache::new(1 << 20),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pipevol_api::ManagerPolicy;
 use pipevol_replication::{STRIPE_BYTES, ShardLimits};
-use pipevol_store::{FreeSpaceStrategy, StoreTuning};
+use pipevol_store::StoreTuning;
 use rand::Rng;
 
 use crate::cluster::{ClusterConfig, Transport};
@@ -81,15 +81,14 @@ fn choose_subset<T: Copy>(random: &mut Random, values: &[T]) -> Vec<T> {
 }
 
 fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig {
-    use FreeSpaceStrategy::{Adaptive, Compact, FillHoles};
     let mut store_tuning =
         if random.random_ratio(1, 8) { StoreTuning::default() } else { StoreTuning::tiny() };
-    store_tuning.free_space_strategy =
-        random.choose_value(&[FillHoles, FillHoles, Compact, Adaptive]);
+    let has_staging_rings = random.random_ratio(7, 8);
     store_tuning.uses_journal = random.random_ratio(3, 4);
     store_tuning.spare_slots = random.choose_value(&[4, 16, 64]);
     ClusterConfig {
         seed: random.random(),
+        has_staging_rings,
         controller_node_count: random.random_range(2..=3),
         replica_node_count: replica_count + random.choose_value(&[0, 0, 1, 2]),
         network_latency: Duration::from_micros(random.choose_value(&[20, 100, 1000])),

@@ -1,7 +1,7 @@
 //! Measures a store's own CPU time and its disk requests on a full volume in steady state.
 //! Metadata goes to a `MemoryDisk`. Block data is counted and discarded, so no answer is checked.
 //!
-//! Usage: `store_cost SIZE_MIB BUDGET_MIB SPARE_MIB fill-holes|compact|adaptive uniform|zipf WRITES`
+//! Usage: `store_cost SIZE_MIB BUDGET_MIB SPARE_MIB LENDABLE_MIB uniform|zipf WRITES`
 
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use pipevol_protocol::*;
 use pipevol_store::disk::{DiskOperation, DiskOutput, DiskRequest, DiskResult, FileKind};
 use pipevol_store::memory_disk::MemoryDisk;
-use pipevol_store::{FreeSpaceStrategy, IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
+use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
@@ -173,17 +173,15 @@ impl Bench {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
-    let [size_mib, budget_mib, spare_mib, strategy, distribution, write_count] = &arguments[..]
+    let [size_mib, budget_mib, spare_mib, lendable_mib, distribution, write_count] = &arguments[..]
     else {
-        return Err("expected SIZE_MIB BUDGET_MIB SPARE_MIB STRATEGY DISTRIBUTION WRITES".into());
+        return Err(
+            "expected SIZE_MIB BUDGET_MIB SPARE_MIB LENDABLE_MIB DISTRIBUTION WRITES".into()
+        );
     };
     let (block_count, write_count) = (size_mib.parse::<u64>()? * 256, write_count.parse::<u64>()?);
-    let mut tuning = StoreTuning::default().with_strategy(match strategy.as_str() {
-        "fill-holes" => FreeSpaceStrategy::FillHoles,
-        "compact" => FreeSpaceStrategy::Compact,
-        "adaptive" => FreeSpaceStrategy::Adaptive,
-        _ => return Err(format!("unknown strategy {strategy}").into()),
-    });
+    let (mut tuning, unlent_bytes) = (StoreTuning::default().with_journal(false), 1 << 50);
+    tuning.unlent_bytes = Some(unlent_bytes);
     tuning.spare_slots = spare_mib.parse::<u64>()? * 256;
     let choose_block: fn(&mut SmallRng, u64) -> BlockIndex = match distribution.as_str() {
         "uniform" => |random, count| random.random_range(0..count),
@@ -194,9 +192,21 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         _ => return Err(format!("unknown distribution {distribution}").into()),
     };
     let (cache, now) = (IndexCache::new(budget_mib.parse::<u64>()? << 20), Instant::now());
-    let store = Store::open(
-        StoreOptions { key: KEY, tuning, cache, discards_damaged: false, random_seed: 1 },
+    let mut store = Store::open(
+        StoreOptions {
+            key: KEY,
+            tuning,
+            cache,
+            discards_damaged: false,
+            random_seed: 1,
+            staging_ring: None,
+            witness: None,
+        },
         now,
+    );
+    store.set_available_bytes(
+        now,
+        unlent_bytes + ((size_mib.parse::<u64>()? + lendable_mib.parse::<u64>()?) << 20),
     );
     let (disk, last_sequence, totals, eviction_offset) = Default::default();
     let eviction_buffer = vec![1; EVICTION_BUFFER_BYTES];

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, BlockRange, BlockRun, LostRange, Mutation, StoreError, StoreReply,
-    StoreRequest, Tag, VersionKey,
+    BLOCK_LIMIT, BLOCK_SIZE, BlockData, BlockRange, BlockRun, LostRange, Mutation, StoreError,
+    StoreReply, StoreRequest, Tag, VersionKey,
 };
 use smallvec::smallvec;
 
@@ -19,10 +19,11 @@ use crate::index::entry::{Entry, Location};
 use crate::index::lookup::find_cached_location;
 use crate::index::lost::LostRanges;
 use crate::log::record::{Locations, LogOperation};
-use crate::log::sync::{request_full_sync, wait_until_durable, wait_until_held};
+use crate::log::sync::{request_file_sync, wait_until_synced, wait_until_written};
 use crate::maintenance::{
     MemtableLevel, get_memtable_level, request_checkpoint, wait_for_checkpoint,
 };
+use crate::metadata_check::repair_metadata;
 use crate::query::Cut;
 use crate::slot::Slot;
 use crate::space::slots::MemtableKind;
@@ -147,10 +148,11 @@ fn execute_mutations(context: &Context, mutations: &mut std::vec::IntoIter<Mutat
     let mut cost_ns = 0;
     while let Some(mutation) = mutations.next() {
         cost_ns += context.execute_operation(&match mutation {
-            Mutation::Write { first_block, data } => LogOperation::Write {
-                first_block: first_block as Block,
-                locations: write_data(context, data),
-            },
+            Mutation::Write { first_block, data } => {
+                context.space.borrow_mut().loan.record_write(data.checksums.len() as u64);
+                let locations = write_data(context, data);
+                LogOperation::Write { first_block: first_block as Block, locations }
+            }
             Mutation::Trim(range) => LogOperation::Trim(clamp_range(&range)),
             Mutation::ChangeCatalog(change) => LogOperation::ChangeCatalog(change.into()),
         });
@@ -187,19 +189,19 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
                 cost_ns += context.execute_operation(&LogOperation::SetDamageCount(0));
             }
         }
-        StoreRequest::Sync { through } => context.log.borrow_mut().request_sync(through),
+        StoreRequest::Sync { through } => context.log.borrow_mut().request_commit(through),
         StoreRequest::SyncAll { tag } => {
-            let batch = request_full_sync(context);
+            let batch = request_file_sync(context);
             reply_later!(tag, context = context.clone(), {
-                wait_until_durable(&context, batch).await;
+                wait_until_synced(&context, batch).await;
                 Result::Ok(StoreReply::Done)
             });
         }
         StoreRequest::Checkpoint { tag } => {
-            let (batch, log_number) = (request_full_sync(context), request_checkpoint(context));
+            let (batch, log_number) = (request_file_sync(context), request_checkpoint(context));
             reply_later!(tag, context = context.clone(), {
                 wait_for_checkpoint(&context, log_number).await;
-                wait_until_durable(&context, batch).await;
+                wait_until_synced(&context, batch).await;
                 Result::Ok(StoreReply::Done)
             });
         }
@@ -225,11 +227,18 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
             reply_later!(tag, cut = take_cut(), cut.list_changed(since, range).await);
         }
         StoreRequest::Scan { tag, ranges, limit, verifies_data } => {
-            reply_later!(
-                tag,
-                cut = take_cut(),
-                cut.scan_ranges(ranges, limit, verifies_data).await
-            );
+            let starts_pass = verifies_data
+                && ranges.first().is_some_and(|range| range.start == 0 && range.end >= BLOCK_LIMIT);
+            let (shared, cut) = (context.clone(), take_cut());
+            tasks.spawn_task(context, async move {
+                let reply = cut.scan_ranges(ranges, limit, verifies_data).await?;
+                if starts_pass {
+                    // A checkpoint waits for every cut.
+                    drop(cut);
+                    repair_metadata(&shared).await;
+                }
+                Ok(Outcome::Reply(tag, reply))
+            });
         }
         StoreRequest::ReadVersions { tag, keys } => {
             reply_later!(tag, cut = take_cut(), cut.read_versions(keys).await);
@@ -240,15 +249,17 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         StoreRequest::Repair { tag, token, ranges, versions } => {
             let versions = if is_current(token) { versions } else { Vec::new() };
             cost_ns += context.execute_operation(&write_repair(context, &ranges, versions));
-            reply_when_held(context, tasks, tag);
+            reply_when_written(context, tasks, tag);
         }
         StoreRequest::SetLostRange { tag, token, range, is_lost } => {
             if is_current(token) {
                 cost_ns += set_lost_range(context, range, is_lost);
             }
-            reply_when_held(context, tasks, tag);
+            reply_when_written(context, tasks, tag);
         }
         StoreRequest::Reset(state) => {
+            // A controller resets a stale store only after its eviction, or after a salvage.
+            context.superblock.borrow_mut().current.is_rolled_back = false;
             cost_ns += context.execute_operation(&LogOperation::Reset(Box::new((*state).into())))
         }
         StoreRequest::SetLineage(lineage) => {
@@ -269,10 +280,11 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
     cost_ns
 }
 
-fn reply_when_held(context: &Rc<Context>, tasks: &mut Tasks, tag: Tag) {
+/// A rebuild then advances at the rate of the device, and leaves the staging ring to tenants.
+fn reply_when_written(context: &Rc<Context>, tasks: &mut Tasks, tag: Tag) {
     let (shared, batch) = (context.clone(), context.log.borrow().appended.batch);
     tasks.spawn_task(context, async move {
-        wait_until_held(&shared, batch).await;
+        wait_until_written(&shared, batch).await;
         Ok(Outcome::Reply(tag, StoreReply::Done))
     });
 }
@@ -300,7 +312,9 @@ fn write_data(context: &Context, data: BlockData) -> Locations {
         for (slot, &checksum) in (first.0..first.0 + count).zip(remaining) {
             locations.push(Location { slot: Slot(slot), checksum });
         }
-        log.add_data(first, bytes.split_to(count as usize * BLOCK_SIZE));
+        let offsets = first.offset()..first.offset() + count;
+        let is_allocated = slots.segments[first.file_number()].is_allocated(&offsets);
+        log.add_data(first, bytes.split_to(count as usize * BLOCK_SIZE), is_allocated);
     }
     locations
 }

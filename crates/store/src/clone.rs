@@ -12,12 +12,12 @@ use crate::context::{Context, Job};
 use crate::directory::{AbsentFile, Directory};
 use crate::disk::{DiskOperation, FileId, FileKind};
 use crate::index::{BLOCK_LIMIT, Index, Partition};
-use crate::log::record::{LogPosition, get_log_file};
+use crate::log::record::{LogPosition, get_log_files};
 use crate::log::reserve::allocate_log;
 use crate::log::sync::sync_all_batches;
-use crate::manifest::{Manifest, StoreMetadata, get_manifest_file, write_manifest};
+use crate::manifest::{Manifest, StoreMetadata, get_manifest_files, write_manifest};
 use crate::slot::build_file_id;
-use crate::superblock::{SUPERBLOCK_FILE, StoreStatus, Superblock, clear_directory};
+use crate::superblock::{SUPERBLOCK_FILES, StoreStatus, Superblock, clear_directory};
 
 /// Returns `None` if `snapshot` does not exist. The clone keeps the source's epoch, because a
 /// snapshot has one content within an epoch, and a salvage can give it another in the next.
@@ -39,8 +39,8 @@ pub async fn create_clone(
     let directory = Directory { scheduler: &context.scheduler, volume, durable_names };
     let files = directory.list_files().await?;
     // An earlier attempt may have ended before or in the sync of the superblock.
-    let drop_cache = DiskOperation::DropCache { file: SUPERBLOCK_FILE };
-    directory.execute_all("drop cache", [drop_cache], AbsentFile::Ignore).await?;
+    let drop_caches = SUPERBLOCK_FILES.map(|file| DiskOperation::DropCache { file });
+    directory.execute_all("drop cache", drop_caches, AbsentFile::Ignore).await?;
     match Superblock::read_from(directory, key, &files).await {
         Ok(None) => {
             let cause = "the snapshot to clone does not exist";
@@ -50,11 +50,9 @@ pub async fn create_clone(
             superblock.write_durably(directory, key).await?;
         }
         Err(error @ StoreError::Io(_)) => return Err(error),
+        Ok(Some(superblock)) => superblock.write_durably(directory, key).await?,
         // The clone exists. Any damage to it is not the source's.
-        Ok(Some(_)) | Err(_) => {
-            let sync = DiskOperation::Sync { file: SUPERBLOCK_FILE };
-            directory.execute_all("sync", [sync], AbsentFile::Ignore).await?;
-        }
+        Err(_) => {}
     }
     context.maintenance.borrow_mut().clone_count -= 1;
     context.set_running(Job::Maintenance, false);
@@ -95,14 +93,12 @@ async fn populate_directory(
     let manifest = write_manifest(directory, 0, &Manifest { metadata, damage, index }).await?;
     allocate_log(directory, LogPosition::at_start(0), &context.tuning).await?;
     // The manifest's name is new, so this syncs the directory, with the links.
-    directory.sync_files(&[get_manifest_file(0), get_log_file(0)]).await?;
+    directory.sync_files([get_manifest_files(0), get_log_files(0)].as_flattened()).await?;
     Ok(Superblock {
         status: StoreStatus::Complete,
         manifest: Some(manifest),
-        log_number: 0,
         log_checksum: Checksum::compute(&directory.volume.0.to_le_bytes()),
-        durable_marker: LogPosition::at_start(0),
-        incarnation: Default::default(),
+        ..Superblock::default()
     })
 }
 

@@ -9,11 +9,9 @@ use crate::cache::{CacheClient, IndexCache};
 use crate::contents::StoreContents;
 use crate::damage::DamageTracker;
 use crate::directory::Directory;
-use crate::disk::FileId;
+use crate::disk::{FileCopies, FileId};
+use crate::log::Log;
 use crate::log::record::LogOperation;
-use crate::log::routing::seal_batch;
-use crate::log::writeback::Writeback;
-use crate::log::writer::LogWriter;
 use crate::maintenance::PendingMaintenance;
 use crate::scheduler::Scheduler;
 use crate::slot::SLOT_BYTES;
@@ -45,6 +43,13 @@ impl MetadataFiles {
         usage.size_bytes = usage.size_bytes.max(size_bytes);
     }
 
+    /// Returns whether the space was allocated already.
+    pub fn extend_files(&mut self, files: FileCopies, size_bytes: u64) -> bool {
+        let is_allocated = size_bytes <= self.get_usage(files).allocated_bytes;
+        files.into_iter().for_each(|file| self.extend_file(file, size_bytes));
+        is_allocated
+    }
+
     pub fn record_allocation(&mut self, file: FileId, allocated_bytes: u64) -> &mut FileUsage {
         let usage = self.files.entry(file).or_default();
         let growth_bytes = allocated_bytes.saturating_sub(usage.allocated_bytes);
@@ -61,8 +66,13 @@ impl MetadataFiles {
             .is_some()
     }
 
-    pub fn get_usage(&self, file: FileId) -> FileUsage {
-        self.files.get(&file).copied().unwrap_or_default()
+    /// The size of the longer file, and the space that both have.
+    pub fn get_usage(&self, files: FileCopies) -> FileUsage {
+        let [first, second] = files.map(|file| self.files.get(&file).copied().unwrap_or_default());
+        FileUsage {
+            size_bytes: first.size_bytes.max(second.size_bytes),
+            allocated_bytes: first.allocated_bytes.min(second.allocated_bytes),
+        }
     }
 }
 
@@ -70,9 +80,10 @@ impl MetadataFiles {
 #[derive(Clone, Copy)]
 pub enum Job {
     FileSync,
-    JournalSync,
+    Commit,
     Prefetch,
     LogReserve,
+    SlotReserve,
     Maintenance,
 }
 
@@ -82,9 +93,7 @@ pub struct Context {
     pub cache: CacheClient,
     pub scheduler: Scheduler,
     pub contents: RefCell<StoreContents>,
-    pub log: RefCell<LogWriter>,
-    pub writeback: RefCell<Writeback>,
-
+    pub log: RefCell<Log>,
     pub slots: RefCell<SlotAllocator>,
     pub pages: RefCell<PageAllocator>,
     pub superblock: RefCell<SuperblockWriter>,
@@ -93,9 +102,7 @@ pub struct Context {
     pub damage: RefCell<DamageTracker>,
     pub maintenance: RefCell<PendingMaintenance>,
     pub metadata_files: RefCell<MetadataFiles>,
-    /// See [`StoreTuning::max_journaled_period_blocks`].
-    pub has_high_write_rate: Cell<bool>,
-    running_jobs: [Cell<bool>; 5],
+    running_jobs: [Cell<bool>; 6],
     durable_names: RefCell<BTreeSet<FileId>>,
 }
 
@@ -109,8 +116,6 @@ impl Context {
             contents: RefCell::new(StoreContents::new(Default::default(), &cache)),
             cache,
             log: RefCell::default(),
-            writeback: RefCell::default(),
-
             slots: RefCell::default(),
             pages: RefCell::default(),
             superblock: RefCell::default(),
@@ -119,7 +124,6 @@ impl Context {
             damage: RefCell::default(),
             maintenance: RefCell::default(),
             metadata_files: RefCell::default(),
-            has_high_write_rate: Cell::new(false),
             running_jobs: Default::default(),
             durable_names: RefCell::default(),
         }
@@ -145,12 +149,8 @@ impl Context {
     pub fn execute_operation(&self, operation: &LogOperation) -> usize {
         let cost_ns = self.contents.borrow_mut().apply_operation(operation, &self.tuning);
         let position = self.contents.borrow().metadata.state.position;
-        let is_batch_full = self.log.borrow_mut().append_operation(operation, position);
-        let switches_log = matches!(operation, LogOperation::SwitchLog);
-        if is_batch_full || switches_log {
-            seal_batch(self, switches_log);
-        }
-        if switches_log {
+        self.log.borrow_mut().append_operation(self, operation, position);
+        if matches!(operation, LogOperation::SwitchLog) {
             self.freeze_memtable();
         }
         cost_ns
@@ -176,7 +176,8 @@ impl Context {
 
     pub fn evaluate_space_policy<T>(&self, decide: impl FnOnce(&SpacePolicy) -> T) -> T {
         let is_space_low = self.get_pressure() >= Pressure::Low;
-        decide(&SpacePolicy::new(&self.slots.borrow(), &self.tuning, is_space_low))
+        let loan_slots = self.space.borrow().get_loan_slots();
+        decide(&SpacePolicy::new(&self.slots.borrow(), &self.tuning, is_space_low, loan_slots))
     }
 
     pub fn get_space_report(&self) -> SpaceReport {

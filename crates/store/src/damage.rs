@@ -15,7 +15,7 @@ use crate::directory::{ReadSource, build_io_error};
 use crate::disk::DiskError;
 use crate::index::Block;
 use crate::log::record::LogOperation;
-use crate::superblock::SUPERBLOCK_FILE;
+use crate::superblock::SUPERBLOCK_FILES;
 
 /// A sector is bad after this many more failed reads, each of which follows a successful read of the
 /// superblock. Random errors, at any rate, pass that test less than once in a million times.
@@ -87,10 +87,19 @@ pub fn increment_damage_count(context: &Context) {
 /// Fails the store unless the device returns its superblock. Nothing is given up while a whole disk
 /// is failing or absent, because it may return.
 pub async fn probe_disk(context: &Context) -> Result<()> {
-    let read = context.directory().start_read(SUPERBLOCK_FILE, 0, BLOCK_SIZE, ReadSource::Device);
-    let error =
-        read.await.map_or_else(Some, |bytes| bytes.is_empty().then_some(DiskError::NotFound));
-    error.map_or(Ok(()), |error| Err(build_io_error("read superblock", &error)))
+    let mut error = DiskError::NotFound;
+    for file in SUPERBLOCK_FILES {
+        match context.directory().start_read(file, 0, BLOCK_SIZE, ReadSource::Device).await {
+            Ok(bytes) if bytes.is_empty() => {}
+            Ok(_) => return Ok(()),
+            // A second attempt would let random errors pass for a bad sector.
+            Err(cause) => {
+                error = cause;
+                break;
+            }
+        }
+    }
+    Err(build_io_error("read superblock", &error))
 }
 
 /// Waits for `interval_count` retry intervals after a read has failed with `error`. Fails the store

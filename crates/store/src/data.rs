@@ -1,5 +1,6 @@
 //! Reads block data from the segments.
 
+use bytes::Bytes;
 use pipevol_protocol::{BLOCK_SIZE, BlockData, BlockRun, Checksum};
 use smallvec::SmallVec;
 
@@ -17,14 +18,20 @@ pub const CHUNK_BLOCKS: usize = 128;
 /// Returns the blocks at `locations` with their stored checksums, unverified.
 pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<[BlockRun; 1]> {
     let is_written =
-        |location: &Location| context.writeback.borrow().find_block(location.slot).is_none();
+        |location: &Location| context.log.borrow().writeback.find_block(location.slot).is_none();
     let is_same_extent = |location: &Location, next: &Location| {
         (location.slot.precedes(next.slot, 1) && is_written(location) && is_written(next))
             || (location.slot == next.slot && !next.slot.has_data())
     };
     let start_read = |extent: &[Location]| {
         let (directory, first) = (context.directory(), extent[0].slot);
-        let unwritten = context.writeback.borrow().find_block(first).cloned();
+        // A reply that waits for its link must not occupy the staging ring.
+        let unwritten = context
+            .log
+            .borrow()
+            .writeback
+            .find_block(first)
+            .map(|block| Bytes::copy_from_slice(block));
         let read = (first.has_data() && unwritten.is_none()).then(|| {
             read_extent(directory, FileKind::Segment, first, extent.len(), ReadSource::PageCache)
         });
@@ -66,7 +73,7 @@ pub async fn verify_blocks(context: &Context, locations: &[Location]) -> Vec<Rea
     for chunk in locations.chunks(CHUNK_BLOCKS) {
         let slots: Vec<_> = chunk.iter().map(|location| location.slot).collect();
         let unwritten = Vec::from_iter(
-            slots.iter().map(|slot| context.writeback.borrow().find_block(*slot).cloned()),
+            slots.iter().map(|slot| context.log.borrow().writeback.find_block(*slot).cloned()),
         );
         let blocks =
             read_slots(context.directory(), FileKind::Segment, &slots, ReadSource::PageCache).await;

@@ -8,7 +8,7 @@ use pipevol_protocol::{StoreError, VolumeId};
 use smallvec::smallvec;
 
 use crate::Result;
-use crate::disk::{DiskError, DiskOperation, DiskOutput, FileId, FileInfo};
+use crate::disk::{DiskError, DiskOperation, DiskOutput, FileCopies, FileId, FileInfo};
 use crate::scheduler::{Completion, Scheduler};
 
 pub fn build_io_error(action: &str, error: &DiskError) -> StoreError {
@@ -119,11 +119,33 @@ impl<'a> Directory<'a> {
         result.map_err(|error| build_io_error(&format!("read {}", file.to_file_name()), &error))
     }
 
-    /// Writes at the start of `file`.
-    pub async fn write_file(self, file: FileId, bytes: Vec<u8>) -> Result<()> {
-        let operation = DiskOperation::Write { file, offset: 0, buffers: smallvec![bytes.into()] };
-        let result = self.start_request(operation).await.map(drop);
-        result.map_err(|error| build_io_error(&format!("write {}", file.to_file_name()), &error))
+    /// Returns the first copy that `verify` accepts, and whether it accepts both. Otherwise a read error
+    /// takes precedence, because it may pass.
+    pub async fn read_copies(
+        self,
+        files: FileCopies,
+        length: usize,
+        verify: impl Fn(&[u8]) -> Result<()>,
+    ) -> Result<(Bytes, bool)> {
+        let read_copy = async |file| {
+            self.read_file(file, 0, length).await.and_then(|bytes| verify(&bytes).map(|()| bytes))
+        };
+        match (read_copy(files[0]).await, read_copy(files[1]).await) {
+            (Err(error @ StoreError::UnknownFormat(_)), _) => Err(error),
+            (Ok(bytes), other) | (other, Ok(bytes)) => Ok((bytes, other.is_ok())),
+            (_, Err(error @ StoreError::Io(_))) | (Err(error), _) => Err(error),
+        }
+    }
+
+    /// Writes at the start of both `files`.
+    pub async fn write_copies(self, files: FileCopies, bytes: Vec<u8>) -> Result<()> {
+        let bytes = Bytes::from(bytes);
+        let writes = files.map(|file| DiskOperation::Write {
+            file,
+            offset: 0,
+            buffers: smallvec![bytes.clone()],
+        });
+        self.execute_all("write manifest", writes, AbsentFile::Fail).await
     }
 
     /// Makes the contents and the names of `files` durable.

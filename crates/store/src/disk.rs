@@ -20,7 +20,7 @@ pub enum FileKind {
     Manifest,
     Log,
     Index,
-    /// Block data. Offsets and lengths in a segment are multiples of the block size.
+    /// Block data.
     Segment,
     /// Only in the directory of the disk's journal.
     Journal,
@@ -28,6 +28,11 @@ pub enum FileKind {
 
 impl FileKind {
     const ALL: [Self; 5] = [Self::Manifest, Self::Log, Self::Index, Self::Segment, Self::Journal];
+
+    /// Whether every offset and length in such a file is a multiple of the block size.
+    pub fn has_whole_blocks(self) -> bool {
+        matches!(self, Self::Segment | Self::Journal)
+    }
 
     fn as_str(self) -> &'static str {
         match self {
@@ -45,6 +50,9 @@ pub struct FileId {
     pub kind: FileKind,
     pub number: u64,
 }
+
+/// The files with the two copies of a structure on which a whole store depends.
+pub type FileCopies = [FileId; 2];
 
 impl FileId {
     pub fn to_file_name(self) -> String {
@@ -85,10 +93,17 @@ pub enum DiskOperation {
         offset: u64,
         buffers: SmallVec<[Bytes; 1]>,
     },
-    /// Reserves host space for the first `length` bytes, where the file system can. It creates the file
-    /// if it is absent, and keeps its length.
+    /// As `Write`, and the bytes survive power loss once it has succeeded.
+    WriteDurably {
+        file: FileId,
+        offset: u64,
+        buffers: SmallVec<[Bytes; 1]>,
+    },
+    /// Reserves host space for the range, where the file system can. It creates the file if it is absent.
+    /// A segment grows to include the range, and any other file keeps its length.
     Allocate {
         file: FileId,
+        offset: u64,
         length: u64,
     },
     /// `fdatasync`.
@@ -121,7 +136,7 @@ pub enum DiskOperation {
 
 impl DiskOperation {
     pub fn is_sync(&self) -> bool {
-        matches!(self, Self::Sync { .. } | Self::SyncDirectory)
+        matches!(self, Self::Sync { .. } | Self::SyncDirectory | Self::WriteDurably { .. })
     }
 }
 

@@ -11,7 +11,7 @@ use crate::Result;
 use crate::stored::version2;
 
 /// The version that is written. A store can hold structures of every version that is read.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 pub const HEADER_BYTES: usize = size_of::<Header>();
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<U64>();
 
@@ -103,6 +103,11 @@ impl Structure {
             .map_err(|error| self.build_damage_error(&format!("is malformed: {error}")))?;
         *payload = remainder;
         Ok(value)
+    }
+
+    /// As [`Self::take_value`], for a last field that earlier format versions lack.
+    pub fn take_added_value<T: DeserializeOwned + Default>(self, payload: &mut &[u8]) -> Result<T> {
+        if payload.is_empty() { Ok(T::default()) } else { self.take_value(payload) }
     }
 }
 

@@ -12,10 +12,10 @@ use crate::consistency::check_superblock;
 use crate::directory::Directory;
 use crate::disk::{DiskRequest, DiskRequestId, DiskResult};
 use crate::log::reader::LogReader;
-use crate::log::record::{LogOperation, get_log_file};
-use crate::manifest::{StoreMetadata, get_manifest_file, read_manifest};
+use crate::log::record::{LogOperation, get_log_files};
+use crate::manifest::{StoreMetadata, get_manifest_files, read_manifest};
 use crate::scheduler::Scheduler;
-use crate::superblock::{SUPERBLOCK_FILE, Superblock};
+use crate::superblock::{SUPERBLOCK_FILES, Superblock};
 
 /// Reads the superblock, the manifest and the log, one request at a time. It changes no file and
 /// creates no directory, so it needs no lock and can be dropped at any point. It also releases the
@@ -69,8 +69,16 @@ async fn inspect_directory(scheduler: Rc<Scheduler>, key: ShardKey) -> Result<St
 async fn read_summary(directory: Directory<'_>, key: ShardKey) -> Result<StoreSummary> {
     // A listing would create the directory. Every complete store has a log or a manifest.
     let mut has_other_files = false;
-    if directory.read_file(SUPERBLOCK_FILE, 0, 1).await?.iter().all(|byte| *byte == 0) {
-        for file in (0..2).flat_map(|number| [get_log_file(number), get_manifest_file(number)]) {
+    if directory
+        .read_file(SUPERBLOCK_FILES[0], 0, 1)
+        .await
+        .unwrap_or_default()
+        .iter()
+        .all(|byte| *byte == 0)
+    {
+        for file in
+            (0..2).flat_map(|number| [get_log_files(number), get_manifest_files(number)]).flatten()
+        {
             has_other_files |= !directory.read_file(file, 0, 1).await?.is_empty();
         }
     }
@@ -79,7 +87,9 @@ async fn read_summary(directory: Directory<'_>, key: ShardKey) -> Result<StoreSu
     };
     check_superblock(&superblock)?;
     let StoreMetadata { mut fence, mut record_copy, .. } = match superblock.manifest {
-        Some(manifest) => read_manifest(directory, superblock.log_number, manifest).await?.metadata,
+        Some(manifest) => {
+            read_manifest(directory, superblock.log_number, manifest).await?.0.metadata
+        }
         None => StoreMetadata::default(),
     };
     // Recovery may drop a record that follows torn data, but the commit that it names did happen.

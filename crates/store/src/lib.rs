@@ -1,8 +1,9 @@
 //! On-disk layout of one replica shard, without I/O. `docs/format.md` describes the files.
 //!
 //! A write passes through `store`, `validation`, `admission` (which takes slots from
-//! `space::slots`), `contents`, `log::writer` and the disk's `journal`. Later, `log::writeback` copies it to the
-//! store's files, and `checkpoint` moves it into the `index`.
+//! `space::slots`), `contents`, `log` and the disk's `staging` ring. Later, `log::writeback` copies it to
+//! the store's files, `log::commit` makes it durable in the disk's `journal`, and `checkpoint` moves it into
+//! the `index`.
 
 mod admission;
 mod cache;
@@ -24,12 +25,14 @@ mod log;
 mod maintenance;
 mod manifest;
 pub mod memory_disk;
+mod metadata_check;
 mod pacing;
 mod query;
 mod recovery;
 mod scheduler;
 mod slot;
 mod space;
+pub mod staging;
 mod store;
 mod stored;
 mod superblock;
@@ -43,6 +46,6 @@ mod validation;
 pub use cache::IndexCache;
 pub use inspection::{Inspection, InspectionStep};
 pub use store::{Store, StoreEvent, StoreOptions};
-pub use tuning::{FreeSpaceStrategy, StoreTuning};
+pub use tuning::StoreTuning;
 
 type Result<T> = std::result::Result<T, pipevol_protocol::StoreError>;

@@ -4,12 +4,13 @@ use crate::Result;
 use crate::checkpoint::run_checkpoint;
 use crate::context::Context;
 use crate::index::memtable::SweepScope;
-use crate::log::record::get_log_file;
-use crate::manifest::get_manifest_file;
+use crate::log::record::get_log_files;
+use crate::manifest::get_manifest_files;
 use crate::space::monitor::Pressure;
 use crate::space::release::{
     observe_files, release_index_pages, release_segment, remove_empty_segments,
 };
+use crate::space::reserve::release_slot_reserve;
 
 /// While a checkpoint is stalled, the active memtable may grow to this multiple of its usual size.
 const STALL_FACTOR: u64 = 8;
@@ -20,8 +21,6 @@ pub struct PendingMaintenance {
     pub needs_space_check: bool,
     /// No request has changed the store for the idle delay.
     pub is_idle: bool,
-    /// This idle period has had no compaction yet.
-    pub may_compact: bool,
     pub needs_sweep: bool,
     /// The current sweep lacked the space to move a block.
     pub has_skipped_relocation: bool,
@@ -36,7 +35,7 @@ impl PendingMaintenance {
     /// Cancels the release of spare slots, which the new writes would allocate again.
     pub fn end_idle_period(&mut self) {
         if std::mem::take(&mut self.is_idle) {
-            (self.may_compact, self.release_slot_count) = (false, 0);
+            self.release_slot_count = 0;
         }
     }
 }
@@ -121,6 +120,7 @@ pub async fn run_round(context: &Context) -> Result<()> {
     let needs_space_check = std::mem::take(&mut context.maintenance.borrow_mut().needs_space_check);
     let is_idle = is_store_idle(context);
     if needs_space_check && is_idle {
+        release_slot_reserve(context).await?;
         remove_inactive_files(context).await?;
     }
     if needs_checkpoint(context)
@@ -138,8 +138,8 @@ pub async fn run_round(context: &Context) -> Result<()> {
 fn exceeds_checkpoint_threshold(context: &Context, is_idle: bool) -> bool {
     let (contents, tuning) = (context.contents.borrow(), &context.tuning);
     let active = contents.active.borrow();
-    let log_file = get_log_file(context.log.borrow().appended.log.number);
-    let log_file_bytes = context.metadata_files.borrow().get_usage(log_file).size_bytes;
+    let log_files = get_log_files(context.log.borrow().appended.log.number);
+    let log_file_bytes = context.metadata_files.borrow().get_usage(log_files).size_bytes;
     let (min_trimmed_blocks, min_entries) = match is_idle {
         true => (0, contents.indexed_blocks / 256),
         false => (
@@ -154,13 +154,6 @@ fn exceeds_checkpoint_threshold(context: &Context, is_idle: bool) -> bool {
 }
 
 async fn run_checkpoint_with_sweep(context: &Context) -> Result<()> {
-    let needed_count = 2 * get_entry_limit(context);
-    // An idle store needs no room, and each evacuation could cause the next idle checkpoint.
-    if !context.maintenance.borrow().is_idle {
-        let victims =
-            context.evaluate_space_policy(|policy| policy.list_compaction_victims(needed_count));
-        start_evacuation(context, &victims);
-    }
     let was_sweeping = context.maintenance.borrow().needs_sweep;
     run_checkpoint(context).await?;
     let maintenance = &mut *context.maintenance.borrow_mut();
@@ -213,10 +206,7 @@ async fn check_space(context: &Context, is_idle: bool) -> Result<()> {
     let has_excess_pages = context.pages.borrow().count_spare_pages(false) > spare_page_limit;
     release_index_pages(context, is_idle || has_excess_pages).await?;
 
-    let mut victims = context.evaluate_space_policy(|policy| policy.list_shared_victims());
-    if std::mem::take(&mut context.maintenance.borrow_mut().may_compact) {
-        victims.extend(context.evaluate_space_policy(|policy| policy.list_idle_victims()));
-    }
+    let victims = context.evaluate_space_policy(|policy| policy.list_shared_victims());
     start_evacuation(context, &victims);
     if context.pages.borrow().count_spare_pages(true) > spare_page_limit && start_sweep(context) {
         context.pages.borrow_mut().mark_shared_files_swept();
@@ -252,7 +242,7 @@ async fn remove_inactive_files(context: &Context) -> Result<()> {
         return Ok(());
     }
     let next_number = context.log.borrow().appended.log.number + 1;
-    let mut files = vec![get_log_file(next_number), get_manifest_file(next_number)];
+    let mut files = [get_log_files(next_number), get_manifest_files(next_number)].concat();
     files.retain(|file| context.metadata_files.borrow_mut().forget_file(*file));
     context.directory().remove_files(&files).await
 }

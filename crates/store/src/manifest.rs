@@ -1,4 +1,4 @@
-//! The manifest: the state of a store at a checkpoint. Two files alternate to hold it.
+//! The manifest: the state of a store at a checkpoint. Two pairs of files alternate to hold it.
 
 use bytes::Bytes;
 use pipevol_protocol::{Checksum, EncodedRecordCopy, Fence, ShardState};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Result;
 use crate::consistency::{check_index, check_lost_ranges, check_state};
 use crate::directory::Directory;
-use crate::disk::{FileId, FileKind};
+use crate::disk::{FileCopies, FileId, FileKind};
 use crate::envelope::{OpenedEnvelope, Structure, append_value, start_envelope};
 use crate::index::lost::DamageRecord;
 use crate::index::{BLOCK_LIMIT, Index};
@@ -48,9 +48,9 @@ pub struct Manifest {
     pub index: Index,
 }
 
-/// The file of the manifest that precedes log `log_number`.
-pub fn get_manifest_file(log_number: u64) -> FileId {
-    FileId { kind: FileKind::Manifest, number: 1 + log_number % 2 }
+/// The files of the manifest that precedes log `log_number`.
+pub fn get_manifest_files(log_number: u64) -> FileCopies {
+    [1, 4].map(|first| FileId { kind: FileKind::Manifest, number: first + log_number % 2 })
 }
 
 /// Writes the manifest, and does not sync it.
@@ -72,23 +72,25 @@ pub async fn write_manifest(
     append_items(directory.scheduler, &mut buffer, &index.used_pages).await;
     let checksum = Structure::Manifest.seal_envelope(&mut buffer);
     let size_bytes = buffer.len() as u64;
-    directory.write_file(get_manifest_file(log_number), buffer).await?;
+    directory.write_copies(get_manifest_files(log_number), buffer).await?;
     Ok(ManifestRef { size_bytes, checksum })
 }
 
+/// Also returns whether both copies are intact.
 pub async fn read_manifest(
     directory: Directory<'_>,
     log_number: u64,
     manifest: ManifestRef,
-) -> Result<Manifest> {
-    let file = get_manifest_file(log_number);
-    let bytes = directory.read_file(file, 0, manifest.size_bytes as usize).await?;
-    let OpenedEnvelope { mut payload, checksum, version } =
-        Structure::Manifest.open_envelope(&bytes)?;
-    if checksum != manifest.checksum {
-        return Err(Structure::Manifest.build_damage_error("is not the committed one"));
-    }
+) -> Result<(Manifest, bool)> {
     let structure = Structure::Manifest;
+    let verify = |bytes: &[u8]| match structure.open_envelope(bytes)?.checksum == manifest.checksum
+    {
+        true => Ok(()),
+        false => Err(structure.build_damage_error("is not the committed one")),
+    };
+    let (files, length) = (get_manifest_files(log_number), manifest.size_bytes as usize);
+    let (bytes, has_both_copies) = directory.read_copies(files, length, verify).await?;
+    let OpenedEnvelope { mut payload, version, .. } = structure.open_envelope(&bytes)?;
     let (header, partitions) = if version == version2::VERSION {
         let header: version2::ManifestHeader = structure.take_value(&mut payload)?;
         let partitions: Vec<version2::Partition> =
@@ -111,7 +113,7 @@ pub async fn read_manifest(
         used_pages: take_items(directory.scheduler, &mut payload).await?,
     };
     check_index(&index)?;
-    Ok(Manifest { metadata, damage, index })
+    Ok((Manifest { metadata, damage, index }, has_both_copies))
 }
 
 /// Encodes a list in slices, because a 4 TiB store has tens of thousands of items.

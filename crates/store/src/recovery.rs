@@ -1,11 +1,10 @@
-//! Opens a store. It reads the superblock, the manifest, the log, its journal entries and the
-//! unsynced data, and no index page.
+//! Opens a store. It reads the superblock, the manifest, the log, its entries in the journal and the
+//! staging ring, and the unsynced data, and no index page.
 
 use std::collections::BTreeMap;
 
 use pipevol_protocol::{Checksum, StoreError};
 
-use crate::Result;
 use crate::checkpoint::free_unused_space;
 use crate::consistency::check_superblock;
 use crate::contents::StoreContents;
@@ -14,30 +13,30 @@ use crate::damage::increment_damage_count;
 use crate::disk::{FileInfo, FileKind};
 use crate::journal::request::Incarnation;
 use crate::log::record::LogOperation;
-use crate::log::replay::Replay;
-use crate::log::sync::{request_full_sync, wait_until_durable};
+use crate::log::replay::{Replay, ReplayOutcome};
+use crate::log::sync::sync_all_batches;
+use crate::maintenance::request_checkpoint;
 use crate::manifest::read_manifest;
 use crate::slot::{SLOT_BYTES, build_file_id};
 use crate::space::release::observe_files;
-use crate::superblock::{
-    SUPERBLOCK_FILE, StoreStatus, Superblock, clear_directory, save_superblock,
-};
+use crate::superblock::{SUPERBLOCK_FILES, StoreStatus, Superblock, clear_directory};
+use crate::{Result, StoreOptions};
 
 /// Returns once the recovered state is durable.
-pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: u64) -> Result<()> {
-    let files = context.directory().list_files().await?;
-    let mut has_damage = false;
+pub async fn open_store(context: &Context, options: StoreOptions) -> Result<()> {
+    let (directory, mut outcome) = (context.directory(), ReplayOutcome::default());
+    let files = directory.list_files().await?;
     let recovered = async {
-        let superblock = Superblock::read_from(context.directory(), context.key, &files).await?;
+        let superblock = Superblock::read_from(directory, context.key, &files).await?;
         if let Some(superblock) = &superblock {
             check_superblock(superblock)?;
             observe_files(context, &files).await;
-            has_damage = load_state(context, superblock, &files).await?;
+            outcome = load_state(context, superblock, &files, &options).await?;
         }
         Ok(superblock)
     };
     let recovered = match recovered.await {
-        Err(StoreError::Damaged(_)) if discards_damaged => {
+        Err(StoreError::Damaged(_)) if options.discards_damaged => {
             tracing::debug!("store discarded its damaged files");
             forget_state(context);
             None
@@ -45,52 +44,86 @@ pub async fn open_store(context: &Context, discards_damaged: bool, random_seed: 
         result => result?,
     };
     if recovered.is_none() {
-        clear_directory(context.directory(), context.key, &files).await?;
-        Superblock::default().load_journal_tail(context.directory()).await?;
+        clear_directory(directory, context.key, &files).await?;
     }
-    let superblock = recovered.unwrap_or_else(|| {
-        let log_checksum = Checksum(random_seed);
+    let mut superblock = recovered.unwrap_or_else(|| {
+        let log_checksum = Checksum(options.random_seed);
         context.log.borrow_mut().checksum = log_checksum;
         Superblock { log_checksum, ..Superblock::default() }
     });
-    let incarnation = match superblock.incarnation {
-        Incarnation(0) => Incarnation(random_seed.max(1)),
-        incarnation => incarnation,
-    };
-    context.superblock.borrow_mut().current =
-        Superblock { status: StoreStatus::Complete, incarnation, ..superblock };
-    context.metadata_files.borrow_mut().extend_file(SUPERBLOCK_FILE, 1);
-    // This allows the journal, which a full disk needs. Otherwise the sync below saves the superblock.
-    if !context.writeback.borrow().is_empty() {
-        save_superblock(context).await?;
+    context.metadata_files.borrow_mut().extend_files(SUPERBLOCK_FILES, 1);
+    if outcome.is_rolled_back {
+        // The next record would hide the gap from a later recovery.
+        let (volume, shard) = (context.key.volume, context.key.shard);
+        tracing::warn!(%volume, %shard, "store has lost flushed records of its log or of the journal, and is stale");
+        let durable_marker = superblock.durable_marker.min(context.log.borrow().appended.log);
+        superblock = Superblock { is_rolled_back: true, durable_marker, ..superblock };
+        superblock.write_durably(directory, context.key).await?;
     }
-    context.execute_operation(&LogOperation::Open);
-    if superblock.status == StoreStatus::Damaged {
+    start_incarnation(context, superblock, &options).await?;
+    // No record may follow before the first is durable, or two recoveries could fork the chain after it.
+    if outcome.has_damaged_block {
         increment_damage_count(context);
+        sync_all_batches(context).await;
     }
-    wait_until_durable(context, request_full_sync(context)).await;
-    // No record may follow before that one is durable, or two recoveries could fork the chain after it.
-    if has_damage {
-        increment_damage_count(context);
-        wait_until_durable(context, request_full_sync(context)).await;
+    if outcome.has_single_copy {
+        tracing::debug!("store rewrites metadata of which one copy is bad");
+        request_checkpoint(context);
     }
     Ok(())
 }
 
-/// Returns whether data or index pages are known to be damaged.
+/// Syncs the recovered log in the store's files. The superblock that commits this has a new incarnation,
+/// which makes the store's entries in the journal and in the staging ring obsolete.
+async fn start_incarnation(
+    context: &Context,
+    recovered: Superblock,
+    options: &StoreOptions,
+) -> Result<()> {
+    let journal = recovered.load_journal_tail(context.directory()).await?.id;
+    let seeds = [recovered.incarnation.0, options.random_seed].map(u64::to_le_bytes);
+    let superblock = Superblock {
+        status: StoreStatus::Complete,
+        incarnation: Incarnation(Checksum::compute(seeds.as_flattened()).0),
+        journal: journal.filter(|_| context.tuning.uses_journal),
+        ..recovered
+    };
+    context.superblock.borrow_mut().current = superblock;
+    context.execute_operation(&LogOperation::Open);
+    if recovered.status == StoreStatus::Damaged {
+        increment_damage_count(context);
+    }
+    sync_all_batches(context).await;
+    superblock.load_journal_tail(context.directory()).await?;
+    if let Some(ring) = options.staging_ring.clone() {
+        let store = (context.key, superblock.incarnation);
+        ring.load_entries(store);
+        context.log.borrow_mut().staging = Some((ring, store));
+    }
+    Ok(())
+}
+
 async fn load_state(
     context: &Context,
     superblock: &Superblock,
     files: &[FileInfo],
-) -> Result<bool> {
-    if let Some(manifest) = superblock.manifest {
-        let manifest = read_manifest(context.directory(), superblock.log_number, manifest).await?;
+    options: &StoreOptions,
+) -> Result<ReplayOutcome> {
+    let mut has_both_manifests = true;
+    if let Some(reference) = superblock.manifest {
+        let manifest;
+        (manifest, has_both_manifests) =
+            read_manifest(context.directory(), superblock.log_number, reference).await?;
         context.contents.replace(StoreContents::new(manifest, &context.cache));
         free_unused_space(context);
     }
-    let replay = Replay::apply_synced_records(context, *superblock).await?;
+    let ring = options.staging_ring.as_ref();
+    let replay = Replay::apply_synced_records(context, *superblock, ring).await?;
     let has_short_file = has_short_file(context, files);
-    Ok(replay.apply_tail().await? || has_short_file)
+    let mut outcome = replay.apply_tail(options.witness).await?;
+    outcome.has_damaged_block |= has_short_file;
+    outcome.has_single_copy |= !has_both_manifests;
+    Ok(outcome)
 }
 
 /// Whether a file in the listing `files` ends before a slot or page that the store uses, or is absent.
@@ -110,7 +143,6 @@ fn has_short_file(context: &Context, files: &[FileInfo]) -> bool {
 fn forget_state(context: &Context) {
     context.contents.replace(StoreContents::new(Default::default(), &context.cache));
     context.log.take();
-    context.writeback.take();
     context.slots.take();
     context.pages.take();
     context.maintenance.take();

@@ -1,5 +1,7 @@
 //! Addresses of 4 KiB slots in segment and index files, and the batching of I/O on them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use pipevol_protocol::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
@@ -55,6 +57,11 @@ impl Slot {
 
 pub fn build_file_id(kind: FileKind, number: usize) -> FileId {
     FileId { kind, number: number as u64 }
+}
+
+/// The offset and the length in bytes.
+pub fn to_byte_range(offsets: &Range<u32>) -> (u64, u64) {
+    (u64::from(offsets.start) * SLOT_BYTES, offsets.len() as u64 * SLOT_BYTES)
 }
 
 struct PendingWrite {

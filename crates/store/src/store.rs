@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use pipevol_protocol::{
-    EncodedRecordCopy, Fence, Progress, ShardKey, ShardState, StoreError, StoreRequest,
+    EncodedRecordCopy, Fence, Position, Progress, ShardKey, ShardState, StoreError, StoreRequest,
     StoreResponse,
 };
 
@@ -13,14 +13,17 @@ use crate::admission::Admission;
 use crate::context::{Context, Job};
 use crate::directory::build_io_error;
 use crate::disk::{DiskRequest, DiskRequestId, DiskResult};
+use crate::log::BatchEnd;
+use crate::log::commit::commit_batches;
 use crate::log::reserve::{extend_log_reserve, has_log_reserve};
-use crate::log::routing::{advance_held, finish_append, seal_batch};
-use crate::log::sync::{sync_journal, sync_standalone_record, sync_written_batches};
+use crate::log::sync::sync_written_batches;
 use crate::maintenance::{needs_round, run_round};
 use crate::manifest::StoreMetadata;
 use crate::pacing::Pacer;
 use crate::recovery::open_store;
+use crate::space::reserve::{extend_slot_reserve, poll_reserve_check};
 use crate::space::slots::prefetch_segment;
+use crate::staging::StagingRing;
 use crate::superblock::{StoreStatus, save_superblock};
 use crate::tasks::{Outcome, Tasks};
 use crate::timers::Timers;
@@ -36,6 +39,11 @@ pub struct StoreOptions {
     pub discards_damaged: bool,
     /// Makes the log of a new store differ from that of any other.
     pub random_seed: u64,
+    /// Without one, a change is held only once it is in the store's files.
+    pub staging_ring: Option<StagingRing>,
+    /// The epoch of the fence and the last sequence that were acknowledged, unless the store may have lost
+    /// unsynced writes since. If the log reaches it, a bad block before it is damage and not a torn tail.
+    pub witness: Option<Position>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,8 +92,8 @@ unsafe impl Send for Store {}
 impl Store {
     /// Starts recovery, which creates the store if it is absent.
     pub fn open(options: StoreOptions, now: Instant) -> Self {
-        let StoreOptions { key, tuning, cache, discards_damaged, random_seed } = options;
-        let context = Rc::new(Context::new(key, tuning, cache));
+        let context =
+            Rc::new(Context::new(options.key, options.tuning.clone(), options.cache.clone()));
         let mut store = Self {
             context: context.clone(),
             tasks: Tasks::default(),
@@ -99,7 +107,7 @@ impl Store {
             last_input_at: now,
         };
         store.tasks.spawn_task(&store.context, async move {
-            open_store(&context, discards_damaged, random_seed).await.map(|()| Outcome::Opened)
+            open_store(&context, options).await.map(|()| Outcome::Opened)
         });
         store.handle_timeout(now);
         store
@@ -131,14 +139,11 @@ impl Store {
     pub fn handle_disk_completion(&mut self, now: Instant, id: DiskRequestId, result: DiskResult) {
         let result = self.context.space_retries.borrow_mut().filter_result(id, result);
         match result.and_then(|result| self.context.scheduler.deliver_result(id, result)) {
-            None => {}
-            Some(result) if finish_append(&self.context, id, result.as_ref().err()) => {}
+            None => self.context.scheduler.notify_change(),
             Some(Err(error)) => self.fail(build_io_error("write batch", &error)),
-            Some(Ok(_)) if self.context.writeback.borrow_mut().complete_request(id) => {}
+            Some(Ok(_)) if self.context.log.borrow_mut().handle_completion(&self.context, id) => {}
             Some(Ok(_)) => return,
         }
-        advance_held(&self.context);
-        self.context.scheduler.notify_change();
         self.advance(now);
     }
 
@@ -165,18 +170,23 @@ impl Store {
         }
         let needs_slice = self.context.scheduler.needs_slice() || self.admission.is_deferred;
         let slice_at = self.pacer.get_slice_time(self.last_input_at, &self.context);
-        let deadlines =
-            [needs_slice.then_some(self.last_input_at), slice_at, self.timers.get_deadline()];
+        let deadlines = [
+            needs_slice.then_some(self.last_input_at),
+            slice_at,
+            self.timers.get_deadline(&self.context),
+        ];
         deadlines.into_iter().flatten().min()
     }
 
     /// The changes since the last call form one batch.
-    pub fn poll_disk_request(&mut self, _now: Instant) -> Option<DiskRequest> {
+    pub fn poll_disk_request(&mut self, now: Instant) -> Option<DiskRequest> {
         if self.phase == Phase::Failed {
             return None;
         }
-        if self.context.log.borrow().has_open_batch() {
-            seal_batch(&self.context, false);
+        self.context.log.borrow_mut().seal_batch(&self.context);
+        if self.context.scheduler.has_ready_task() || self.find_commit_target().is_some() {
+            self.advance(now);
+            return self.poll_disk_request(now);
         }
         let retries = &mut *self.context.space_retries.borrow_mut();
         retries.poll_request().or_else(|| {
@@ -215,12 +225,21 @@ impl Store {
 
     /// Whether a change, and so every later sync of all changes, is waiting for free space.
     pub fn has_blocked_change(&self) -> bool {
-        let (writeback, awaits_writeback) =
-            (self.context.writeback.borrow(), self.context.log.borrow().is_awaiting_writeback());
-        let is_blocked = self.context.space_retries.borrow().iter_blocked().any(|id| {
-            (awaits_writeback && writeback.find_group(id).is_some()) || self.admission.is_stalled()
-        });
+        let writeback = &self.context.log.borrow().writeback;
+        let is_blocked = (self.context.space_retries.borrow().iter_blocked())
+            .any(|id| writeback.find_group(id).is_some() || self.admission.is_stalled());
         self.phase == Phase::Open && is_blocked
+    }
+
+    /// Whether recovery has found flushed records missing, and no `Reset` has followed.
+    pub fn is_rolled_back(&self) -> bool {
+        self.context.superblock.borrow().current.is_rolled_back
+    }
+
+    /// A sole member has no peer that could tell damage to its last flush from a torn tail, so its flushes
+    /// also wait for their durable marker.
+    pub fn set_sole_member(&mut self, is_sole_member: bool) {
+        self.context.log.borrow_mut().awaits_marker = is_sole_member;
     }
 
     pub fn get_fence(&self) -> Fence {
@@ -280,26 +299,18 @@ impl Store {
         }
     }
 
+    fn find_commit_target(&self) -> Option<BatchEnd> {
+        let is_ready = !self.context.is_running(Job::Commit);
+        is_ready.then(|| self.context.log.borrow().find_commit_target())?
+    }
+
     fn start_jobs(&mut self) {
         let context = &*self.context.clone();
-        let written = context.writeback.borrow().written.batch;
-        if !context.is_running(Job::FileSync) && context.log.borrow().needs_file_sync(written) {
+        if !context.is_running(Job::FileSync) && context.log.borrow().needs_file_sync() {
             self.spawn_job(Job::FileSync, sync_written_batches);
         }
-        if context.space_retries.borrow().is_blocked()
-            && !context.is_running(Job::FileSync)
-            && let Some((batch, record)) = context.log.borrow().find_standalone_record()
-        {
-            self.spawn_job(Job::FileSync, async move |context| {
-                sync_standalone_record(context, batch, record).await
-            });
-        }
-        if !context.is_running(Job::JournalSync)
-            && let Some(target) = context.log.borrow().find_journal_sync_target()
-        {
-            self.spawn_job(Job::JournalSync, async move |context| {
-                sync_journal(context, target).await
-            });
+        if let Some(target) = self.find_commit_target() {
+            self.spawn_job(Job::Commit, async move |context| commit_batches(context, target).await);
         }
         if self.phase != Phase::Open {
             return;
@@ -320,6 +331,13 @@ impl Store {
         {
             self.spawn_job(Job::Prefetch, async move |context| {
                 prefetch_segment(context, number).await
+            });
+        }
+        if !context.is_running(Job::SlotReserve)
+            && let Some(slot_count) = poll_reserve_check(context)
+        {
+            self.spawn_job(Job::SlotReserve, async move |context| {
+                extend_slot_reserve(context, slot_count).await
             });
         }
         if !context.is_running(Job::Maintenance) && needs_round(context) {

@@ -1,20 +1,28 @@
-//! The superblock: one sector, rewritten in place, that commits checkpoints and holds the durable
+//! The superblock: one sector, rewritten in place in two files, that commits checkpoints and holds the durable
 //! marker. It is outside the log, so a truncated log cannot pass for a shorter one.
 
-use pipevol_protocol::{Checksum, ShardKey};
+use std::cell::Cell;
+
+use pipevol_protocol::{Checksum, ShardKey, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::context::Context;
 use crate::directory::{Directory, build_io_error};
-use crate::disk::{DiskOperation, DiskOutput, FileId, FileInfo, FileKind};
+use crate::disk::{DiskOperation, DiskOutput, FileCopies, FileId, FileInfo, FileKind};
 use crate::envelope::{Structure, append_value, start_envelope};
-use crate::journal::request::{Incarnation, JournalOperation, JournalRequest, JournalTail};
+use crate::journal::request::{
+    Incarnation, JournalId, JournalOperation, JournalRequest, JournalTail,
+};
 use crate::log::record::LogPosition;
 use crate::manifest::ManifestRef;
 use crate::stored::{StoredChecksum, StoredKey};
 
-pub const SUPERBLOCK_FILE: FileId = FileId { kind: FileKind::Manifest, number: 0 };
+/// They differ only after an unfinished write, and then either is valid.
+pub const SUPERBLOCK_FILES: FileCopies = [
+    FileId { kind: FileKind::Manifest, number: 0 },
+    FileId { kind: FileKind::Manifest, number: 3 },
+];
 /// A disk writes one sector atomically.
 const SECTOR_BYTES: usize = 512;
 
@@ -42,6 +50,15 @@ pub struct Superblock {
     /// It follows the other fields, from format version 4 on.
     #[serde(skip)]
     pub incarnation: Incarnation,
+    /// The journal that may have flushed records. This field and the next follow from format version 5 on.
+    #[serde(skip)]
+    pub journal: Option<JournalId>,
+    /// The index is wrong without the lost ranges that the log records below this position.
+    #[serde(skip)]
+    pub min_log_end: LogPosition,
+    /// The store has lost flushed records, and no controller has reset it since.
+    #[serde(skip)]
+    pub is_rolled_back: bool,
 }
 
 impl Superblock {
@@ -54,7 +71,7 @@ impl Superblock {
         if files.is_empty() {
             return Ok(None);
         }
-        let has_other_files = files.iter().any(|info| info.file != SUPERBLOCK_FILE);
+        let has_other_files = files.iter().any(|info| !SUPERBLOCK_FILES.contains(&info.file));
         Self::read_sector(directory, key, has_other_files).await
     }
 
@@ -63,17 +80,23 @@ impl Superblock {
         key: ShardKey,
         has_other_files: bool,
     ) -> Result<Option<Self>> {
-        let bytes = directory.read_file(SUPERBLOCK_FILE, 0, SECTOR_BYTES).await?;
-        // The superblock is durable before any other file is created.
-        if !has_other_files && bytes.iter().all(|byte| *byte == 0) {
-            return Ok(None);
-        }
         let structure = Structure::Superblock;
-        let mut payload = structure.open_envelope(&bytes)?.payload;
-        let (stored_key, mut superblock): (StoredKey, Self) = structure.take_value(&mut payload)?;
-        if !payload.is_empty() {
-            superblock.incarnation = structure.take_value(&mut payload)?;
-        }
+        let is_blank = Cell::new(true);
+        let verify = |bytes: &[u8]| {
+            is_blank.update(|is_blank| is_blank && bytes.iter().all(|byte| *byte == 0));
+            structure.open_envelope(bytes).map(drop)
+        };
+        let bytes = match directory.read_copies(SUPERBLOCK_FILES, SECTOR_BYTES, verify).await {
+            // The superblock is durable before any other file is created.
+            Err(StoreError::Damaged(_)) if !has_other_files && is_blank.get() => return Ok(None),
+            result => result?.0,
+        };
+        let payload = &mut structure.open_envelope(&bytes)?.payload;
+        let (stored_key, mut superblock): (StoredKey, Self) = structure.take_value(payload)?;
+        superblock.incarnation = structure.take_added_value(payload)?;
+        let added: Option<_> = structure.take_added_value(payload)?;
+        (superblock.journal, superblock.min_log_end, superblock.is_rolled_back) =
+            added.unwrap_or((None, superblock.durable_marker, false));
         if stored_key != key.into() {
             return Err(structure.build_damage_error(&format!("belongs to {stored_key}")));
         }
@@ -100,11 +123,12 @@ impl Superblock {
 
     pub async fn write_durably(self, directory: Directory<'_>, key: ShardKey) -> Result<()> {
         let mut buffer = start_envelope(SECTOR_BYTES);
-        append_value(&mut buffer, &(StoredKey::from(key), self, self.incarnation));
+        let added = Some((self.journal, self.min_log_end, self.is_rolled_back));
+        append_value(&mut buffer, &(StoredKey::from(key), self, self.incarnation, added));
         Structure::Superblock.seal_envelope(&mut buffer);
         buffer.resize(SECTOR_BYTES, 0);
-        directory.write_file(SUPERBLOCK_FILE, buffer).await?;
-        directory.sync_files(&[SUPERBLOCK_FILE]).await
+        directory.write_copies(SUPERBLOCK_FILES, buffer).await?;
+        directory.sync_files(&SUPERBLOCK_FILES).await
     }
 }
 
@@ -115,7 +139,7 @@ pub async fn clear_directory(
     files: &[FileInfo],
 ) -> Result<()> {
     Superblock::default().write_durably(directory, key).await?;
-    let others = files.iter().map(|info| info.file).filter(|file| *file != SUPERBLOCK_FILE);
+    let others = files.iter().map(|info| info.file).filter(|file| !SUPERBLOCK_FILES.contains(file));
     directory.remove_files(&others.collect::<Vec<_>>()).await
 }
 
@@ -128,11 +152,6 @@ pub struct SuperblockWriter {
 }
 
 impl SuperblockWriter {
-    /// Whether the superblock has been synced since the store opened.
-    pub fn has_been_saved(&self) -> bool {
-        self.synced.status == StoreStatus::Complete
-    }
-
     pub fn get_synced_log_number(&self) -> u64 {
         self.synced.log_number
     }

@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use crate::context::{Context, Job};
-use crate::log::routing::start_writeback;
 use crate::log::sync::request_file_sync;
+use crate::log::writeback::WritebackScope;
 
 #[derive(Default)]
 pub struct Timers {
@@ -13,23 +13,18 @@ pub struct Timers {
     space_check_deadline: Option<Instant>,
     idle_deadline: Option<Instant>,
     retry_deadline: Option<Instant>,
-    /// The store's block count at the last sync deadline.
-    period_start_block_count: u64,
 }
 
 impl Timers {
     pub fn record_change(&mut self, now: Instant, context: &Context) {
         let tuning = &context.tuning;
-        if tuning.uses_journal {
-            self.writeback_deadline.get_or_insert_with(|| now + tuning.writeback_delay);
-        }
+        self.writeback_deadline.get_or_insert_with(|| now + tuning.writeback_delay);
         self.sync_deadline.get_or_insert_with(|| now + tuning.sync_delay);
         self.space_check_deadline.get_or_insert_with(|| now + tuning.space_check_interval);
         // The next space check sets the deadline, which keeps clock arithmetic out of each write.
         self.idle_deadline = None;
         context.maintenance.borrow_mut().end_idle_period();
 
-        context.has_high_write_rate.update(|was_high| was_high || self.is_write_rate_high(context));
         // This bounds the data that recovery verifies.
         let unsynced_blocks = context.log.borrow().appended.block_count
             - context.log.borrow().file_synced.block_count;
@@ -41,23 +36,19 @@ impl Timers {
         }
     }
 
-    fn is_write_rate_high(&self, context: &Context) -> bool {
-        context.log.borrow().appended.block_count
-            > self.period_start_block_count + context.tuning.max_journaled_period_blocks
-    }
-
     pub fn schedule_retry(&mut self, now: Instant, context: &Context) {
         if context.scheduler.needs_retry() || context.space_retries.borrow().is_blocked() {
             self.retry_deadline.get_or_insert_with(|| now + context.tuning.retry_interval);
         }
     }
 
-    pub fn get_deadline(&self) -> Option<Instant> {
+    pub fn get_deadline(&self, context: &Context) -> Option<Instant> {
         [
             self.writeback_deadline,
             self.sync_deadline,
             self.space_check_deadline,
             self.retry_deadline,
+            context.space.borrow().loan.period_end,
         ]
         .into_iter()
         .flatten()
@@ -71,19 +62,24 @@ impl Timers {
             context.space_retries.borrow_mut().start_retry();
         }
         if self.sync_deadline.take_if(|deadline| *deadline <= now).is_some() {
-            context.has_high_write_rate.set(self.is_write_rate_high(context));
-            self.period_start_block_count = context.log.borrow().appended.block_count;
             request_file_sync(context);
         }
         if self.writeback_deadline.take_if(|deadline| *deadline <= now).is_some() {
-            start_writeback(context, false);
+            context.log.borrow_mut().seal_batch(context);
+            context
+                .log
+                .borrow_mut()
+                .writeback
+                .start_group(context.directory(), WritebackScope::All);
+        }
+        if context.space.borrow_mut().loan.handle_timeout(now, tuning) {
+            context.maintenance.borrow_mut().needs_space_check = true;
         }
         if self.space_check_deadline.take_if(|deadline| *deadline <= now).is_some() {
             let is_idle = *self.idle_deadline.get_or_insert(now + tuning.idle_delay) <= now;
             self.space_check_deadline = (!is_idle).then(|| now + tuning.space_check_interval);
             let maintenance = &mut *context.maintenance.borrow_mut();
-            (maintenance.needs_space_check, maintenance.is_idle, maintenance.may_compact) =
-                (true, is_idle, is_idle);
+            (maintenance.needs_space_check, maintenance.is_idle) = (true, is_idle);
         }
     }
 }

@@ -3,39 +3,29 @@
 
 use std::time::Duration;
 
-/// How a store at its space limit finds free slots. `journal/free-space.md` compares them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum FreeSpaceStrategy {
-    /// Writes into the free slots of used segments. It copies nothing, and its runs are short.
-    #[default]
-    FillHoles,
-    /// Empties segments under load, which lengthens the runs. Off by default, because it copies
-    /// several blocks for each one written. Use it where small writes cost far more than reads.
-    Compact,
-    /// Fills holes under load and empties sparse segments when idle, so that it punches fewer
-    /// holes. Off by default, because it gains nothing under load. Use it where holes are costly.
-    Adaptive,
-}
-
 #[derive(Clone, Debug)]
 pub struct StoreTuning {
-    pub free_space_strategy: FreeSpaceStrategy,
+    /// Stores borrow the disk's free space above this, and return it below three quarters of this. The node
+    /// sets it for each disk, except in memory, where short runs cost little. See `journal/free-space.md`.
+    pub unlent_bytes: Option<u64>,
+    /// A loan ends one to two of these after the last small write.
+    pub(crate) loan_period: Duration,
     /// Slots that a busy store may occupy beyond 1.24 times its data, for longer runs.
     pub spare_slots: u64,
     /// A store is full when the host has less than this, plus the size of the index, available.
     pub full_reserve_bytes: u64,
-    /// Whether small batches go to the disk's journal first. It gains nothing in memory, where a sync is
+    /// Whether flushes commit to the disk's journal. It gains nothing in memory, where a sync is
     /// free, so the node sets it for each disk. See `journal/disk-journal.md`.
     pub uses_journal: bool,
-    /// A batch with more data bypasses the journal.
-    pub(crate) max_journaled_batch_blocks: u64,
-    /// A store that writes more in one `sync_delay` bypasses the journal, because writing that much twice
-    /// saturates the device.
-    pub(crate) max_journaled_period_blocks: u64,
-    /// The most held blocks that are only in the journal.
-    pub(crate) max_unwritten_blocks: u64,
-    /// Journaled blocks are written to their slots in groups of this size, or after this delay.
+    /// A commit copies at most this many blocks to the journal.
+    pub(crate) max_journaled_blocks: u64,
+    /// The bounds of the host space that is allocated ahead of the writes.
+    pub(crate) min_reserve_slots: u64,
+    pub(crate) max_reserve_slots: u64,
+    /// Staged blocks are written to their slots in groups of this size.
     pub(crate) writeback_blocks: u64,
+    /// Their records follow after this many blocks, or after the delay, which frees the staging ring.
+    pub(crate) record_writeback_blocks: u64,
     pub(crate) writeback_delay: Duration,
     /// The capacity of the first segments. It doubles after every 16 segments.
     pub(crate) min_segment_slots: u32,
@@ -74,15 +64,17 @@ pub struct StoreTuning {
 impl Default for StoreTuning {
     fn default() -> Self {
         Self {
-            free_space_strategy: FreeSpaceStrategy::default(),
+            unlent_bytes: None,
+            loan_period: Duration::from_secs(300),
             spare_slots: 65_536,
             full_reserve_bytes: 96 << 20,
-            uses_journal: false,
-            max_journaled_batch_blocks: 128,
-            max_journaled_period_blocks: 8192,
-            max_unwritten_blocks: 2048,
-            writeback_blocks: 32,
-            writeback_delay: Duration::from_millis(50),
+            uses_journal: true,
+            max_journaled_blocks: 24,
+            min_reserve_slots: 32,
+            max_reserve_slots: 2048,
+            writeback_blocks: 16,
+            record_writeback_blocks: 512,
+            writeback_delay: Duration::from_millis(25),
             min_segment_slots: 8192,
             index_file_pages: 16_384,
             min_memtable_entries: 4096,
@@ -111,14 +103,16 @@ impl StoreTuning {
     /// Makes checkpoints, merges, splits and slot reuse happen within tens of writes.
     pub fn tiny() -> Self {
         Self {
-            free_space_strategy: FreeSpaceStrategy::default(),
+            unlent_bytes: Some(16 << 20),
+            loan_period: Duration::from_millis(500),
             spare_slots: 16,
             full_reserve_bytes: 2 << 20,
-            uses_journal: false,
-            max_journaled_batch_blocks: 12,
-            max_journaled_period_blocks: 256,
-            max_unwritten_blocks: 32,
+            uses_journal: true,
+            max_journaled_blocks: 6,
+            min_reserve_slots: 8,
+            max_reserve_slots: 16,
             writeback_blocks: 8,
+            record_writeback_blocks: 24,
             writeback_delay: Duration::from_millis(50),
             min_segment_slots: 16,
             index_file_pages: 32,
@@ -146,10 +140,5 @@ impl StoreTuning {
     #[must_use]
     pub fn with_journal(self, uses_journal: bool) -> Self {
         Self { uses_journal, ..self }
-    }
-
-    #[must_use]
-    pub fn with_strategy(self, free_space_strategy: FreeSpaceStrategy) -> Self {
-        Self { free_space_strategy, ..self }
     }
 }

@@ -20,6 +20,8 @@ use crate::{MAX_IO_SLICES, lock_mutex};
 
 /// A direct file grows to the next power of two, and above this size by this step.
 const MAX_GROWTH_BYTES: u64 = 4 << 20;
+/// tmpfs allocates page by page, under a lock for which an inline write would block its event loop.
+const MAX_LOCKED_BYTES: u64 = 256 << 10;
 
 pub(super) struct OpenFile {
     file: File,
@@ -68,9 +70,7 @@ impl OpenFile {
     fn preallocate_range(&self, offset: u64, end: u64) {
         let length = end.next_power_of_two().min(end.next_multiple_of(MAX_GROWTH_BYTES));
         // After a failure the write itself extends the file, or reports the error.
-        if fallocate(&self.file, FallocateFlags::empty(), offset, length - offset).is_ok() {
-            self.known_length.fetch_max(length, Ordering::Relaxed);
-        }
+        let _ = self.allocate_range(offset, length - offset, false);
     }
 
     /// Fills the capacity of the empty `buffer`, up to the end of the file.
@@ -126,11 +126,18 @@ impl OpenFile {
         Ok(())
     }
 
-    pub fn allocate_prefix(&self, length: u64) -> io::Result<()> {
-        match retry_on_intr(|| fallocate(&self.file, FallocateFlags::KEEP_SIZE, 0, length)) {
-            Err(Errno::OPNOTSUPP) => Ok(()),
-            result => Ok(result?),
+    pub fn allocate_range(&self, offset: u64, length: u64, keeps_size: bool) -> io::Result<()> {
+        let flags = if keeps_size { FallocateFlags::KEEP_SIZE } else { FallocateFlags::empty() };
+        let (end, step) =
+            (offset + length, if self.is_direct { length.max(1) } else { MAX_LOCKED_BYTES });
+        for start in (offset..end).step_by(step as usize) {
+            match retry_on_intr(|| fallocate(&self.file, flags, start, step.min(end - start))) {
+                Err(Errno::OPNOTSUPP) => return Ok(()),
+                result => result?,
+            }
         }
+        self.known_length.fetch_max(if keeps_size { 0 } else { end }, Ordering::Relaxed);
+        Ok(())
     }
 
     pub fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {

@@ -1,11 +1,14 @@
 //! Runs the [`Journal`] of one disk.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{ShardKey, VolumeId};
-use pipevol_store::journal::{Journal, JournalRequest};
+use pipevol_store::disk::{DiskError, DiskOperation, DiskResult, FileInfo};
+use pipevol_store::journal::{BlockingDirectory, JOURNAL_KEY, Journal, JournalRequest};
 
-use super::queue::{DiskQueue, PendingRequest};
+use super::ignore_not_found;
+use super::queue::{DiskQueue, PendingRequest, convert_error};
+use super::store_files::{StoreFiles, list_store_directory};
 use crate::event_loop::{Task, Turn};
 
 pub(super) enum JournalMessage {
@@ -23,10 +26,10 @@ pub(super) struct JournalTask {
 impl Task for JournalTask {
     type Message = JournalMessage;
 
-    fn handle_message(&mut self, _now: Instant, message: JournalMessage) {
+    fn handle_message(&mut self, now: Instant, message: JournalMessage) {
         match message {
             JournalMessage::Request(pending, key, request) => {
-                self.journal.handle_request(pending, key, *request)
+                self.journal.handle_request(now, pending, key, *request)
             }
             JournalMessage::RemoveVolume(volume) => self.journal.remove_volume(volume),
             JournalMessage::Refresh => {}
@@ -52,5 +55,21 @@ impl Task for JournalTask {
         Turn::Wait(
             self.journal.poll_timeout().into_iter().chain(self.queue.poll_timeout(now)).min(),
         )
+    }
+}
+
+impl BlockingDirectory for StoreFiles {
+    fn list_journal_files(&mut self) -> Result<Vec<FileInfo>, DiskError> {
+        let files = ignore_not_found(list_store_directory(&self.disk.get_journal_directory()));
+        files.map(Option::unwrap_or_default).map_err(|error| convert_error(&error))
+    }
+
+    fn execute_operation(&mut self, operation: DiskOperation) -> DiskResult {
+        Self::execute_operation(self, JOURNAL_KEY.volume, operation)
+            .map_err(|error| convert_error(&error))
+    }
+
+    fn sleep(&mut self, duration: Duration) {
+        std::thread::sleep(duration);
     }
 }

@@ -25,8 +25,7 @@ use std::time::Instant;
 
 use pipevol_files::{create_private_directory, sync_directory};
 use pipevol_protocol::VolumeId;
-use pipevol_store::disk::{DiskOperation, DiskOutput};
-use pipevol_store::journal::{JOURNAL_KEY, Journal, JournalTuning};
+use pipevol_store::journal::{Journal, JournalTuning};
 
 use self::faults::FaultInjector;
 pub use self::faults::{DiskFaults, Stall};
@@ -34,7 +33,7 @@ use self::file_cache::FileCache;
 use self::journal_task::{JournalMessage, JournalTask};
 pub use self::probe::is_memory_file_system;
 pub use self::queue::DiskQueue;
-use self::queue::{PendingRequest, convert_error};
+use self::queue::PendingRequest;
 use self::ring::{RingTask, RingTransfer};
 use self::store_files::{StoreFiles, list_store_directory};
 use self::workers::Workers;
@@ -55,7 +54,7 @@ pub enum DiskEngine {
 pub struct DiskOptions {
     /// The default is `Inline` in memory, else `IoUring` if the kernel allows it, else `Threads`.
     pub engine: Option<DiskEngine>,
-    /// Whether segments use `O_DIRECT`. By default they do on a device that supports it.
+    /// Whether segments and the journal use `O_DIRECT`. By default they do on a device that supports it.
     pub uses_direct_io: Option<bool>,
     /// Whether stores write to the journal. By default they do, except in memory.
     pub uses_journal: Option<bool>,
@@ -115,24 +114,15 @@ impl Disk {
     }
 
     fn recover_journal(self: &Arc<Self>) -> io::Result<Journal<PendingRequest>> {
-        let (files, volumes) =
+        let (mut files, volumes) =
             (StoreFiles::new(self.clone(), None), Vec::from_iter(self.list_volumes()?));
-        let execute = |operation| match operation {
-            // This must not create the directory, because a full disk has to open.
-            DiskOperation::List => {
-                ignore_not_found(list_store_directory(&self.get_journal_directory()))
-                    .map(|files| DiskOutput::Files(files.unwrap_or_default()))
-            }
-            operation => files.execute_operation(JOURNAL_KEY.volume, operation),
-        };
-        Journal::recover(
-            JournalTuning::default(),
-            Instant::now(),
-            rand::random(),
-            &volumes,
-            |operation| execute(operation).map_err(|error| convert_error(&error)),
-        )
-        .map_err(|error| io::Error::other(format!("cannot read the journal: {error}")))
+        let (tuning, now) = (JournalTuning::default(), Instant::now());
+        let mut journal = Journal::recover(tuning, now, rand::random(), &volumes, &mut files)
+            .map_err(|error| io::Error::other(format!("cannot read the journal: {error}")))?;
+        if self.uses_journal {
+            journal.prepare_markers(rand::random(), &mut files);
+        }
+        Ok(journal)
     }
 
     fn find_or_start_tasks(self: &Arc<Self>, context: &Context) -> io::Result<DiskTasks> {

@@ -157,9 +157,12 @@ impl DiskQueue {
         active: &ActiveFaults,
         is_sync: bool,
     ) -> Option<Instant> {
-        let release_time = self.held[usize::from(is_sync)].front()?.0 + active.faults.latency;
+        let (submitted_at, request) = self.held[usize::from(is_sync)].front()?;
+        let release_time = *submitted_at + active.faults.latency;
+        let needs_no_worker = self.engine == DiskEngine::Inline
+            || matches!(request.operation, DiskOperation::WriteDurably { .. });
         let stall = active
-            .get_remaining_stall(now, is_sync && self.engine == DiskEngine::Inline)
+            .get_remaining_stall(now, is_sync && needs_no_worker)
             .filter(|_| self.engine != DiskEngine::Threads);
         Some(stall.map_or(release_time, |remaining| release_time.max(now + remaining)))
     }
@@ -177,6 +180,13 @@ impl DiskQueue {
             }
             DiskOperation::Write { file, offset, buffers } => {
                 return self.start_transfer(id, volume, Transfer::for_write(file, offset, buffers));
+            }
+            DiskOperation::WriteDurably { file, offset, buffers } => {
+                return self.start_transfer(
+                    id,
+                    volume,
+                    Transfer::for_durable_write(file, offset, buffers),
+                );
             }
             DiskOperation::Sync { .. } if self.engine == DiskEngine::Inline => {
                 return self.create_pending_request(id, volume).execute_operation(operation);
@@ -223,8 +233,10 @@ impl DiskQueue {
         }
         let request = self.create_pending_request(id, volume);
         let end = transfer.offset + transfer.length as u64;
-        // Opening and preallocating block, so a worker does them along with the transfer.
+        // Opening and preallocating block, so a worker does them along with the transfer. The kernel reports
+        // a failed writeback of buffered data to only one sync, so those must not run concurrently.
         if self.engine == DiskEngine::IoUring
+            && (is_direct || !transfer.is_durable)
             && let Some(file) = files.find_open_file(volume, transfer.file)
             && !(transfer.is_write() && file.needs_preallocation(end))
         {

@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use io_uring::{IoUring, opcode, squeue, types};
 use mio::Interest;
 use pipevol_protocol::VolumeId;
-use pipevol_store::disk::{DiskOutput, FileKind};
-use rustix::io::Errno;
+use pipevol_store::disk::DiskOutput;
+use rustix::io::{Errno, ReadWriteFlags};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 
 use super::Disk;
@@ -60,7 +60,7 @@ impl RingTransfer {
     }
 
     fn is_journal_write(&self) -> bool {
-        self.transfer.file.kind == FileKind::Journal && self.transfer.is_write()
+        self.transfer.is_durable
     }
 
     fn build_entry(&mut self) -> squeue::Entry {
@@ -75,7 +75,11 @@ impl RingTransfer {
             }
             Memory::Source(buffers) => {
                 let (pointer, length) = (buffers[0].as_ptr(), buffers[0].len() as u32);
-                opcode::Write::new(descriptor, pointer, length).offset(offset).build()
+                let flags = if self.transfer.is_durable { ReadWriteFlags::DSYNC.bits() } else { 0 };
+                opcode::Write::new(descriptor, pointer, length)
+                    .offset(offset)
+                    .rw_flags(flags as _)
+                    .build()
             }
         }
     }

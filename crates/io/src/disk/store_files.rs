@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
 use pipevol_protocol::{ShardKey, VolumeId};
-use pipevol_store::disk::{DiskOperation, DiskOutput, FileId, FileInfo, FileKind};
+use pipevol_store::disk::{DiskOperation, DiskOutput, FileId, FileInfo};
 
 use super::file::OpenFile;
 use super::file_cache::CachedFile;
@@ -34,9 +34,8 @@ impl StoreFiles {
         Self { disk, key, cached_files: Mutex::default(), namespace: Mutex::default() }
     }
 
-    /// The journal is buffered, so that an acknowledgement waits for no device. See `journal/disk-journal.md`.
     pub fn is_direct(&self, file: FileId) -> bool {
-        self.disk.uses_direct_io && file.kind == FileKind::Segment
+        self.disk.uses_direct_io && file.kind.has_whole_blocks()
     }
 
     fn is_own_volume(&self, volume: VolumeId) -> bool {
@@ -49,8 +48,13 @@ impl StoreFiles {
     }
 
     pub fn execute_transfer(&self, volume: VolumeId, transfer: Transfer) -> io::Result<DiskOutput> {
-        let file = self.open_file(volume, transfer.file, transfer.is_write())?;
-        transfer.execute_blocking(&file)
+        let (id, is_durable) = (transfer.file, transfer.is_durable);
+        let file = self.open_file(volume, id, transfer.is_write())?;
+        let result = transfer.execute_blocking(&file);
+        if is_durable && result.is_err() {
+            self.handle_failed_sync(id);
+        }
+        result
     }
 
     pub fn execute_operation(
@@ -66,8 +70,14 @@ impl StoreFiles {
             DiskOperation::PunchHole { file, offset, length } => {
                 open_existing(file)?.punch_hole(offset, length)?;
             }
-            DiskOperation::Allocate { file, length } => {
-                self.open_file(volume, file, true)?.allocate_prefix(length)?
+            DiskOperation::Allocate { file, offset, length } => {
+                let keeps_size = !file.kind.has_whole_blocks();
+                self.open_file(volume, file, true)?.allocate_range(offset, length, keeps_size)?
+            }
+            DiskOperation::WriteDurably { file, offset, buffers } => {
+                let mut transfer = Transfer::for_durable_write(file, offset, buffers);
+                transfer.make_contiguous(self.is_direct(file));
+                return self.execute_transfer(volume, transfer);
             }
             DiskOperation::Remove { file } => self.remove_file(volume, file)?,
             DiskOperation::Link { file, source } => {

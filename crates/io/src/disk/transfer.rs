@@ -15,6 +15,8 @@ pub(super) struct Transfer {
     pub offset: u64,
     pub length: usize,
     pub memory: Memory,
+    /// A write that includes its own sync.
+    pub is_durable: bool,
 }
 
 pub(super) enum Memory {
@@ -27,15 +29,19 @@ impl Transfer {
     pub fn for_read(file: FileId, offset: u64, length: usize) -> Self {
         // A store caches metadata for a long time, which would pin a pooled buffer.
         let buffer = match file.kind {
-            FileKind::Segment => allocate_aligned(length),
+            FileKind::Segment | FileKind::Journal => allocate_aligned(length),
             _ => BytesMut::with_capacity(length),
         };
-        Self { file, offset, length, memory: Memory::Destination(buffer) }
+        Self { file, offset, length, memory: Memory::Destination(buffer), is_durable: false }
     }
 
     pub fn for_write(file: FileId, offset: u64, buffers: SmallVec<[Bytes; 1]>) -> Self {
         let length = buffers.iter().map(Bytes::len).sum();
-        Self { file, offset, length, memory: Memory::Source(buffers) }
+        Self { file, offset, length, memory: Memory::Source(buffers), is_durable: false }
+    }
+
+    pub fn for_durable_write(file: FileId, offset: u64, buffers: SmallVec<[Bytes; 1]>) -> Self {
+        Self { is_durable: true, ..Self::for_write(file, offset, buffers) }
     }
 
     pub fn is_write(&self) -> bool {
@@ -64,6 +70,9 @@ impl Transfer {
             }
             Memory::Source(buffers) => {
                 file.write_all(self.offset, &buffers)?;
+                if self.is_durable {
+                    file.sync_data()?;
+                }
                 Ok(DiskOutput::Done)
             }
         }

@@ -46,7 +46,7 @@ fn generate_request(random: &mut SmallRng) -> DiskRequest {
         4 => DiskOperation::Link { file, source: KEY.volume },
         5 if offset == 0 => DiskOperation::SyncDirectory,
         5 => DiskOperation::DropCache { file },
-        6 => DiskOperation::Allocate { file, length: length as u64 },
+        6 => DiskOperation::Allocate { file, offset, length: length as u64 },
         7..13 => DiskOperation::Read {
             file,
             offset,
@@ -56,7 +56,10 @@ fn generate_request(random: &mut SmallRng) -> DiskRequest {
         _ => {
             let bytes = build_pattern(random.random_range(0..256), length);
             let buffers = bytes.chunks(2 * unit_bytes).map(Bytes::copy_from_slice).collect();
-            DiskOperation::Write { file, offset, buffers }
+            match random.random_ratio(1, 8) {
+                true => DiskOperation::WriteDurably { file, offset, buffers },
+                false => DiskOperation::Write { file, offset, buffers },
+            }
         }
     };
     let volume = if random.random_bool(0.8) { KEY.volume } else { CLONE_VOLUME };

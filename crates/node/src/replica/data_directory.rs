@@ -24,6 +24,7 @@ use pipevol_protocol::{
 use rustix::process::{Resource, getrlimit};
 
 use super::marker_file::MarkerFile;
+use super::staging_file::StagingFile;
 use super::witness::{WitnessDirectory, WitnessRoot};
 use crate::directory::try_lock_file;
 
@@ -31,6 +32,7 @@ const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
 const IDENTITY_MAGIC: [u8; 8] = *b"PVOLDISK";
 const IDENTITY_VERSION: u32 = 1;
 const VOLUMES_DIRECTORY_NAME: &str = "volumes";
+const MIN_STAGING_BYTES: u64 = 8 << 20;
 /// For all disks together. They also leave half of the process's descriptors to sockets.
 const MAX_OPEN_STORE_FILES: u64 = 1 << 16;
 
@@ -64,6 +66,8 @@ pub(super) struct DataDirectory {
     pub path: PathBuf,
     pub disk: Arc<Disk>,
     pub witnesses: WitnessDirectory,
+    /// Without it, writes are acknowledged from the device.
+    pub staging: Option<StagingFile>,
     pub markers: MarkerFile,
     _locks: [File; 2],
 }
@@ -86,7 +90,11 @@ impl DataDirectory {
         let (engine, direct_io) = (disk.get_engine(), disk.uses_direct_io());
         tracing::info!(disk = %id, ?path, ?engine, direct_io, "opened a disk");
         let markers = MarkerFile::load(&path, id);
-        Ok(Self { id, path, disk, witnesses, markers, _locks: [lock, witness_lock] })
+        // The previous process's writes from the ring have ended, because the disk is open.
+        let staging = StagingFile::open(&witnesses.path, id, config.staging_bytes.max(MIN_STAGING_BYTES))
+            .inspect_err(|error| tracing::warn!(path = ?witnesses.path, %error, "cannot create the staging ring"))
+            .ok();
+        Ok(Self { id, path, disk, witnesses, staging, markers, _locks: [lock, witness_lock] })
     }
 
     /// Blocks. An unreadable directory counts as empty, since its stores would not open.

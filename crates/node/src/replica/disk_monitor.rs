@@ -6,8 +6,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use pipevol_api::{DiskReport, EventKind, NodeAgent, NodeEvent, NodeReport};
+use pipevol_io::is_memory_file_system;
 use pipevol_protocol::VolumeId;
 use pipevol_replication::DirectoryLocks;
+use pipevol_store::StoreTuning;
 use tokio::sync::Notify;
 
 use super::data_directory::DataDirectory;
@@ -19,10 +21,13 @@ const IDLE_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// is precise on a disk that is nearly full and cheap on one that is not.
 const SPACE_TOLERANCE_DIVISOR: u64 = 16;
 const MIN_SPACE_TOLERANCE_BYTES: u64 = 256 << 10;
+/// Stores borrow no space while less than this fraction of the disk is free.
+const UNLENT_CAPACITY_DIVISOR: u64 = 5;
 
 pub(super) struct DiskMonitor {
     pub directory: DataDirectory,
     pub directory_locks: DirectoryLocks,
+    pub store_tuning: StoreTuning,
     capacity_limit_bytes: Option<u64>,
     available_bytes: AtomicU64,
     /// What the stores may still write before the next measurement.
@@ -35,7 +40,11 @@ pub(super) struct DiskMonitor {
 impl DiskMonitor {
     pub fn new(directory: DataDirectory, capacity_limit_bytes: Option<u64>) -> io::Result<Self> {
         let report = measure_disk(&directory, capacity_limit_bytes)?;
+        let mut store_tuning = StoreTuning::default().with_journal(directory.disk.uses_journal());
+        store_tuning.unlent_bytes = (!is_memory_file_system(&directory.path)?)
+            .then_some(report.capacity_bytes / UNLENT_CAPACITY_DIVISOR);
         Ok(Self {
+            store_tuning,
             directory,
             directory_locks: DirectoryLocks::default(),
             capacity_limit_bytes,

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pipevol_api::{
-    Assignments, FaultSettings, FreeSpaceStrategyName, NodeAgent, ReplicaConfig, ReplicaDeletion,
-    StallKind, TlsCredential,
+    Assignments, FaultSettings, NodeAgent, ReplicaConfig, ReplicaDeletion, StallKind, TlsCredential,
 };
 use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall};
 use pipevol_protocol::{DiskId, Frame, Refusal, Response, ShardKey, StoreSummary};
 use pipevol_replication::ReplicaShardConfig;
-use pipevol_store::{FreeSpaceStrategy, IndexCache, StoreTuning};
+use pipevol_store::IndexCache;
 use pipevol_supervision::StoreInventory;
 use tokio::sync::{mpsc, oneshot};
 
@@ -28,8 +27,6 @@ pub(super) struct ReplicaHost {
     disks: BTreeMap<DiskId, Arc<DiskMonitor>>,
     shards: BTreeMap<(DiskId, ShardKey), ShardHandle>,
     index_cache: IndexCache,
-    tuning: StoreTuning,
-
     agent: NodeAgent,
     credential: TlsCredential,
     assignments: Arc<Assignments>,
@@ -59,12 +56,6 @@ impl ReplicaHost {
             disks: disks.into_iter().map(|monitor| (monitor.directory.id, monitor)).collect(),
             shards: BTreeMap::new(),
             index_cache: IndexCache::new(config.index_cache_bytes as _),
-            tuning: StoreTuning::default().with_strategy(match config.free_space_strategy {
-                None | Some(FreeSpaceStrategyName::FillHoles) => FreeSpaceStrategy::FillHoles,
-                Some(FreeSpaceStrategyName::Compact) => FreeSpaceStrategy::Compact,
-                Some(FreeSpaceStrategyName::Adaptive) => FreeSpaceStrategy::Adaptive,
-            }),
-
             assignments: agent.get_assignments(),
             agent,
             credential,
@@ -122,7 +113,8 @@ impl ReplicaHost {
         let witness = monitor.directory.witnesses.open_witness(key)?;
         let config = ReplicaShardConfig {
             key,
-            tuning: self.tuning.clone().with_journal(monitor.directory.disk.uses_journal()),
+            tuning: monitor.store_tuning.clone(),
+            staging_ring: monitor.directory.staging.as_ref().map(|staging| staging.ring.clone()),
             cache: self.index_cache.clone(),
             directory_locks: monitor.directory_locks.clone(),
             random_seed: rand::random(),

@@ -11,6 +11,7 @@ mod link_authorization;
 mod marker_file;
 mod shard_task;
 mod space_reserve;
+mod staging_file;
 mod witness;
 
 use std::io;

@@ -20,6 +20,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::geteuid;
 
+use super::staging_file::StagingFile;
 use crate::directory::try_lock_file;
 
 /// The symbolic link from a disk's witness directory to its data directory.
@@ -59,12 +60,14 @@ impl WitnessRoot {
     }
 }
 
-/// Removes the witnesses of a disk whose data directory has been deleted. A running process
-/// holds their lock, and its data directory may exist only in its own mount namespace.
+/// Removes the witnesses of a disk whose data directory has been deleted, unless its staging ring has
+/// entries. A running process holds their lock, and its data directory may exist only in its own mount namespace.
 fn remove_if_orphaned(directory: &Path) {
     let link = directory.join(DATA_DIRECTORY_LINK_NAME);
     if fs::read_link(link).is_ok_and(|target| matches!(target.try_exists(), Ok(false)))
         && let Ok(Some(_lock)) = File::open(directory).and_then(try_lock_file)
+        && let Some(disk) = directory.file_name().and_then(|name| name.to_str()?.parse().ok())
+        && !StagingFile::open(directory, disk, 0).is_ok_and(|file| !file.ring.is_empty())
     {
         let _ = fs::remove_dir_all(directory);
     }

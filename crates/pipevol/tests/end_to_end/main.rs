@@ -14,6 +14,7 @@ mod deployment;
 mod fleet;
 mod harness;
 mod integrity;
+mod journal;
 mod local_cluster;
 mod managers;
 mod monitoring;

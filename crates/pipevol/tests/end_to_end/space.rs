@@ -23,7 +23,7 @@ fn trim_write_zeroes_and_snapshot_deletion_return_space() {
     let cluster = TestCluster::start();
     let [trimmed, zeroed, overwritten] = ["trimmed", "zeroed", "overwritten"].map(|name| {
         let volume = cluster.create_named_volume(name, "--size 500G --shards 2");
-        assert!(volume.measure_replica_bytes("replica-1") < 256 << 10);
+        assert!(volume.measure_replica_bytes("replica-1") < 320 << 10);
         write_pattern(&volume.uri, 0..32 * MIB, Pattern(1));
         volume
     });

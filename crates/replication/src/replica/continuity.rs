@@ -29,6 +29,10 @@ impl ContinuityTracker {
         if rank < self.witness.durable { Continuity::RolledBack } else { self.continuity }
     }
 
+    pub fn get_held_witness(&self) -> Option<Position> {
+        self.witness.held
+    }
+
     pub fn handle_recovery(&mut self, fence_epoch: Epoch, held: Position) {
         let recovered = Position { epoch: fence_epoch, ..held };
         self.witness.held.take_if(|witness| recovered < *witness);

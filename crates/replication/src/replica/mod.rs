@@ -13,6 +13,7 @@ use pipevol_protocol::{
     StoreRequest, StoreResponse, StoreSummary, Tag,
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
+use pipevol_store::staging::StagingRing;
 use pipevol_store::{IndexCache, Store, StoreEvent, StoreTuning};
 
 use self::continuity::ContinuityTracker;
@@ -31,6 +32,7 @@ pub struct ReplicaShardConfig {
     pub key: ShardKey,
     pub tuning: StoreTuning,
     pub cache: IndexCache,
+    pub staging_ring: Option<StagingRing>,
     pub directory_locks: DirectoryLocks,
     pub random_seed: u64,
     /// The last value of [`ReplicaAction::RecordWitness`], unless the host has rebooted since.
@@ -283,6 +285,7 @@ impl ReplicaShard {
             Request::Store(StoreRequest::SetRecordCopy(copy)) => {
                 if copy != self.get_store().get_record_copy() {
                     self.get_store().handle_request(now, StoreRequest::SetRecordCopy(copy));
+                    self.update_member_count();
                     self.publish_summary();
                 }
             }
@@ -400,6 +403,11 @@ impl ReplicaShard {
         let (progress, fence) = (self.get_store().get_progress(), self.get_store().get_fence());
         let durable = self.is_confirmed.then_some(progress.durable);
         self.continuity.record_progress(fence.epoch, progress.held, durable);
+    }
+
+    fn update_member_count(&mut self) {
+        let record_copy = self.get_store().get_record_copy().decode().unwrap_or_default();
+        self.get_store().set_sole_member(record_copy.membership.healthy_set.len() <= 1);
     }
 
     fn publish_summary(&mut self) {

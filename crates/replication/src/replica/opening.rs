@@ -4,7 +4,7 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Epoch, Fence, OpenRequest, OpenedShard, RecordStamp, Refusal, Response, StoreError,
+    Continuity, Epoch, Fence, OpenRequest, OpenedShard, RecordStamp, Refusal, Response, StoreError,
     StoreRequest,
 };
 use pipevol_store::{Store, StoreOptions};
@@ -83,6 +83,8 @@ impl ReplicaShard {
             cache: self.config.cache.clone(),
             discards_damaged,
             random_seed: self.config.random_seed,
+            staging_ring: self.config.staging_ring.clone(),
+            witness: self.continuity.get_held_witness(),
         };
         // Recovery publishes the summary.
         self.inspector.cancel_inspection();
@@ -99,6 +101,7 @@ impl ReplicaShard {
         let stored_fence = self.get_store().get_fence();
         self.continuity.handle_recovery(stored_fence.epoch, held);
         (self.accepted_fence, self.previous_epoch) = (stored_fence, stored_fence.epoch);
+        self.update_member_count();
         self.publish_summary();
         if let Some(Session { link, fence, .. }) = self.session {
             match check_fence(stored_fence, fence) {
@@ -127,7 +130,10 @@ impl ReplicaShard {
         self.advance_witness();
         let progress = self.get_store().get_progress();
         let opened = OpenedShard {
-            continuity: self.continuity.get_continuity(get_rank(&state)),
+            continuity: match self.get_store().is_rolled_back() {
+                true => Continuity::RolledBack,
+                false => self.continuity.get_continuity(get_rank(&state)),
+            },
             state,
             space: progress.space,
             damage_count: progress.damage_count,

@@ -8,8 +8,10 @@ use pipevol_protocol::{
     MAX_VOLUME_BYTES, Position, ScanEntry, ShardKey, ShardState, StoreError, StoreReply,
     StoreRequest, StoreResponse, Tag, VersionKey, View,
 };
+use pipevol_replication::Witness;
 use pipevol_store::disk::{DiskOperation, DiskOutput};
 use pipevol_store::memory_disk::MemoryDisk;
+use pipevol_store::staging::StagingRing;
 use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
 use rand::SeedableRng;
 
@@ -48,8 +50,15 @@ impl StoreScan {
     }
 }
 
+/// A disk, and the memory of its host that survives a process crash.
+pub(crate) struct InspectedHost<'a> {
+    pub files: &'a MemoryDisk,
+    pub staging_ring: Option<&'a StagingRing>,
+    pub witnesses: &'a BTreeMap<(DiskId, ShardKey), Witness>,
+}
+
 pub(crate) struct Inspector<'a> {
-    pub disks: BTreeMap<DiskId, &'a MemoryDisk>,
+    pub disks: BTreeMap<DiskId, InspectedHost<'a>>,
     pub tuning: &'a StoreTuning,
 }
 
@@ -101,14 +110,26 @@ impl Inspector<'_> {
         interruption: Interruption,
     ) -> Result<RecoveredStore, StoreError> {
         let missing = || StoreError::Io("no node has the disk".to_owned());
-        let mut disk = MemoryDisk::clone(self.disks.get(&disk).ok_or_else(missing)?);
+        let host = self.disks.get(&disk).ok_or_else(missing)?;
+        let mut staging_ring = host.staging_ring.map(StagingRing::reopen_copy);
+        let mut witness = host.witnesses.get(&(disk, key)).and_then(|witness| witness.held);
+        let mut disk = host.files.clone();
         disk.set_capacity_bytes(MemoryDisk::default().get_available_bytes());
         if let Interruption::PowerLoss { seed } = interruption {
             disk.lose_power(&mut Random::seed_from_u64(seed));
+            (staging_ring, witness) = (None, None);
         }
         let (tuning, cache, now) =
             (self.tuning.clone().with_journal(false), IndexCache::new(16 << 20), *START_INSTANT);
-        let options = StoreOptions { key, tuning, cache, discards_damaged: false, random_seed: 0 };
+        let options = StoreOptions {
+            key,
+            tuning,
+            cache,
+            discards_damaged: false,
+            random_seed: 0,
+            staging_ring,
+            witness,
+        };
         let mut store = RecoveredStore {
             store: Store::open(options, now),
             disk,

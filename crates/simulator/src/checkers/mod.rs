@@ -30,7 +30,7 @@ use rand::Rng;
 use self::acknowledgement::{AcknowledgementChecker, StorageClaim};
 use self::erasure::{LostMark, OperationTimes};
 use self::history::HistoryChecker;
-pub(crate) use self::inspector::Inspector;
+pub(crate) use self::inspector::{InspectedHost, Inspector};
 pub(crate) use self::loss_model::DiskFault;
 use self::loss_model::LossModel;
 use self::metadata::MetadataChecker;

@@ -150,13 +150,16 @@ impl VirtualDisk {
         let id = environment.allocate_id();
         if let DiskOperation::Journal(operation) = request.operation {
             self.journal_requests.insert(id, (key, request.id));
-            self.journal
-                .as_mut()
-                .expect("the process is running")
-                .handle_request(id, key, *operation);
+            self.journal.as_mut().expect("the process is running").handle_request(
+                *START_INSTANT + environment.now,
+                id,
+                key,
+                *operation,
+            );
             return self.advance_journal(environment);
         }
-        self.requests.insert(id, (key, self.image.files.start_request(key.shard, request)));
+        self.requests
+            .insert(id, (key, self.image.files.start_request(key.shard, request).copy_buffers()));
         let delay = environment.random.sample_latency(self.latency + self.faults.extra_latency);
         environment.schedule_disk_completion(self.node, id, delay);
     }
@@ -170,13 +173,10 @@ impl VirtualDisk {
         let (_, request) = self.requests.get(&id)?;
         let faults = &self.faults;
         let (is_sync, error_probability, fault) = match request.operation {
-            DiskOperation::Sync { .. } if request.key == JOURNAL_KEY => {
-                (true, faults.sync_error_probability, Some(DiskFault::FailedJournalSync))
-            }
-            DiskOperation::Sync { .. } => {
+            DiskOperation::Sync { .. } if request.key != JOURNAL_KEY => {
                 (true, faults.sync_error_probability, Some(DiskFault::FailedSync(request.key)))
             }
-            DiskOperation::SyncDirectory => (true, faults.sync_error_probability, None),
+            ref operation if operation.is_sync() => (true, faults.sync_error_probability, None),
             DiskOperation::Read { file, .. }
                 if faults.fails_index_reads && file.kind == FileKind::Index =>
             {

@@ -147,6 +147,7 @@ impl Cluster {
         if let Some(replica) = self.replicas.get_mut(&node) {
             // A disk that is out of the host loses its witnesses too.
             let disks = std::mem::take(&mut replica.witnesses).into_keys().map(|(disk, _)| disk);
+            replica.staging_rings.clear();
             replica.disk.image.files.lose_power(&mut self.context.environment.random);
             for disk in BTreeSet::from_iter(disks.chain([replica.disk.image.id])) {
                 self.context.checkers.observe_fault(disk, DiskFault::PowerLoss);

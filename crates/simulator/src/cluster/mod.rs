@@ -38,7 +38,7 @@ pub use self::faults::{CommitFaults, Damage};
 use self::manager_node::ManagerNode;
 use self::replica_node::ReplicaNode;
 use crate::checkers::identity::{Comparison, check_members};
-use crate::checkers::{CheckResult, Checkers, Inspector, Invocation};
+use crate::checkers::{CheckResult, Checkers, InspectedHost, Inspector, Invocation};
 use crate::environment::{Environment, HostState, Step, Time, Turn};
 use crate::message::{Endpoint, Message, NodeId};
 use crate::random::{Random, RandomExt};
@@ -62,6 +62,7 @@ pub struct ClusterConfig {
     pub index_cache_bytes: u64,
     pub shard_limits: ShardLimits,
     pub store_tuning: StoreTuning,
+    pub has_staging_rings: bool,
     pub manager_policy: ManagerPolicy,
 }
 
@@ -80,6 +81,7 @@ impl Default for ClusterConfig {
             index_cache_bytes: 64 << 20,
             shard_limits: ShardLimits::default(),
             store_tuning: StoreTuning::default(),
+            has_staging_rings: true,
             manager_policy: ManagerPolicy::default(),
         }
     }
@@ -133,7 +135,7 @@ impl Cluster {
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, 7000 + index as u16));
             let image = DiskImage::create_empty(&mut environment);
             let disk = VirtualDisk::new(node, config.disk_latency, image);
-            let (witnesses, process) = Default::default();
+            let (witnesses, staging_rings, process) = Default::default();
             replicas.insert(
                 node,
                 ReplicaNode {
@@ -141,6 +143,7 @@ impl Cluster {
                     address,
                     disk,
                     witnesses,
+                    staging_rings,
                     permissions: Default::default(),
                     process,
                 },
@@ -435,9 +438,16 @@ fn build_inspector<'a>(
     replicas: &'a BTreeMap<NodeId, ReplicaNode>,
     config: &'a ClusterConfig,
 ) -> Inspector<'a> {
-    let images = replicas.values().map(|replica| &replica.disk.image);
-    Inspector {
-        disks: images.map(|image| (image.id, &image.files)).collect(),
-        tuning: &config.store_tuning,
-    }
+    let build_host = |replica: &'a ReplicaNode| {
+        let DiskImage { id, files, .. } = &replica.disk.image;
+        (
+            *id,
+            InspectedHost {
+                files,
+                staging_ring: replica.staging_rings.get(id),
+                witnesses: &replica.witnesses,
+            },
+        )
+    };
+    Inspector { disks: replicas.values().map(build_host).collect(), tuning: &config.store_tuning }
 }

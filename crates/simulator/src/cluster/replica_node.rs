@@ -9,6 +9,7 @@ use pipevol_replication::{
     DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
 };
 use pipevol_store::IndexCache;
+use pipevol_store::staging::StagingRing;
 use pipevol_supervision::StoreInventory;
 use rand::Rng;
 
@@ -25,6 +26,8 @@ pub(super) struct ReplicaNode {
     pub disk: VirtualDisk,
     /// Memory that survives a process crash and not a reboot.
     pub witnesses: BTreeMap<(DiskId, ShardKey), Witness>,
+    /// In the same memory.
+    pub staging_rings: BTreeMap<DiskId, StagingRing>,
     /// Stored on the host, outside the disk.
     pub permissions: Permissions,
     pub process: Option<ReplicaProcess>,
@@ -48,6 +51,11 @@ impl ReplicaNode {
     pub fn start_process(&mut self, context: &mut Context) {
         self.disk.recover_journal(&context.environment);
         let DiskImage { id, files, .. } = &self.disk.image;
+        if context.config.has_staging_rings {
+            let ring =
+                self.staging_rings.entry(*id).or_insert_with(|| StagingRing::create_tiny(*id));
+            *ring = ring.reopen_copy();
+        }
         let inventory =
             StoreInventory::new(files.list_directories().into_iter().map(|key| (*id, key)));
         let stores = inventory.list_uninspected_stores();
@@ -162,6 +170,7 @@ impl ReplicaNode {
                 key,
                 tuning: context.config.store_tuning.clone(),
                 cache: process.cache.clone(),
+                staging_ring: self.staging_rings.get(&self.disk.image.id).cloned(),
                 directory_locks: process.directory_locks.clone(),
                 random_seed: context.environment.random.random(),
                 witness: self
@@ -256,6 +265,7 @@ impl ReplicaNode {
         environment.discard_messages(|route| is_deleted(route.from) && is_deleted(route.to));
         process.shards.retain(|key, _| key.volume != volume);
         self.witnesses.retain(|(_, key), _| key.volume != volume);
+        self.staging_rings.values().for_each(|ring| ring.remove_volume(volume));
         self.disk.interrupt_requests(&mut environment.random, |key| key.volume == volume);
         process.inventory.remove_replica(deletion.disk, volume);
         self.disk.journal.iter_mut().for_each(|journal| journal.remove_volume(volume));

@@ -189,7 +189,7 @@ fn flush_with_one_failed_sync(
 fn journal_sync_that_fails_once_evicts_its_replica() -> CheckResult {
     assert_reaches_path("a sync of the journal failed", || {
         (0..10).try_for_each(|seed| {
-            let store_tuning = pipevol_store::StoreTuning::default().with_journal(true);
+            let store_tuning = pipevol_store::StoreTuning::default();
             let mut simulation = start_used_volume(ClusterConfig {
                 seed,
                 store_tuning,

@@ -39,17 +39,15 @@ pub fn build_read(block: u64) -> Request {
 pub fn build_small_config(seed: u64) -> ClusterConfig {
     let shard_limits =
         ShardLimits { scan_entry_count: 8, copy_version_count: 4, ..Default::default() };
-    ClusterConfig {
-        seed,
-        shard_limits,
-        store_tuning: StoreTuning::tiny().with_journal(true),
-        ..Default::default()
-    }
+    ClusterConfig { seed, shard_limits, store_tuning: StoreTuning::tiny(), ..Default::default() }
 }
 
 /// For scenarios that damage or sync the store's own files, which a journal would restore or replace.
 pub fn build_in_place_config(seed: u64) -> ClusterConfig {
-    ClusterConfig { store_tuning: StoreTuning::tiny(), ..build_small_config(seed) }
+    ClusterConfig {
+        store_tuning: StoreTuning::tiny().with_journal(false),
+        ..build_small_config(seed)
+    }
 }
 
 /// The small configuration with and without the journal.

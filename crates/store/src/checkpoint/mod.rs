@@ -17,10 +17,10 @@ use crate::context::{Context, Job};
 use crate::damage::increment_damage_count;
 use crate::index::memtable::MemtableCut;
 use crate::index::{Block, Index, Partition, StampedRange};
-use crate::log::record::{LogOperation, LogPosition, get_log_file};
+use crate::log::record::{LogOperation, LogPosition, get_log_files};
 use crate::log::reserve::extend_log_reserve;
-use crate::log::sync::{sync_all_batches, wait_until_held};
-use crate::manifest::{Manifest, get_manifest_file, write_manifest};
+use crate::log::sync::{sync_all_batches, wait_until_written};
+use crate::manifest::{Manifest, get_manifest_files, write_manifest};
 use crate::scheduler::join_all;
 use crate::slot::SLOT_BYTES;
 use crate::superblock::save_superblock;
@@ -50,15 +50,14 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
         let next_log = LogPosition::at_start(context.log.borrow().appended.log.number + 1);
         extend_log_reserve(context, next_log).await?;
         // After power loss, the store needs this reserve to open on a full disk.
-        context.directory().sync_files(&[get_log_file(next_log.number)]).await?;
+        context.directory().sync_files(&get_log_files(next_log.number)).await?;
         context.execute_operation(&LogOperation::SwitchLog);
     }
     let frozen = context.contents.borrow().frozen.clone().expect("the memtable was just frozen");
     let log_sync = sync_all_batches(context);
     // An evacuation must not copy a slot whose write is still in flight.
     let last_batch = context.log.borrow().appended.batch;
-    context.scheduler.wait_until(|| context.writeback.borrow().written.batch >= last_batch).await;
-    wait_until_held(context, last_batch).await;
+    wait_until_written(context, last_batch).await;
     let index = build_index(context, &frozen).await?;
 
     let (directory, log_number) = (context.directory(), frozen.next_log_number);
@@ -66,11 +65,11 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
         Manifest { metadata: frozen.metadata.clone(), damage: (*frozen.damage).clone(), index };
     let manifest = write_manifest(directory, log_number, &next).await?;
     let mut files = context.pages.borrow().list_written_files();
-    files.push(get_manifest_file(log_number));
+    files.extend(get_manifest_files(log_number));
     context
         .metadata_files
         .borrow_mut()
-        .extend_file(get_manifest_file(log_number), manifest.size_bytes);
+        .extend_files(get_manifest_files(log_number), manifest.size_bytes);
     directory.sync_files(&files).await?;
     log_sync.await;
     {
@@ -83,6 +82,8 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
     drop(frozen);
     let previous = context.contents.borrow_mut().replace_index(next.index);
     context.damage.borrow_mut().finish_checkpoint();
+    // A commit may still have to sync a segment that becomes empty.
+    context.scheduler.wait_until(|| !context.is_running(Job::Commit)).await;
     let has_no_reader = || Rc::strong_count(&previous) == 1 && !context.is_running(Job::Prefetch);
     context.scheduler.wait_until(has_no_reader).await;
     free_unused_space(context);
@@ -151,6 +152,9 @@ async fn build_index(context: &Context, frozen: &FrozenState) -> Result<Index> {
     if has_damage || checkpoint.relocated_block_count.get() > 0 {
         context.execute_operation(&LogOperation::Padding);
         sync_all_batches(context).await;
+    }
+    if has_damage {
+        context.superblock.borrow_mut().current.min_log_end = context.log.borrow().file_synced.log;
     }
     let used_pages = context.pages.borrow().files.iter().map(|file| file.used.clone()).collect();
     Ok(Index { partitions, segments: checkpoint.usage.take().into_segments(), used_pages })

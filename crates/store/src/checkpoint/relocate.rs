@@ -56,7 +56,7 @@ impl Checkpoint<'_> {
             .map(|(file, write)| (file, directory.start_request(write)))
             .unzip();
         await_all("write segment", writes, AbsentFile::Fail).await?;
-        context.writeback.borrow_mut().dirty_files.extend(files);
+        context.log.borrow_mut().writeback.dirty_files.extend(files);
         Ok(())
     }
 }

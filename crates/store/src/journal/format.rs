@@ -5,7 +5,7 @@ use pipevol_protocol::{BLOCK_SIZE, ShardKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::request::{Incarnation, JournalEntry, JournalExtent, NewEntry};
+use super::request::{Incarnation, JournalEntry, JournalExtent, JournalId, NewEntry};
 use crate::disk::{DiskOperation, FileId, FileKind};
 use crate::envelope::{HEADER_BYTES, Structure, append_value, start_envelope};
 use crate::log::record::LogPosition;
@@ -16,18 +16,88 @@ use crate::stored::StoredKey;
 pub const MARKER_FILE_COUNT: u64 = 2;
 
 /// Covers the other fields of an [`EntryHeader`], and the envelope.
-const MAX_ENTRY_OVERHEAD_BYTES: usize = 104;
+const MAX_ENTRY_OVERHEAD_BYTES: usize = 112;
 
 pub type StoreId = (ShardKey, Incarnation);
 
-/// A frame is a list of these, padded to whole blocks, and then the data of each.
 #[derive(Serialize, Deserialize)]
 pub struct EntryHeader {
     key: StoredKey,
     incarnation: Incarnation,
-    position: LogPosition,
-    block_count: u16,
-    record: Bytes,
+    pub position: LogPosition,
+    /// Zero if the record's data is only in the store's segments.
+    pub block_count: u16,
+    pub record: Bytes,
+}
+
+impl EntryHeader {
+    pub fn new(store: StoreId, position: LogPosition, record: Bytes, block_count: u16) -> Self {
+        Self { key: store.0.into(), incarnation: store.1, position, block_count, record }
+    }
+
+    pub fn get_store(&self) -> StoreId {
+        (self.key.into(), self.incarnation)
+    }
+}
+
+/// A frame is the copies of its header, each padded to whole blocks, and then the data of each entry.
+pub struct FrameHeader {
+    pub entries: Vec<EntryHeader>,
+    /// The blocks from the start of this copy to the data.
+    pub data_offset: u32,
+}
+
+impl FrameHeader {
+    /// Tenants must not know `nonce`, so that their data cannot pass for a header.
+    pub fn encode(nonce: u64, entries: &[EntryHeader], later_copy_count: u8) -> Vec<u8> {
+        encode_list(Structure::JournalFrame, nonce, entries, later_copy_count)
+    }
+
+    /// Returns `None` unless `bytes` start with an intact header.
+    pub fn decode(nonce: u64, bytes: &[u8]) -> Option<Self> {
+        let (entries, later_copy_count): (_, u8) =
+            decode_list(Structure::JournalFrame, nonce, bytes)?;
+        let block_count = Structure::JournalFrame.parse_length(bytes)?.div_ceil(BLOCK_SIZE) as u32;
+        Some(Self { entries, data_offset: block_count * (1 + u32::from(later_copy_count)) })
+    }
+
+    /// The entries, if this copy starts at `header_block` of `segment`.
+    pub fn locate_entries(
+        self,
+        segment: u64,
+        header_block: u32,
+    ) -> impl Iterator<Item = (StoreId, JournalEntry)> {
+        let mut first_block = header_block + self.data_offset;
+        self.entries.into_iter().map(move |header| {
+            let data =
+                JournalExtent { segment, first_block, block_count: header.block_count.into() };
+            first_block += data.block_count;
+            (
+                header.get_store(),
+                JournalEntry { position: header.position, record: header.record, data },
+            )
+        })
+    }
+}
+
+/// An upper bound of a frame's size.
+#[derive(Clone, Copy, Default)]
+pub struct FrameSize {
+    header_bytes: usize,
+    pub data_blocks: u32,
+}
+
+impl FrameSize {
+    pub fn add_entries(self, entries: &[NewEntry]) -> Self {
+        entries.iter().fold(self, |size, entry| Self {
+            header_bytes: size.header_bytes + entry.record.len() + MAX_ENTRY_OVERHEAD_BYTES,
+            data_blocks: size.data_blocks + u32::from(entry.count_blocks()),
+        })
+    }
+
+    pub fn count_blocks(self) -> u32 {
+        2 * self.header_bytes.div_ceil(BLOCK_SIZE) as u32 + self.data_blocks
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,37 +107,27 @@ pub struct DurableMarker {
     pub position: LogPosition,
 }
 
-impl EntryHeader {
-    pub fn new((key, incarnation): StoreId, entry: &NewEntry) -> Self {
-        let (position, record) = (entry.position, entry.record.clone());
-        Self {
-            key: key.into(),
-            incarnation,
-            position,
-            block_count: entry.count_blocks() as u16,
-            record,
-        }
-    }
+/// Returns the contents of marker file `number`.
+pub fn encode_markers(number: u64, markers: &[DurableMarker], id: Option<JournalId>) -> Bytes {
+    join_copies([(); 2].map(|()| encode_list(Structure::JournalMarkers, number, markers, id)))
 }
 
-/// An upper bound of a frame's size.
-#[derive(Clone, Copy, Default)]
-pub struct FrameSize {
-    header_bytes: usize,
-    data_blocks: u32,
+/// Returns `None` unless `bytes` start with an intact copy. Format version 4 has no id.
+pub fn decode_markers(
+    number: u64,
+    bytes: &[u8],
+) -> Option<(Vec<DurableMarker>, Option<JournalId>)> {
+    decode_list(Structure::JournalMarkers, number, bytes)
 }
 
-impl FrameSize {
-    pub fn add_entry(self, entry: &NewEntry) -> Self {
-        Self {
-            header_bytes: self.header_bytes + entry.record.len() + MAX_ENTRY_OVERHEAD_BYTES,
-            data_blocks: self.data_blocks + entry.count_blocks(),
-        }
+/// Pads each copy to whole blocks, so that no bad sector affects both.
+pub fn join_copies(copies: [Vec<u8>; 2]) -> Bytes {
+    let padded_bytes = copies[0].len().next_multiple_of(BLOCK_SIZE);
+    let mut buffer = vec![0; 2 * padded_bytes];
+    for (blocks, copy) in buffer.chunks_mut(padded_bytes).zip(copies) {
+        blocks[..copy.len()].copy_from_slice(&copy);
     }
-
-    pub fn count_blocks(self) -> u32 {
-        self.header_bytes.div_ceil(BLOCK_SIZE) as u32 + self.data_blocks
-    }
+    buffer.into()
 }
 
 pub fn get_journal_file(number: u64) -> FileId {
@@ -85,45 +145,31 @@ impl JournalExtent {
     }
 }
 
-pub fn build_write(number: u64, first_block: u32, buffers: Vec<Bytes>) -> DiskOperation {
-    let offset = u64::from(first_block) * SLOT_BYTES;
-    DiskOperation::Write { file: get_journal_file(number), offset, buffers: buffers.into() }
+pub fn build_durable_write(number: u64, first_block: u32, buffers: Vec<Bytes>) -> DiskOperation {
+    let (file, offset) = (get_journal_file(number), u64::from(first_block) * SLOT_BYTES);
+    DiskOperation::WriteDurably { file, offset, buffers: buffers.into() }
 }
 
-/// Returns whole blocks for file `number`. That of a segment is random, so no tenant data can pass for a frame.
-pub fn encode_list(structure: Structure, number: u64, items: &[impl Serialize]) -> Bytes {
-    let mut buffer = start_envelope(BLOCK_SIZE);
-    buffer.extend(number.to_le_bytes());
-    append_value(&mut buffer, &items);
-    structure.seal_envelope(&mut buffer);
-    buffer.resize(buffer.len().next_multiple_of(BLOCK_SIZE), 0);
-    buffer.into()
-}
-
-/// Returns `None` unless `bytes` start with an intact list.
-pub fn decode_list<T: DeserializeOwned>(
+fn encode_list(
     structure: Structure,
-    number: u64,
-    bytes: &[u8],
-) -> Option<Vec<T>> {
-    let prefix = number.to_le_bytes();
-    bytes.get(HEADER_BYTES..)?.strip_prefix(&prefix)?;
-    structure
-        .take_value(&mut structure.open_envelope(bytes).ok()?.payload.strip_prefix(&prefix)?)
-        .ok()
+    nonce: u64,
+    items: &[impl Serialize],
+    trailer: impl Serialize,
+) -> Vec<u8> {
+    let mut buffer = start_envelope(1024);
+    buffer.extend(nonce.to_le_bytes());
+    append_value(&mut buffer, &(items, trailer));
+    structure.seal_envelope(&mut buffer);
+    buffer
 }
 
-/// The entries of a frame whose data starts at `first_block` of `segment`.
-pub fn locate_entries(
-    headers: Vec<EntryHeader>,
-    segment: u64,
-    mut first_block: u32,
-) -> impl Iterator<Item = (StoreId, JournalEntry)> {
-    headers.into_iter().map(
-        move |EntryHeader { key, incarnation, position, block_count, record }| {
-            let data = JournalExtent { segment, first_block, block_count: block_count.into() };
-            first_block += data.block_count;
-            ((key.into(), incarnation), JournalEntry { position, record, data })
-        },
-    )
+fn decode_list<T: DeserializeOwned, U: DeserializeOwned + Default>(
+    structure: Structure,
+    nonce: u64,
+    bytes: &[u8],
+) -> Option<(Vec<T>, U)> {
+    let prefix = nonce.to_le_bytes();
+    bytes.get(HEADER_BYTES..)?.strip_prefix(&prefix)?;
+    let payload = &mut structure.open_envelope(bytes).ok()?.payload.strip_prefix(&prefix)?;
+    Some((structure.take_value(payload).ok()?, structure.take_added_value(payload).ok()?))
 }

@@ -6,10 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::record::LogPosition;
 
-/// Random. It tells a store from the earlier ones in its directory. A store
-/// that has never used a journal may have the default.
+/// Random, and replaced each time that a store has opened. The journal and the staging ring can therefore
+/// extend only the log that their entries were written for. A store that has never opened has the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Random. A journal whose files were lost gets a new one, so it cannot pass for an empty history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct JournalId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// The requests of one store must reach the journal in order.
 #[derive(Clone, Debug)]
@@ -24,15 +28,14 @@ pub(crate) enum JournalOperation {
     Load {
         start: LogPosition,
     },
-    /// Once it has succeeded, the log record and its data survive a process crash. It fails if the
-    /// journal has no space.
-    Append(NewEntry),
-    Read(JournalExtent),
-    /// Makes the appended entries below `end` durable. The rest of the log below `end` must be durable.
-    Sync {
-        end: LogPosition,
+    /// Makes `entries` durable, and then advances the store's marker. It fails at once with
+    /// [`crate::disk::DiskError::NoSpace`] if they exceed the journal's free space or its budget for data.
+    Commit {
+        entries: Vec<NewEntry>,
+        marker: Option<NewMarker>,
     },
-    /// Frees the loaded entries, and those below `end`, which are durable in the store's own files.
+    Read(JournalExtent),
+    /// Frees the entries below `end`, which are durable in the store's own files.
     Release {
         end: LogPosition,
     },
@@ -42,25 +45,33 @@ pub(crate) enum JournalOperation {
 pub(crate) struct NewEntry {
     pub position: LogPosition,
     pub record: Bytes,
-    /// The record's blocks, in its order.
-    pub data: Vec<Bytes>,
+    /// All of the record's blocks, in its order, or none.
+    pub data: Bytes,
 }
 
 impl NewEntry {
-    pub fn count_blocks(&self) -> u32 {
-        (self.data.iter().map(Bytes::len).sum::<usize>() / BLOCK_SIZE) as u32
+    pub fn count_blocks(&self) -> u16 {
+        (self.data.len() / BLOCK_SIZE) as u16
     }
 }
 
-/// Consecutive blocks of one journal segment.
 #[derive(Clone, Copy, Debug)]
+pub(crate) struct NewMarker {
+    /// The records below it, and their data, are durable.
+    pub position: LogPosition,
+    /// The request is answered only once the marker is durable too.
+    pub is_awaited: bool,
+}
+
+/// Consecutive blocks of one journal segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct JournalExtent {
     pub segment: u64,
     pub first_block: u32,
     pub block_count: u32,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct JournalEntry {
     pub position: LogPosition,
     pub record: Bytes,
@@ -70,6 +81,8 @@ pub(crate) struct JournalEntry {
 /// The part of a store's log that may be only in the journal.
 #[derive(Clone, Debug, Default)]
 pub struct JournalTail {
+    /// Absent if the journal accepts no commit.
+    pub(crate) id: Option<JournalId>,
     /// Sorted by position. Some may be from a torn tail that an earlier recovery cut off.
     pub(crate) entries: Vec<JournalEntry>,
     /// The log was flushed at least up to here.

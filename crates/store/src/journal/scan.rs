@@ -1,113 +1,158 @@
 //! Recovers the journal when its disk is opened.
 //!
-//! Every block is examined for a frame header, so a damaged frame hides no other. That also finds the
-//! released frames of a reused segment, which their stores ignore.
+//! Every block is examined for a header, so a damaged one hides no other. That also finds the released
+//! frames of a reused segment, which their stores ignore.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{BLOCK_SIZE, VolumeId};
 
-use super::entries::SyncRound;
-use super::format::{DurableMarker, MARKER_FILE_COUNT, decode_list, locate_entries};
-use super::request::JournalExtent;
+use super::format::{DurableMarker, FrameHeader, MARKER_FILE_COUNT, decode_markers};
+use super::request::{JournalExtent, JournalId};
 use super::{Journal, JournalTuning};
+use crate::damage::READ_RETRY_COUNT;
 use crate::disk::{DiskError, DiskOperation, DiskOutput, DiskResult, FileInfo, FileKind};
-use crate::envelope::Structure;
 use crate::slot::SLOT_BYTES;
 
 const READ_BLOCKS: u32 = 256;
+const READ_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// No tuning makes a longer file.
 const MAX_FILE_BLOCKS: u64 = 16_384;
 
+/// The journal's directory, before the disk serves.
+pub trait BlockingDirectory {
+    /// It must not create the directory, because a full disk has to open.
+    fn list_journal_files(&mut self) -> Result<Vec<FileInfo>, DiskError>;
+    fn execute_operation(&mut self, operation: DiskOperation) -> DiskResult;
+    fn sleep(&mut self, duration: Duration);
+}
+
 impl<T> Journal<T> {
-    /// `execute` runs one operation on the journal's directory. Only the entries of `volumes` are kept.
+    /// Only the entries of `volumes` are kept. Commits need [`Self::prepare_markers`] too.
     pub fn recover(
         tuning: JournalTuning,
         now: Instant,
         random_seed: u64,
         volumes: &[VolumeId],
-        mut execute: impl FnMut(DiskOperation) -> DiskResult,
+        directory: &mut impl BlockingDirectory,
     ) -> Result<Self, DiskError> {
         let mut journal = Self::new(tuning, random_seed);
-        let DiskOutput::Files(mut files) = execute(DiskOperation::List)? else {
-            unreachable!("a listing returns files");
-        };
+        let mut files = directory.list_journal_files()?;
         files.retain(|info| info.file.kind == FileKind::Journal);
-        let has_durable_names = files.is_empty() || execute(DiskOperation::SyncDirectory).is_ok();
-        let (mut total_block_count, mut total_bad_count) = (0, 0);
+        let has_durable_names =
+            files.is_empty() || try_operation(directory, DiskOperation::SyncDirectory);
+        let mut has_markers = [false; MARKER_FILE_COUNT as usize];
         for FileInfo { file, size_bytes, .. } in files {
-            let is_synced = execute(DiskOperation::Sync { file }).is_ok();
-            execute(DiskOperation::DropCache { file })?;
+            let is_synced = try_operation(directory, DiskOperation::Sync { file });
+            directory.execute_operation(DiskOperation::DropCache { file })?;
             let block_count = (size_bytes / SLOT_BYTES).min(MAX_FILE_BLOCKS) as u32;
-            let (bytes, bad_count) = read_file(file.number, block_count, &mut execute)?;
-            total_block_count += block_count as usize;
-            total_bad_count += bad_count;
+            let (bytes, is_readable) = read_file(file.number, block_count, directory)?;
             if file.number < MARKER_FILE_COUNT {
-                journal.load_markers(file.number, &bytes);
+                has_markers[file.number as usize] = journal.load_markers(file.number, &bytes);
             } else {
                 let is_reusable = has_durable_names
                     && is_synced
-                    && bad_count == 0
+                    && is_readable
                     && block_count >= tuning.segment_blocks;
                 journal.segments.add_segment(now, file.number, is_reusable);
                 journal.load_frames(file.number, &bytes);
             }
         }
-        // Nothing is given up while the whole disk fails, because it may return.
-        if total_bad_count > 0 && total_bad_count == total_block_count {
-            return Err(DiskError::Device);
-        }
+        // The next write must not tear the only intact file.
+        journal.markers.next_file = has_markers[0].into();
         journal.entries.remove_stores(|(key, _)| !volumes.contains(&key.volume));
         Ok(journal)
     }
 
-    fn load_markers(&mut self, number: u64, bytes: &[u8]) {
-        for marker in decode_list(Structure::JournalMarkers, number, bytes).unwrap_or_default() {
-            let DurableMarker { key, incarnation, position } = marker;
-            self.entries.advance_marker((key.into(), incarnation), position);
+    /// Rewrites the marker files, which repairs them. A journal without an id gets one, unless that fails.
+    pub fn prepare_markers(&mut self, random_seed: u64, directory: &mut impl BlockingDirectory) {
+        let recovered_id = self.id;
+        self.id.get_or_insert(JournalId(random_seed));
+        let numbers = (0..MARKER_FILE_COUNT)
+            .map(|count| (self.markers.next_file + count) % MARKER_FILE_COUNT);
+        // The listing creates the directory.
+        let mut operations = std::iter::once(DiskOperation::List)
+            .chain(numbers.map(|number| self.build_marker_write(number)))
+            .chain([DiskOperation::SyncDirectory]);
+        if !operations.all(|operation| try_operation(directory, operation)) {
+            self.id = recovered_id;
         }
     }
 
-    fn load_frames(&mut self, segment: u64, bytes: &[u8]) {
+    /// Returns whether the file has an intact copy.
+    fn load_markers(&mut self, number: u64, bytes: &[u8]) -> bool {
+        let mut has_copy = false;
         for offset in (0..bytes.len()).step_by(BLOCK_SIZE) {
-            let header = &bytes[offset..];
-            let Some(header_bytes) = Structure::JournalFrame.parse_length(header) else { continue };
-            let Some(headers) = decode_list(Structure::JournalFrame, segment, header) else {
-                continue;
-            };
-            let first_block = (offset + header_bytes).div_ceil(BLOCK_SIZE) as u32;
-            for (id, entry) in locate_entries(headers, segment, first_block) {
+            let Some((markers, id)) = decode_markers(number, &bytes[offset..]) else { continue };
+            (has_copy, self.id) = (true, self.id.or(id));
+            for DurableMarker { key, incarnation, position } in markers {
+                self.entries.advance_marker((key.into(), incarnation), position);
+            }
+        }
+        has_copy
+    }
+
+    fn load_frames(&mut self, segment: u64, bytes: &[u8]) {
+        for (block, offset) in (0..).zip((0..bytes.len()).step_by(BLOCK_SIZE)) {
+            let Some(header) = FrameHeader::decode(segment, &bytes[offset..]) else { continue };
+            for (id, entry) in header.locate_entries(segment, block) {
                 self.segments.add_reference(segment);
-                self.entries.add_entry(id, entry, SyncRound(0));
+                self.entries.add_entry(id, entry);
             }
         }
     }
 }
 
-/// Also returns the number of unreadable blocks, which read as zeros.
+/// Returns whether it succeeded.
+fn try_operation(directory: &mut impl BlockingDirectory, operation: DiskOperation) -> bool {
+    let result = directory.execute_operation(operation);
+    result.inspect_err(|error| tracing::warn!(%error, "cannot write or sync the journal")).is_ok()
+}
+
+/// Also returns whether every block is readable. The others read as zeros.
 fn read_file(
     segment: u64,
     block_count: u32,
-    execute: &mut impl FnMut(DiskOperation) -> DiskResult,
-) -> Result<(Vec<u8>, usize), DiskError> {
-    let mut bad_count = 0;
+    directory: &mut impl BlockingDirectory,
+) -> Result<(Vec<u8>, bool), DiskError> {
     let mut contents = vec![0; block_count as usize * BLOCK_SIZE];
-    let mut read_blocks = |first_block, block_count| {
-        if let DiskOutput::Data(bytes) =
-            execute(JournalExtent { segment, first_block, block_count }.build_read())?
-        {
-            contents[first_block as usize * BLOCK_SIZE..][..bytes.len()].copy_from_slice(&bytes);
-        }
-        Ok(())
-    };
-    for start in (0..block_count).step_by(READ_BLOCKS as usize) {
-        let end = block_count.min(start + READ_BLOCKS);
-        match read_blocks(start, end - start) {
-            Err(DiskError::Device) => {
-                bad_count += (start..end).filter(|block| read_blocks(*block, 1).is_err()).count()
+    let mut unread =
+        Vec::from_iter((0..block_count).step_by(READ_BLOCKS as usize).map(|first_block| {
+            JournalExtent {
+                segment,
+                first_block,
+                block_count: READ_BLOCKS.min(block_count - first_block),
             }
-            result => result?,
+        }));
+    for retry_count in 0..=READ_RETRY_COUNT {
+        for extent @ JournalExtent { first_block, block_count, .. } in std::mem::take(&mut unread) {
+            match directory.execute_operation(extent.build_read()) {
+                Ok(DiskOutput::Data(bytes)) => {
+                    contents[first_block as usize * BLOCK_SIZE..][..bytes.len()]
+                        .copy_from_slice(&bytes);
+                }
+                Ok(_) => unreachable!("a read returns data"),
+                Err(DiskError::Device) => unread.extend(
+                    (first_block..first_block + block_count).map(|first_block| JournalExtent {
+                        segment,
+                        first_block,
+                        block_count: 1,
+                    }),
+                ),
+                Err(error) => return Err(error),
+            }
         }
+        if unread.is_empty() {
+            return Ok((contents, true));
+        }
+        let bad_block_count = unread.len();
+        tracing::warn!(segment, bad_block_count, retry_count, "cannot read the journal");
+        directory.sleep(READ_RETRY_DELAY);
     }
-    Ok((contents, bad_count))
+    // Nothing is given up while the whole disk fails, because it may return.
+    let is_readable = |segment| {
+        let read = JournalExtent { segment, first_block: 0, block_count: 1 }.build_read();
+        directory.execute_operation(read).err() != Some(DiskError::Device)
+    };
+    (0..MARKER_FILE_COUNT).any(is_readable).then_some((contents, false)).ok_or(DiskError::Device)
 }

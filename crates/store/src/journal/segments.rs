@@ -66,17 +66,6 @@ impl SegmentTable {
         Some((number, first_block))
     }
 
-    pub fn is_exhausted(&self) -> bool {
-        self.cursor.is_none() && self.iter_free_segments().next().is_none()
-    }
-
-    /// Continues in the segment with the most space after its entry in `used_ends`.
-    pub fn resume_segment(&mut self, used_ends: BTreeMap<u64, u32>) {
-        let reusable =
-            used_ends.into_iter().filter(|(number, _)| self.segments[number].is_reusable);
-        self.cursor = reusable.min_by_key(|(_, end)| *end);
-    }
-
     pub fn add_reference(&mut self, number: u64) {
         self.get_segment(number).reference_count += 1;
     }
@@ -86,10 +75,10 @@ impl SegmentTable {
         self.trim_deadline.get_or_insert_with(|| now + MAX_AGE);
     }
 
-    /// Writes no further frame to any existing segment.
-    pub fn retire_segments(&mut self) {
-        self.cursor = None;
-        self.segments.values_mut().for_each(|segment| segment.is_reusable = false);
+    /// Writes no further frame to segment `number`.
+    pub fn retire_segment(&mut self, number: u64) {
+        self.cursor.take_if(|cursor| cursor.0 == number);
+        self.get_segment(number).is_reusable = false;
     }
 
     /// Returns the number of a segment to create.

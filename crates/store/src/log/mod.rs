@@ -1,10 +1,300 @@
 //! The metadata log: one record for each batch of requests, written beside the batch's data.
+//!
+//! [`Log`] owns the life cycle of a batch:
+//!
+//! 1. *Open*: operations join it.
+//! 2. *Sealed*: it is copied to the staging ring, and queued for the [`writeback`] to the store's files.
+//! 3. *Held*: it and all earlier batches are staged or written, so they survive a process crash.
+//! 4. *Durable*: a [`commit`] has covered it, so it survives power loss.
+//! 5. *File-synced*: a [`sync`] has made it durable without the journal.
 
+pub mod commit;
+mod open_batch;
 pub mod reader;
 pub mod record;
 pub mod replay;
 pub mod reserve;
-pub mod routing;
 pub mod sync;
 pub mod writeback;
-pub mod writer;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use pipevol_protocol::{Checksum, Position, Sequence, define_counter};
+use smallvec::SmallVec;
+
+use self::open_batch::OpenBatch;
+use self::record::{LogOperation, LogPosition, get_log_files};
+use self::writeback::{Writeback, WritebackScope};
+use crate::context::Context;
+use crate::disk::{DiskRequestId, FileId, FileKind};
+use crate::journal::format::{EntryHeader, StoreId};
+use crate::slot::{SLOT_BYTES, Slot, build_file_id};
+use crate::staging::StagingRing;
+
+/// A batch is sealed once it has this many blocks.
+pub const MAX_BATCH_BLOCKS: u64 = 128;
+
+define_counter! {
+    /// Counts from 1 in each open store.
+    BatchNumber(u64);
+}
+
+/// The state of the store at the end of a batch.
+#[derive(Clone, Copy, Default)]
+pub struct BatchEnd {
+    pub batch: BatchNumber,
+    pub position: Position,
+    pub log: LogPosition,
+    /// The data blocks written since the store opened.
+    pub block_count: u64,
+}
+
+/// What a commit needs of a sealed batch.
+struct Batch {
+    start: LogPosition,
+    end: BatchEnd,
+    record: Bytes,
+    segments: SmallVec<[FileId; 1]>,
+    is_staged: bool,
+    /// The blocks of a staged batch, while a commit may copy them to the journal.
+    data: Option<Bytes>,
+}
+
+#[derive(Default)]
+pub struct Log {
+    open: OpenBatch,
+    /// Absent during recovery, and on a disk without a ring.
+    pub staging: Option<(StagingRing, StoreId)>,
+    pub writeback: Writeback,
+    /// The checksum of the last sealed record.
+    pub checksum: Checksum,
+    /// Includes the open batch, except in its log position.
+    pub appended: BatchEnd,
+    pub operation_count: u64,
+    /// The sealed batches after `durable`.
+    batches: VecDeque<Batch>,
+    pub held: BatchEnd,
+    pub durable: BatchEnd,
+    pub file_synced: BatchEnd,
+    /// The last batch that was sent to the journal, until it is released.
+    last_journaled: Option<BatchNumber>,
+    /// The last batch that changed the catalog or the lost ranges, or replaced the position.
+    barrier: BatchNumber,
+    /// The last batch that changed what a query returns.
+    pub last_change: BatchNumber,
+    last_repair: BatchNumber,
+    /// The batches that a commit must cover. A later target must not delay an earlier one.
+    commit_targets: BTreeSet<BatchNumber>,
+    /// The same for syncs of the store's own files.
+    file_sync_targets: BTreeSet<BatchNumber>,
+    /// The files whose preallocated space a power loss could take back.
+    pub unsynced_allocations: BTreeSet<FileId>,
+    /// See [`crate::Store::set_sole_member`].
+    pub awaits_marker: bool,
+}
+
+impl Log {
+    /// Continues a recovered log.
+    pub fn resume_at(&mut self, position: Position, log: LogPosition, checksum: Checksum) {
+        let end = BatchEnd { position, log, ..BatchEnd::default() };
+        (self.appended, self.held, self.durable, self.checksum) = (end, end, end, checksum);
+    }
+
+    /// Adds data to the batch of the next operation. Its slots have host space if `is_allocated`.
+    pub fn add_data(&mut self, first: Slot, bytes: Bytes, is_allocated: bool) {
+        self.appended.block_count += bytes.len() as u64 / SLOT_BYTES;
+        self.open.add_data(first, bytes, is_allocated);
+    }
+
+    /// `position` is the store's position after `operation`.
+    pub fn append_operation(
+        &mut self,
+        context: &Context,
+        operation: &LogOperation,
+        position: Position,
+    ) {
+        if self.open.is_empty() {
+            self.appended.batch = self.appended.batch.successor();
+        }
+        self.open.append_operation(operation, self.checksum);
+        self.appended.position = position;
+        self.operation_count += 1;
+        let batch = self.appended.batch;
+        match operation {
+            LogOperation::Write { .. } | LogOperation::Trim(_) => self.last_change = batch,
+            LogOperation::Repair { .. } => (self.last_change, self.last_repair) = (batch, batch),
+            LogOperation::Reset(_)
+            | LogOperation::ChangeCatalog(_)
+            | LogOperation::ReplaceLostRanges { .. } => {
+                (self.last_change, self.barrier) = (batch, batch)
+            }
+            _ => {}
+        }
+        if self.open.is_full() {
+            self.seal_batch(context);
+        }
+    }
+
+    /// Ends the open batch, if there is one.
+    pub fn seal_batch(&mut self, context: &Context) {
+        if self.open.is_empty() {
+            return;
+        }
+        let (start, (record, checksum)) = (self.appended.log, self.open.seal_record());
+        self.checksum = checksum;
+        let end_offset = start.offset + record.len() as u64;
+        self.appended.log = match self.open.switches_log {
+            true => LogPosition::at_start(start.number + 1),
+            false => LogPosition { offset: end_offset, ..start },
+        };
+        let has_log_space = context
+            .metadata_files
+            .borrow_mut()
+            .extend_files(get_log_files(start.number), end_offset);
+        let data = self.stage_batch(start, &record, has_log_space);
+        let is_staged = data.is_some();
+        if !is_staged {
+            // This batch may wait for space, and the acknowledged ones must not wait with it.
+            self.writeback.start_group(context.directory(), WritebackScope::All);
+        }
+        let mut segments = SmallVec::new();
+        let is_urgent = !is_staged || self.open.is_urgent;
+        for (first, bytes) in self.open.drain_data() {
+            let segment = build_file_id(FileKind::Segment, first.file_number());
+            if segments.last() != Some(&segment) {
+                segments.push(segment);
+            }
+            self.writeback.add_data(first, bytes, is_staged);
+        }
+        self.writeback.add_record(start, &record, self.appended);
+        self.batches.push_back(Batch {
+            start,
+            end: self.appended,
+            record,
+            segments,
+            is_staged,
+            data,
+        });
+        if let Some(scope) = is_urgent
+            .then_some(WritebackScope::All)
+            .or(self.writeback.find_due_scope(&context.tuning))
+        {
+            self.writeback.start_group(context.directory(), scope);
+        }
+        self.advance_held(context);
+    }
+
+    /// An acknowledged write cannot fail with `ENOSPC`, so only a batch whose space is allocated is staged.
+    fn stage_batch(
+        &mut self,
+        start: LogPosition,
+        record: &Bytes,
+        has_log_space: bool,
+    ) -> Option<Bytes> {
+        let is_allocated = has_log_space && !self.open.needs_allocation;
+        let (ring, store) = self.staging.as_ref().filter(|_| is_allocated)?;
+        let block_count = self.open.block_count.try_into().ok()?;
+        let header = EntryHeader::new(*store, start, record.clone(), block_count);
+        let staged = ring.stage_batch(header, self.open.iter_data());
+        if staged.is_none() {
+            tracing::debug!("staging ring has no space for a batch");
+        }
+        staged.inspect(|staged| self.open.replace_data(staged))
+    }
+
+    /// Records the success of a request that no task awaits. Returns whether it ends a group of writes.
+    pub fn handle_completion(&mut self, context: &Context, id: DiskRequestId) -> bool {
+        let previous = self.writeback.written.batch;
+        if !self.writeback.complete_request(id) {
+            return false;
+        }
+        let written = self.writeback.written;
+        if let Some((ring, store)) = self.staging.as_ref().filter(|_| written.batch > previous) {
+            ring.release_entries(*store, written.log);
+            let is_small = self.fits_journal(self.appended, context);
+            let indexes =
+                self.count_batches_through(previous)..self.count_batches_through(written.batch);
+            for Batch { data, .. } in self.batches.range_mut(indexes) {
+                *data = data.as_deref().filter(|_| is_small).map(Bytes::copy_from_slice);
+            }
+        }
+        context.scheduler.notify_change();
+        self.advance_held(context);
+        true
+    }
+
+    /// A staged batch beyond the store's share of the ring is not reported yet, which slows the controller
+    /// to the rate of the writeback.
+    fn advance_held(&mut self, context: &Context) {
+        if self.held.batch == self.appended.batch {
+            return;
+        }
+        let share_blocks = self.staging.as_ref().map_or(0, |(ring, _)| ring.get_share_blocks());
+        let max_block_count = self.writeback.count_written_blocks() + share_blocks;
+        for Batch { end, is_staged, .. } in
+            self.batches.range(self.count_batches_through(self.held.batch)..)
+        {
+            let is_within_share = end.block_count <= max_block_count.max(self.held.block_count);
+            if !(*is_staged && is_within_share) && end.batch > self.writeback.written.batch {
+                break;
+            }
+            self.held = *end;
+            context.scheduler.notify_change();
+        }
+    }
+
+    /// Whether a commit up to `end` has few enough blocks to write them twice.
+    fn fits_journal(&self, end: BatchEnd, context: &Context) -> bool {
+        end.block_count <= self.durable.block_count + context.tuning.max_journaled_blocks
+    }
+
+    fn count_batches_through(&self, batch: BatchNumber) -> usize {
+        batch.0.saturating_sub(self.durable.batch.0) as usize
+    }
+
+    /// Changes with a lower stamp are held. `None` means that all changes are.
+    pub fn get_unheld_stamp(&self) -> Option<Sequence> {
+        let BatchEnd { batch, position, .. } = self.held;
+        if self.barrier > batch {
+            Some(Sequence(0))
+        } else if self.last_repair > batch {
+            // A repair is stamped with the sequence of the mutation before it.
+            Some(position.sequence)
+        } else {
+            (self.last_change > batch).then(|| position.sequence.successor())
+        }
+    }
+
+    /// Asks for a commit that does not wait for the batches after the one that has `through`.
+    pub fn request_commit(&mut self, through: Sequence) {
+        let covers = |end: &BatchEnd| end.batch >= self.barrier && end.position.sequence >= through;
+        let index = self.batches.partition_point(|batch| !covers(&batch.end));
+        let target = self.batches.get(index).map_or(self.appended, |batch| batch.end).batch;
+        if !covers(&self.durable) && target > self.durable.batch {
+            self.commit_targets.insert(target);
+        }
+    }
+
+    /// The last held batch that waits for a commit.
+    pub fn find_commit_target(&self) -> Option<BatchEnd> {
+        let target = *self.commit_targets.range(..=self.held.batch).next_back()?;
+        Some(self.batches[self.count_batches_through(target) - 1].end)
+    }
+
+    pub fn count_pending_file_syncs(&self) -> usize {
+        self.file_sync_targets.len()
+    }
+
+    pub fn needs_file_sync(&self) -> bool {
+        self.file_sync_targets.first().is_some_and(|target| *target <= self.writeback.written.batch)
+    }
+
+    fn mark_durable(&mut self, covered: BatchEnd) {
+        if covered.batch > self.durable.batch {
+            self.batches.drain(..self.count_batches_through(covered.batch));
+            self.durable = covered;
+            self.commit_targets.retain(|target| *target > covered.batch);
+        }
+    }
+}

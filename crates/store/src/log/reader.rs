@@ -1,17 +1,18 @@
-//! Follows the chain of log records through the log files and the disk's journal.
+//! Follows the chain of log records through both copies of the log files, the journal and the staging ring.
 
 use std::collections::BTreeSet;
 
 use bytes::{Buf, Bytes};
-use pipevol_protocol::Checksum;
+use pipevol_protocol::{Checksum, StoreError};
 
-use super::record::{LogOperation, LogPosition, get_log_file};
+use super::record::{LogOperation, LogPosition, get_log_files};
 use crate::Result;
 use crate::directory::{AbsentFile, Directory};
 use crate::disk::{DiskOperation, FileId};
 use crate::envelope::{HEADER_BYTES, OpenedEnvelope, Structure};
 use crate::index::entry::Location;
 use crate::journal::request::{JournalEntry, JournalExtent, JournalTail};
+use crate::staging::StagedEntry;
 use crate::stored::version2;
 use crate::superblock::Superblock;
 
@@ -25,13 +26,47 @@ pub struct Record {
     pub checksum: Checksum,
     pub operations: Vec<LogOperation>,
     pub bytes: Bytes,
-    /// Where the journal has the record's data, if it has the record.
+    /// Both log files have it intact.
+    pub has_both_copies: bool,
     pub journaled_data: Option<JournalExtent>,
+    pub staged_data: Option<Bytes>,
 }
 
 impl Record {
     pub fn iter_data(&self) -> impl Iterator<Item = Location> {
         self.operations.iter().flat_map(LogOperation::iter_data)
+    }
+
+    fn is_open(&self) -> bool {
+        matches!(self.operations.first(), Some(LogOperation::Open))
+    }
+}
+
+/// The bytes of one log file, from the reader's position.
+#[derive(Default)]
+struct FileBuffer {
+    bytes: Bytes,
+    /// `bytes` extend to the end of the file, or a read has failed.
+    is_exhausted: bool,
+    error: Option<StoreError>,
+}
+
+impl FileBuffer {
+    /// Reads until the buffer has the whole record at `offset`, if the file has one.
+    async fn fill_record(&mut self, directory: Directory<'_>, file: FileId, offset: u64) {
+        loop {
+            let length = Structure::LogRecord.parse_length(&self.bytes);
+            let min_bytes =
+                length.filter(|length| *length <= MAX_RECORD_BYTES).unwrap_or(HEADER_BYTES);
+            if self.is_exhausted || self.bytes.len() >= min_bytes {
+                return;
+            }
+            let length = min_bytes.max(CHUNK_BYTES);
+            match directory.read_file(file, offset, length).await {
+                Ok(bytes) => (self.is_exhausted, self.bytes) = (bytes.len() < length, bytes),
+                Err(error) => (self.is_exhausted, self.error) = (true, Some(error)),
+            }
+        }
     }
 }
 
@@ -40,12 +75,21 @@ pub struct LogReader<'a> {
     pub position: LogPosition,
     checksum: Checksum,
     pub durable_marker: LogPosition,
+    min_log_end: LogPosition,
     journal_entries: Vec<JournalEntry>,
-    /// The bytes of the log from `position`.
-    buffer: Bytes,
-    /// `buffer` extends to the end of the file.
-    is_file_exhausted: bool,
+    pub staged_entries: Vec<StagedEntry>,
+    buffers: [FileBuffer; 2],
     uncached_files: BTreeSet<FileId>,
+}
+
+/// The entries at `position` in the sorted `entries`.
+fn find_entries<T>(
+    entries: &[T],
+    position: LogPosition,
+    get_position: fn(&T) -> LogPosition,
+) -> &[T] {
+    let entries = &entries[entries.partition_point(|entry| get_position(entry) < position)..];
+    &entries[..entries.partition_point(|entry| get_position(entry) == position)]
 }
 
 impl<'a> LogReader<'a> {
@@ -55,72 +99,84 @@ impl<'a> LogReader<'a> {
             position: LogPosition::at_start(superblock.log_number),
             checksum: superblock.log_checksum,
             durable_marker: superblock.durable_marker.max(tail.durable_marker),
+            min_log_end: superblock.min_log_end,
             journal_entries: tail.entries,
-            is_file_exhausted: false,
-            buffer: Bytes::new(),
+            staged_entries: Vec::new(),
+            buffers: Default::default(),
             uncached_files: BTreeSet::new(),
         }
     }
 
     /// After a failed sync the page cache holds data that the disk never will.
-    pub async fn drop_caches(&mut self, files: impl Iterator<Item = FileId>) -> Result<()> {
-        let files = files.filter(|file| self.uncached_files.insert(*file));
+    pub async fn drop_caches(&mut self, files: impl IntoIterator<Item = FileId>) -> Result<()> {
+        let files = files.into_iter().filter(|file| self.uncached_files.insert(*file));
         let operations = files.map(|file| DiskOperation::DropCache { file });
         self.directory.execute_all("drop cache", operations, AbsentFile::Ignore).await
     }
 
-    async fn fill_buffer(&mut self, min_bytes: usize) -> Result<()> {
-        if self.buffer.len() < min_bytes && !self.is_file_exhausted {
-            let (file, length) = (get_log_file(self.position.number), min_bytes.max(CHUNK_BYTES));
-            self.drop_caches([file].into_iter()).await?;
-            let read = self.directory.read_file(file, self.position.offset, length);
-            self.buffer = read.await?;
-            self.is_file_exhausted = self.buffer.len() < length;
+    /// Returns `None` at the end of the chain.
+    pub async fn read_record(&mut self) -> Result<Option<Record>> {
+        let LogPosition { number, offset } = self.position;
+        for (index, file) in get_log_files(number).into_iter().enumerate() {
+            self.drop_caches([file]).await?;
+            self.buffers[index].fill_record(self.directory, file, offset).await;
+        }
+        let Some(record) = self.select_record()? else { return self.check_end().map(|()| None) };
+        (self.position, self.checksum) = (record.end, record.checksum);
+        for FileBuffer { bytes, .. } in &mut self.buffers {
+            bytes.advance(record.bytes.len().min(bytes.len()));
+        }
+        if record.end.number > number {
+            self.buffers = Default::default();
+        }
+        self.directory.scheduler.charge_work(200 + 2 * record.bytes.len()).await;
+        Ok(Some(record))
+    }
+
+    /// A read error may pass, so it must not end the chain if the other file cannot stand in.
+    fn check_end(&self) -> Result<()> {
+        let mut errors = self.buffers.iter().filter_map(|buffer| buffer.error.clone());
+        let tolerated_count = usize::from(self.position >= self.durable_marker);
+        if let Some(error) = errors.nth(tolerated_count) {
+            return Err(error);
+        }
+        if self.position < self.min_log_end {
+            let LogPosition { number, offset } = self.position;
+            let name = get_log_files(number)[0].to_file_name();
+            let problem = format!("at offset {offset} of {name} and of its copy is unreadable");
+            return Err(Structure::LogRecord.build_damage_error(&problem));
         }
         Ok(())
     }
 
-    /// Returns `None` at the end of the chain, which must not be below the durable marker.
-    pub async fn read_record(&mut self) -> Result<Option<Record>> {
-        let record = self.select_record().await?;
-        if record.is_none() && self.position < self.durable_marker {
-            let LogPosition { number, offset } = self.position;
-            let name = get_log_file(number).to_file_name();
-            let problem = format!("at offset {offset} of {name} was flushed and is unreadable");
-            return Err(Structure::LogRecord.build_damage_error(&problem));
-        }
-        Ok(record)
-    }
-
-    async fn select_record(&mut self) -> Result<Option<Record>> {
-        self.fill_buffer(HEADER_BYTES).await?;
-        let length = Structure::LogRecord.parse_length(&self.buffer);
-        self.fill_buffer(length.filter(|length| *length <= MAX_RECORD_BYTES).unwrap_or(0)).await?;
-        let mut selected = self.decode_record(&self.buffer)?;
-        let first_index =
-            self.journal_entries.partition_point(|entry| entry.position < self.position);
-        for entry in self.journal_entries[first_index..]
-            .iter()
-            .take_while(|entry| entry.position == self.position)
+    fn select_record(&self) -> Result<Option<Record>> {
+        let in_files = self.buffers.iter().map(|buffer| &buffer.bytes);
+        let journaled = find_entries(&self.journal_entries, self.position, |entry| entry.position);
+        let staged = find_entries(&self.staged_entries, self.position, |entry| entry.position);
+        let mut selected: Option<Record> = None;
+        for bytes in (in_files.clone())
+            .chain(journaled.iter().map(|entry| &entry.record))
+            .chain(staged.iter().map(|entry| &entry.record))
         {
-            let Some(record) = self.decode_record(&entry.record)? else { continue };
             // The chain forks only where a recovery has cut off a torn tail.
-            let is_open =
-                |record: &Record| matches!(record.operations.first(), Some(LogOperation::Open));
-            if selected.as_ref().is_none_or(|other| {
-                other.checksum == record.checksum || (is_open(&record) && !is_open(other))
-            }) {
-                selected = Some(Record { journaled_data: Some(entry.data), ..record });
+            if selected.as_ref().is_none_or(|other| !bytes.starts_with(&other.bytes))
+                && let Some(record) = self.decode_record(bytes)?
+                && (selected.is_none() || record.is_open())
+            {
+                selected = Some(record);
             }
         }
-        let Some(record) = selected else { return Ok(None) };
-        (self.position, self.checksum) = (record.end, record.checksum);
-        self.buffer.advance(record.bytes.len().min(self.buffer.len()));
-        if record.end.number > record.start.number {
-            (self.buffer, self.is_file_exhausted) = (Bytes::new(), false);
-        }
-        self.directory.scheduler.charge_work(200 + 2 * record.bytes.len()).await;
-        Ok(Some(record))
+        Ok(selected.map(|record| {
+            let has_data =
+                |entry: &&JournalEntry| entry.record == record.bytes && entry.data.block_count > 0;
+            let staged = staged.iter().find(|entry| entry.record == record.bytes);
+            Record {
+                has_both_copies: in_files.clone().all(|bytes| bytes.starts_with(&record.bytes)),
+                journaled_data: journaled.iter().find(has_data).map(|entry| entry.data),
+                staged_data: staged.map(|entry| entry.data.clone()),
+                ..record
+            }
+        }))
     }
 
     /// Returns `None` unless `bytes` start with an intact record that continues the chain.
@@ -152,7 +208,9 @@ impl<'a> LogReader<'a> {
             checksum,
             operations,
             bytes: bytes.slice(..length),
+            has_both_copies: false,
             journaled_data: None,
+            staged_data: None,
         }))
     }
 }

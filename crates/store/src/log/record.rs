@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::disk::{FileId, FileKind};
+use crate::disk::{FileCopies, FileId, FileKind};
 use crate::index::Block;
 use crate::index::entry::{Entry, Location};
 use crate::index::lost::LostRanges;
@@ -28,9 +28,9 @@ impl LogPosition {
     }
 }
 
-/// Two files alternate, because rewriting a file is much cheaper than extending one.
-pub fn get_log_file(log_number: u64) -> FileId {
-    FileId { kind: FileKind::Log, number: log_number % 2 }
+/// Two pairs alternate, because rewriting a file is much cheaper than extending one.
+pub fn get_log_files(log_number: u64) -> FileCopies {
+    [0, 2].map(|first| FileId { kind: FileKind::Log, number: first + log_number % 2 })
 }
 
 pub type Locations = SmallVec<[Location; 1]>;

@@ -1,15 +1,15 @@
 //! Replays the log after the manifest: a gap-free prefix of the batches.
 //!
-//! A record below a durable marker must be intact. One above it counts only if it is intact and its data
-//! matches its checksums, because a batch's writes complete and persist in any order.
+//! A batch's writes complete and persist in any order, so a record whose data fails its checksums is a torn
+//! tail. It is damage instead if a durable marker covers it, or if the chain reaches the witness after it.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use pipevol_protocol::{BLOCK_SIZE, Checksum};
+use pipevol_protocol::{BLOCK_SIZE, Checksum, Fence, Position, ShardState};
 
 use super::reader::{LogReader, Record};
-use super::record::{LogOperation, get_log_file};
+use super::record::{LogOperation, LogPosition};
 use crate::Result;
 use crate::consistency::{check_operation, check_state};
 use crate::context::Context;
@@ -22,18 +22,31 @@ use crate::index::entry::Location;
 use crate::journal::request::{JournalExtent, JournalOperation};
 use crate::slot::build_file_id;
 use crate::space::slots::MemtableKind;
+use crate::staging::StagingRing;
 use crate::superblock::Superblock;
 
 /// The blocks to verify concurrently.
 const GROUP_BLOCKS: usize = 256;
 
+#[derive(Default)]
+pub struct ReplayOutcome {
+    /// An acknowledged block has no intact copy.
+    pub has_damaged_block: bool,
+    /// A synced record is intact in only one log file.
+    pub has_single_copy: bool,
+    /// Flushed records are missing, or may be.
+    pub is_rolled_back: bool,
+}
+
 pub struct Replay<'a> {
     context: &'a Context,
     superblock: Superblock,
     reader: LogReader<'a>,
-    /// The files with replayed records or blocks that the journal lacks.
+    /// The journal that the store committed to is gone.
+    has_lost_journal: bool,
+    /// The segments with replayed blocks that only they have.
     unsynced_files: BTreeSet<FileId>,
-    has_damaged_block: bool,
+    outcome: ReplayOutcome,
 }
 
 fn get_segment_file(location: &Location) -> FileId {
@@ -45,45 +58,94 @@ impl<'a> Replay<'a> {
     pub async fn apply_synced_records(
         context: &'a Context,
         superblock: Superblock,
+        ring: Option<&StagingRing>,
     ) -> Result<Self> {
         let tail = superblock.load_journal_tail(context.directory()).await?;
-        context.log.borrow_mut().last_unreleased_batch =
-            (!tail.entries.is_empty()).then(Default::default);
+        let has_lost_journal = superblock.journal.is_some() && superblock.journal != tail.id;
         let mut reader = LogReader::new(context.directory(), &superblock, tail);
+        if let Some(ring) = ring {
+            reader.staged_entries = ring.load_entries((context.key, superblock.incarnation));
+        }
         let position = context.contents.borrow().metadata.state.position;
         context.log.borrow_mut().resume_at(position, reader.position, superblock.log_checksum);
+        let mut outcome = ReplayOutcome::default();
         while reader.position < superblock.durable_marker
             && let Some(record) = reader.read_record().await?
         {
+            outcome.has_single_copy |= !record.has_both_copies;
             apply_record(context, &record).await?;
         }
-        Ok(Self {
-            context,
-            superblock,
-            reader,
-            unsynced_files: BTreeSet::new(),
-            has_damaged_block: false,
-        })
+        let unsynced_files = BTreeSet::new();
+        Ok(Self { context, superblock, reader, has_lost_journal, unsynced_files, outcome })
     }
 
-    /// Applies the other records, and leaves the log writer at their end. What came from the journal is
-    /// queued for the writeback, and the rest is synced. Returns whether a flushed block is damaged.
-    pub async fn apply_tail(mut self) -> Result<bool> {
-        while self.apply_group().await? {}
-        self.context.directory().sync_files(&Vec::from_iter(self.unsynced_files)).await?;
-        Ok(self.has_damaged_block)
-    }
-
-    /// Verifies and applies the next records. Returns whether the log continues.
-    async fn apply_group(&mut self) -> Result<bool> {
-        let (context, mut records, mut block_count) = (self.context, Vec::new(), 0);
-        while block_count.max(records.len()) < GROUP_BLOCKS
-            && let Some(record) = self.reader.read_record().await?
-        {
-            block_count += record.iter_data().count();
+    /// Applies the other records, and queues them for the writeback, with the blocks that came from the
+    /// journal or the staging ring. See [`crate::StoreOptions::witness`].
+    pub async fn apply_tail(mut self, witness: Option<Position>) -> Result<ReplayOutcome> {
+        let (start, mut records) = (self.reader.position, Vec::new());
+        while let Some(record) = self.reader.read_record().await? {
             records.push(record);
         }
-        let reads = Vec::from_iter(records.iter().map(|record| self.read_journaled_blocks(record)));
+        let witnessed_end =
+            witness.and_then(|witness| self.find_position(start, &records, witness));
+        self.outcome.is_rolled_back = self.reader.position < self.reader.durable_marker
+            || (self.has_lost_journal && witnessed_end.is_none());
+        let acknowledged_end = self.reader.durable_marker.max(witnessed_end.unwrap_or_default());
+        let mut cost = 0;
+        let is_same_group = |record: &Record, _: &Record| {
+            cost += record.iter_data().count().max(1);
+            cost < GROUP_BLOCKS || std::mem::take(&mut cost) == 0
+        };
+        for group in records.chunk_by(is_same_group) {
+            if !self.apply_group(group, acknowledged_end).await? {
+                break;
+            }
+        }
+        self.context.directory().sync_files(&Vec::from_iter(self.unsynced_files)).await?;
+        Ok(self.outcome)
+    }
+
+    /// Where `records`, which follow `start`, last arrive at the fence epoch and the sequence of `target`.
+    fn find_position(
+        &self,
+        start: LogPosition,
+        records: &[Record],
+        target: Position,
+    ) -> Option<LogPosition> {
+        let metadata = &self.context.contents.borrow().metadata;
+        let mut position = Position { epoch: metadata.fence.epoch, ..metadata.state.position };
+        let mut found = (position == target).then_some(start);
+        for record in records {
+            let previous = position;
+            for operation in &record.operations {
+                match operation {
+                    LogOperation::Write { .. }
+                    | LogOperation::Trim(_)
+                    | LogOperation::ChangeCatalog(_) => {
+                        position.sequence = position.sequence.successor();
+                    }
+                    LogOperation::Reset(state) if check_operation(operation).is_ok() => {
+                        position.sequence = ShardState::from((**state).clone()).position.sequence;
+                    }
+                    LogOperation::SetFence(fence) => position.epoch = Fence::from(**fence).epoch,
+                    _ => {}
+                }
+            }
+            if position == target && previous != target {
+                found = Some(record.end);
+            }
+        }
+        found
+    }
+
+    /// Verifies and applies `records`. Returns false at a torn tail.
+    async fn apply_group(
+        &mut self,
+        records: &[Record],
+        acknowledged_end: LogPosition,
+    ) -> Result<bool> {
+        let context = self.context;
+        let reads = Vec::from_iter(records.iter().map(|record| self.read_copied_blocks(record)));
         let mut blocks = Vec::new();
         for read in reads {
             blocks.push(read.await?);
@@ -99,8 +161,8 @@ impl<'a> Replay<'a> {
                 let verify_again = async || verify_blocks(context, &[*location]).await.remove(0);
                 if retry_read(context, result, verify_again).await? == Some(true) {
                     self.unsynced_files.insert(get_segment_file(location));
-                } else if record.start < self.reader.durable_marker {
-                    self.has_damaged_block = true;
+                } else if record.start < acknowledged_end {
+                    self.outcome.has_damaged_block = true;
                 } else {
                     tracing::debug!("store recovery ended at a record with torn data");
                     return Ok(false);
@@ -109,34 +171,28 @@ impl<'a> Replay<'a> {
             apply_record(context, record).await?;
             self.queue_writeback(record, blocks);
         }
-        Ok(block_count.max(records.len()) >= GROUP_BLOCKS)
+        Ok(true)
     }
 
-    fn queue_writeback(&mut self, record: &Record, blocks: Vec<(Location, Option<Bytes>)>) {
-        let writeback = &mut *self.context.writeback.borrow_mut();
+    fn queue_writeback(&self, record: &Record, blocks: Vec<(Location, Option<Bytes>)>) {
+        let log = &mut *self.context.log.borrow_mut();
         for (location, bytes) in blocks {
-            bytes.into_iter().for_each(|bytes| writeback.add_data(location.slot, bytes, true));
+            bytes.into_iter().for_each(|bytes| log.writeback.add_data(location.slot, bytes, false));
         }
-        if record.journaled_data.is_none() {
-            self.unsynced_files.insert(get_log_file(record.start.number));
-        }
-        // The queued records must be consecutive.
-        if record.journaled_data.is_some() || !writeback.is_empty() {
-            writeback.add_record(
-                record.start,
-                record.bytes.clone(),
-                self.context.log.borrow().appended,
-            );
-        }
+        log.writeback.add_record(record.start, &record.bytes, log.appended);
     }
 
-    /// Returns each location of `record`, with its block if the journal has it intact. The read starts at once.
-    fn read_journaled_blocks(
+    /// Returns each location of `record`, with its block if the staging ring or the journal has it intact.
+    /// The read starts at once.
+    fn read_copied_blocks(
         &self,
         record: &Record,
     ) -> impl Future<Output = Result<Vec<(Location, Option<Bytes>)>>> {
-        let mut blocks = Vec::from_iter(record.iter_data().map(|location| (location, None)));
-        let extent = record.journaled_data.filter(|extent| extent.block_count > 0);
+        let mut staged = record.staged_data.clone().unwrap_or_default();
+        let mut blocks = Vec::from_iter(record.iter_data().map(|location| {
+            (location, verify_block(&location, staged.split_to(BLOCK_SIZE.min(staged.len()))))
+        }));
+        let extent = record.journaled_data;
         let read = extent.map(|extent| (extent, self.read_journal(extent)));
         async move {
             let Some((extent, read)) = read else { return Ok(blocks) };
@@ -149,9 +205,10 @@ impl<'a> Replay<'a> {
                     Ok(bytes) => Ok(bytes.split_to(BLOCK_SIZE.min(bytes.len()))),
                     Err(_) => read_block().await,
                 };
-                *block = retry_read(self.context, result, read_block).await?.filter(|bytes| {
-                    bytes.len() == BLOCK_SIZE && Checksum::compute(bytes) == location.checksum
-                });
+                if block.is_none() {
+                    let bytes = retry_read(self.context, result, read_block).await?;
+                    *block = bytes.and_then(|bytes| verify_block(location, bytes));
+                }
             }
             self.context.scheduler.charge_work(blocks.len() * BLOCK_COST_NS).await;
             Ok(blocks)
@@ -163,6 +220,10 @@ impl<'a> Replay<'a> {
             self.superblock.build_journal_request(JournalOperation::Read(extent)),
         )
     }
+}
+
+fn verify_block(location: &Location, bytes: Bytes) -> Option<Bytes> {
+    (bytes.len() == BLOCK_SIZE && Checksum::compute(&bytes) == location.checksum).then_some(bytes)
 }
 
 /// Repeats a read that failed. A sector that was being written when the power failed can stay

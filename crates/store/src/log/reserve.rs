@@ -1,7 +1,7 @@
-//! Keeps host space allocated after the end of the log. A store must append records to open and to
-//! join an epoch, so without it a restart on a full disk would stop the reads.
+//! Keeps host space allocated after the end of the log. A staged record needs it. So does a store that
+//! opens and joins an epoch on a full disk, which could otherwise serve no reads.
 
-use super::record::{LogPosition, get_log_file};
+use super::record::{LogPosition, get_log_files};
 use crate::context::Context;
 use crate::directory::{AbsentFile, Directory};
 use crate::disk::DiskOperation;
@@ -12,19 +12,18 @@ fn get_reserved_bytes(end: LogPosition, tuning: &StoreTuning) -> u64 {
 }
 
 pub fn has_log_reserve(context: &Context, end: LogPosition) -> bool {
-    let allocated_bytes =
-        context.metadata_files.borrow().get_usage(get_log_file(end.number)).allocated_bytes;
-    allocated_bytes >= get_reserved_bytes(end, &context.tuning)
+    let usage = context.metadata_files.borrow().get_usage(get_log_files(end.number));
+    usage.allocated_bytes >= get_reserved_bytes(end, &context.tuning)
 }
 
 pub async fn extend_log_reserve(context: &Context, end: LogPosition) -> Result<()> {
     if !has_log_reserve(context, end) {
         allocate_log(context.directory(), end, &context.tuning).await?;
         let allocated_bytes = get_reserved_bytes(end, &context.tuning);
-        context
-            .metadata_files
-            .borrow_mut()
-            .record_allocation(get_log_file(end.number), allocated_bytes);
+        for file in get_log_files(end.number) {
+            context.metadata_files.borrow_mut().record_allocation(file, allocated_bytes);
+            context.log.borrow_mut().unsynced_allocations.insert(file);
+        }
     }
     Ok(())
 }
@@ -34,8 +33,8 @@ pub async fn allocate_log(
     end: LogPosition,
     tuning: &StoreTuning,
 ) -> Result<()> {
-    let (file, length) = (get_log_file(end.number), get_reserved_bytes(end, tuning));
-    directory
-        .execute_all("allocate log", [DiskOperation::Allocate { file, length }], AbsentFile::Fail)
-        .await
+    let length = get_reserved_bytes(end, tuning);
+    let operations =
+        get_log_files(end.number).map(|file| DiskOperation::Allocate { file, offset: 0, length });
+    directory.execute_all("allocate log", operations, AbsentFile::Fail).await
 }

@@ -1,19 +1,27 @@
 //! Writes sealed batches to the store's own files, in groups.
 //!
-//! The journal holds a batch meanwhile, so its blocks can wait for those of adjacent slots.
+//! The staging ring holds a batch meanwhile, so its blocks can wait for those of adjacent slots.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use pipevol_protocol::{BLOCK_SIZE, VolumeId};
+use pipevol_protocol::BLOCK_SIZE;
 use smallvec::{SmallVec, smallvec};
 
-use super::record::{LogPosition, get_log_file};
-use super::writer::BatchEnd;
+use super::BatchEnd;
+use super::record::{LogPosition, get_log_files};
+use crate::StoreTuning;
+use crate::directory::Directory;
 use crate::disk::{DiskOperation, DiskRequestId, FileId, FileKind};
-use crate::scheduler::Scheduler;
 use crate::slot::{Slot, WriteBatch};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WritebackScope {
+    /// The log records stay queued, and their batches staged.
+    Data,
+    All,
+}
 
 struct Group {
     /// Absent if the log records stay queued.
@@ -31,12 +39,14 @@ struct Group {
 pub struct Writeback {
     data: WriteBatch,
     /// The queued records of each log, with the position of the first.
-    records: Vec<(LogPosition, SmallVec<[Bytes; 1]>)>,
+    records: Vec<(LogPosition, Vec<u8>)>,
     queued_end: BatchEnd,
-    pub queued_block_count: u64,
+    /// The store's block count at the last record that was submitted.
+    submitted_block_count: u64,
+    queued_block_count: u64,
     /// The blocks that are queued or in flight.
     unwritten_block_count: u64,
-    /// The journaled blocks among them, for reads.
+    /// The staged blocks among them, for reads.
     cached_blocks: HashMap<Slot, Bytes, FixedState>,
     queued_cached_slots: Vec<Slot>,
     in_flight: VecDeque<Group>,
@@ -47,14 +57,19 @@ pub struct Writeback {
 }
 
 impl Writeback {
-    pub fn is_empty(&self) -> bool {
-        self.records.is_empty() && self.in_flight.is_empty()
+    /// The store's block count up to which all data is in the segments.
+    pub fn count_written_blocks(&self) -> u64 {
+        self.queued_end.block_count.saturating_sub(self.unwritten_block_count)
     }
 
-    /// The store's block count at which `max_unwritten_blocks` would be unwritten.
-    pub fn get_block_limit(&self, max_unwritten_blocks: u64) -> u64 {
-        (self.queued_end.block_count + max_unwritten_blocks)
-            .saturating_sub(self.unwritten_block_count)
+    /// What has accumulated enough to be written.
+    pub fn find_due_scope(&self, tuning: &StoreTuning) -> Option<WritebackScope> {
+        if self.queued_end.block_count
+            >= self.submitted_block_count + tuning.record_writeback_blocks
+        {
+            return Some(WritebackScope::All);
+        }
+        (self.queued_block_count >= tuning.writeback_blocks).then_some(WritebackScope::Data)
     }
 
     /// Data that `is_cached` can be read before it is written.
@@ -72,10 +87,10 @@ impl Writeback {
     }
 
     /// The record's data must have been added.
-    pub fn add_record(&mut self, position: LogPosition, record: Bytes, end: BatchEnd) {
+    pub fn add_record(&mut self, position: LogPosition, record: &[u8], end: BatchEnd) {
         match self.records.last_mut().filter(|(first, _)| first.number == position.number) {
-            Some((_, records)) => records.push(record),
-            None => self.records.push((position, smallvec![record])),
+            Some((_, records)) => records.extend(record),
+            None => self.records.push((position, record.to_vec())),
         }
         self.queued_end = end;
     }
@@ -85,24 +100,31 @@ impl Writeback {
         self.cached_blocks.get(&slot)
     }
 
-    /// Submits the queued data. Only a sync needs the records, so they wait unless `includes_records`.
-    pub fn start_group(&mut self, scheduler: &Scheduler, volume: VolumeId, includes_records: bool) {
-        let log_count = if includes_records { self.records.len() } else { 0 };
-        let log_writes =
-            self.records.drain(..log_count).map(|(LogPosition { number, offset }, buffers)| {
-                let file = get_log_file(number);
-                (file, DiskOperation::Write { file, offset, buffers })
-            });
+    pub fn start_group(&mut self, directory: Directory, scope: WritebackScope) {
+        let log_count = if scope == WritebackScope::All { self.records.len() } else { 0 };
+        let end = (log_count > 0).then_some(self.queued_end);
+        self.submitted_block_count = end.map_or(self.submitted_block_count, |end| end.block_count);
+        let log_writes = self.records.drain(..log_count).flat_map(
+            |(LogPosition { number, offset }, records)| {
+                let records = Bytes::from(records);
+                get_log_files(number).map(|file| {
+                    (
+                        file,
+                        DiskOperation::Write { file, offset, buffers: smallvec![records.clone()] },
+                    )
+                })
+            },
+        );
         let (mut files, mut request_count, mut last_request) = (SmallVec::new(), 0, None);
         for (file, write) in self.data.drain_writes(FileKind::Segment).chain(log_writes) {
-            last_request = Some(scheduler.submit_request(volume, write));
+            last_request = Some(directory.scheduler.submit_request(directory.volume, write));
             request_count += 1;
             if files.last() != Some(&file) {
                 files.push(file);
             }
         }
         self.in_flight.extend(last_request.map(|last_request| Group {
-            end: includes_records.then_some(self.queued_end),
+            end,
             block_count: std::mem::take(&mut self.queued_block_count),
             last_request,
             request_count,

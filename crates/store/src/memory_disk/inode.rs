@@ -20,10 +20,17 @@ fn split_range(range: Range<u64>, alignment: u64) -> impl Iterator<Item = Range<
 pub(super) enum Change {
     Write { offset: u64, bytes: Bytes },
     PunchHole(Range<u64>),
-    Allocate { length: u64 },
+    Allocate { range: Range<u64>, keeps_size: bool },
 }
 
 impl Change {
+    fn get_range(&self) -> Range<u64> {
+        match self {
+            Self::Write { offset, bytes } => *offset..offset + bytes.len() as u64,
+            Self::Allocate { range, .. } | Self::PunchHole(range) => range.clone(),
+        }
+    }
+
     /// Returns the parts of this change that an interruption keeps, each with `probability`.
     pub fn sample_parts(&self, probability: f64, random: &mut impl Rng) -> Vec<Self> {
         match self {
@@ -60,11 +67,10 @@ impl Contents {
 
     /// The bytes that `change` would allocate.
     pub fn count_unallocated_bytes(&self, change: &Change) -> u64 {
-        let range = match change {
-            Change::Write { offset, bytes } => *offset..offset + bytes.len() as u64,
-            Change::Allocate { length } => 0..*length,
-            Change::PunchHole(_) => return 0,
-        };
+        if matches!(change, Change::PunchHole(_)) {
+            return 0;
+        }
+        let range = change.get_range();
         let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
         (pages.end - pages.start - self.pages.range(pages).count() as u64) * PAGE_BYTES
     }
@@ -98,8 +104,9 @@ impl Contents {
                     self.write_in_page(part.start, bytes.slice(source));
                 }
             }
-            Change::Allocate { length } => {
-                for index in 0..length.div_ceil(PAGE_BYTES) {
+            Change::Allocate { range, keeps_size } => {
+                self.size_bytes = self.size_bytes.max(if *keeps_size { 0 } else { range.end });
+                for index in range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES) {
                     self.pages
                         .entry(index)
                         .or_insert(Bytes::from_static(&[0; PAGE_BYTES as usize]));
@@ -161,6 +168,19 @@ impl Inode {
         while let Some((_, change)) = self.unsynced.pop_front_if(|change| change.0 <= time) {
             self.durable.apply_change(&change);
         }
+    }
+
+    /// Writes back the last `change_count` changes, and the earlier ones that they overlap.
+    pub fn sync_last_writes(&mut self, change_count: usize) {
+        let first = self.unsynced[self.unsynced.len() - change_count].1.get_range();
+        let end = self.unsynced[self.unsynced.len() - 1].1.get_range().end;
+        self.unsynced.retain(|(_, change)| {
+            let overlaps = change.get_range().start < end && first.start < change.get_range().end;
+            if overlaps {
+                self.durable.apply_change(change);
+            }
+            !overlaps
+        });
     }
 
     /// Writes back a random part of the changes that completed by `time`, and forgets the rest.

@@ -7,7 +7,7 @@ mod inode;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pipevol_protocol::{ShardIndex, ShardKey};
@@ -16,9 +16,10 @@ use rand::Rng;
 use self::inode::{Change, Contents, Inode};
 use crate::disk::{
     DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileId, FileInfo,
+    FileKind,
 };
 use crate::journal::request::JournalOperation;
-use crate::journal::{JOURNAL_KEY, Journal, JournalRequest, JournalTuning};
+use crate::journal::{BlockingDirectory, JOURNAL_KEY, Journal, JournalRequest, JournalTuning};
 
 /// The logical time of the inode's creation.
 type InodeId = u64;
@@ -30,6 +31,19 @@ pub struct PendingRequest {
     pub key: ShardKey,
     pub operation: DiskOperation,
     start_time: u64,
+}
+
+impl PendingRequest {
+    /// The disk keeps the buffers of a write, which would otherwise occupy a staging ring for good.
+    #[must_use]
+    pub fn copy_buffers(mut self) -> Self {
+        if let DiskOperation::Write { buffers, .. } | DiskOperation::WriteDurably { buffers, .. } =
+            &mut self.operation
+        {
+            buffers.iter_mut().for_each(|bytes| *bytes = Bytes::copy_from_slice(bytes));
+        }
+        self
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -141,8 +155,16 @@ impl MemoryDisk {
                     inode.sync_changes(start_time)
                 });
             }
-            DiskOperation::Allocate { file, length } => {
-                self.apply_changes(key, file, [Change::Allocate { length }])?
+            DiskOperation::WriteDurably { file, offset, buffers } => {
+                let change_count = buffers.len();
+                self.apply_changes(key, file, list_write_changes(offset, buffers))?;
+                self.update_inode(self.find_inode(key, file)?, |inode| {
+                    inode.sync_last_writes(change_count)
+                });
+            }
+            DiskOperation::Allocate { file, offset, length } => {
+                let (range, keeps_size) = (offset..offset + length, file.kind != FileKind::Segment);
+                self.apply_changes(key, file, [Change::Allocate { range, keeps_size }])?
             }
             DiskOperation::SyncDirectory => self.sync_directory(key, start_time)?,
             DiskOperation::PunchHole { file, offset, length } => {
@@ -171,28 +193,25 @@ impl MemoryDisk {
 
     /// Recovers the disk's journal, as a starting process does.
     pub fn recover_journal<T>(&mut self, tuning: JournalTuning, now: Instant) -> Journal<T> {
-        let random_seed = self.time;
-        let volumes = Vec::from_iter(self.directories.keys().map(|key| key.volume));
-        let execute = |operation| self.execute_in_journal_directory(operation);
-        Journal::recover(tuning, now, random_seed, &volumes, execute).expect("no request fails")
+        let mut journal = self.read_journal(tuning, now);
+        journal.prepare_markers(self.time, self);
+        journal
     }
 
-    fn execute_in_journal_directory(&mut self, operation: DiskOperation) -> DiskResult {
-        let request = DiskRequest { id: DiskRequestId(0), volume: JOURNAL_KEY.volume, operation };
-        self.execute_request(JOURNAL_KEY.shard, request)
+    fn read_journal<T>(&mut self, tuning: JournalTuning, now: Instant) -> Journal<T> {
+        let volumes = Vec::from_iter(self.directories.keys().map(|key| key.volume));
+        Journal::recover(tuning, now, self.time, &volumes, self).expect("no request fails")
     }
 
     /// Lets a caller that runs no journal open a store, whose tuning must not use the journal.
     fn query_journal(&mut self, key: ShardKey, request: JournalRequest) -> DiskResult {
         match request.operation {
-            JournalOperation::Read(extent) => {
-                self.execute_in_journal_directory(extent.build_read())
-            }
+            JournalOperation::Read(extent) => self.execute_operation(extent.build_read()),
             JournalOperation::Release { .. } => Ok(DiskOutput::Done),
             _ => {
-                let mut journal = self.recover_journal(JournalTuning::tiny(), Instant::now());
-                journal.handle_request((), key, request);
-                journal.poll_completion().expect("an append or a sync needs a running journal").1
+                let mut journal = self.read_journal(JournalTuning::tiny(), Instant::now());
+                journal.handle_request(Instant::now(), (), key, request);
+                journal.poll_completion().expect("a commit needs a running journal").1
             }
         }
     }
@@ -215,7 +234,9 @@ impl MemoryDisk {
     pub fn interrupt_request(&mut self, request: PendingRequest, random: &mut impl Rng) {
         let probability = choose_probability(random);
         // No process is left to receive an error.
-        if let DiskOperation::Write { file, offset, buffers } = request.operation {
+        if let DiskOperation::Write { file, offset, buffers }
+        | DiskOperation::WriteDurably { file, offset, buffers } = request.operation
+        {
             self.time += 1;
             let parts = list_write_changes(offset, buffers)
                 .flat_map(|change| change.sample_parts(probability, random));
@@ -395,4 +416,17 @@ impl MemoryDisk {
         }
         self.inodes.retain(|id, _| reachable.contains(id));
     }
+}
+
+impl BlockingDirectory for MemoryDisk {
+    fn list_journal_files(&mut self) -> Result<Vec<FileInfo>, DiskError> {
+        Ok(self.list_files(JOURNAL_KEY))
+    }
+
+    fn execute_operation(&mut self, operation: DiskOperation) -> DiskResult {
+        let request = DiskRequest { id: DiskRequestId(0), volume: JOURNAL_KEY.volume, operation };
+        self.execute_request(JOURNAL_KEY.shard, request)
+    }
+
+    fn sleep(&mut self, _duration: Duration) {}
 }

@@ -2,10 +2,11 @@
 
 use std::cmp::Reverse;
 
+use super::monitor::LoanSlots;
 use super::slots::{Segment, SlotAllocator};
-use crate::{FreeSpaceStrategy, StoreTuning};
+use crate::StoreTuning;
 
-/// With the index, this keeps a store within 1.25 times its data.
+/// With the index, this keeps a store within 1.25 times its data. A loan raises that to twice.
 const MAX_OVERHEAD_PERCENT: u64 = 24;
 /// A segment with this share of free slots has runs long enough to prefer it to growth.
 const REUSE_PERMILLE: u32 = 750;
@@ -27,20 +28,26 @@ pub struct SpacePolicy<'a> {
     tuning: &'a StoreTuning,
     /// The host is short of space, so the store keeps no spare slots for speed.
     is_space_low: bool,
+    loan: LoanSlots,
     /// Totals of the segments that are not shared.
     resident_count: u64,
     live_count: u64,
 }
 
 impl<'a> SpacePolicy<'a> {
-    pub fn new(slots: &'a SlotAllocator, tuning: &'a StoreTuning, is_space_low: bool) -> Self {
+    pub fn new(
+        slots: &'a SlotAllocator,
+        tuning: &'a StoreTuning,
+        is_space_low: bool,
+        loan: LoanSlots,
+    ) -> Self {
         let (mut resident_count, mut used_count) = (0, 0);
         for segment in slots.segments.iter().filter(|segment| !segment.is_shared) {
             resident_count += u64::from(segment.resident_count);
             used_count += u64::from(segment.committed.used_count);
         }
         let live_count = used_count.saturating_sub(slots.delta_count);
-        Self { slots, tuning, is_space_low, resident_count, live_count }
+        Self { slots, tuning, is_space_low, loan, resident_count, live_count }
     }
 
     /// The next segment to refill, or `None` to append.
@@ -53,11 +60,8 @@ impl<'a> SpacePolicy<'a> {
                 .filter(|best| best.0 >= min_permille)
                 .map(|best| best.1.0)
         };
-        let mut limit = self.get_growth_limit();
-        if self.tuning.free_space_strategy == FreeSpaceStrategy::Compact {
-            // Compaction needs room to copy into. Holes are filled only if it falls behind.
-            limit += self.tuning.spare_slots;
-        }
+        let limit =
+            self.get_limit(self.loan.growth_count) + self.tuning.spare_slots.min(self.live_count);
         if self.is_space_low || self.resident_count >= limit {
             return find_best(get_spare_permille, 10);
         }
@@ -72,9 +76,12 @@ impl<'a> SpacePolicy<'a> {
         }
         let reserve = if is_idle { 0 } else { 2 * self.tuning.spare_slots };
         let min_deleted_count = if is_idle { 0 } else { self.tuning.min_segment_slots / 8 };
-        let deleted_count =
-            Some(self.slots.deleted_count).filter(|count| *count >= min_deleted_count.into());
-        let excess_count = self.resident_count.saturating_sub(self.get_idle_limit() + reserve);
+        let limit = self.get_limit(self.loan.kept_count);
+        // A busy store whose loan covers the deleted slots is about to overwrite them.
+        let deleted_count = Some(self.slots.deleted_count)
+            .filter(|count| is_idle || *count > self.loan.kept_count)
+            .filter(|count| *count >= min_deleted_count.into());
+        let excess_count = self.resident_count.saturating_sub(limit + reserve);
         excess_count.max(deleted_count.unwrap_or(0))
     }
 
@@ -87,53 +94,14 @@ impl<'a> SpacePolicy<'a> {
     }
 
     /// Mostly unused shared segments, whose space returns only when every store has unlinked them.
+    /// An evacuation merges the whole index, so it must gain more than a few slots.
     pub fn list_shared_victims(&self) -> Vec<usize> {
-        self.list_victims(|segment| {
-            segment.is_shared && segment.get_busy_count() <= segment.resident_count / 4
-        })
-    }
-
-    /// The segments that an idle store compacts. Their blocks exist twice until the commit.
-    pub fn list_idle_victims(&self) -> Vec<usize> {
-        let mut victims = self.list_victims(|segment| {
-            self.tuning.free_space_strategy != FreeSpaceStrategy::FillHoles
-                && !segment.is_shared
-                && get_free_permille(segment) >= 250
-        });
-        let mut copied_count = 0;
-        victims.retain(|number| {
-            copied_count += u64::from(self.slots.segments[*number].get_busy_count());
-            copied_count <= self.tuning.spare_slots
-        });
-        victims
-    }
-
-    /// The sparsest segments, enough of them to make room for `needed_count` slots.
-    pub fn list_compaction_victims(&self, needed_count: u64) -> Vec<usize> {
-        if self.tuning.free_space_strategy != FreeSpaceStrategy::Compact {
-            return Vec::new();
-        }
-        let segments = &self.slots.segments;
-        let is_occupied =
-            |segment: &Segment| !segment.is_shared && get_free_permille(segment) < REUSE_PERMILLE;
-        let occupied = segments.iter().filter(|segment| is_occupied(segment));
-        let mut occupied_count: u64 = occupied.map(|segment| u64::from(segment.length)).sum();
-        let mut victims =
-            self.list_victims(|segment| is_occupied(segment) && get_free_permille(segment) >= 125);
-        victims.retain(|number| {
-            let is_needed = occupied_count + needed_count > self.get_growth_limit();
-            occupied_count -= u64::from(segments[*number].get_spare_count());
-            is_needed
-        });
-        victims
-    }
-
-    /// Sparsest first. An evacuation merges the whole index, so it must gain more than a few slots.
-    fn list_victims(&self, is_victim: impl Fn(&Segment) -> bool) -> Vec<usize> {
         let (mut victims, mut gained_count, mut busy_count) = (Vec::new(), 0, 0);
         for (number, segment) in self.iter_segments() {
             busy_count += u64::from(segment.get_busy_count());
-            if segment.get_busy_count() > 0 && !segment.has_failed_evacuation && is_victim(segment)
+            if segment.is_shared
+                && !segment.has_failed_evacuation
+                && (1..=segment.resident_count / 4).contains(&segment.get_busy_count())
             {
                 victims.push(number);
                 gained_count += u64::from(segment.get_spare_count());
@@ -142,7 +110,6 @@ impl<'a> SpacePolicy<'a> {
         if self.is_space_low || gained_count <= busy_count / 64 {
             victims.clear();
         }
-        victims.sort_by_key(|number| Reverse(get_free_permille(&self.slots.segments[*number])));
         victims
     }
 
@@ -150,11 +117,8 @@ impl<'a> SpacePolicy<'a> {
         self.slots.segments.iter().enumerate()
     }
 
-    fn get_idle_limit(&self) -> u64 {
-        self.live_count + self.live_count * MAX_OVERHEAD_PERCENT / 100
-    }
-
-    fn get_growth_limit(&self) -> u64 {
-        self.get_idle_limit() + self.tuning.spare_slots.min(self.live_count)
+    fn get_limit(&self, loan_count: u64) -> u64 {
+        let spare_count = self.live_count * MAX_OVERHEAD_PERCENT / 100 + loan_count;
+        self.live_count + spare_count.min(self.live_count)
     }
 }

@@ -1,13 +1,15 @@
 //! Returns space to the host. It runs between checkpoints, so the committed bitmaps are stable.
 
+use std::ops::Range;
+
 use super::bitmap::Bitmap;
 use super::slots::read_bitmap;
 use crate::Result;
-use crate::context::Context;
+use crate::context::{Context, Job};
 use crate::directory::AbsentFile;
 use crate::disk::{DiskOperation, FileId, FileInfo, FileKind};
 use crate::index::reader::ReadPolicy;
-use crate::slot::{MAX_FILE_COUNT, SLOT_BYTES, build_file_id};
+use crate::slot::{MAX_FILE_COUNT, build_file_id, to_byte_range};
 
 /// Updates the allocators with the host's sizes and link counts.
 pub async fn observe_files(context: &Context, files: &[FileInfo]) {
@@ -45,17 +47,16 @@ pub async fn release_segment(context: &Context, number: usize) -> Result<u32> {
     if busy_count == 0 {
         return remove_segments(context, &[number]).await.map(|()| spare_count);
     }
-    start_release(context, number);
+    start_spare_release(context, &[number]).await;
     let Some(committed) = read_bitmap(context, &usage, ReadPolicy::Query).await? else {
-        context.slots.borrow_mut().segments[number].is_releasing = false;
+        context.slots.borrow_mut().finish_release(number);
         return Ok(0);
     };
     let busy = context.slots.borrow().segments[number].add_allocations(committed);
     tracing::debug!("store punches holes in a used segment");
     punch_gaps(context, build_file_id(FileKind::Segment, number), &busy, length).await?;
-    let slots = &mut *context.slots.borrow_mut();
-    slots.segments[number].is_releasing = false;
-    slots.set_resident_count(number, busy_count);
+    context.slots.borrow_mut().finish_release(number);
+    context.slots.borrow_mut().set_resident_count(number, busy_count);
     Ok(spare_count)
 }
 
@@ -82,26 +83,41 @@ pub async fn release_index_pages(context: &Context, releases_all: bool) -> Resul
 }
 
 async fn remove_segments(context: &Context, numbers: &[usize]) -> Result<()> {
-    numbers.iter().for_each(|number| start_release(context, *number));
+    start_spare_release(context, numbers).await;
     let files = numbers.iter().map(|number| build_file_id(FileKind::Segment, *number));
     context.directory().remove_files(&files.collect::<Vec<_>>()).await?;
     numbers.iter().for_each(|number| context.slots.borrow_mut().reset_segment(*number));
     Ok(())
 }
 
-fn start_release(context: &Context, number: usize) {
-    let slots = &mut *context.slots.borrow_mut();
-    slots.segments[number].is_releasing = true;
-    let spare_count = slots.segments[number].get_spare_count();
-    slots.deleted_count = slots.deleted_count.saturating_sub(spare_count.into());
-    slots.close_unwritable_segments();
+async fn start_spare_release(context: &Context, numbers: &[usize]) {
+    for number in numbers {
+        let slots = &mut *context.slots.borrow_mut();
+        let spare_count = slots.segments[*number].get_spare_count();
+        slots.deleted_count = slots.deleted_count.saturating_sub(spare_count.into());
+    }
+    start_release(context, numbers).await;
+}
+
+/// Stops all allocation in the segments, of slots and of host space.
+pub(super) async fn start_release(context: &Context, numbers: &[usize]) {
+    if numbers.is_empty() {
+        return;
+    }
+    numbers
+        .iter()
+        .for_each(|number| context.slots.borrow_mut().segments[*number].is_releasing = true);
+    context.slots.borrow_mut().close_unwritable_segments();
+    context.scheduler.wait_until(|| !context.is_running(Job::SlotReserve)).await;
+    numbers.iter().for_each(|number| context.slots.borrow_mut().segments[*number].allocated = 0..0);
+}
+
+pub(super) fn build_punch(file: FileId, offsets: Range<u32>) -> DiskOperation {
+    let (offset, length) = to_byte_range(&offsets);
+    DiskOperation::PunchHole { file, offset, length }
 }
 
 async fn punch_gaps(context: &Context, file: FileId, busy: &Bitmap, length: u32) -> Result<()> {
-    let punches = busy.iter_gaps(length).map(|gap| DiskOperation::PunchHole {
-        file,
-        offset: u64::from(gap.start) * SLOT_BYTES,
-        length: gap.len() as u64 * SLOT_BYTES,
-    });
+    let punches = busy.iter_gaps(length).map(|gap| build_punch(file, gap));
     context.directory().execute_all("punch hole", punches, AbsentFile::Ignore).await
 }

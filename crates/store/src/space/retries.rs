@@ -5,7 +5,9 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use foldhash::fast::FixedState;
 
-use crate::disk::{DiskError, DiskOperation, DiskRequest, DiskRequestId, DiskResult};
+use crate::disk::{
+    DiskError, DiskOperation, DiskRequest, DiskRequestId, DiskResult, FileId, FileKind,
+};
 
 #[derive(Default)]
 pub struct SpaceRetries {
@@ -28,13 +30,15 @@ impl SpaceRetries {
     }
 
     pub fn record_request(&mut self, request: &DiskRequest) {
-        // A repeated sync can succeed without the data of the one that failed.
+        // A repeated sync can succeed without the data of the one that failed. Writes do without
+        // the reserve of slots.
         if !matches!(
             request.operation,
             DiskOperation::Read { .. }
                 | DiskOperation::Sync { .. }
                 | DiskOperation::SyncDirectory
                 | DiskOperation::Journal(_)
+                | DiskOperation::Allocate { file: FileId { kind: FileKind::Segment, .. }, .. }
         ) {
             self.requests.insert(request.id, request.clone());
         }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::bitmap::Bitmap;
+use super::reserve::SlotReserve;
 use crate::consistency::is_valid_bitmap;
 use crate::context::Context;
 use crate::disk::FileInfo;
@@ -43,6 +44,8 @@ pub struct Segment {
     pub length: u32,
     /// The slots that occupy host space. It is an estimate while punched holes are refilled.
     pub resident_count: u32,
+    /// Slots that are known to have host space. They may extend beyond `length`.
+    pub allocated: Range<u32>,
     /// The file has other links, so it is read-only.
     pub is_shared: bool,
     /// A sweep is moving the segment's blocks to other segments.
@@ -70,6 +73,17 @@ impl Segment {
 
     pub fn is_writable(&self) -> bool {
         !(self.is_shared || self.is_evacuating || self.is_releasing)
+    }
+
+    pub fn is_allocated(&self, offsets: &Range<u32>) -> bool {
+        self.allocated.start <= offsets.start && offsets.end <= self.allocated.end
+    }
+
+    pub fn record_allocation(&mut self, offsets: Range<u32>) {
+        let Range { start, end } = self.allocated;
+        let is_adjacent = offsets.start <= end && start <= offsets.end;
+        self.allocated =
+            if is_adjacent { start.min(offsets.start)..end.max(offsets.end) } else { offsets };
     }
 
     /// Adds the memtables' slots to `committed`, the segment's committed bitmap.
@@ -104,6 +118,12 @@ pub struct SlotAllocator {
     pub delta_count: u64,
     /// The slots freed by deletion, whose space goes back to the host.
     pub deleted_count: u64,
+    pub reserve: SlotReserve,
+}
+
+/// Small stores get small segments, and large stores few files.
+fn get_capacity(number: usize, tuning: &StoreTuning) -> u32 {
+    (tuning.min_segment_slots << (number / 16).min(13)).min(MAX_FILE_SLOTS)
 }
 
 impl SlotAllocator {
@@ -125,6 +145,47 @@ impl SlotAllocator {
         self.resident_count += u64::from(growth);
         self.growth_count += u64::from(growth);
         (Slot::new(number, offsets.start), count)
+    }
+
+    /// If one of about the next `slot_count` slots may lack host space, returns a range to allocate. It
+    /// covers as many slots again, so that allocations are rare.
+    pub fn find_unallocated(
+        &mut self,
+        slot_count: u32,
+        tuning: &StoreTuning,
+    ) -> Option<(usize, Range<u32>)> {
+        let open =
+            self.open.iter().map(|open| (open.number, open.remaining.clone(), open.free_count));
+        let empty = Segment::default();
+        let get_segment = |number| self.segments.get(number).unwrap_or(&empty);
+        let tails = (self.tail..MAX_FILE_COUNT).filter(|number| get_segment(*number).is_writable());
+        let tails = tails.map(|number| {
+            let offsets = get_segment(number).length..get_capacity(number, tuning);
+            (number, offsets.clone(), offsets.len() as u32)
+        });
+        let mut needed_count = slot_count;
+        let mut candidates = open.chain(tails).filter(|(.., free_count)| *free_count > 0);
+        let (number, offsets) = loop {
+            let (number, offsets, free_count) = candidates.next().filter(|_| needed_count > 0)?;
+            let find_end = |count: u32| {
+                let length = offsets.len() as u64 * u64::from(count.min(free_count));
+                offsets.start + (length / u64::from(free_count)) as u32
+            };
+            let segment = get_segment(number);
+            if !segment.is_allocated(&(offsets.start..find_end(needed_count))) {
+                let is_started = segment.allocated.contains(&offsets.start);
+                let start = if is_started { segment.allocated.end } else { offsets.start };
+                break (number, start..find_end(needed_count + slot_count));
+            }
+            needed_count = needed_count.saturating_sub(free_count);
+        };
+        self.extend_segment(number, 0);
+        Some((number, offsets))
+    }
+
+    pub fn finish_release(&mut self, number: usize) {
+        self.segments[number].is_releasing = false;
+        self.tail = self.tail.min(number);
     }
 
     pub fn mark_allocated(&mut self, number: usize, offsets: Range<u32>, memtable: MemtableKind) {
@@ -219,6 +280,7 @@ impl SlotAllocator {
             let free_count = count_free(&busy);
             let remaining = 0..segment.length;
             self.open.push_back(OpenSegment { number, busy, remaining, free_count });
+            self.reserve.request_check();
         }
         self.selection_countdown = 0;
     }
@@ -238,9 +300,7 @@ impl SlotAllocator {
 
     fn find_tail(&mut self, max_count: u32, tuning: &StoreTuning) -> (usize, Range<u32>) {
         loop {
-            // Small stores get small segments, and large stores few files.
-            let number = self.tail;
-            let capacity = (tuning.min_segment_slots << (number / 16).min(13)).min(MAX_FILE_SLOTS);
+            let (number, capacity) = (self.tail, get_capacity(self.tail, tuning));
             let segment = self.extend_segment(number, 0);
             if segment.is_writable() && segment.length < capacity {
                 return (number, segment.length..capacity.min(segment.length + max_count));

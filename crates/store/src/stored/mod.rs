@@ -42,7 +42,7 @@ impl TryFrom<String> for StoredId {
     }
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredKey {
     volume: StoredId,
     shard: u16,

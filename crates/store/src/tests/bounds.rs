@@ -10,13 +10,14 @@ use rand::{Rng, SeedableRng};
 use super::driver::*;
 use crate::disk::{DiskOperation, FileKind};
 use crate::memory_disk::MemoryDisk;
-use crate::{FreeSpaceStrategy, IndexCache, StoreOptions, StoreTuning};
+use crate::{IndexCache, StoreOptions, StoreTuning};
 
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
-/// Three pages, and the preallocated log.
-const EMPTY_STORE_BYTES: u64 = (12 + 64) << 10;
+/// Two copies of the superblock, the manifest and the preallocated log.
+const EMPTY_STORE_BYTES: u64 = (2 * (4 + 4 + 64)) << 10;
+const JOURNAL_MARKER_BYTES: u64 = 16 << 10;
 const SNAPSHOT: SnapshotId = SnapshotId(1);
 
 fn open_filled(size_bytes: u64, options: StoreOptions) -> Driver {
@@ -74,9 +75,12 @@ fn an_empty_store_costs_a_few_pages_and_no_timer() {
     let mut driver = open_filled(0, get_default_options());
     driver.apply_mutations([Mutation::Trim(ALL_BLOCKS)]);
     driver.wait_until_idle();
-    assert!(driver.disk.get_used_bytes() <= EMPTY_STORE_BYTES);
+    assert!(driver.disk.get_used_bytes() <= EMPTY_STORE_BYTES + JOURNAL_MARKER_BYTES);
     assert!(driver.options.cache.get_used_bytes() <= BLOCK_BYTES);
-    assert_eq!(driver.store.get_progress().space.used_bytes, driver.disk.get_used_bytes());
+    assert_eq!(
+        driver.store.get_progress().space.used_bytes + JOURNAL_MARKER_BYTES,
+        driver.disk.get_used_bytes()
+    );
 }
 
 #[test]
@@ -88,7 +92,10 @@ fn five_random_overwrites_stay_within_the_space_bound_and_a_trim_returns_everyth
     });
     driver.wait_until_idle();
     assert!(driver.disk.get_used_bytes() <= GIB / 4 * 5);
-    assert_eq!(driver.store.get_progress().space.used_bytes, driver.disk.get_used_bytes());
+    assert_eq!(
+        driver.store.get_progress().space.used_bytes + JOURNAL_MARKER_BYTES,
+        driver.disk.get_used_bytes()
+    );
     let metadata =
         driver.disk.list_files(KEY).into_iter().filter(|info| info.file.kind != FileKind::Segment);
     assert!(metadata.map(|info| info.allocated_bytes).sum::<u64>() < GIB / 200);
@@ -97,20 +104,46 @@ fn five_random_overwrites_stay_within_the_space_bound_and_a_trim_returns_everyth
     driver.apply_mutations([Mutation::Trim(ALL_BLOCKS)]);
     driver.wait_until_idle();
     assert!(driver.now - trimmed_at < Duration::from_secs(15));
-    assert!(driver.disk.get_used_bytes() <= EMPTY_STORE_BYTES);
+    assert!(driver.disk.get_used_bytes() <= EMPTY_STORE_BYTES + JOURNAL_MARKER_BYTES);
+}
+
+/// Returns the store of a 128 MiB volume after random overwrites, and their mean run length.
+fn overwrite_on_disk(available_bytes: u64) -> (Driver, f64) {
+    let tuning = StoreTuning {
+        unlent_bytes: Some(GIB),
+        spare_slots: 1024,
+        min_segment_slots: 1024,
+        max_reserve_slots: 256,
+        ..StoreTuning::default()
+    };
+    let mut driver = open_filled(128 * MIB, build_options(tuning, 256 * MIB));
+    driver.store.set_available_bytes(driver.now, available_bytes);
+    for _ in 0..2 {
+        driver.io_counts = Default::default();
+        write_randomly(&mut driver, 128 * MIB, 256 * MIB, |driver| {
+            assert!(driver.disk.get_used_bytes() <= (2 * 128 + 16) * MIB);
+        });
+    }
+    let write_count = driver.io_counts[FileKind::Segment as usize].write_count;
+    (driver, (256 * MIB / BLOCK_BYTES) as f64 / write_count as f64)
 }
 
 #[test]
-fn the_copying_strategies_are_bounded_too() {
-    for strategy in [FreeSpaceStrategy::Compact, FreeSpaceStrategy::Adaptive] {
-        let mut tuning = StoreTuning::default().with_strategy(strategy);
-        (tuning.spare_slots, tuning.min_segment_slots) = (32 * MIB / BLOCK_BYTES, 1024);
-        let mut driver = open_filled(128 * MIB, build_options(tuning, 256 * MIB));
-        write_randomly(&mut driver, 128 * MIB, 400 * MIB, |driver| {
-            assert!(driver.disk.get_used_bytes() <= (160 + 3 * 32) * MIB);
-        });
-        driver.wait_until_idle();
-        assert!(driver.io_counts[FileKind::Segment as usize].read_count > 0, "nothing was copied");
+fn borrowed_space_lengthens_runs_and_returns_after_a_rest_or_when_the_disk_fills() {
+    let (_, short_run_blocks) = overwrite_on_disk(GIB / 2);
+    for is_recalled in [false, true] {
+        let (mut driver, run_blocks) = overwrite_on_disk(2 * GIB);
+        assert!(
+            run_blocks > 1.4 * short_run_blocks,
+            "runs of {run_blocks} against {short_run_blocks}"
+        );
+        driver.run_for(Duration::from_secs(60));
+        assert!(driver.disk.get_used_bytes() > 200 * MIB);
+        if is_recalled {
+            driver.store.set_available_bytes(driver.now, GIB / 2);
+            driver.complete_requests();
+        }
+        driver.run_for(Duration::from_secs(if is_recalled { 1 } else { 600 }));
         assert!(driver.disk.get_used_bytes() <= 160 * MIB);
     }
 }
@@ -208,14 +241,14 @@ fn a_full_memtable_delays_writes_until_the_stall_ends() {
 }
 
 #[test]
-fn snapshots_cost_one_log_write_and_do_not_slow_reads() {
+fn snapshots_cost_one_log_record_and_do_not_slow_reads() {
     let mut driver = open_filled(256 * MIB, get_default_options());
     for id in 0..256 {
         driver.io_counts = Default::default();
         driver.apply_mutations([Mutation::ChangeCatalog(CreateSnapshot(SnapshotId(id)))]);
         assert_eq!(
             driver.io_counts.map(|counts| counts.write_count + counts.read_count),
-            [0, 1, 0, 0, 0]
+            [0, 2, 0, 0, 0]
         );
         write_randomly(&mut driver, 256 * MIB, MIB, |_| {});
     }
@@ -257,6 +290,7 @@ fn a_clone_copies_no_data_and_both_sides_return_shared_space() {
         volume: key.volume,
     });
     assert_eq!(reply, Ok(Some(StoreReply::Done)));
+    source.wait_until_idle();
     assert!(source.disk.get_used_bytes() < 260 * MIB);
     source.apply_mutations([Mutation::ChangeCatalog(DeleteSnapshot(SNAPSHOT))]);
 

@@ -13,7 +13,8 @@ use super::model::Model;
 use super::workload::Workload;
 use crate::disk::{DiskOperation, FileKind};
 use crate::memory_disk::MemoryDisk;
-use crate::{FreeSpaceStrategy, StoreEvent, StoreOptions, StoreTuning};
+use crate::staging::StagingRing;
+use crate::{StoreEvent, StoreOptions, StoreTuning};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -53,9 +54,7 @@ struct Scenario {
 }
 
 pub fn choose_options(random: &mut SmallRng) -> StoreOptions {
-    use FreeSpaceStrategy::*;
-    let mut tuning =
-        build_tuning().with_strategy(*[FillHoles, Compact, Adaptive].choose(random).unwrap());
+    let mut tuning = build_tuning();
     (tuning.min_memtable_entries, tuning.max_memtable_entries) =
         *[(2, 3), (6, 6), (16, 256)].choose(random).unwrap();
     (tuning.page_entries, tuning.partition_pages) =
@@ -91,6 +90,7 @@ impl Scenario {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut options = choose_options(&mut random);
         options.tuning.uses_journal = !seed.is_multiple_of(3);
+        options.staging_ring = (seed % 5 < 4).then(|| StagingRing::create_tiny(DiskId(3)));
         Self {
             driver: Driver::new(MemoryDisk::default(), options),
             workload: Workload::new(random),
@@ -226,6 +226,7 @@ impl Scenario {
         self.driver.pending.drain(..).for_each(|request| disk.interrupt_request(request, random));
         if loses_power {
             disk.lose_power(random);
+            self.driver.options.staging_ring.iter().for_each(|ring| ring.remove_volume(KEY.volume));
         }
         if loses_power | std::mem::take(&mut self.expects_failure) {
             self.held_index = self.durable_index;
@@ -308,7 +309,8 @@ impl Scenario {
         if key != KEY && self.workload.random.random() {
             disk.delete_directory(KEY);
         }
-        Driver::open(disk, StoreOptions { key, ..self.driver.options.clone() }).unwrap()
+        Driver::open(disk, StoreOptions { key, staging_ring: None, ..self.driver.options.clone() })
+            .unwrap()
     }
 
     fn check_final_state(mut self) {
@@ -357,9 +359,12 @@ fn store_matches_the_model_after_a_fault_at_every_step() {
     };
     let (seed, reference) = (0..1000)
         .map(run_without_faults)
-        .filter(|(_, scenario)| scenario.driver.options.tuning.uses_journal)
-        .find(|(_, scenario)| scenario.has_run_all_background_work() && scenario.step_count < 600)
-        .expect("no short workload has a clone, a snapshot deletion and a compaction");
+        .filter(|(_, scenario)| {
+            scenario.driver.options.tuning.uses_journal
+                && scenario.driver.options.staging_ring.is_some()
+        })
+        .find(|(_, scenario)| scenario.has_run_all_background_work() && scenario.step_count < 900)
+        .expect("no short workload has a clone, a snapshot deletion and an evacuation");
     for (step, fault) in
         (0..reference.step_count).flat_map(|step| FAULTS.map(|fault| (step, fault)))
     {

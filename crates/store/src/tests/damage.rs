@@ -1,12 +1,17 @@
 //! Bit flips, truncation and deletion in the files of a store whose writes were all flushed.
 
+use std::collections::BTreeSet;
+
 use pipevol_protocol::*;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::driver::*;
-use crate::disk::{DiskOperation, FileKind};
+use crate::disk::{DiskOperation, FileCopies, FileId, FileKind};
+use crate::log::record::get_log_files;
+use crate::manifest::get_manifest_files;
 use crate::memory_disk::MemoryDisk;
+use crate::superblock::SUPERBLOCK_FILES;
 use crate::{Result, StoreOptions, StoreTuning};
 
 const BLOCK_COUNT: u64 = 40;
@@ -25,37 +30,63 @@ fn is_damaged<T>(result: &Result<T>) -> bool {
 }
 
 #[test]
-fn damaged_metadata_never_passes_for_another_state() {
+fn one_damaged_copy_of_metadata_loses_nothing_and_two_never_pass_for_another_state() {
     let mut driver = open_flushed();
-    let expected = Ok((driver.store.get_state(), driver.scan_all().unwrap()));
+    let expected = Ok((driver.store.get_state(), driver.scan_all().unwrap(), false));
     let mut detection_counts = [0; 2];
-    for info in
-        driver.disk.list_files(KEY).into_iter().filter(|info| info.file.kind <= FileKind::Log)
-    {
-        let mut check_damage = |damage: &dyn Fn(&mut MemoryDisk)| {
+    let pairs = (0..2).flat_map(|number| [get_log_files(number), get_manifest_files(number)]);
+    for files in pairs.chain([SUPERBLOCK_FILES]) {
+        let mut check_damage = |first_index: usize, damage: &dyn Fn(&mut MemoryDisk, FileId)| {
             let mut disk = driver.disk.clone();
-            damage(&mut disk);
-            let result = Driver::open(disk, driver.options.clone())
-                .and_then(|mut copy| Ok((copy.store.get_state(), copy.scan_all()?)));
-            assert!(is_damaged(&result) || result == expected, "{info:?}: {result:?}");
-            detection_counts[info.file.kind as usize] += usize::from(is_damaged(&result));
+            let [one, both] = [first_index, 1 - first_index].map(|index| {
+                damage(&mut disk, files[index]);
+                let mut copy = Driver::open(disk.clone(), driver.options.clone())?;
+                Ok((copy.store.get_state(), copy.scan_all()?, copy.store.is_rolled_back()))
+            });
+            let is_detected = is_damaged(&both) || matches!(both, Ok((.., true)));
+            assert!(
+                one == expected && (is_detected || both == expected),
+                "{files:?}: {one:?} {both:?}"
+            );
+            detection_counts[files[0].kind as usize] += usize::from(is_detected);
         };
-        check_damage(&|disk| disk.delete_file(KEY, info.file));
-        for offset in 0..info.size_bytes {
-            check_damage(&|disk| disk.flip_bit(KEY, info.file, offset * 8 + offset % 8));
-            check_damage(&|disk| disk.truncate_file(KEY, info.file, offset));
+        (0..2).for_each(|index| check_damage(index, &|disk, file| disk.delete_file(KEY, file)));
+        for offset in 0..driver.disk.read_file(KEY, files[0]).map_or(0, |bytes| bytes.len() as u64)
+        {
+            let index = offset as usize % 2;
+            check_damage(index, &|disk, file| disk.flip_bit(KEY, file, offset * 8 + offset % 8));
+            check_damage(1 - index, &|disk, file| disk.truncate_file(KEY, file, offset));
         }
     }
     assert!(detection_counts.iter().all(|count| *count > 100), "{detection_counts:?}");
 }
 
 #[test]
+fn an_open_and_a_verifying_scan_each_repair_a_damaged_copy_of_metadata() {
+    let list_files: [fn(u64) -> FileCopies; 3] =
+        [get_log_files, get_manifest_files, |_| SUPERBLOCK_FILES];
+    for (list_files, is_scan) in
+        list_files.into_iter().flat_map(|list| [(list, false), (list, true)])
+    {
+        let mut driver = open_flushed();
+        let expected = driver.scan_all();
+        for index in 0..2 {
+            let files = BTreeSet::from_iter((0..2).map(|number| list_files(number)[index]));
+            files.into_iter().for_each(|file| driver.disk.flip_bit(KEY, file, 8 * 14));
+            if is_scan && index == 0 {
+                assert_eq!(driver.scan_all(), expected);
+            } else {
+                driver = Driver::open(driver.disk, driver.options).unwrap();
+            }
+        }
+        assert_eq!((driver.scan_all(), driver.store.is_rolled_back()), (expected, false));
+    }
+}
+
+#[test]
 fn an_interrupted_discard_leaves_a_damaged_or_an_empty_store() {
     let mut damaged = open_flushed();
-    damaged
-        .list_files(FileKind::Log)
-        .into_iter()
-        .for_each(|file| damaged.disk.delete_file(KEY, file));
+    (0..2).flat_map(get_manifest_files).for_each(|file| damaged.disk.delete_file(KEY, file));
     for step_count in 0..40 {
         let options = StoreOptions { discards_damaged: true, ..damaged.options.clone() };
         let mut driver = Driver::new(damaged.disk.clone(), options);

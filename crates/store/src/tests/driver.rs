@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::*;
 
@@ -11,6 +11,7 @@ use crate::disk::{
 };
 use crate::journal::{JOURNAL_KEY, Journal, JournalTuning};
 use crate::memory_disk::{MemoryDisk, PendingRequest};
+use crate::staging::StagingRing;
 use crate::{IndexCache, Result, Store, StoreEvent, StoreOptions, StoreTuning};
 
 pub const KEY: ShardKey = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
@@ -37,7 +38,24 @@ pub fn build_write(block: BlockIndex, value: u64) -> Mutation {
 
 pub fn build_options(tuning: StoreTuning, budget_bytes: u64) -> StoreOptions {
     let cache = IndexCache::new(budget_bytes);
-    StoreOptions { key: KEY, tuning, cache, discards_damaged: false, random_seed: 7 }
+    StoreOptions {
+        key: KEY,
+        tuning,
+        cache,
+        discards_damaged: false,
+        random_seed: 7,
+        staging_ring: None,
+        witness: None,
+    }
+}
+
+/// Returns the file and the bit offset of `bytes` in the directory of `key`.
+pub fn find_bytes(disk: &MemoryDisk, key: ShardKey, bytes: &[u8]) -> (FileId, u64) {
+    let find_in_file = |file| {
+        let contents = disk.read_file(key, file)?;
+        Some((file, 8 * contents.windows(bytes.len()).position(|window| window == bytes)? as u64))
+    };
+    disk.list_files(key).iter().find_map(|info| find_in_file(info.file)).unwrap()
 }
 
 /// One content for each block of `runs`, or `None` for one that is absent or corrupt.
@@ -86,8 +104,9 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Starts recovery, and executes none of its requests.
-    pub fn new(mut disk: MemoryDisk, options: StoreOptions) -> Self {
+    /// Starts recovery, and executes none of its requests. The store gets its own copy of the staging ring.
+    pub fn new(mut disk: MemoryDisk, mut options: StoreOptions) -> Self {
+        options.staging_ring = options.staging_ring.as_ref().map(StagingRing::reopen_copy);
         let (now, (pending, events, io_counts)) = (Instant::now(), Default::default());
         let store = Store::open(options.clone(), now);
         Self {
@@ -114,6 +133,19 @@ impl Driver {
         }
     }
 
+    /// Block 0 has value 0 and is synced. The next slots are allocated, and the journal has a segment.
+    pub fn open_staging_store() -> Self {
+        let staging_ring = Some(StagingRing::create_tiny(DiskId(3)));
+        let options = StoreOptions { staging_ring, ..build_options(StoreTuning::tiny(), 1 << 22) };
+        let mut driver = Self::open(MemoryDisk::default(), options).unwrap();
+        for sequence in 1..=2 {
+            driver.apply_mutations([build_write(0, 0)]);
+            driver.send_request(StoreRequest::Sync { through: Sequence(sequence) }).unwrap();
+        }
+        driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
+        driver
+    }
+
     pub fn collect_outputs(&mut self) {
         loop {
             while let Some(request) = self
@@ -122,9 +154,12 @@ impl Driver {
                 .or_else(|| self.journal.poll_disk_request(self.now))
             {
                 match request.operation {
-                    DiskOperation::Journal(operation) => {
-                        self.journal.handle_request(request.id, self.options.key, *operation)
-                    }
+                    DiskOperation::Journal(operation) => self.journal.handle_request(
+                        self.now,
+                        request.id,
+                        self.options.key,
+                        *operation,
+                    ),
                     _ => self.pending.push(self.disk.start_request(KEY.shard, request)),
                 }
             }
@@ -135,10 +170,13 @@ impl Driver {
     }
 
     pub fn complete_request(&mut self, request: PendingRequest) {
+        let request =
+            if self.options.staging_ring.is_some() { request.copy_buffers() } else { request };
         let (key, id, mut read_kind) = (request.key, request.id, None);
         match &request.operation {
             DiskOperation::Read { file, .. } => read_kind = Some(file.kind),
-            DiskOperation::Write { file, buffers, .. } => {
+            DiskOperation::Write { file, buffers, .. }
+            | DiskOperation::WriteDurably { file, buffers, .. } => {
                 let counts = &mut self.io_counts[file.kind as usize];
                 counts.write_count += 1;
                 counts.written_bytes += buffers.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
@@ -165,9 +203,7 @@ impl Driver {
 
     /// Advances the clock to the store's timeout. Returns false if it has none.
     pub fn fire_timeout(&mut self) -> bool {
-        let Some(timeout) =
-            self.store.poll_timeout().into_iter().chain(self.journal.poll_timeout()).min()
-        else {
+        let Some(timeout) = self.get_timeout() else {
             return false;
         };
         self.now = self.now.max(timeout);
@@ -197,6 +233,17 @@ impl Driver {
             }
             ready.into_iter().for_each(|request| self.complete_request(request));
         }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.get_timeout().is_some_and(|timeout| timeout <= end) && self.fire_timeout() {
+            self.complete_requests();
+        }
+    }
+
+    fn get_timeout(&self) -> Option<Instant> {
+        self.store.poll_timeout().into_iter().chain(self.journal.poll_timeout()).min()
     }
 
     pub fn wait_until_idle(&mut self) {

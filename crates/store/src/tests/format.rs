@@ -15,7 +15,7 @@ use super::model::Model;
 use crate::disk::{DiskOperation, DiskRequest, DiskRequestId, FileId};
 use crate::envelope::{FORMAT_VERSION, Structure};
 use crate::memory_disk::MemoryDisk;
-use crate::superblock::{SUPERBLOCK_FILE, StoreStatus};
+use crate::superblock::{SUPERBLOCK_FILES, StoreStatus};
 use crate::{Result, StoreEvent, StoreOptions, StoreTuning};
 
 const CLONE_KEY: ShardKey = ShardKey { volume: VolumeId(2), ..KEY };
@@ -177,7 +177,7 @@ fn version_2_source_and_clone_survive_power_loss_at_each_step_of_their_upgrade()
             disk.lose_power(&mut SmallRng::seed_from_u64(step_count));
             // Release 0.1.0 must refuse a store that may have accepted a request.
             if driver.events.contains(&StoreEvent::Opened) {
-                let bytes = disk.read_file(key, SUPERBLOCK_FILE).unwrap();
+                let bytes = disk.read_file(key, SUPERBLOCK_FILES[0]).unwrap();
                 assert_eq!(
                     Structure::Superblock.open_envelope(&bytes).unwrap().version,
                     FORMAT_VERSION
@@ -195,7 +195,7 @@ fn version_2_source_and_clone_survive_power_loss_at_each_step_of_their_upgrade()
 
 fn load_with_edited_superblock(version: u32, edit: impl Fn(&mut [u8])) -> MemoryDisk {
     load_fixture(version, |file, bytes| {
-        if file == SUPERBLOCK_FILE {
+        if file == SUPERBLOCK_FILES[0] {
             let length = Structure::Superblock.parse_length(bytes).unwrap();
             let (covered, checksum) = bytes[..length].split_at_mut(length - 8);
             edit(covered);

@@ -18,7 +18,7 @@ use crate::envelope::{HEADER_BYTES, OpenedEnvelope, Structure, append_value, sta
 use crate::memory_disk::MemoryDisk;
 use crate::stored::StoredKey;
 use crate::superblock::Superblock;
-use crate::{FreeSpaceStrategy, Result, StoreTuning};
+use crate::{Result, StoreTuning};
 
 const STRUCTURES: [Structure; 6] = [
     Structure::EntryPage,
@@ -67,7 +67,7 @@ struct Image {
 impl Image {
     fn generate(seed: u64) -> Self {
         let random = &mut SmallRng::seed_from_u64(seed);
-        let mut driver = open_store(MemoryDisk::default(), random).unwrap();
+        let mut driver = open_store(MemoryDisk::default()).unwrap();
         send_requests(&mut driver, random, 60, Some).unwrap();
         let (disk, mut envelopes) = (driver.disk, Vec::new());
         for info in disk.list_files(KEY) {
@@ -134,9 +134,8 @@ fn set_manifest_size(superblock_payload: &mut Vec<u8>, size_bytes: usize) {
     append_value(superblock_payload, &fields);
 }
 
-fn open_store(disk: MemoryDisk, random: &mut SmallRng) -> Result<Driver> {
-    let strategies = [FreeSpaceStrategy::FillHoles, FreeSpaceStrategy::Compact];
-    let tuning = StoreTuning::tiny().with_strategy(*strategies.choose(random).unwrap());
+fn open_store(disk: MemoryDisk) -> Result<Driver> {
+    let tuning = StoreTuning::tiny();
     let mut driver = Driver::new(disk, build_options(tuning, 1 << 20));
     // A real disk allocates the whole length of a read, however short the file is.
     driver.is_stalled = |operation| match operation {
@@ -189,8 +188,7 @@ fn run_store_cases(expected_outcomes: &str, run_case: impl Fn(&mut Case, Image) 
 fn check_mutated_structures(structures: &[Structure]) {
     run_store_cases("Served Damaged Malformed", |case, image| {
         let disk = image.mutate_structure(case, structures);
-        let result = open_store(disk, &mut case.random)
-            .and_then(|driver| exercise_store(driver, &mut case.random));
+        let result = open_store(disk).and_then(|driver| exercise_store(driver, &mut case.random));
         // The store decodes a payload only after its checksum has passed.
         if result.as_ref().is_err_and(|error| error.to_string().contains("is malformed")) {
             case.record_outcome("Malformed");
@@ -218,8 +216,7 @@ fn mutated_log_record_is_contained() {
 fn mutated_index_object_is_contained() {
     run_store_cases("Served Lost", |case, image| {
         let structures = [Structure::EntryPage, Structure::RunDescriptor, Structure::SlotBitmap];
-        let mut driver =
-            open_store(image.mutate_structure(case, &structures), &mut case.random).unwrap();
+        let mut driver = open_store(image.mutate_structure(case, &structures)).unwrap();
         if driver.scan_store().unwrap().token.is_none() {
             case.record_outcome("Lost");
         }
@@ -242,10 +239,10 @@ fn mutate_request(case: &mut Case, request: StoreRequest) -> Option<StoreRequest
 fn mutated_store_request_is_contained() {
     run_store_cases("Served InvalidRequest", |case, image| {
         let random = &mut SmallRng::seed_from_u64(case.random.random());
-        let mut driver = open_store(image.disk, random).unwrap();
+        let mut driver = open_store(image.disk).unwrap();
         let result = send_requests(&mut driver, random, 8, |request| mutate_request(case, request));
         // Recovery must accept whatever a request was allowed to store.
-        let reopened = open_store(driver.disk, random).unwrap();
+        let reopened = open_store(driver.disk).unwrap();
         let result = result.and(exercise_store(reopened, random));
         assert!(!matches!(result, Err(StoreError::Damaged(_))), "{result:?}");
         result

@@ -1,29 +1,20 @@
-//! A store whose recent batches are only in the disk's journal.
+//! A store whose recent batches are durable only through the disk's journal.
 
-use pipevol_protocol::{Sequence, ShardKey, StoreError, StoreRequest, VolumeId};
+use std::time::{Duration, Instant};
+
+use pipevol_protocol::{Sequence, StoreRequest};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::driver::*;
-use crate::StoreTuning;
-use crate::disk::{DiskOperation, DiskRequestId, FileId, FileKind};
-use crate::journal::JOURNAL_KEY;
-use crate::journal::request::{Incarnation, JournalOperation, JournalRequest, NewEntry};
-use crate::log::record::LogPosition;
+use crate::StoreOptions;
+use crate::disk::{DiskError, DiskOperation, DiskResult, FileId, FileInfo, FileKind};
+use crate::journal::{BlockingDirectory, JOURNAL_KEY, Journal, JournalTuning};
 use crate::memory_disk::MemoryDisk;
 
-/// Block 0 has value 0, and the journal has a segment.
-fn open_journaling_store() -> Driver {
-    let options = build_options(StoreTuning::tiny().with_journal(true), 1 << 22);
-    let mut driver = Driver::open(MemoryDisk::default(), options).unwrap();
-    driver.apply_mutations([build_write(0, 0)]);
-    driver.wait_until_idle();
-    driver
-}
-
-/// Returns whether the write became durable.
-fn commit_block(driver: &mut Driver, block: u64) -> bool {
-    driver.apply_mutations([build_write(block, block)]);
+/// Returns whether the writes became durable.
+fn commit_blocks(driver: &mut Driver, blocks: std::ops::Range<u64>) -> bool {
+    driver.apply_mutations(blocks.map(|block| build_write(block, block)));
     let through = driver.store.get_state().position.sequence;
     driver.send_request(StoreRequest::Sync { through }).unwrap();
     driver.store.get_progress().durable.sequence == through
@@ -33,124 +24,162 @@ fn is_store_change(operation: &DiskOperation) -> bool {
     matches!(operation, DiskOperation::Write { file, .. } | DiskOperation::Sync { file } if file.kind != FileKind::Journal)
 }
 
-/// Blocks 1 and 2 are flushed, and have a durable marker.
-fn commit_to_journal_and_lose_power() -> Driver {
-    let mut driver = open_journaling_store();
+/// Blocks 1 and 2 are flushed. A sole member loses power at once, and any other after its markers' delay.
+fn commit_to_journal_and_lose_power(is_sole_member: bool) -> (MemoryDisk, StoreOptions) {
+    let mut driver = Driver::open_staging_store();
+    driver.store.set_sole_member(is_sole_member);
     driver.is_stalled = is_store_change;
-    assert!(commit_block(&mut driver, 1) && commit_block(&mut driver, 2));
-    assert_eq!(driver.read_blocks(0..3), [0, 1, 2].map(get_content));
-    driver.fire_timeout();
-    driver.complete_requests();
+    assert!(commit_blocks(&mut driver, 1..2) && commit_blocks(&mut driver, 2..3));
+    if !is_sole_member {
+        driver.run_for(Duration::from_millis(20));
+    }
     driver.disk.lose_power(&mut SmallRng::seed_from_u64(0));
-    driver
+    (driver.disk, StoreOptions { staging_ring: None, ..driver.options })
 }
 
-/// Returns the journal's file and the bit offset of `bytes`.
+fn assert_has_flushed_blocks(driver: &mut Driver) {
+    assert_eq!(driver.read_blocks(0..3), [0, 1, 2].map(get_content));
+    assert!(!driver.store.is_rolled_back());
+}
+
+/// Returns the file and the bit offset of `bytes` in the journal.
 fn find_in_journal(disk: &MemoryDisk, bytes: &[u8]) -> (FileId, u64) {
-    let find_in_file = |file| {
-        let contents = disk.read_file(JOURNAL_KEY, file)?;
-        Some((file, 8 * contents.windows(bytes.len()).position(|window| window == bytes)? as u64))
-    };
-    disk.list_files(JOURNAL_KEY).iter().find_map(|info| find_in_file(info.file)).unwrap()
+    find_bytes(disk, JOURNAL_KEY, bytes)
 }
 
 #[test]
-fn commit_is_one_write_to_the_journal() {
-    let mut driver = open_journaling_store();
+fn small_commit_is_one_durable_write_to_the_journal() {
+    let mut driver = Driver::open_staging_store();
     driver.io_counts = Default::default();
-    assert!(commit_block(&mut driver, 1));
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { .. });
+    assert!(commit_blocks(&mut driver, 1..2));
     assert_eq!(driver.io_counts.map(|counts| counts.write_count), [0, 0, 0, 0, 1]);
-    driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { .. });
-    assert!(!commit_block(&mut driver, 2));
+    driver.is_stalled = DiskOperation::is_sync;
+    assert!(!commit_blocks(&mut driver, 2..3));
 }
 
 #[test]
-fn writes_continue_in_place_while_a_stalled_sync_keeps_the_journal_full() {
-    let mut driver = open_journaling_store();
-    driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { .. });
-    (1..200).for_each(|block| driver.apply_mutations([build_write(block, block)]));
-    assert_eq!(driver.store.get_progress().held.sequence, Sequence(200));
-    driver.is_stalled = |_| false;
-    driver.wait_until_idle();
-    driver.disk.delete_directory(JOURNAL_KEY);
-    let mut driver = Driver::open(driver.disk, driver.options).unwrap();
-    assert_eq!(driver.read_blocks(0..200), Vec::from_iter((0..200).map(get_content)));
+fn large_commit_writes_its_data_once_and_needs_one_round_of_syncs() {
+    let mut driver = Driver::open_staging_store();
+    (driver.io_counts, driver.is_stalled) = (Default::default(), DiskOperation::is_sync);
+    assert!(!commit_blocks(&mut driver, 1..8));
+    for request in std::mem::take(&mut driver.pending) {
+        driver.complete_request(request);
+    }
+    driver.collect_outputs();
+    assert_eq!(driver.store.get_progress().durable, driver.store.get_state().position);
+    let [.., segment_bytes, journal_bytes] = driver.io_counts.map(|counts| counts.written_bytes);
+    assert_eq!([segment_bytes, journal_bytes], [7 * 4096, 2 * 4096]);
 }
 
 #[test]
-fn damaged_block_in_the_journal_loses_no_other_flushed_write() {
-    let Driver { mut disk, options, .. } = commit_to_journal_and_lose_power();
+fn damaged_block_of_a_flush_never_passes_for_a_torn_tail() {
+    for is_sole_member in [false, true] {
+        let (mut disk, options) = commit_to_journal_and_lose_power(is_sole_member);
+        let (file, bit_offset) = find_in_journal(&disk, &get_block(1).bytes);
+        disk.flip_bit(JOURNAL_KEY, file, bit_offset);
+        let mut driver = Driver::open(disk, options).unwrap();
+        assert_eq!(driver.read_blocks(0..3), [get_content(0), None, get_content(2)]);
+        assert!(driver.store.get_progress().damage_count > 0);
+    }
+}
+
+#[test]
+fn one_bad_copy_of_each_header_and_marker_loses_nothing() {
+    for copy_index in 0..2 {
+        let (mut disk, options) = commit_to_journal_and_lose_power(false);
+        for block in 1..3 {
+            let (file, bit_offset) = find_in_journal(&disk, &get_block(block).bytes);
+            disk.flip_bit(JOURNAL_KEY, file, bit_offset - 8 * (4096 * (2 - copy_index) - 40));
+        }
+        for number in 0..2 {
+            let file = FileId { kind: FileKind::Journal, number };
+            disk.flip_bit(JOURNAL_KEY, file, 8 * (4096 * copy_index + 22));
+        }
+        assert_has_flushed_blocks(&mut Driver::open(disk, options).unwrap());
+    }
+}
+
+#[test]
+fn store_that_lacks_flushed_records_opens_at_their_prefix_as_stale_until_a_reset() {
+    let (disk, options) = commit_to_journal_and_lose_power(false);
     let (file, bit_offset) = find_in_journal(&disk, &get_block(1).bytes);
-    disk.flip_bit(JOURNAL_KEY, file, bit_offset);
-    let mut driver = Driver::open(disk, options).unwrap();
-    assert_eq!(driver.read_blocks(0..3), [get_content(0), None, get_content(2)]);
-    assert!(driver.store.get_progress().damage_count > 0);
-}
-
-#[test]
-fn lost_frame_of_a_flushed_write_does_not_pass_for_a_torn_tail() {
-    let Driver { disk, options, .. } = commit_to_journal_and_lose_power();
-    let (file, bit_offset) = find_in_journal(&disk, &get_block(1).bytes);
-    let mut disks = [disk.clone(), disk.clone(), disk];
-    disks[0].flip_bit(JOURNAL_KEY, file, bit_offset - 8 * 4070);
-    disks[1].truncate_file(JOURNAL_KEY, file, bit_offset / 8);
-    disks[2].delete_file(JOURNAL_KEY, file);
+    let mut disks = [(); 5].map(|()| disk.clone());
+    disks[0].truncate_file(JOURNAL_KEY, file, bit_offset / 8 - 2 * 4096);
+    for number in 0..2 {
+        disks[1 + number as usize].delete_file(JOURNAL_KEY, file);
+        disks[1 + number as usize].delete_file(JOURNAL_KEY, FileId { number, ..file });
+    }
+    disks[3].delete_directory(JOURNAL_KEY);
+    for info in disk.list_files(JOURNAL_KEY) {
+        disks[4].truncate_file(JOURNAL_KEY, info.file, 0);
+    }
     for disk in disks {
-        assert!(matches!(Driver::open(disk, options.clone()), Err(StoreError::Damaged(_))));
+        let driver = Driver::open(disk, options.clone()).unwrap();
+        let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+        assert!(driver.store.is_rolled_back());
+        assert_eq!(driver.read_blocks(0..1), [get_content(0)]);
+        driver.send_request(StoreRequest::Reset(driver.store.get_state().into())).unwrap();
+        driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
+        assert!(!Driver::open(driver.disk, driver.options).unwrap().store.is_rolled_back());
+    }
+}
+
+/// Fails every read until it has slept for `outage`.
+struct FailingDirectory<'a> {
+    disk: &'a mut MemoryDisk,
+    outage: Duration,
+}
+
+impl BlockingDirectory for FailingDirectory<'_> {
+    fn list_journal_files(&mut self) -> Result<Vec<FileInfo>, DiskError> {
+        self.disk.list_journal_files()
+    }
+
+    fn execute_operation(&mut self, operation: DiskOperation) -> DiskResult {
+        match operation {
+            DiskOperation::Read { .. } if !self.outage.is_zero() => Err(DiskError::Device),
+            operation => self.disk.execute_operation(operation),
+        }
+    }
+
+    fn sleep(&mut self, duration: Duration) {
+        self.outage = self.outage.saturating_sub(duration);
     }
 }
 
 #[test]
-fn store_opens_and_reads_while_its_journaled_blocks_lack_space() {
-    let Driver { mut disk, options, .. } = commit_to_journal_and_lose_power();
+fn scan_outlasts_a_short_read_error_and_gives_nothing_up_in_a_long_one() {
+    let (disk, options) = commit_to_journal_and_lose_power(false);
+    let mut driver = Driver::new(disk, options);
+    let mut recover_journal = |outage_ms| {
+        let outage = Duration::from_millis(outage_ms);
+        let directory = &mut FailingDirectory { disk: &mut driver.disk, outage };
+        Journal::recover(JournalTuning::tiny(), Instant::now(), 0, &[KEY.volume], directory)
+    };
+    assert_eq!(recover_journal(60_000).err(), Some(DiskError::Device));
+    driver.journal = recover_journal(300).unwrap();
+    driver.take_reply().unwrap();
+    assert_has_flushed_blocks(&mut driver);
+}
+
+#[test]
+fn flushes_continue_in_the_files_of_a_store_whose_journal_cannot_grow() {
+    let mut driver = Driver::open_staging_store();
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { file, .. } if file.kind == FileKind::Journal);
+    let first = driver.store.get_state().position.sequence;
+    assert!((1..200).all(|block| commit_blocks(&mut driver, block..block + 1)));
+    assert_eq!(driver.store.get_progress().durable.sequence, Sequence(first.0 + 199));
+}
+
+#[test]
+fn store_with_journaled_blocks_opens_repeatedly_on_a_full_disk() {
+    let (mut disk, options) = commit_to_journal_and_lose_power(false);
     disk.set_capacity_bytes(disk.get_used_bytes());
-    let mut driver = Driver::open(disk, options).unwrap();
-    assert_eq!(driver.read_blocks(0..3), [0, 1, 2].map(get_content));
-    assert!(driver.store.get_progress().space.is_full && !driver.store.has_blocked_change());
-    let mut driver = Driver::open(driver.disk, driver.options).unwrap();
-    assert_eq!(driver.read_blocks(0..3), [0, 1, 2].map(get_content));
-}
-
-#[test]
-fn store_writes_in_place_until_it_has_synced_what_a_failed_sync_of_another_dropped() {
-    let mut driver = open_journaling_store();
-    driver.apply_mutations([build_write(1, 1)]);
-    driver.is_failing = |operation| matches!(operation, DiskOperation::Sync { .. });
-    let key = ShardKey { volume: VolumeId(99), ..driver.options.key };
-    let entry =
-        NewEntry { position: LogPosition::at_start(0), record: vec![0].into(), data: Vec::new() };
-    for operation in
-        [JournalOperation::Append(entry), JournalOperation::Sync { end: LogPosition::at_start(1) }]
-    {
-        let request = JournalRequest { incarnation: Incarnation(1), operation };
-        driver.journal.handle_request(DiskRequestId(u64::MAX), key, request);
-        while let Some(request) = driver.journal.poll_disk_request(driver.now) {
-            driver.complete_request(driver.disk.start_request(JOURNAL_KEY.shard, request));
-        }
-        assert!(driver.journal.poll_completion().is_some());
-    }
-    driver.is_failing = |_| false;
-    for block in 2..5 {
-        driver.io_counts = Default::default();
-        driver.apply_mutations([build_write(block, block)]);
-        assert_ne!(driver.io_counts[FileKind::Log as usize].write_count, 0);
-    }
-    driver.wait_until_idle();
-    driver.is_stalled = is_store_change;
-    assert!(commit_block(&mut driver, 5));
-}
-
-#[test]
-fn store_opens_on_a_full_disk_after_earlier_opens_have_filled_the_journal() {
-    let mut driver = open_journaling_store();
-    driver.disk.set_capacity_bytes(driver.disk.get_used_bytes());
-    assert!(commit_block(&mut driver, 1) && commit_block(&mut driver, 2));
     for seed in 0..100 {
-        if seed >= 90 {
-            driver.disk.lose_power(&mut SmallRng::seed_from_u64(seed));
-        }
-        driver = Driver::open(driver.disk, driver.options).unwrap();
-        assert_eq!(driver.read_blocks(0..3), [0, 1, 2].map(get_content));
-        assert!(driver.store.get_progress().space.is_full);
+        let mut driver = Driver::open(disk, options.clone()).unwrap();
+        assert_has_flushed_blocks(&mut driver);
+        disk = driver.disk;
+        disk.lose_power(&mut SmallRng::seed_from_u64(seed));
     }
 }

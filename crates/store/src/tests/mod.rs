@@ -10,4 +10,5 @@ mod index_damage;
 mod journal;
 mod model;
 mod requests;
+mod staging;
 mod workload;

@@ -8,14 +8,14 @@ use super::driver::*;
 use crate::StoreTuning;
 use crate::disk::{DiskOperation, FileKind};
 use crate::memory_disk::MemoryDisk;
-use crate::superblock::SUPERBLOCK_FILE;
+use crate::superblock::SUPERBLOCK_FILES;
 
 fn open_empty(tuning: StoreTuning) -> Driver {
     Driver::open(MemoryDisk::default(), build_options(tuning, 1 << 24)).unwrap()
 }
 
 #[test]
-fn a_batch_is_one_data_write_and_one_log_write() {
+fn a_batch_is_one_data_write_and_one_write_to_each_log_copy() {
     let mut driver = open_empty(StoreTuning::default());
     (driver.io_counts, driver.events) = Default::default();
     for index in 0..100 {
@@ -26,7 +26,7 @@ fn a_batch_is_one_data_write_and_one_log_write() {
     driver.complete_requests();
     assert_eq!(
         driver.io_counts.map(|counts| counts.write_count + counts.read_count),
-        [0, 1, 0, 1, 0]
+        [0, 2, 0, 1, 0]
     );
     assert_eq!(
         (driver.events.len(), driver.store.get_progress().held.sequence),
@@ -37,9 +37,9 @@ fn a_batch_is_one_data_write_and_one_log_write() {
 #[test]
 fn writes_take_effect_in_sequence_order_whatever_their_completion_order() {
     let mut driver = open_empty(StoreTuning::default());
-    driver.is_stalled = |_| true;
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { .. });
     (1..=2).for_each(|value| driver.apply_mutations([build_write(7, value)]));
-    assert_eq!(driver.pending.len(), 4, "writes to one block must be pipelined");
+    assert_eq!(driver.pending.len(), 6, "writes to one block must be pipelined");
     while let Some(request) = driver.pending.pop() {
         assert_eq!(driver.store.get_progress().held.sequence, Sequence(0));
         driver.complete_request(request);
@@ -56,7 +56,7 @@ fn a_read_or_a_sync_does_not_wait_for_an_unrelated_write() {
     let mut driver = open_empty(StoreTuning::default());
     driver.apply_mutations([build_write(1, 1), build_write(2, 2)]);
     // The superblock's write is part of the sync.
-    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { file, .. } if *file != SUPERBLOCK_FILE);
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { file, .. } if !SUPERBLOCK_FILES.contains(file));
     driver.apply_mutations([build_write(3, 3)]);
     assert_eq!(driver.read_blocks(1..2), [get_content(1)]);
     driver.send_request(StoreRequest::Sync { through: Sequence(2) }).unwrap();
@@ -101,7 +101,8 @@ fn power_loss_leaves_a_whole_version_no_older_than_the_flushed_one() {
             }]
         );
     }
-    assert!(driver.list_files(FileKind::Segment).len() <= 3, "slots were not reused");
+    // One more is allocated ahead of the writes.
+    assert!(driver.list_files(FileKind::Segment).len() <= 3 + 1, "slots were not reused");
 }
 
 #[test]
@@ -229,7 +230,7 @@ fn a_record_copy_delays_no_query_and_an_unchanged_one_writes_nothing() {
     let copy = EncodedRecordCopy(vec![7; EncodedRecordCopy::MAX_BYTES].into());
     for _ in 0..2 {
         driver.send_request(StoreRequest::SetRecordCopy(copy.clone())).unwrap();
-        assert_eq!(driver.pending.len(), 1);
+        assert_eq!(driver.pending.len(), 2);
     }
     assert_eq!(driver.read_blocks(1..2), [get_content(1)]);
     assert_eq!(driver.scan_all().unwrap().len(), 1);

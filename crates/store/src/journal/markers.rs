@@ -1,0 +1,64 @@
+//! Decides when the durable markers are written, and to which file.
+
+use std::time::{Duration, Instant};
+
+use super::format::MARKER_FILE_COUNT;
+
+/// The most time from a change of a marker to the start of its write.
+const WRITE_DELAY: Duration = Duration::from_millis(8);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// `T` identifies a request that waits for its marker.
+pub struct MarkerSchedule<T> {
+    pub next_file: u64,
+    /// Every file gets the latest markers, so that the loss of one rolls nothing back.
+    outdated_file_count: u64,
+    deadline: Option<Instant>,
+    waiters: Vec<T>,
+    /// Those of the write in flight, if there is one.
+    covered_waiters: Option<Vec<T>>,
+}
+
+impl<T> MarkerSchedule<T> {
+    pub fn new() -> Self {
+        let (next_file, outdated_file_count, deadline, waiters, covered_waiters) =
+            Default::default();
+        Self { next_file, outdated_file_count, deadline, waiters, covered_waiters }
+    }
+
+    pub fn record_change(&mut self, now: Instant) {
+        self.outdated_file_count = MARKER_FILE_COUNT;
+        self.deadline.get_or_insert(now + WRITE_DELAY);
+    }
+
+    pub fn add_waiter(&mut self, now: Instant, waiter: T) {
+        self.waiters.push(waiter);
+        self.deadline = Some(now);
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.deadline.filter(|_| self.covered_waiters.is_none())
+    }
+
+    /// Returns whether to write `next_file` now.
+    pub fn poll_write(&mut self, now: Instant) -> bool {
+        let is_due = self.get_deadline().is_some_and(|deadline| deadline <= now);
+        if is_due {
+            self.outdated_file_count = self.outdated_file_count.saturating_sub(1);
+            self.deadline = (self.outdated_file_count > 0).then(|| now + WRITE_DELAY);
+            self.covered_waiters = Some(std::mem::take(&mut self.waiters));
+        }
+        is_due
+    }
+
+    /// Returns the waiters to answer. A failed write is repeated on the same file, so the other stays intact.
+    pub fn finish_write(&mut self, now: Instant, is_success: bool) -> Vec<T> {
+        if is_success {
+            self.next_file = (self.next_file + 1) % MARKER_FILE_COUNT;
+        } else {
+            (self.outdated_file_count, self.deadline) =
+                (MARKER_FILE_COUNT, Some(now + RETRY_DELAY));
+        }
+        self.covered_waiters.take().unwrap_or_default()
+    }
+}

@@ -1,0 +1,99 @@
+//! Makes held batches durable in one round of syncs. The disk's journal takes their records, and their data
+//! if it is small. Otherwise the segments that have the data are synced at the same time.
+
+use std::collections::BTreeSet;
+
+use super::record::get_log_files;
+use super::sync::sync_batches;
+use super::writeback::WritebackScope;
+use super::{BatchEnd, Log};
+use crate::Result;
+use crate::context::Context;
+use crate::directory::build_io_error;
+use crate::disk::{DiskError, FileId};
+use crate::journal::request::{JournalOperation, NewEntry, NewMarker};
+use crate::scheduler::Completion;
+
+/// A store whose own files no longer sync releases no entry, so it must stop occupying the journal.
+const MAX_PENDING_FILE_SYNC_COUNT: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DataLocation {
+    Journal,
+    Segments,
+}
+
+pub async fn commit_batches(context: &Context, target: BatchEnd) -> Result<()> {
+    let uses_journal = context.superblock.borrow().current.journal.is_some()
+        && context.log.borrow().count_pending_file_syncs() <= MAX_PENDING_FILE_SYNC_COUNT;
+    let is_small = context.log.borrow().fits_journal(target, context);
+    let is_committed = uses_journal
+        && ((is_small && try_commit(context, target, DataLocation::Journal).await?)
+            || try_commit(context, target, DataLocation::Segments).await?);
+    if !is_committed {
+        sync_batches(context, target.batch).await;
+    }
+    context.log.borrow_mut().mark_durable(target);
+    Ok(())
+}
+
+/// Returns false if the journal has no room.
+async fn try_commit(context: &Context, target: BatchEnd, location: DataLocation) -> Result<bool> {
+    let (entries, files) = context.log.borrow_mut().plan_commit(target, location);
+    let build_marker =
+        || NewMarker { position: target.log, is_awaited: context.log.borrow().awaits_marker };
+    let marker = files.is_empty().then(build_marker);
+    let commit = start_journal_request(context, JournalOperation::Commit { entries, marker });
+    if location == DataLocation::Segments {
+        context.log.borrow_mut().writeback.start_group(context.directory(), WritebackScope::Data);
+        let count_written = || context.log.borrow().writeback.count_written_blocks();
+        context.scheduler.wait_until(|| count_written() >= target.block_count).await;
+    }
+    context.directory().sync_files(&files).await?;
+    let build_error = |error| build_io_error("write journal", &error);
+    match commit.await {
+        Err(DiskError::NoSpace) => return Ok(false),
+        result => result.map_err(build_error)?,
+    };
+    if marker.is_none() {
+        let marker = build_marker();
+        let operation = JournalOperation::Commit { entries: Vec::new(), marker: Some(marker) };
+        let completion = start_journal_request(context, operation);
+        if marker.is_awaited {
+            completion.await.map_err(build_error)?;
+        }
+    }
+    Ok(true)
+}
+
+pub fn start_journal_request(context: &Context, operation: JournalOperation) -> Completion<'_> {
+    let request = context.superblock.borrow().current.build_journal_request(operation);
+    context.directory().start_request(request)
+}
+
+impl Log {
+    /// Returns the entries for the journal, and the files to sync beside them.
+    fn plan_commit(
+        &mut self,
+        target: BatchEnd,
+        location: DataLocation,
+    ) -> (Vec<NewEntry>, Vec<FileId>) {
+        let (mut entries, mut files) = (Vec::new(), BTreeSet::new());
+        for batch in self.batches.range(..self.count_batches_through(target.batch)) {
+            let data = batch.data.clone().filter(|_| location == DataLocation::Journal);
+            if data.is_none() {
+                files.extend(&batch.segments);
+            }
+            // Recovery writes each entry to these files, so their space must survive a power loss. That of
+            // a batch which is not staged was allocated by its own writes.
+            let all_files = batch.segments.iter().copied().chain(get_log_files(batch.start.number));
+            files.extend(
+                all_files.filter(|file| self.unsynced_allocations.remove(file) || !batch.is_staged),
+            );
+            let (position, record) = (batch.start, batch.record.clone());
+            entries.push(NewEntry { position, record, data: data.unwrap_or_default() });
+        }
+        self.last_journaled = Some(target.batch);
+        (entries, Vec::from_iter(files))
+    }
+}

@@ -1,0 +1,82 @@
+//! Collects the operations and the data of one batch.
+
+use bytes::Bytes;
+use pipevol_protocol::{BLOCK_SIZE, Checksum};
+
+use super::MAX_BATCH_BLOCKS;
+use super::record::LogOperation;
+use crate::envelope::{HEADER_BYTES, Structure, append_value};
+use crate::slot::{SLOT_BYTES, Slot};
+
+/// Bounds the time that recovery spends on one record.
+const RECORD_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+pub struct OpenBatch {
+    record: Vec<u8>,
+    data: Vec<(Slot, Bytes)>,
+    pub block_count: u64,
+    /// A slot may have no host space.
+    pub needs_allocation: bool,
+    /// It has more than writes and trims. A reply or an inspection may need that in the files.
+    pub is_urgent: bool,
+    pub switches_log: bool,
+}
+
+impl OpenBatch {
+    pub fn is_empty(&self) -> bool {
+        self.record.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.switches_log
+            || self.record.len() >= RECORD_BYTES
+            || self.block_count >= MAX_BATCH_BLOCKS
+    }
+
+    pub fn add_data(&mut self, first: Slot, bytes: Bytes, is_allocated: bool) {
+        self.block_count += bytes.len() as u64 / SLOT_BYTES;
+        self.needs_allocation |= !is_allocated;
+        self.data.push((first, bytes));
+    }
+
+    /// `previous` is the checksum of the preceding record.
+    pub fn append_operation(&mut self, operation: &LogOperation, previous: Checksum) {
+        if self.record.is_empty() {
+            self.record.resize(HEADER_BYTES, 0);
+            self.record.extend(previous.0.to_le_bytes());
+        }
+        append_value(&mut self.record, operation);
+        self.is_urgent |= !matches!(operation, LogOperation::Write { .. } | LogOperation::Trim(_));
+        self.switches_log = matches!(operation, LogOperation::SwitchLog);
+    }
+
+    /// [`Self::drain_data`] must follow before the next operation.
+    pub fn seal_record(&mut self) -> (Bytes, Checksum) {
+        let checksum = Structure::LogRecord.seal_envelope(&mut self.record);
+        (Bytes::copy_from_slice(&self.record), checksum)
+    }
+
+    pub fn iter_data(&self) -> impl Iterator<Item = &Bytes> {
+        self.data.iter().map(|(_, bytes)| bytes)
+    }
+
+    /// Refers to the contiguous `copy` instead, with one buffer for each run of slots.
+    pub fn replace_data(&mut self, copy: &Bytes) {
+        let is_same_run = |(first, bytes): &(Slot, Bytes), (next, _): &(Slot, Bytes)| {
+            first.precedes(*next, (bytes.len() / BLOCK_SIZE) as u32)
+        };
+        let mut remainder = copy.clone();
+        let runs = Vec::from_iter(self.data.chunk_by(is_same_run).map(|run| {
+            (run[0].0, remainder.split_to(run.iter().map(|(_, bytes)| bytes.len()).sum()))
+        }));
+        self.data.splice(.., runs);
+    }
+
+    /// Leaves the batch empty.
+    pub fn drain_data(&mut self) -> impl Iterator<Item = (Slot, Bytes)> {
+        self.record.clear();
+        (self.block_count, self.needs_allocation, self.is_urgent) = Default::default();
+        self.data.drain(..)
+    }
+}

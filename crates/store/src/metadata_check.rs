@@ -1,0 +1,56 @@
+//! Finds a bad copy of the superblock, the manifest or the log while the store is open, and so before the
+//! other copy is needed.
+
+use pipevol_protocol::BLOCK_SIZE;
+
+use crate::context::Context;
+use crate::directory::ReadSource;
+use crate::disk::FileCopies;
+use crate::envelope::{OVERHEAD_BYTES, Structure};
+use crate::log::record::get_log_files;
+use crate::maintenance::{request_checkpoint, wait_for_checkpoint};
+use crate::manifest::get_manifest_files;
+use crate::superblock::{SUPERBLOCK_FILES, Superblock};
+
+/// A checkpoint replaces all three. A concurrent write can look like damage, which costs only that.
+pub async fn repair_metadata(context: &Context) {
+    let Superblock { manifest, log_number, durable_marker, .. } =
+        context.superblock.borrow().current;
+    let manifest_bytes = manifest.map_or(0, |manifest| manifest.size_bytes);
+    for (structure, files, size_bytes) in [
+        (Structure::Superblock, SUPERBLOCK_FILES, 1),
+        (Structure::Manifest, get_manifest_files(log_number), manifest_bytes),
+        (Structure::LogRecord, get_log_files(durable_marker.number), durable_marker.offset),
+    ] {
+        if size_bytes > 0
+            && !has_intact_copies(context, structure, files, size_bytes as usize).await
+        {
+            tracing::debug!("store found a bad copy of its metadata");
+            return wait_for_checkpoint(context, request_checkpoint(context)).await;
+        }
+    }
+}
+
+/// Whether intact envelopes cover the first `length` bytes of both files on the device.
+async fn has_intact_copies(
+    context: &Context,
+    structure: Structure,
+    files: FileCopies,
+    length: usize,
+) -> bool {
+    for file in files {
+        let read = context.directory().start_read(
+            file,
+            0,
+            length.next_multiple_of(BLOCK_SIZE),
+            ReadSource::Device,
+        );
+        let (bytes, mut offset) = (read.await.unwrap_or_default(), 0);
+        while offset < length {
+            let Ok(envelope) = structure.open_envelope(&bytes[offset..]) else { return false };
+            offset += envelope.payload.len() + OVERHEAD_BYTES;
+            context.scheduler.charge_work(50 + envelope.payload.len() / 8).await;
+        }
+    }
+    true
+}

@@ -1,0 +1,198 @@
+//! The staging ring of one disk: memory that outlives the process, and holds each batch from its
+//! acknowledgement until it is in its store's files. See `journal/staging-ring.md`.
+//!
+//! An entry is a journal frame with one header. Its record names its position and the checksum of its
+//! predecessor, so it can extend only the log that it was staged for.
+
+mod arena;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::DerefMut;
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use parking_lot::Mutex;
+use pipevol_protocol::{BLOCK_SIZE, DiskId, VolumeId};
+
+use self::arena::{Arena, Region};
+use crate::envelope::HEADER_BYTES;
+use crate::journal::format::{EntryHeader, FrameHeader, StoreId};
+use crate::log::record::LogPosition;
+
+/// It fits a batch of [`crate::log::MAX_BATCH_BLOCKS`] and one further write of the largest size.
+pub const CHUNK_BYTES: usize = 2 << 20;
+
+/// A batch that recovery finds in the ring.
+pub(crate) struct StagedEntry {
+    pub position: LogPosition,
+    pub record: Bytes,
+    pub data: Bytes,
+}
+
+struct Entry {
+    position: LogPosition,
+    record: Bytes,
+    header: Region,
+    data: Bytes,
+    /// How often the store's entries up to this one have moved to another chunk.
+    chunk_change_count: usize,
+}
+
+impl Entry {
+    /// Hides the entry from the next process.
+    fn invalidate(mut self) {
+        self.header.as_mut()[..HEADER_BYTES].fill(0);
+    }
+}
+
+struct State {
+    arena: Arena,
+    /// No list is empty, and each is in log order.
+    stores: BTreeMap<StoreId, VecDeque<Entry>>,
+}
+
+impl State {
+    fn add_entry(&mut self, listed: EntryHeader, header: Region, data: Region) -> Bytes {
+        let entries = self.stores.entry(listed.get_store()).or_default();
+        let chunk_change_count = entries.back().map_or(0, |last| {
+            last.chunk_change_count + usize::from(last.header.chunk_index != header.chunk_index)
+        });
+        let (EntryHeader { position, record, .. }, data) = (listed, Bytes::from_owner(data));
+        let entry = Entry { position, record, header, data: data.clone(), chunk_change_count };
+        entries.insert(entries.partition_point(|other| other.position <= position), entry);
+        data
+    }
+
+    /// A store whose writes are stuck leaves a quarter of the ring to the others.
+    fn has_quota(&self, store: StoreId) -> bool {
+        self.stores.get(&store).is_none_or(|entries| {
+            let change_count =
+                entries[entries.len() - 1].chunk_change_count - entries[0].chunk_change_count;
+            change_count + 1 < self.arena.count_chunks() * 3 / 4
+        })
+    }
+
+    fn remove_stores(&mut self, is_removed: impl Fn(StoreId) -> bool) {
+        let removed = self.stores.extract_if(.., |store, _| is_removed(*store));
+        removed.flat_map(|(_, entries)| entries).for_each(Entry::invalidate);
+    }
+}
+
+/// A clone refers to the same ring. Stores copy their data concurrently, outside its lock.
+#[derive(Clone)]
+pub struct StagingRing {
+    state: Arc<Mutex<State>>,
+    /// Unknown to tenants, so that their data cannot pass for a header.
+    nonce: u64,
+}
+
+impl StagingRing {
+    /// Recovers the entries that an earlier process has left in `memory`.
+    pub fn open<M>(memory: M, chunk_bytes: usize, disk: DiskId) -> Self
+    where
+        M: DerefMut<Target = [u8]> + Send + Sync + 'static,
+    {
+        let nonce = disk.0 as u64;
+        let mut state = State { arena: Arena::new(memory, chunk_bytes), stores: BTreeMap::new() };
+        for mut chunk in Vec::from_iter(std::iter::from_fn(|| state.arena.take_free_chunk())) {
+            loop {
+                let frame = FrameHeader::decode(nonce, chunk.as_ref());
+                let header_blocks = frame.as_ref().map_or(1, |frame| frame.data_offset.max(1));
+                let Some(header) = chunk.take_blocks(header_blocks as usize) else { break };
+                if let Some(listed) = frame.and_then(|mut frame| frame.entries.pop())
+                    && let Some(data) = chunk.take_blocks(listed.block_count.into())
+                {
+                    state.add_entry(listed, header, data);
+                }
+            }
+        }
+        Self { state: Arc::new(Mutex::new(state)), nonce }
+    }
+
+    /// A ring that fills up within tens of writes, for tests and the simulator.
+    pub fn create_tiny(disk: DiskId) -> Self {
+        Self::open(vec![0; 6 * 20 * BLOCK_SIZE], 20 * BLOCK_SIZE, disk)
+    }
+
+    /// A separate ring with the entries that a process would recover after a crash, for the same uses.
+    #[must_use]
+    pub fn reopen_copy(&self) -> Self {
+        let state = self.state.lock();
+        let mut memory = vec![0; state.arena.count_blocks() * BLOCK_SIZE];
+        let chunk_bytes = memory.len() / state.arena.count_chunks();
+        let mut chunks = Vec::from_iter(memory.chunks_mut(chunk_bytes));
+        for Entry { header, data, .. } in state.stores.values().flatten() {
+            chunks[header.chunk_index].put_slice(header.as_ref());
+            chunks[header.chunk_index].put_slice(data);
+        }
+        Self::open(memory, chunk_bytes, DiskId(self.nonce.into()))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().stores.is_empty()
+    }
+
+    /// The stores of `volume` must be closed.
+    pub fn remove_volume(&self, volume: VolumeId) {
+        self.state.lock().remove_stores(|(key, _)| key.volume == volume);
+    }
+
+    /// Returns the entries of `store`, and releases those of its directory's other incarnations.
+    pub(crate) fn load_entries(&self, store: StoreId) -> Vec<StagedEntry> {
+        let mut state = self.state.lock();
+        state.remove_stores(|other| other.0 == store.0 && other != store);
+        let copy_entry = |Entry { position, record, data, .. }: &Entry| StagedEntry {
+            position: *position,
+            record: record.clone(),
+            data: data.clone(),
+        };
+        state.stores.get(&store).into_iter().flatten().map(copy_entry).collect()
+    }
+
+    /// Returns the copy of `data`, which is contiguous and block-aligned, or `None` for lack of space.
+    pub(crate) fn stage_batch<'a>(
+        &self,
+        listed: EntryHeader,
+        data: impl Iterator<Item = &'a Bytes>,
+    ) -> Option<Bytes> {
+        let encoded = FrameHeader::encode(self.nonce, std::slice::from_ref(&listed), 0);
+        let header_blocks = encoded.len().div_ceil(BLOCK_SIZE);
+        let mut region = {
+            let mut state = self.state.lock();
+            let block_count = header_blocks + usize::from(listed.block_count);
+            state
+                .has_quota(listed.get_store())
+                .then(|| state.arena.allocate_blocks(block_count))??
+        };
+        let mut header = region.take_blocks(header_blocks)?;
+        let mut destination = region.as_mut();
+        data.for_each(|bytes| destination.put_slice(bytes));
+        header.as_mut().put_slice(&encoded);
+        Some(self.state.lock().add_entry(listed, header, region))
+    }
+
+    /// Frees the entries of `store` below `end`, which must be in its files.
+    pub(crate) fn release_entries(&self, store: StoreId, end: LogPosition) {
+        let mut state = self.state.lock();
+        let Some(entries) = state.stores.get_mut(&store) else { return };
+        while let Some(entry) = entries.pop_front_if(|entry| entry.position < end) {
+            entry.invalidate();
+        }
+        if entries.is_empty() {
+            state.stores.remove(&store);
+        }
+    }
+
+    /// The unwritten blocks that a store may acknowledge: an equal share of half the ring. The other half
+    /// is for headers, and for the writes whose acknowledgement waits.
+    pub(crate) fn get_share_blocks(&self) -> u64 {
+        let state = self.state.lock();
+        (state.arena.count_blocks() / 2 / state.stores.len().max(1)) as u64
+    }
+}
+
+impl std::fmt::Debug for StagingRing {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("StagingRing").finish_non_exhaustive()
+    }
+}

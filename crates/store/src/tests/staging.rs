@@ -1,0 +1,87 @@
+//! A store whose recent batches are only in the staging ring.
+
+use pipevol_protocol::{Position, Sequence, StoreRequest};
+
+use super::driver::*;
+use crate::StoreOptions;
+use crate::disk::DiskOperation;
+
+fn is_write(operation: &DiskOperation) -> bool {
+    matches!(operation, DiskOperation::Write { .. })
+}
+
+/// Returns whether the write is held.
+fn write_block(driver: &mut Driver, block: u64, value: u64) -> bool {
+    driver.apply_mutations([build_write(block, value)]);
+    driver.store.get_progress().held == driver.store.get_state().position
+}
+
+#[test]
+fn staged_write_is_held_and_read_without_the_device_and_survives_a_process_crash() {
+    let mut driver = Driver::open_staging_store();
+    driver.is_stalled = |_| true;
+    assert!(write_block(&mut driver, 0, 9));
+    assert_eq!(driver.read_blocks(0..1), [get_content(9)]);
+    let without_ring = StoreOptions { staging_ring: None, ..driver.options.clone() };
+    let mut rebooted = Driver::open(driver.disk.clone(), without_ring).unwrap();
+    assert_eq!(rebooted.read_blocks(0..1), [get_content(0)]);
+    let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+    assert_eq!(driver.read_blocks(0..1), [get_content(9)]);
+    assert!(driver.options.staging_ring.unwrap().is_empty());
+}
+
+#[test]
+fn stuck_writeback_is_backpressure() {
+    let mut driver = Driver::open_staging_store();
+    driver.is_stalled = is_write;
+    let held_count = (0..100).filter(|block| write_block(&mut driver, *block, *block)).count();
+    assert!((10..60).contains(&held_count), "{held_count} writes were held");
+    driver.is_stalled = |_| false;
+    driver.wait_until_idle();
+    assert_eq!(driver.read_blocks(0..100), Vec::from_iter((0..100).map(get_content)));
+    assert!(driver.options.staging_ring.unwrap().is_empty());
+}
+
+#[test]
+fn every_held_write_can_be_flushed_on_a_disk_that_another_program_has_filled() {
+    let mut driver = Driver::open_staging_store();
+    driver.disk.set_capacity_bytes(driver.disk.get_used_bytes());
+    let held_count = (1..100).take_while(|block| write_block(&mut driver, *block, *block)).count();
+    assert!((1..99).contains(&held_count), "{held_count} writes were held");
+    let held = driver.store.get_progress().held;
+    driver.send_request(StoreRequest::Sync { through: held.sequence }).unwrap();
+    assert_eq!(driver.store.get_progress().durable, held);
+}
+
+#[test]
+fn ring_extends_neither_an_old_image_nor_a_store_that_was_opened_elsewhere() {
+    let mut driver = Driver::open_staging_store();
+    let (old_image, old_state) = (driver.disk.clone(), driver.store.get_state());
+    assert!(write_block(&mut driver, 1, 1));
+    driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
+    let synced_state = driver.store.get_state();
+    assert!(write_block(&mut driver, 2, 2));
+    let without_ring = StoreOptions { staging_ring: None, ..driver.options.clone() };
+    let moved_disk = Driver::open(driver.disk, without_ring).unwrap().disk;
+    for (disk, expected) in [(old_image, old_state), (moved_disk, synced_state)] {
+        assert_eq!(Driver::open(disk, driver.options.clone()).unwrap().store.get_state(), expected);
+    }
+}
+
+#[test]
+fn bad_unflushed_block_is_damage_only_if_the_log_reaches_the_witness() {
+    let mut driver = Driver::open_staging_store();
+    assert!(write_block(&mut driver, 0, 8) && write_block(&mut driver, 1, 9));
+    driver.run_for(driver.options.tuning.writeback_delay);
+    let (file, bit_offset) = find_bytes(&driver.disk, KEY, &get_block(8).bytes);
+    driver.disk.flip_bit(KEY, file, bit_offset);
+    let held = driver.store.get_progress().held;
+    let beyond = Position { sequence: Sequence(held.sequence.0 + 1), ..held };
+    for (witness, is_damage) in [(Some(held), true), (Some(beyond), false), (None, false)] {
+        let options = StoreOptions { witness, ..driver.options.clone() };
+        let mut copy = Driver::open(driver.disk.clone(), options).unwrap();
+        assert_eq!(copy.read_blocks(0..1), [get_content(0).filter(|_| !is_damage)]);
+        assert_eq!(copy.read_blocks(1..2) == [get_content(9)], is_damage);
+        assert_eq!(copy.store.get_progress().damage_count > 0, is_damage);
+    }
+}
