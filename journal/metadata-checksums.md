@@ -32,7 +32,8 @@ an empty one, so both commits have the same records. Either way a transaction ta
 I did not time that; metadata is not on the I/O path, except for evictions.
 
 `damaged_database_gives_its_last_commit_or_an_error_that_names_the_file` zeroes each used page and flips four
-bits in it, in the images of a crashed and of a stopped store.
+bits in it, in the images of a crashed and of a stopped store. Without the empty commit it fails: one bit in the header of the
+crashed store gives other records, with no error.
 
 ## etcd that refuses compaction
 

@@ -29,6 +29,10 @@ I wanted to check the version at registration. But 0.1.0 and 0.2.0 send identica
 check is at the first report, before the node gets any assignment. A refused node is `down` with a `refusal`. A
 new node state would make the node list undecodable for older clients, and would bypass the alert on down nodes.
 
+With real 0.1.0 nodes under a new manager, all four were refused, and nine of nine writes succeeded between 73 and
+114 s into the run. Real 0.2.0 nodes were accepted, and their volume stayed healthy. The first run also showed that
+`pipevol up` waited 60 s for a refused node. It now fails at once with the refusal.
+
 ## `--min-replicas`
 
 The grace period of 60 s exceeded the I/O timeout of 30 s, so writes failed beside idle nodes. Below the minimum,

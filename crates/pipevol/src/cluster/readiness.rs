@@ -40,7 +40,7 @@ impl LocalCluster {
                 let is_registered = |info: &NodeInfo| {
                     info.name == node.name
                         && info.pid == process.pid
-                        && info.state != NodeState::Down
+                        && (info.state != NodeState::Down || info.refusal.is_some())
                 };
                 if !listed.iter().any(is_registered) {
                     listed = block_on(client.list_nodes())?;
@@ -51,6 +51,10 @@ impl LocalCluster {
                 }
                 Ok(listed.iter().any(is_registered))
             })?;
+            let info = listed.iter().find(|info| info.name == node.name);
+            if let Some(refusal) = info.and_then(|info| info.refusal.as_ref()) {
+                return Err(anyhow!("{refusal}"));
+            }
         }
         Ok(removed_names)
     }
