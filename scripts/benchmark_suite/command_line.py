@@ -177,6 +177,7 @@ def build_parser():
         description = "replaces each case's own values; repeatable"
         parser.add_argument(f"--{name}", action="append", choices=values, help=description)
     parser.add_argument("--full-matrix", action="store_true", help="run every combination")
+    parser.add_argument("--stages", action="store_true", help="print `volume stats` after a trial")
     parser.add_argument("--no-probe", action="store_true", help="do not measure the disk with fio")
     description = "also measure this build of experiments/write_path_model, as a control"
     parser.add_argument("--model", type=parse_binary_path, metavar="BINARY", help=description)

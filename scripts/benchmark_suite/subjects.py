@@ -5,7 +5,7 @@ import json
 import math
 import shlex
 
-from harness import run_command
+from harness import report_progress, run_command
 
 from . import disk_probe
 from .load import MIB
@@ -34,7 +34,11 @@ class ClusterSubject:
         spec = case.build_spec(variant).replace_fields(**fields)
         with pool.acquire_fixture(spec, case.needs_new_fixture) as fixture:
             fixture.prepare_trial(variant["frontend"])
-            return case.measure(fixture, load)
+            metrics = case.measure(fixture, load)
+            if options.stages:
+                statistics = fixture.cluster.run_command("volume", "stats", fixture.volume)
+                report_progress(f"volume stats of {self.name}:\n{statistics}")
+            return metrics
 
 
 @dataclasses.dataclass

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pipevol_protocol::{
-    ClusterId, CommitOutcome, DiskId, ExportId, Membership, SnapshotId, VerifyReport, View,
-    VolumeId, VolumeSpec, VolumeStatus,
+    ClusterId, CommitOutcome, DiskId, ExportId, Membership, SnapshotId, StageReport, VerifyReport,
+    View, VolumeId, VolumeSpec, VolumeStatus,
 };
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +80,8 @@ pub struct NodeReport {
     pub is_inspecting_stores: bool,
     /// Controller nodes only.
     pub volumes: BTreeMap<VolumeId, VolumeReport>,
+    /// Empty while the node is idle.
+    pub stages: Vec<StageReport>,
     /// The node's [`VolumeMarker`]s. Absent if they have not changed since the previous report.
     pub markers: Option<Vec<Evidence>>,
     /// The agent sets this. It is empty if it has not changed since the previous report.

@@ -1,7 +1,8 @@
-//! Counters of a volume's client requests, and the rates derived from them.
+//! Counters of a volume's client requests, the rates derived from them, and latency by stage.
 
 use std::time::Duration;
 
+use pipevol_protocol::{DiskId, LatencySummary, Stage};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +113,19 @@ pub struct IoRates {
     pub write: OperationRates,
     pub flush: OperationRates,
     pub trim: OperationRates,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct StageInfo {
+    pub stage: Stage,
+    /// For a link or a round trip, the replica's node.
+    pub node: String,
+    /// Absent for a disk or an event loop, whose samples are from all its volumes.
+    pub volume: Option<String>,
+    pub disk: Option<DiskId>,
+    pub event_loop: Option<usize>,
+    #[serde(flatten)]
+    pub latency: LatencySummary,
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use pipevol_protocol::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{IoCounters, IoRates};
+use crate::{IoCounters, IoRates, StageInfo};
 
 pub const DEFAULT_REPLICA_COUNT: u8 = 3;
 pub const DEFAULT_IO_TIMEOUT_MS: u64 = 30_000;
@@ -152,6 +152,9 @@ pub struct VolumeStatistics {
     /// Over about the last second.
     pub rates: IoRates,
     pub replicas: Vec<NodeReplicaStatistics>,
+    /// Those with samples in the last ten seconds. Empty in a list of several volumes' statistics.
+    #[serde(default)]
+    pub stages: Vec<StageInfo>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -4,11 +4,13 @@ mod buffer_pool;
 mod disk;
 mod event_loop;
 mod network;
+mod stage_latency;
 
 pub use buffer_pool::fill_pooled_buffer;
 pub use disk::*;
 pub use event_loop::*;
 pub use network::*;
+pub use stage_latency::{LatencyRecorder, StageRegistry, StageWindow};
 
 /// `IOV_MAX` on Linux.
 const MAX_IO_SLICES: usize = 1024;

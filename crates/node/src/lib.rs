@@ -3,7 +3,9 @@
 mod controller;
 mod directory;
 mod health;
+mod link_timer;
 mod replica;
+mod stage_reporter;
 
 pub use controller::{ControllerError, run_controller};
 pub use health::HealthListenError;

@@ -10,6 +10,7 @@ mod lineage;
 mod membership;
 mod message;
 mod operation;
+mod stage;
 mod status;
 mod volume;
 
@@ -21,5 +22,6 @@ pub use lineage::*;
 pub use membership::*;
 pub use message::*;
 pub use operation::*;
+pub use stage::*;
 pub use status::*;
 pub use volume::*;

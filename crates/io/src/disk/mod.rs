@@ -11,6 +11,7 @@ mod file_cache;
 mod journal_task;
 mod probe;
 mod queue;
+mod request_timer;
 mod ring;
 mod store_files;
 mod transfer;
@@ -34,6 +35,7 @@ use self::journal_task::{JournalMessage, JournalTask};
 pub use self::probe::is_memory_file_system;
 pub use self::queue::DiskQueue;
 use self::queue::PendingRequest;
+pub use self::request_timer::DiskRecorders;
 use self::ring::{RingTask, RingTransfer};
 use self::store_files::{StoreFiles, list_store_directory};
 use self::workers::Workers;
@@ -63,6 +65,7 @@ pub struct DiskOptions {
 }
 
 pub struct Disk {
+    pub recorders: DiskRecorders,
     directory: PathBuf,
     /// The ring holds a reference too. The kernel can finish a ring's writes after the process
     /// has died, and releases the lock only then.
@@ -101,6 +104,7 @@ impl Disk {
             uses_journal: options.uses_journal.unwrap_or(!is_memory_file_system(directory)?),
             journal: Mutex::default(),
             tasks: Mutex::default(),
+            recorders: DiskRecorders::default(),
             directory: directory.into(),
             locked_directory,
             engine,

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 
 use super::faults::{ActiveFaults, FaultInjector};
 use super::journal_task::JournalMessage;
+use super::request_timer::RequestTimer;
 use super::ring::RingTransfer;
 use super::store_files::StoreFiles;
 use super::transfer::Transfer;
@@ -34,6 +35,7 @@ pub struct DiskQueue {
     /// Requests that an injected fault holds, with their submission times. The second queue has the syncs.
     held: [VecDeque<(Instant, DiskRequest)>; 2],
     drained: Vec<(DiskRequestId, DiskResult)>,
+    timer: RequestTimer,
 }
 
 struct Shared {
@@ -87,10 +89,12 @@ impl DiskQueue {
 
             held: Default::default(),
             drained: Vec::new(),
+            timer: RequestTimer::default(),
         }
     }
 
     pub fn submit_request(&mut self, now: Instant, request: DiskRequest) {
+        self.timer.record_submission(now, &request);
         // The journal's own queue applies the faults to its requests.
         if self.shared.files.disk.fault_injector.is_none()
             || matches!(request.operation, DiskOperation::Journal(_))
@@ -113,6 +117,9 @@ impl DiskQueue {
 
     pub fn drain_completions(&mut self) -> impl Iterator<Item = (DiskRequestId, DiskResult)> {
         std::mem::swap(&mut self.drained, &mut lock_mutex(&self.shared.completions));
+        for (id, _) in &self.drained {
+            self.timer.record_completion(*id, &self.shared.files.disk.recorders);
+        }
         self.drained.drain(..)
     }
 

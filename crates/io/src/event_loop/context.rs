@@ -7,10 +7,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Wake, Waker};
 
 use mio::Interest;
+use pipevol_protocol::{Stage, StageScope};
 
 use super::pool::{LoopIndex, Loops, TaskId};
 use super::sources::{Registration, Sources};
 use super::{Mailbox, Task};
+use crate::LatencyRecorder;
 
 /// Identifies one task.
 #[derive(Clone)]
@@ -58,6 +60,10 @@ impl Context {
             .get_loop(self.handle.get_loop_index())
             .has_polling_request
             .store(true, Ordering::Relaxed);
+    }
+
+    pub fn create_recorder(&self, scope: StageScope, stage: Stage) -> LatencyRecorder {
+        self.handle.loops.stage_registry.create_recorder(scope, stage)
     }
 
     /// Takes the event loops in rotation.

@@ -13,7 +13,7 @@ use super::load_meter::PublishedLoad;
 use super::mailbox::{Receiver, TaskWithReceiver};
 use super::scheduler::{self, TaskEntry};
 use super::{Context, Mailbox, Task};
-use crate::lock_mutex;
+use crate::{StageRegistry, lock_mutex};
 
 /// A server runs a controller process and a replica process, and each gets half of the cores.
 const CORES_PER_LOOP: usize = 2;
@@ -42,7 +42,13 @@ impl EventLoopPool {
             loops: loops.collect(),
             next_task_id: 1.into(),
             pinned_count: 0.into(),
+            stage_registry: StageRegistry::default(),
         }))
+    }
+
+    /// Has the recorders of the loops and of their tasks.
+    pub fn get_stage_registry(&self) -> &StageRegistry {
+        &self.0.stage_registry
     }
 
     /// Calls `create_task` with the task's own context and mailbox, and then runs the task.
@@ -74,6 +80,7 @@ pub(super) struct Loops {
     loops: Vec<EventLoop>,
     next_task_id: AtomicUsize,
     pinned_count: AtomicUsize,
+    pub stage_registry: StageRegistry,
 }
 
 /// Aligned, so that two loops never poll the same cache line.

@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use pipevol_protocol::VolumeId;
+use pipevol_protocol::{Stage, StageScope, VolumeId};
 
 use super::balancer::plan_moves;
 use super::load_meter::LoadMeter;
@@ -17,7 +17,7 @@ use super::poller::Poller;
 use super::pool::{LoopIndex, Loops, TaskId};
 use super::time_slice::shorten_time_slice;
 use super::{Context, Turn, sources};
-use crate::{buffer_pool, lock_mutex};
+use crate::{LatencyRecorder, buffer_pool, lock_mutex};
 
 /// A message between two tasks of one loop needs no `epoll_wait`, up to this many in a chain.
 const MAX_ROUNDS_PER_POLL: usize = 3;
@@ -29,7 +29,10 @@ pub(super) fn start_thread(
     index: LoopIndex,
 ) -> io::Result<(JoinHandle<()>, mio::Waker)> {
     let (poller, poll_waker) = Poller::new()?;
+    let scope = StageScope { event_loop: Some(index.0), ..StageScope::default() };
     let mut scheduler = Scheduler {
+        turn_recorder: loops.stage_registry.create_recorder(scope, Stage::LoopTurn),
+        lag_recorder: loops.stage_registry.create_recorder(scope, Stage::LoopLag),
         loops,
         index,
         poller,
@@ -79,6 +82,8 @@ struct Scheduler {
     ready: Vec<TaskId>,
     yielded: Vec<TaskId>,
     load_meter: LoadMeter,
+    turn_recorder: LatencyRecorder,
+    lag_recorder: LatencyRecorder,
     trim_deadline: Option<Instant>,
 }
 
@@ -123,10 +128,13 @@ impl Scheduler {
         let turn = contain_panic(|| entry.task.run_turn()).unwrap_or(Turn::Exit);
         let ended_at = Instant::now();
         self.load_meter.record_turn(id, entry.volume, ended_at - started_at);
+        self.turn_recorder.record_sample(ended_at - started_at);
         match turn {
             // A busy task postpones its deadline in every turn. Keeping the earlier one costs a
             // spurious turn, and saves all of those updates.
             Turn::Wait(Some(deadline)) if entry.deadline.is_none_or(|old| deadline < old) => {
+                // The age of a deadline that has already passed is not this loop's lag.
+                let deadline = deadline.max(ended_at);
                 self.poller.timers.replace_deadline(
                     id,
                     entry.deadline.replace(deadline),
@@ -180,7 +188,7 @@ impl Scheduler {
     fn expire_timers(&mut self, now: Instant) {
         while let Some(id) = self.poller.timers.pop_expired(now) {
             let entry = self.tasks.get_mut(&id).expect("a removed task has no deadline");
-            entry.deadline = None;
+            self.lag_recorder.record_sample(now - entry.deadline.take().unwrap_or(now));
             entry.context.get_waker().wake_by_ref();
         }
         if self.trim_deadline.take_if(|deadline| *deadline <= now).is_some() {

@@ -6,6 +6,7 @@ mod disk_faults;
 mod event_loop;
 mod fuzz;
 mod network;
+mod stage_latency;
 mod tls;
 
 use std::sync::mpsc::{Receiver, channel};

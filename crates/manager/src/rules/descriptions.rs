@@ -23,7 +23,7 @@ pub struct Page<T> {
     pub next_after: Option<String>,
 }
 
-fn build_page<V, T>(
+pub(super) fn build_page<V, T>(
     map: &BTreeMap<String, V>,
     query: &PageQuery,
     describe: impl Fn(&V) -> Option<T>,
@@ -50,7 +50,9 @@ impl Manager {
         now: Instant,
         name: &str,
     ) -> Result<VolumeStatistics, ApiError> {
-        Ok(self.build_statistics(now, self.find_volume(name)?))
+        let volume = self.find_volume(name)?;
+        let stages = self.list_volume_stages(volume);
+        Ok(VolumeStatistics { stages, ..self.build_statistics(now, volume) })
     }
 
     pub fn list_volume_statistics(
@@ -271,6 +273,7 @@ impl Manager {
                 .unwrap_or_default(),
             rates: recent.map(|activity| activity.rates).unwrap_or_default(),
             replicas,
+            stages: Vec::new(),
         }
     }
 

@@ -22,6 +22,7 @@ mod repair;
 mod salvage;
 mod sessions;
 mod snapshots;
+mod stages;
 mod state;
 mod tombstones;
 mod validation;

@@ -9,7 +9,7 @@ use pipevol_api::{
     FaultSettings, Heartbeat, MAX_HEARTBEAT_EVENTS, NodeEvent, NodeIdentity, NodeReport, NodeRole,
     Registration, VolumeReport, validate_name,
 };
-use pipevol_protocol::{VolumeId, define_counter};
+use pipevol_protocol::{StageReport, VolumeId, define_counter};
 
 use super::Manager;
 use super::observation::Observation;
@@ -18,6 +18,7 @@ use super::state::Node;
 
 const MAX_DISKS_PER_NODE: usize = 64;
 const MAX_EVIDENCE_COUNT: usize = 1 << 17;
+const MAX_STAGE_COUNT: usize = 1 << 17;
 const MAX_REPLACED_INCARNATIONS: usize = 8;
 const MAX_PATH_LENGTH: usize = 4096;
 const MAX_EVENT_MESSAGE_LENGTH: usize = 1024;
@@ -41,6 +42,7 @@ pub(super) struct Session {
     /// The latest disk reports, kept while one of the disks belongs to another node.
     pub conflicting_disks: Option<Vec<DiskReport>>,
     pub duplicate_disks: Vec<DuplicateDisk>,
+    pub stages: Vec<StageReport>,
 }
 
 impl Manager {
@@ -75,6 +77,7 @@ impl Manager {
             reports_all_disks: false,
             conflicting_disks: None,
             duplicate_disks: Vec::new(),
+            stages: Vec::new(),
         });
         Ok(())
     }
@@ -301,6 +304,7 @@ impl Manager {
         node.certificate_expires_at_ms = report.certificate_expires_at_ms;
         let session = node.session.as_mut().expect("a heartbeat has a session");
         session.applied_counter = applied_counter;
+        session.stages = report.stages;
         session.has_inspected_stores = !report.is_inspecting_stores;
         session.allows_fault_injection = report.allows_fault_injection;
         session.reports_all_disks = report.configured_disk_count == Some(report.disks.len());
@@ -407,7 +411,7 @@ impl Manager {
 
 fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiError> {
     require_at_most("events", heartbeat.events.len(), MAX_HEARTBEAT_EVENTS)?;
-    let Some(NodeReport { disks, stores, volumes, markers, .. }) = &heartbeat.report else {
+    let Some(NodeReport { disks, stores, volumes, markers, stages, .. }) = &heartbeat.report else {
         return Ok(());
     };
     let controllers = volumes.values().filter_map(|volume| volume.evidence.as_ref());
@@ -429,6 +433,7 @@ fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiEr
         evidence.filter(|entry| !fits_role(entry)).count(),
         0,
     )?;
+    require_at_most("stages", stages.len(), MAX_STAGE_COUNT)?;
     require_at_most("disks", disks.len(), MAX_DISKS_PER_NODE)?;
     disks.iter().try_for_each(|disk| {
         require_at_most("bytes in a disk path", disk.path.as_os_str().len(), MAX_PATH_LENGTH)

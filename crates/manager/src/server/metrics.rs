@@ -5,8 +5,8 @@ use std::fmt;
 use axum::http::header;
 use axum::response::IntoResponse;
 use pipevol_api::{
-    ApiError, ErrorCode, EventKind, NodeInfo, NodeState, OperationCounters, PageQuery, VolumeInfo,
-    VolumeStatistics, get_variant_name,
+    ApiError, ErrorCode, EventKind, NodeInfo, NodeState, OperationCounters, PageQuery, StageInfo,
+    VolumeInfo, VolumeStatistics, get_variant_name,
 };
 use pipevol_protocol::{LatencyHistogram, ReplicaState};
 use prometheus_client::collector::Collector;
@@ -35,6 +35,7 @@ struct ClusterMetrics {
     nodes: Vec<NodeInfo>,
     volumes: Vec<VolumeInfo>,
     statistics: Vec<VolumeStatistics>,
+    node_stages: Vec<Vec<StageInfo>>,
 }
 
 pub async fn get_metrics(
@@ -51,6 +52,7 @@ pub async fn get_metrics(
             nodes: list_all(&term, |rules, _, query| rules.list_nodes(query)).await?,
             volumes: list_all(&term, |rules, _, query| rules.list_volumes(query)).await?,
             statistics: list_all(&term, Manager::list_volume_statistics).await?,
+            node_stages: list_all(&term, |rules, _, query| rules.list_node_stages(query)).await?,
         },
         Err(_) => ClusterMetrics::default(),
     };
@@ -88,6 +90,7 @@ impl Collector for ClusterMetrics {
         self.encode_disks(&mut encoder)?;
         self.encode_volumes(&mut encoder)?;
         self.encode_replicas(&mut encoder)?;
+        self.encode_stages(&mut encoder)?;
         self.encode_requests(&mut encoder)
     }
 }
@@ -262,6 +265,25 @@ impl ClusterMetrics {
                 .map(|replica| (build_labels(&volume.name, &replica.node, replica.disk), replica))
         });
         encode_table(encoder, tables::REBUILD, rebuilds)
+    }
+
+    fn encode_stages(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let (name, help) = ("stage_latency_seconds", "Sampled latency in the last ten seconds");
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for info @ StageInfo { latency, .. } in self.node_stages.iter().flatten() {
+            let mut labels =
+                vec![("stage", get_variant_name(&info.stage)), ("node", info.node.clone())];
+            labels.extend(info.volume.clone().map(|volume| ("volume", volume)));
+            labels.extend(info.disk.map(|disk| ("disk", disk.to_string())));
+            labels.extend(info.event_loop.map(|index| ("event_loop", index.to_string())));
+            for (statistic, latency_us) in
+                [("p50", latency.p50_us), ("p99", latency.p99_us), ("max", latency.max_us)]
+            {
+                let labels = [&[("statistic", statistic.into())], &labels[..]].concat();
+                family.encode_family(&labels)?.encode_gauge(&(latency_us as f64 / 1e6))?;
+            }
+        }
+        Ok(())
     }
 
     /// An operation that a volume has never served has no series.

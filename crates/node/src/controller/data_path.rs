@@ -110,6 +110,7 @@ impl DataPath {
         self.last_client = self.last_client.successor();
         let (client, counters) = (self.last_client, SharedCounters::default());
         let config = PipelineConfig {
+            volume: self.volume,
             client,
             export: export.id,
             open_at,

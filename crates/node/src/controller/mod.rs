@@ -6,6 +6,7 @@
 //! that volume's [`export`]s and [`data_path`].
 
 mod assignment_cache;
+mod batch_timer;
 mod circuit_breaker;
 mod connection_set;
 mod data_path;
@@ -40,6 +41,7 @@ use self::listener::SocketDirectory;
 use self::supervisor::Supervisor;
 use crate::directory::lock_directory;
 use crate::health::{HealthListenError, start_health_server};
+use crate::stage_reporter::start_stage_reporter;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -97,6 +99,8 @@ pub async fn run_controller(
         socket_dir,
     };
     let _health_server = start_health_server(config.health_listen, &context.agent).await?;
+    let _stage_reporter =
+        start_stage_reporter(context.event_loops.get_stage_registry(), &context.agent);
     let mut supervisor = Supervisor::start(context, cache);
     let result = tokio::select! {
         () = shutdown => Ok(()),

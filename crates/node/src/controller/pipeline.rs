@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::IoCounters;
 use pipevol_io::{Context, Mailbox, lock_mutex};
-use pipevol_protocol::{ExportId, Operation, OperationError, OperationResult, View};
+use pipevol_protocol::{ExportId, Operation, OperationError, OperationResult, View, VolumeId};
 use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig, ShardReply};
 
+use super::batch_timer::BatchTimer;
 use super::circuit_breaker::{CircuitBreaker, Probe};
 use super::connection_set::SocketState;
 use super::limiter::{Admission, ClientLimiter, VolumeLimiter};
@@ -52,6 +53,7 @@ impl SharedCounters {
 }
 
 pub struct PipelineConfig {
+    pub volume: VolumeId,
     pub client: ClientId,
     pub export: ExportId,
     pub open_at: Instant,
@@ -70,6 +72,7 @@ pub struct Pipeline<C> {
     config: PipelineConfig,
     context: Context,
     batcher: WriteBatcher,
+    batch_timer: BatchTimer,
     router: RequestRouter<RequestOwner<C>>,
     /// Includes the deferred and the rejected requests.
     request_count: usize,
@@ -113,6 +116,7 @@ impl<C> Pipeline<C> {
         let mut pipeline = Self {
             context: context.clone(),
             batcher: WriteBatcher::new(Instant::now()),
+            batch_timer: BatchTimer::new(context, config.volume),
             router,
             request_count: 0,
             reserved_bytes: 0,
@@ -222,6 +226,7 @@ impl<C> Pipeline<C> {
                 let is_plain_write =
                     matches!(operation, Operation::Write { is_durable: false, .. });
                 self.batcher.record_request(is_plain_write.then_some(context.1.length_bytes));
+                self.batch_timer.record_admission(now, context.1.received_at);
                 self.router.submit(now, RequestOwner::Client(context), operation);
             }
             Admission::Deferred(retry_at) => {
@@ -245,6 +250,7 @@ impl<C> Pipeline<C> {
             self.batches.iter_mut().for_each(|batch| batch.push(ShardInput::AllowPolling));
         }
         if self.batcher.poll_dispatch(now) {
+            self.batch_timer.record_dispatch();
             for (shard, batch) in self.config.shards.iter().zip(&mut self.batches) {
                 shard.send_batch(batch);
             }

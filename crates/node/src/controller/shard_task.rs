@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use pipevol_io::{Context, Link, LinkConnector, LinkError, Mailbox, Task, Turn};
-use pipevol_protocol::{Epoch, Frame, Request, ShardIndex, ShardKey};
+use pipevol_protocol::{Epoch, Frame, Request, ShardIndex, ShardKey, StageScope};
 use pipevol_replication::{
     ClientId, LinkId, ShardAction, ShardCommand, ShardController, ShardLimits, ShardReport,
     ShardRequest,
@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 
 use super::link_authorization::LinkAuthorization;
 use super::pipeline::ClientInput;
+use crate::link_timer::LinkTimer;
 
 pub enum ShardInput {
     Request(ShardRequest),
@@ -37,11 +38,17 @@ struct ClientRoute {
     replies: Vec<ClientInput>,
 }
 
+struct ReplicaLink {
+    id: LinkId,
+    link: Link,
+    timer: LinkTimer,
+}
+
 pub struct ShardTask {
     context: Context,
     config: ShardConfig,
     controller: ShardController,
-    links: Vec<(LinkId, Link)>,
+    links: Vec<ReplicaLink>,
     /// Sorted by id.
     clients: Vec<ClientRoute>,
     is_exiting: bool,
@@ -64,7 +71,7 @@ impl Task for ShardTask {
             }
             ShardInput::AllowPolling => {
                 self.context.allow_polling();
-                for (_, link) in &mut self.links {
+                for ReplicaLink { link, .. } in &mut self.links {
                     link.queue_frame(Frame {
                         epoch: Epoch::default(),
                         message: Request::AllowPolling,
@@ -76,12 +83,13 @@ impl Task for ShardTask {
     }
 
     fn run_turn(&mut self) -> Turn {
-        self.visit_links(|_, _, link| link.receive());
+        self.visit_links(|_, entry| entry.link.receive());
         // The write fence needs an instant after the requests of this turn arrived.
         let now = Instant::now();
-        self.visit_links(|controller, id, link| {
+        self.visit_links(|controller, ReplicaLink { id, link, timer }| {
             while let Some(frame) = link.poll_frame()? {
-                controller.handle_response(now, id, frame);
+                timer.record_response(&frame);
+                controller.handle_response(now, *id, frame);
             }
             Ok(())
         });
@@ -89,20 +97,22 @@ impl Task for ShardTask {
             self.controller.handle_timeout(now);
         }
         while let Some(action) = self.controller.poll_action(now) {
-            self.execute_action(action);
+            self.execute_action(now, action);
         }
         // Replies leave first, so that other event loops send them during the calls below.
         self.clients.iter_mut().for_each(|client| client.mailbox.send_batch(&mut client.replies));
         let link_count = self.links.len();
         // One bounded write for each link, so that a deep queue delays no other volume for long.
         let mut can_send_more = false;
-        self.visit_links(|_, _, link| link.send_batch().map(|can_send| can_send_more |= can_send));
+        self.visit_links(|_, entry| {
+            entry.link.send_batch().map(|can_send| can_send_more |= can_send)
+        });
 
         if self.is_exiting {
             Turn::Exit
         } else if can_send_more
             || self.links.len() < link_count
-            || self.links.iter().any(|(_, link)| link.is_readable())
+            || self.links.iter().any(|entry| entry.link.is_readable())
         {
             Turn::Yield
         } else {
@@ -126,17 +136,17 @@ impl ShardTask {
     /// Closes each link for which `visitor` fails.
     fn visit_links(
         &mut self,
-        mut visitor: impl FnMut(&mut ShardController, LinkId, &mut Link) -> Result<(), LinkError>,
+        mut visitor: impl FnMut(&mut ShardController, &mut ReplicaLink) -> Result<(), LinkError>,
     ) {
-        self.links.retain_mut(|(id, link)| {
-            let Err(error) = visitor(&mut self.controller, *id, link) else { return true };
+        self.links.retain_mut(|entry| {
+            let Err(error) = visitor(&mut self.controller, entry) else { return true };
             tracing::debug!(key = ?self.config.key, %error, "replica link closed");
-            self.controller.handle_link_closed(Instant::now(), *id);
+            self.controller.handle_link_closed(Instant::now(), entry.id);
             false
         });
     }
 
-    fn execute_action(&mut self, action: ShardAction) {
+    fn execute_action(&mut self, now: Instant, action: ShardAction) {
         match action {
             ShardAction::Reply(reply) => {
                 if let Ok(index) =
@@ -146,17 +156,23 @@ impl ShardTask {
                 }
             }
             ShardAction::Send { link, frame } => {
-                if let Some((_, link)) = self.links.iter_mut().find(|(id, _)| *id == link) {
-                    link.queue_frame(frame);
+                if let Some(entry) = self.links.iter_mut().find(|entry| entry.id == link) {
+                    entry.timer.record_request(now, &frame);
+                    entry.link.queue_frame(frame);
                 }
             }
             ShardAction::Connect { link, disk, address } => {
                 let target = self.config.authorization.build_target(disk, address);
-                self.links.push((link, self.config.connector.connect(&self.context, target)));
+                let scope = StageScope::for_replica(self.config.key.volume, disk);
+                self.links.push(ReplicaLink {
+                    id: link,
+                    link: self.config.connector.connect(&self.context, target),
+                    timer: LinkTimer::for_controller(&self.context, scope),
+                });
             }
             ShardAction::Close { link } => {
-                for (_, mut link) in self.links.extract_if(.., |(id, _)| *id == link) {
-                    let _ = link.flush();
+                for mut entry in self.links.extract_if(.., |entry| entry.id == link) {
+                    let _ = entry.link.flush();
                 }
             }
             ShardAction::Report(report) => {

@@ -1,6 +1,7 @@
 //! The node's table of shard tasks: starts them for links, and stops them for deletions.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +10,12 @@ use pipevol_api::{
     Assignments, FaultSettings, NodeAgent, ReplicaConfig, ReplicaDeletion, StallKind, TlsCredential,
 };
 use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall};
-use pipevol_protocol::{DiskId, Frame, Refusal, Response, ShardKey, StoreSummary};
+use pipevol_protocol::{DiskId, Frame, Refusal, Response, ShardKey, StageScope, StoreSummary};
 use pipevol_replication::ReplicaShardConfig;
 use pipevol_store::IndexCache;
 use pipevol_supervision::StoreInventory;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 
 use super::ReplicaError;
 use super::deletions::RunningDeletions;
@@ -70,6 +72,16 @@ impl ReplicaHost {
             }
         }
         host
+    }
+
+    /// Reports until the result is dropped.
+    pub fn start_stage_reporter(&self) -> JoinSet<Infallible> {
+        let registry = self.event_loops.get_stage_registry();
+        for (id, monitor) in &self.disks {
+            let scope = StageScope { disk: Some(*id), ..StageScope::default() };
+            monitor.directory.disk.recorders.register_stages(registry, scope);
+        }
+        crate::stage_reporter::start_stage_reporter(registry, &self.agent)
     }
 
     pub fn route_link(&mut self, link: AcceptedLink) {

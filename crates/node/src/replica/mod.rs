@@ -100,6 +100,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
     }
     let mut assignments = agent.subscribe_assignments();
     let mut host = ReplicaHost::new(&config, disks, agent, credential, inventory);
+    let _stage_reporter = host.start_stage_reporter();
     let mut retry_timer = tokio::time::interval(DELETION_RETRY_INTERVAL);
     let mut shutdown = std::pin::pin!(shutdown);
     loop {

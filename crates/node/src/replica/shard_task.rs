@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_io::{Context, DiskQueue, Link, LinkError, Stream, Task, Turn};
-use pipevol_protocol::{DiskId, Frame, Request, Response, ShardKey, StoreSummary};
+use pipevol_protocol::{DiskId, Frame, Request, Response, ShardKey, StageScope, StoreSummary};
 use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
 use pipevol_store::disk::DiskOperation;
 use tokio::sync::mpsc;
 
 use super::disk_monitor::DiskMonitor;
 use super::witness::WitnessFile;
+use crate::link_timer::LinkTimer;
 
 const MAX_FRAMES_PER_TURN: usize = 128;
 /// On tmpfs every request completes at once, so background work could otherwise prolong one turn.
@@ -49,6 +50,7 @@ pub(super) struct ShardTask {
 
 struct LinkEntry {
     link: Link,
+    timer: LinkTimer,
     /// The last turn ended at `MAX_FRAMES_PER_TURN`.
     has_buffered_frames: bool,
     /// Set once the shard has closed the link.
@@ -75,6 +77,7 @@ impl LinkEntry {
         let now = Instant::now();
         for _ in 0..MAX_FRAMES_PER_TURN {
             let Some(frame) = self.link.poll_frame::<Request>()? else { return Ok(()) };
+            self.timer.record_request(now, &frame);
             match frame.message {
                 // The link's grant covers only the epoch of its first frame.
                 Request::Open(_) => {
@@ -118,7 +121,9 @@ impl ShardTask {
             Err(error) => return tracing::warn!(%error, "cannot register a link"),
         };
         self.last_link_id = self.last_link_id.successor();
-        let entry = LinkEntry { link, has_buffered_frames: false, close_deadline: None };
+        let scope = StageScope::for_replica(self.key.volume, self.monitor.directory.id);
+        let timer = LinkTimer::for_replica(&self.context, scope);
+        let entry = LinkEntry { link, timer, has_buffered_frames: false, close_deadline: None };
         self.links.insert(self.last_link_id, entry);
         self.report_available_bytes(now);
         self.shard.handle_request(now, self.last_link_id, frame);
@@ -175,6 +180,7 @@ impl ShardTask {
             self.monitor.request_measurement();
         }
         if let Some(entry) = self.links.get_mut(&link) {
+            entry.timer.record_response(&frame);
             entry.link.queue_frame(frame);
         }
     }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use pipevol::units::format_size;
-use pipevol_api::{OperationRates, VolumeInfo, VolumeLimits, VolumeStatistics, get_variant_name};
+use pipevol_api::{
+    OperationRates, StageInfo, VolumeInfo, VolumeLimits, VolumeStatistics, get_variant_name,
+};
 use pipevol_protocol::{ReplicaLatencies, ReplicaState};
 
 use crate::terminal::{Table, format_optional};
@@ -51,7 +53,9 @@ pub fn print_volume(volume: &VolumeInfo) {
     table.print();
 }
 
-pub fn print_statistics(VolumeStatistics { counters, rates, replicas, .. }: &VolumeStatistics) {
+pub fn print_statistics(
+    VolumeStatistics { counters, rates, replicas, stages, .. }: &VolumeStatistics,
+) {
     let mut table = Table::new(&[
         "OPERATION",
         "REQUESTS/S",
@@ -97,6 +101,22 @@ pub fn print_statistics(VolumeStatistics { counters, rates, replicas, .. }: &Vol
         ]);
     }
     table.print();
+    if !stages.is_empty() {
+        print_stages(stages);
+    }
+}
+
+fn print_stages(stages: &[StageInfo]) {
+    println!("\nLatency by stage in the last 10 s:\n");
+    let mut table = Table::new(&["NODE", "STAGE", "SAMPLES", "P50", "P99", "MAX"]);
+    for StageInfo { stage, node, event_loop, latency, .. } in stages {
+        let suffix = event_loop.map(|index| format!(" {index}")).unwrap_or_default();
+        let [p50, p99, max] =
+            [latency.p50_us, latency.p99_us, latency.max_us].map(format_milliseconds);
+        let stage = get_variant_name(stage) + &suffix;
+        table.add_row([node.clone(), stage, latency.sample_count.to_string(), p50, p99, max]);
+    }
+    table.print();
 }
 
 /// The progress of the slowest rebuild.
@@ -127,7 +147,13 @@ pub fn format_round_trips(latencies: ReplicaLatencies) -> [String; 2] {
 }
 
 fn format_latency(prefix: &str, latency_us: u64) -> String {
-    format_optional((latency_us > 0).then(|| format!("{prefix}{:.2} ms", latency_us as f64 / 1e3)))
+    format_optional(
+        (latency_us > 0).then(|| format!("{prefix}{}", format_milliseconds(latency_us))),
+    )
+}
+
+fn format_milliseconds(latency_us: u64) -> String {
+    format!("{:.2} ms", latency_us as f64 / 1e3)
 }
 
 fn format_replica_counts(volume: &VolumeInfo) -> String {

@@ -27,6 +27,7 @@ mod security;
 mod snapshots;
 mod soak;
 mod space;
+mod stage_latency;
 mod takeover;
 mod timeouts;
 mod vhost_user;
