@@ -24,6 +24,9 @@ class ExternalFixture:
         """The server has no `fault set`."""
         return contextlib.nullcontext()
 
+    def wait_until_healthy(self):
+        """The server reports no health."""
+
     def count_evictions(self):
         return 0
 
