@@ -105,3 +105,13 @@ Several TCP connections on one block lose about a third of their rate to the ext
 
 A proxy acknowledges the data itself, so it cannot stand in for packet loss. The tests set `TCP_MD5SIG` on the
 client's socket alone. Both ends then discard each other's segments until the key is removed.
+
+## One connection for a writable export with TLS
+
+Both proofs assume that the peer's socket closes when the client gives up. `nbd-client` runs TLS in a proxy process, which
+keeps its TCP connection open and acknowledges bytes after the kernel has abandoned that connection. `--single-connection`
+covered this, but nothing told a user of TLS that there was a proxy.
+
+The server cannot tell `nbd-client` from QEMU, so every writable TLS export now has the limit, and `--multi-connection` lifts
+it. Snapshots have no writes to fence. The manager decides at the attach, and stored exports keep their setting: applying the
+limit at an upgrade would make the connections of a running multi-conn client displace each other.

@@ -45,13 +45,14 @@ connect_kernel_client() {
     modprobe virtio_net
     modprobe nbd
     ifconfig eth0 10.0.2.15 netmask 255.255.255.0
-    /usr/sbin/nbd-client 10.0.2.2 "$port" /dev/nbd0 -name "$name" -connections 2 "$@" > /dev/console
+    /usr/sbin/nbd-client 10.0.2.2 "$port" /dev/nbd0 -name "$name" -connections "${connection_count:-2}" \
+        "$@" > /dev/console
     assert_equal "$(cat /sys/block/nbd0/queue/write_cache)" "write back"
     assert_equal "$(cat /sys/block/nbd0/queue/fua)" 1
 }
 
 connect_kernel_client_with_tls() {
-    connect_kernel_client "$@" -tlshostname 127.0.0.1 -cacertfile /tls/ca-cert.pem \
+    connection_count=1 connect_kernel_client "$@" -tlshostname 127.0.0.1 -cacertfile /tls/ca-cert.pem \
         -certfile /tls/client-cert.pem -keyfile /tls/client-key.pem
 }
 

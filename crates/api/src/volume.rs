@@ -84,6 +84,8 @@ pub struct AttachRequest {
     /// Limits an NBD export to one connection, whose handshake fences the writes of its predecessor. It
     /// is needed behind a proxy. An existing export keeps this limit until it is detached.
     pub single_connection: bool,
+    /// Lifts that limit from a writable export with TLS, which has it by default.
+    pub multi_connection: bool,
     /// Takes the volume from another controller node, or replaces an export that differs.
     pub force: bool,
 }

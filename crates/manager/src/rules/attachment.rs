@@ -162,8 +162,20 @@ fn build_export_spec(
     let requires_tls =
         request.tls || inherited.is_some_and(|spec| spec.requires_tls && spec.listen == listen);
 
-    let is_single_connection = request.single_connection
-        || existing.is_some_and(|spec| spec.is_single_connection && spec.frontend == frontend);
+    let is_single_connection = match (request.single_connection, request.multi_connection) {
+        (true, true) => {
+            return Err(ErrorCode::InvalidArgument
+                .with_message("--single-connection and --multi-connection exclude each other"));
+        }
+        (false, false) => {
+            let previous = existing.filter(|spec| spec.frontend == frontend);
+            let adds_tls = requires_tls && previous.is_none_or(|spec| !spec.requires_tls);
+            // `nbd-client` runs TLS in a proxy, which hides the close of a connection.
+            (adds_tls && view == View::Head)
+                || previous.is_some_and(|spec| spec.is_single_connection)
+        }
+        (is_single, _) => is_single,
+    };
     let snapshot = record.snapshots.iter().find(|snapshot| view == View::Snapshot(snapshot.id));
     let suffix = snapshot.map(|snapshot| format!("@{}", snapshot.name)).unwrap_or_default();
     let spec = ExportSpec {

@@ -171,6 +171,10 @@ pub struct ExportArguments {
     /// proxy
     #[arg(long)]
     single_connection: bool,
+    /// Let a writable export with TLS serve several connections; unsafe with nbd-client and behind a
+    /// proxy, where an abandoned write could replace a later one
+    #[arg(long, conflicts_with = "single_connection")]
+    multi_connection: bool,
 }
 
 impl ExportArguments {
@@ -183,6 +187,7 @@ impl ExportArguments {
             listen: self.listen,
             tls: self.tls_dir.is_some(),
             single_connection: self.single_connection,
+            multi_connection: self.multi_connection,
             ..AttachRequest::default()
         })
     }

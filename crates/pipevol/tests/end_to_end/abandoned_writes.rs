@@ -245,7 +245,8 @@ fn connections_that_write_the_same_blocks_get_no_errors() {
 fn handshake_on_a_single_connection_export_closes_and_fences_its_predecessor() {
     let cluster = TestCluster::start();
     for kind in ExportKind::NBD {
-        let export = cluster.create_export_with_flags(kind, "--single-connection");
+        let flags = if kind == ExportKind::Tls { "" } else { "--single-connection" };
+        let export = cluster.create_export_with_flags(kind, flags);
         let info = build_command("nbdinfo", &export.uri).expect_json();
         assert_eq!(info["exports"][0]["can_multi_conn"], false);
         delay_partial_writes(&cluster, &export);
@@ -261,4 +262,26 @@ fn handshake_on_a_single_connection_export_closes_and_fences_its_predecessor() {
         export.wait_for_close(socket);
         assert!(successor.read_at(0, 4096).unwrap() == NEW_BLOCK, "old data on {kind:?}");
     }
+}
+
+#[test]
+fn tls_export_has_several_connections_only_on_request_or_if_it_is_read_only() {
+    let cluster = TestCluster::start();
+    let has_multi_conn = |uri: &str| {
+        let info = build_command("nbdinfo", uri).current_dir(cluster.get_directory()).expect_json();
+        info["exports"][0]["can_multi_conn"].as_bool().unwrap()
+    };
+    let export = cluster.create_export_with_flags(ExportKind::Tls, "");
+    assert!(!has_multi_conn(&export.uri));
+    let attach = format!("--listen 127.0.0.1:{} --tls-dir", export.get_port().unwrap());
+    let attach_multi = format!("volume attach tls {attach} tls --multi-connection");
+    cluster.build_command(&attach_multi).expect_failure("with other options");
+    cluster.run_command(&format!("{attach_multi} --force"));
+    cluster.run_command(&format!("volume attach tls {attach} tls"));
+    assert!(has_multi_conn(&export.uri));
+
+    cluster.run_command("volume detach tls");
+    cluster.run_command("snapshot create tls@old");
+    let uri = cluster.run_command(&format!("snapshot attach tls@old {attach} old"));
+    assert!(has_multi_conn(&format!("{uri}?tls-certificates=old")));
 }

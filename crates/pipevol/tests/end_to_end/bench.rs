@@ -49,7 +49,11 @@ fn bench_overwrites_only_its_range_of_an_export_and_only_after_confirmation() {
 fn bench_over_tls_checks_both_certificates_and_never_falls_back_to_plaintext() {
     let cluster = TestCluster::start_with_options("replica_count = 1");
     let ports = reserve_ports(3).unwrap();
-    let exports = [(0, "db", "--tls-dir db"), (1, "other", "--tls-dir other"), (2, "plain", "")];
+    let exports = [
+        (0, "db", "--tls-dir db --multi-connection"),
+        (1, "other", "--tls-dir other"),
+        (2, "plain", ""),
+    ];
     let [uri, _, plain_uri] = exports.map(|(index, name, flags)| {
         let address = ports[index].address;
         cluster.run_command(&format!("volume create {name} --size 16M --replicas 1"));

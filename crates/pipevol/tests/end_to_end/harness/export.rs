@@ -31,7 +31,7 @@ pub struct TestExport<'a> {
 impl TestCluster {
     /// Creates and attaches a 16 MiB volume with two shards, which is named after `kind`.
     pub fn create_export(&self, kind: ExportKind) -> TestExport<'_> {
-        self.create_export_with_flags(kind, "")
+        self.create_export_with_flags(kind, "--multi-connection")
     }
 
     pub fn create_export_with_flags(&self, kind: ExportKind, attach_flags: &str) -> TestExport<'_> {
