@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use pipevol_protocol::{Mutation, Position, Sequence};
+use pipevol_protocol::{Mutation, OperationError, Position, Sequence};
 
 use super::confirmation::Round;
 use super::log::count_data_blocks;
-use super::outbox::Outbox;
+use super::outbox::{Outbox, RequestKind};
 use crate::exchange::Requester;
 
 /// A sync is requested once this fraction of the limit is retained.
@@ -19,6 +19,7 @@ const SYNC_THRESHOLD_DIVISOR: u64 = 4;
 struct Waiter {
     through: Sequence,
     requester: Requester,
+    kind: RequestKind,
     /// A flush covers the writes of every connection, so it must exclude a successor as a read does.
     /// A FUA write covers only itself.
     round: Round,
@@ -83,11 +84,17 @@ impl Durability {
         self.sync_target = self.sync_target.max(through);
     }
 
-    pub fn add_waiter(&mut self, through: Sequence, requester: Requester, round: Round) {
+    pub fn add_waiter(
+        &mut self,
+        through: Sequence,
+        requester: Requester,
+        kind: RequestKind,
+        round: Round,
+    ) {
         self.require_sync(through);
         let index = self.waiters.iter().rposition(|waiter| waiter.through <= through);
         self.waiters
-            .insert(index.map_or(0, |index| index + 1), Waiter { through, requester, round });
+            .insert(index.map_or(0, |index| index + 1), Waiter { through, requester, kind, round });
     }
 
     pub fn retain_mutation(&mut self, sequence: Sequence, mutation: Mutation) {
@@ -119,7 +126,18 @@ impl Durability {
         self.durable.sequence = self.durable.sequence.max(durable);
         let is_ready = |waiter: &mut Waiter| waiter.through <= durable && waiter.round <= confirmed;
         while let Some(waiter) = self.waiters.pop_front_if(is_ready) {
-            outbox.acknowledge(waiter.requester);
+            outbox.acknowledge(waiter.requester, waiter.kind);
+        }
+    }
+
+    pub fn fail_waiting_writes(&mut self, outbox: &mut Outbox) {
+        for waiter in std::mem::take(&mut self.waiters) {
+            match waiter.kind {
+                RequestKind::Write => {
+                    outbox.send_reply(waiter.requester, Err(OperationError::DataLost))
+                }
+                RequestKind::Flush => self.waiters.push_back(waiter),
+            }
         }
     }
 

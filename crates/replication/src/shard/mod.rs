@@ -39,6 +39,7 @@ use self::confirmation::Round;
 use self::durability::Durability;
 use self::jobs::JobTable;
 use self::log::{LogEntry, MutationLog};
+use self::outbox::RequestKind;
 use self::peer::Role;
 use self::reads::{FinishedRead, ReadTable, Reader};
 use self::rebuild::TargetCheck;
@@ -189,7 +190,8 @@ impl ShardController {
             }
             ShardOperation::Flush => {
                 let through = self.log.committed_sequence().max(self.replay_end);
-                self.durability.add_waiter(through, requester, self.replicas.rounds.join_round());
+                let round = self.replicas.rounds.join_round();
+                self.durability.add_waiter(through, requester, RequestKind::Flush, round);
             }
         }
     }

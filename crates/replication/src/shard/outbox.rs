@@ -33,13 +33,19 @@ pub enum ShardAction {
     Report(ShardReport),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RequestKind {
+    Write,
+    Flush,
+}
+
 #[derive(Default)]
 pub(super) struct Outbox {
     pub fence: Fence,
     pub actions: VecDeque<ShardAction>,
     pub policy: ClientPolicy,
     /// The writes and flushes that have finished on too few members.
-    withheld: Vec<Requester>,
+    withheld: Vec<(Requester, RequestKind)>,
     has_enough_members: bool,
 }
 
@@ -72,11 +78,11 @@ impl Outbox {
     }
 
     /// Reports the success of a write or flush, once enough members have it.
-    pub fn acknowledge(&mut self, requester: Requester) {
+    pub fn acknowledge(&mut self, requester: Requester, kind: RequestKind) {
         if self.has_enough_members {
             self.send_reply(requester, Ok(ShardOutput::Done));
         } else {
-            self.withheld.push(requester);
+            self.withheld.push((requester, kind));
         }
     }
 
@@ -86,12 +92,19 @@ impl Outbox {
         if self.has_enough_members {
             std::mem::take(&mut self.withheld)
                 .into_iter()
-                .for_each(|requester| self.acknowledge(requester));
+                .for_each(|(requester, kind)| self.acknowledge(requester, kind));
+        }
+    }
+
+    pub fn fail_withheld_writes(&mut self) {
+        let writes = self.withheld.extract_if(.., |(_, kind)| *kind == RequestKind::Write);
+        for (requester, _) in Vec::from_iter(writes) {
+            self.send_reply(requester, Err(OperationError::DataLost));
         }
     }
 
     pub fn drop_expired(&mut self, now: Instant) {
-        self.withheld.retain(|requester| now < requester.deadline);
+        self.withheld.retain(|(requester, _)| now < requester.deadline);
     }
 
     pub fn send_report(&mut self, report: Report) {

@@ -104,7 +104,12 @@ impl ShardController {
         scrub_start: BlockIndex,
         shard_count: u16,
     ) {
-        (self.phase, self.has_lost_writes) = (Phase::Serving, false);
+        self.phase = Phase::Serving;
+        if std::mem::take(&mut self.has_lost_writes) {
+            // A committed write that still awaits its reply may be among the lost ones.
+            self.durability.fail_waiting_writes(&mut self.replicas.outbox);
+            self.replicas.outbox.fail_withheld_writes();
+        }
         self.write_fence.start_serving(now);
         while let Some(entry) = self.replayed_entries.pop_front() {
             // An interrupted intent is executed again, so its catalog change is dropped.

@@ -10,6 +10,7 @@ use pipevol_protocol::{
 use super::ShardController;
 use super::confirmation::Round;
 use super::log::{LogEntry, get_range};
+use super::outbox::RequestKind;
 use super::reads::{ReadKey, Reader};
 use super::write_fence::{QueuedChange, Verdict};
 use crate::exchange::{Change, ClientId, ReadKind, ShardOutput, get_zeros};
@@ -120,9 +121,9 @@ impl ShardController {
             self.durability.retain_mutation(sequence, entry.mutation);
             match entry.requester {
                 Some(requester) if entry.is_durable => {
-                    self.durability.add_waiter(sequence, requester, Round(0));
+                    self.durability.add_waiter(sequence, requester, RequestKind::Write, Round(0));
                 }
-                Some(requester) => self.replicas.outbox.acknowledge(requester),
+                Some(requester) => self.replicas.outbox.acknowledge(requester, RequestKind::Write),
                 None => {}
             }
         }
