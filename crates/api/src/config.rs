@@ -119,6 +119,9 @@ pub struct ControllerConfig {
     pub event_loop_count: Option<usize>,
     /// Time between two steps of a volume's background scrub. A step reads about 1 MiB.
     pub scrub_interval_ms: Option<u64>,
+    /// A file whose contents change only when every client of this node's Unix sockets has ended. The
+    /// default is the kernel's boot id.
+    pub boot_id_file: Option<PathBuf>,
     /// Serves `/health/live` and `/health/registered` over plain HTTP, without authentication.
     pub health_listen: Option<SocketAddr>,
     pub node: NodeConfig,
@@ -134,6 +137,7 @@ impl ControllerConfig {
             socket_group_access: false,
             event_loop_count: None,
             scrub_interval_ms: None,
+            boot_id_file: None,
             health_listen: None,
             node,
             cluster,

@@ -239,6 +239,13 @@ pub struct ExportSpec {
     pub is_single_connection: bool,
 }
 
+impl ExportSpec {
+    /// A Unix socket with a single connection may lead to another host, through a proxy.
+    pub fn has_local_client(&self) -> bool {
+        self.listen.is_none() && !self.is_single_connection
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
     pub id: u64,

@@ -87,6 +87,8 @@ define_random_id! {
     DiskId;
     /// One run of one volume's controller.
     OwnerId;
+    /// One run of a host's kernel.
+    BootId;
     /// Proves that a manager has issued a value. Only managers can compute or verify it.
     AuthenticationTag;
 }

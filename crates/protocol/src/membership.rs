@@ -5,8 +5,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuthenticationTag, BlockIndex, DiskId, Epoch, ExportId, IntentId, OwnerId, Position, Revision,
-    Sequence, VolumeDescription, VolumeId,
+    AuthenticationTag, BlockIndex, BootId, DiskId, Epoch, ExportId, IntentId, OwnerId, Position,
+    Revision, Sequence, VolumeDescription, VolumeId,
 };
 
 /// Bounds [`Membership::history`].
@@ -49,7 +49,7 @@ pub struct Membership {
     #[serde(default)]
     pub failed_intent: IntentId,
     pub salvage_count: u64,
-    /// Exports of the head with a lower id fail every request: one of their acknowledged writes is lost.
+    /// Exports of the head with a lower id fail every request: an acknowledged write may be lost.
     #[serde(default)]
     pub min_export: ExportId,
     /// For each shard, the block at which the scrub continues.
@@ -59,6 +59,20 @@ pub struct Membership {
     /// may be known to no node, so only their positions show which are current.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited_replicas: Vec<DiskId>,
+    /// The only export whose writes the controller admits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub writer: Option<Writer>,
+    /// The members may lack acknowledged writes, whatever their continuity.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lack_writes: bool,
+}
+
+/// An export of the head whose client may have unflushed writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writer {
+    pub export: ExportId,
+    /// Present if the client runs on the controller's host, and so ends with this boot.
+    pub client_boot_id: Option<BootId>,
 }
 
 impl Membership {

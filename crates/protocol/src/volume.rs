@@ -26,6 +26,9 @@ pub struct VolumeSpec {
     pub min_replica_count: u8,
     #[serde(default)]
     pub head_export: Option<ExportId>,
+    /// The client of `head_export` runs on the controller's host.
+    #[serde(default)]
+    pub has_local_client: bool,
     #[serde(default)]
     pub description: VolumeDescription,
     /// Every replica. The controller rebuilds the active ones that are outside the healthy set.

@@ -180,6 +180,8 @@ pub(crate) enum Command {
 pub(crate) struct ClientPolicy {
     /// The requests of earlier exports of the head fail.
     pub min_export: ExportId,
+    /// The changes of any other export wait. See [`pipevol_protocol::Membership::writer`].
+    pub writer_export: Option<ExportId>,
     /// With fewer members, no write or flush is acknowledged.
     pub min_member_count: usize,
 }
@@ -312,6 +314,8 @@ pub(crate) struct ShardStatus {
     pub members: Vec<DiskId>,
     /// The only member that has synced a write which the shard no longer keeps.
     pub sole_durable_member: Option<DiskId>,
+    /// The shard serves, and the members hold every mutation that it kept from earlier epochs.
+    pub has_restored_writes: bool,
     pub peers: Vec<PeerStatus>,
 }
 

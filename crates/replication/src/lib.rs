@@ -24,4 +24,4 @@ pub use replica::{ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness};
 pub use router::{RequestRouter, RouterAction, RouterConfig};
 pub use shard::{ShardAction, ShardController, ShardLimits};
 pub use striping::STRIPE_BYTES;
-pub use volume::{VerifyError, VolumeAction, VolumeController};
+pub use volume::{HostEvidence, VerifyError, VolumeAction, VolumeController};

@@ -68,6 +68,7 @@ impl CommandPlanner {
             };
             if let Some(volume) = simulation.list_volumes().into_iter().find(is_revoked) {
                 tracing::debug!("administrator attaches a revoked export again");
+                simulation.start_admin_request(AdminRequest::Volume(volume, VolumeAction::Detach));
                 return simulation.start_admin_request(AdminRequest::for_attach(volume, None));
             }
             let Some(&kind) = self.kinds.choose(&mut self.random) else { return };

@@ -202,7 +202,7 @@ impl Simulation {
         progress::wait_until_healthy(self)?;
         progress::check_stable_members(self, faults_ended_at)?;
         for (volume, snapshots) in self.inventory.clone() {
-            self.retry_admin_request(AdminRequest::for_attach(volume, None))?;
+            self.restore_export(volume)?;
             self.read_regions(volume, View::Head)?;
             for (name, id) in snapshots {
                 let attach = SnapshotAction::Attach(AttachRequest::default());
@@ -221,6 +221,19 @@ impl Simulation {
             self.cluster.check_identical_replicas(volume)?;
         }
         completion::check_all_answered(self.cluster.get_checkers())
+    }
+
+    /// Attaches `volume`, after a detach if the manager refuses that for a revoked export.
+    pub fn restore_export(&mut self, volume: VolumeId) -> CheckResult {
+        let attach = AdminRequest::for_attach(volume, None);
+        match self.execute_admin_request(attach.clone())? {
+            Ok(_) => return Ok(()),
+            Err(error) if error.message.contains("fails every request") => {
+                self.retry_admin_request(AdminRequest::Volume(volume, VolumeAction::Detach))?
+            }
+            Err(_) => {}
+        }
+        self.retry_admin_request(attach)
     }
 
     /// Returns whether `condition` held within `timeout`. It is polled less often as time passes.

@@ -16,6 +16,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         replica_count: 1,
         min_replica_count: 1,
         head_export: None,
+        has_local_client: false,
         description: VolumeDescription { version, json: version.to_string(), ..Default::default() },
         replicas: Vec::new(),
         intent: None,
@@ -34,7 +35,8 @@ fn build_assignment(version: u64) -> VolumeAssignment {
 
 #[test]
 fn update_waits_for_the_drain_and_reaches_the_shards_before_the_clients() {
-    let (now, mut driver) = (Instant::now(), VolumeDriver::new(OwnerId(1), build_assignment(1)));
+    let (now, mut driver) =
+        (Instant::now(), VolumeDriver::new(OwnerId(1), build_assignment(1), Default::default()));
     let list_actions = |driver: &mut VolumeDriver, is_draining| {
         Vec::from_iter(std::iter::from_fn(|| driver.poll_action(now, is_draining)))
     };

@@ -7,7 +7,7 @@ use pipevol_api::{
     Evidence, EvidenceKind, Query, QueryKind, QueryResult, VolumeAssignment, VolumeReport,
 };
 use pipevol_protocol::{CommitRequest, OwnerId, ShardIndex, VolumeEvent};
-use pipevol_replication::{ShardCommand, VolumeAction, VolumeController};
+use pipevol_replication::{HostEvidence, ShardCommand, VolumeAction, VolumeController};
 
 /// The exports and settings are those of [`VolumeDriver::get_assignment`].
 pub enum DriverAction {
@@ -32,6 +32,7 @@ pub enum DriverAction {
 
 pub struct VolumeDriver {
     owner: OwnerId,
+    host: HostEvidence,
     assignment: VolumeAssignment,
     controller: Option<VolumeController>,
     /// `None` while the query runs.
@@ -44,11 +45,12 @@ pub struct VolumeDriver {
 impl VolumeDriver {
     /// `owner` must be random. `assignment` may come from a cache, so the controller starts only
     /// with the first update.
-    pub fn new(owner: OwnerId, assignment: VolumeAssignment) -> Self {
+    pub fn new(owner: OwnerId, assignment: VolumeAssignment, host: HostEvidence) -> Self {
         let (controller, query_results, has_pending_update, is_stopping, actions) =
             Default::default();
         Self {
             owner,
+            host,
             assignment,
             controller,
             query_results,
@@ -132,7 +134,7 @@ impl VolumeDriver {
     fn apply_assignment(&mut self, now: Instant) {
         let VolumeAssignment { spec, membership, queries, .. } = &self.assignment;
         let controller = self.controller.get_or_insert_with(|| {
-            VolumeController::new(self.owner, spec.clone(), membership.clone(), now)
+            VolumeController::new(self.owner, spec.clone(), membership.clone(), self.host, now)
         });
         controller.handle_spec(now, spec.clone());
         controller.handle_recorded_membership(now, membership);

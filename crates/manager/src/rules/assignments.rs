@@ -154,6 +154,9 @@ impl Manager {
             replicas: replicas.collect(),
             min_replica_count: record.min_replica_count,
             head_export: record.find_export(View::Head).map(|export| export.spec.id),
+            has_local_client: record
+                .find_export(View::Head)
+                .is_some_and(|export| export.spec.has_local_client()),
             description: self.volumes[&record.id].get_description(&self.options.record_key).clone(),
             intent: record.intents.front().copied(),
             salvage_count: self.volumes[&record.id].salvage_count,

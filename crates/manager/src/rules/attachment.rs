@@ -24,6 +24,25 @@ impl ExportRecord {
     }
 }
 
+impl VolumeRecord {
+    pub fn describe_failed_export(&self) -> String {
+        let name = &self.name;
+        format!(
+            "unflushed writes may be lost, so the export of {name} fails every request; no flushed \
+             data is lost. Stop its client, run `pipevol volume detach {name}`, attach it again, and \
+             start the client as after a power loss"
+        )
+    }
+
+    /// Automation repeats an attach, so only a detach shows that the client has stopped.
+    fn check_export(&self, view: View) -> Result<(), ApiError> {
+        if view == View::Head && self.has_failed_export() {
+            return Err(ErrorCode::FailedPrecondition.with_message(self.describe_failed_export()));
+        }
+        Ok(())
+    }
+}
+
 impl Volume {
     fn get_export_state(&self, id: ExportId) -> Option<&ExportState> {
         Some(
@@ -45,18 +64,16 @@ impl Manager {
             return Err(ErrorCode::Pending
                 .with_message(format!("volume {} is being reverted; try again", record.name)));
         }
+        record.check_export(view)?;
         let controller = self.choose_attach_node(record, request)?;
         let is_moving = controller != record.controller;
         let existing = record.find_export(view).map(|export| &export.spec);
         let spec = build_export_spec(record, view, request, is_moving)?;
         let is_same = existing == Some(&spec) && !is_moving;
-        if is_same && !(view == View::Head && record.has_failed_export()) {
+        if is_same {
             return Ok(());
         }
-        if !request.force
-            && !is_same
-            && (existing.is_some() || (is_moving && !record.exports.is_empty()))
-        {
+        if !request.force && (existing.is_some() || (is_moving && !record.exports.is_empty())) {
             let difference = if is_moving { "" } else { " with other options" };
             return Err(ErrorCode::FailedPrecondition.with_message(format!(
                 "{} is attached on node {}{difference}; detach it first, or pass --force to \
@@ -98,19 +115,24 @@ impl Manager {
         let export = volume.record.find_export(view).ok_or_else(|| {
             create_error(volume.export_failure.as_deref().unwrap_or("another request detached it"))
         })?;
+        volume.record.check_export(view)?;
         self.require_available(now, volume)?;
+        let writer = volume.record.membership.writer.map(|writer| writer.export);
+        let is_serving = view != View::Head || writer == Some(export.spec.id);
         match volume.get_export_state(export.spec.id) {
-            Some(ExportState::Listening { uri }) => Ok(Outcome::Attachment(Attachment {
-                uri: uri.clone(),
-                controller: controller.clone(),
-                tls_credential: None,
-                tls_subject: export.spec.requires_tls.then_some(Subject::ExportClient {
-                    volume: volume.record.id,
-                    export_id: export.spec.id,
-                }),
-            })),
+            Some(ExportState::Listening { uri }) if is_serving => {
+                Ok(Outcome::Attachment(Attachment {
+                    uri: uri.clone(),
+                    controller: controller.clone(),
+                    tls_credential: None,
+                    tls_subject: export.spec.requires_tls.then_some(Subject::ExportClient {
+                        volume: volume.record.id,
+                        export_id: export.spec.id,
+                    }),
+                }))
+            }
             Some(ExportState::Failed { reason }) => Err(create_error(reason)),
-            None => Err(ErrorCode::Pending
+            _ => Err(ErrorCode::Pending
                 .with_message(format!("node {controller} has not started the export yet"))),
         }
     }

@@ -185,11 +185,7 @@ impl Manager {
             return format!("its controller is starting on node {controller}");
         };
         if record.has_failed_export() && volume.is_available() {
-            return format!(
-                "every replica lost unflushed writes, so its export fails every request; the flushed \
-                 data is intact, so stop its client, run `pipevol volume attach {name}`, and start the \
-                 client as after a power loss"
-            );
+            return record.describe_failed_export();
         }
         if let Some((reason, outage)) = status.reason.as_ref().zip(status.outage.as_ref()) {
             return format!("{reason}; {}", self.advise_on_outage(record, outage));

@@ -323,7 +323,7 @@ fn salvage_cancels_an_unfinished_clone() {
 }
 
 #[test]
-fn attach_replaces_an_export_that_has_lost_a_write() {
+fn only_a_detach_clears_an_export_that_has_lost_a_write() {
     let mut fleet = create_fleet();
     let uri = attach_volume(&mut fleet, None, false).unwrap();
     let get_export = |fleet: &Fleet| fleet.nodes["c0"].assignments.volumes[0].exports[0].id;
@@ -332,7 +332,18 @@ fn attach_replaces_an_export_that_has_lost_a_write() {
     send_commit(&mut fleet, "c0", &commit).unwrap();
     let volume = fleet.get_volume("db");
     assert_eq!(volume.state, VolumeState::Unavailable);
-    assert!(volume.reason.unwrap().contains("pipevol volume attach db"));
+    assert!(volume.reason.unwrap().contains("pipevol volume detach db"));
+    for force in [false, true] {
+        assert_refused(
+            attach_volume(&mut fleet, None, force),
+            FailedPrecondition,
+            "volume detach db",
+        );
+    }
+    fleet
+        .submit_operation(Operation::Volume { volume: "db".into(), action: VolumeAction::Detach })
+        .unwrap();
+    fleet.run_seconds(1);
     assert_eq!(attach_volume(&mut fleet, None, false).unwrap(), uri);
     assert!(get_export(&fleet) >= min_export);
     fleet.assert_converged();

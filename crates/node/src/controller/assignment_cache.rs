@@ -1,26 +1,30 @@
 //! What this node keeps on disk: its exports, so that they listen after a restart without a manager,
-//! and the markers of its volumes, which expose old metadata.
+//! the markers of its volumes, which expose old metadata, and their clean stops.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use pipevol_api::{Assignments, VolumeAssignment};
 use pipevol_files::replace_private_file;
-use pipevol_protocol::{ClusterId, Membership, VolumeSpec};
+use pipevol_protocol::{ClusterId, Epoch, Membership, VolumeId, VolumeSpec};
 use pipevol_supervision::{AssignmentTracker, VolumeMarkers};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "exports.json";
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct CacheContents {
     cluster_id: ClusterId,
     volumes: Vec<VolumeAssignment>,
     #[serde(default)]
     markers: VolumeMarkers,
+    /// See [`pipevol_replication::HostEvidence::synced_epoch`].
+    #[serde(default)]
+    synced_epochs: BTreeMap<VolumeId, Epoch>,
 }
 
-/// The managers hold the same data, so a failure to read or write the cache is only logged.
+/// No acknowledged write depends on the cache, so a failure to read or write it is only logged.
 pub struct AssignmentCache {
     path: PathBuf,
     contents: CacheContents,
@@ -33,7 +37,7 @@ impl AssignmentCache {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(?path, %error, "ignoring the cached exports");
             }
-            CacheContents { cluster_id, volumes: Vec::new(), markers: VolumeMarkers::default() }
+            CacheContents { cluster_id, ..Default::default() }
         });
         Self { path, contents }
     }
@@ -45,6 +49,18 @@ impl AssignmentCache {
 
     pub fn get_markers(&self) -> &VolumeMarkers {
         &self.contents.markers
+    }
+
+    pub fn find_synced_epoch(&self, volume: VolumeId) -> Option<Epoch> {
+        self.contents.synced_epochs.get(&volume).copied()
+    }
+
+    pub async fn store_synced_epochs(&mut self, epochs: impl Iterator<Item = (VolumeId, Epoch)>) {
+        let mut contents = self.contents.clone();
+        contents.synced_epochs.extend(epochs);
+        let is_attached = |id| contents.volumes.iter().any(|volume| volume.spec.id == id);
+        contents.synced_epochs.retain(|volume, _| is_attached(*volume));
+        self.write_contents(contents).await;
     }
 
     pub async fn store_volumes(&mut self, tracker: &AssignmentTracker, assignments: &Assignments) {
@@ -59,7 +75,12 @@ impl AssignmentCache {
             cluster_id: self.contents.cluster_id,
             volumes: attached.chain(frozen).map(strip_replication_state).collect(),
             markers: tracker.get_markers().clone(),
+            synced_epochs: self.contents.synced_epochs.clone(),
         };
+        self.write_contents(contents).await;
+    }
+
+    async fn write_contents(&mut self, contents: CacheContents) {
         if contents == self.contents {
             return;
         }

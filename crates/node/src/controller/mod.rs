@@ -27,12 +27,13 @@ mod write_batcher;
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport, TlsCredential};
 use pipevol_io::{EventLoopPool, LinkConnector};
+use pipevol_protocol::{BootId, Checksum};
 use pipevol_replication::ShardLimits;
 use tokio::net::TcpListener;
 
@@ -43,6 +44,7 @@ use crate::directory::lock_directory;
 use crate::health::{HealthListenError, start_health_server};
 use crate::stage_reporter::start_stage_reporter;
 
+const KERNEL_BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +62,7 @@ pub enum ControllerError {
 /// What the volumes of one process share.
 struct NodeContext {
     agent: NodeAgent,
+    boot_id: Option<BootId>,
     event_loops: Arc<EventLoopPool>,
     credential: TlsCredential,
     connector: LinkConnector,
@@ -94,6 +97,9 @@ pub async fn run_controller(
         agent: NodeAgent::start(node, cluster, &credential, data_dir, report)?,
         event_loops: EventLoopPool::new(config.event_loop_count).into(),
         connector: LinkConnector::new(cluster.encrypt_loopback),
+        boot_id: read_boot_id(
+            config.boot_id_file.as_deref().unwrap_or(KERNEL_BOOT_ID_FILE.as_ref()),
+        ),
         credential,
         shard_limits,
         socket_dir,
@@ -109,6 +115,13 @@ pub async fn run_controller(
     };
     supervisor.stop_volumes().await;
     result
+}
+
+fn read_boot_id(path: &Path) -> Option<BootId> {
+    let contents = std::fs::read(path).inspect_err(|error| {
+        tracing::warn!(?path, %error, "no boot id: every client counts as remote after a power loss")
+    });
+    Some(BootId(Checksum::compute(&contents.ok()?).0.into()))
 }
 
 /// A successful connection to `address` means that the cached exports are listening.

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use pipevol_api::{Assignments, AssignmentsVersion, NodeAgent, VolumeAssignment};
 use pipevol_io::lock_mutex;
-use pipevol_protocol::VolumeId;
+use pipevol_protocol::{Epoch, VolumeId};
+use pipevol_replication::HostEvidence;
 use pipevol_supervision::AssignmentTracker;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -51,7 +52,7 @@ pub struct Supervisor {
     pending_versions: PendingVersions,
     /// One entry for each element of `tasks`.
     volumes: BTreeMap<VolumeId, mpsc::UnboundedSender<VolumeUpdate>>,
-    tasks: JoinSet<VolumeId>,
+    tasks: JoinSet<(VolumeId, Option<Epoch>)>,
 }
 
 impl Supervisor {
@@ -78,16 +79,19 @@ impl Supervisor {
                     let Some(assignments) = receiver.borrow_and_update().clone() else { continue };
                     self.apply_assignments(assignments).await;
                 }
-                Some(Ok(volume)) = self.tasks.join_next() => self.handle_task_exit(volume),
+                Some(Ok((volume, _))) = self.tasks.join_next() => self.handle_task_exit(volume),
             }
         }
     }
 
-    pub async fn stop_volumes(self) {
+    pub async fn stop_volumes(mut self) {
         for volume in self.volumes.values() {
             let _ = volume.send(VolumeUpdate { assignment: None, guard: None });
         }
-        self.tasks.join_all().await;
+        let exits = self.tasks.join_all().await.into_iter();
+        self.cache
+            .store_synced_epochs(exits.filter_map(|(volume, epoch)| Some((volume, epoch?))))
+            .await;
     }
 
     async fn apply_assignments(&mut self, assignments: Arc<Assignments>) {
@@ -129,23 +133,28 @@ impl Supervisor {
         let _span = tracing::info_span!("volume", name = assignment.name).entered();
         let (sender, updates) = mpsc::unbounded_channel();
 
-        let task = VolumeTask::new(self.context.clone(), assignment.clone(), updates);
+        let synced_epoch = self.cache.find_synced_epoch(volume);
+        let host = HostEvidence { boot_id: self.context.boot_id, synced_epoch };
+        let task = VolumeTask::new(self.context.clone(), assignment.clone(), host, updates);
         self.volumes.insert(volume, sender);
         self.tasks.spawn(supervise_volume(volume, task).in_current_span());
     }
 }
 
-/// Returns when `task` has ended, even by a panic, and a successor may start.
-async fn supervise_volume(volume: VolumeId, task: io::Result<VolumeTask>) -> VolumeId {
+/// Returns when `task` has ended, even by a panic, and a successor may start. The epoch is that of a clean stop.
+async fn supervise_volume(
+    volume: VolumeId,
+    task: io::Result<VolumeTask>,
+) -> (VolumeId, Option<Epoch>) {
     let result = match task {
         Ok(task) => tokio::spawn(task.run().in_current_span()).await.map_err(io::Error::other),
         Err(error) => Err(error),
     };
     match result {
-        Ok(StopCause::Requested) => return volume,
+        Ok(StopCause::Requested { synced_epoch }) => return (volume, synced_epoch),
         Ok(cause) => tracing::warn!(?cause, "the volume's controller stopped"),
         Err(error) => tracing::error!(%error, "the volume's controller failed"),
     }
     tokio::time::sleep(RESTART_DELAY).await;
-    volume
+    (volume, None)
 }

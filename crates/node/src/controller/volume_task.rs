@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{EventKind, NodeEvent, VolumeAssignment, VolumeReport};
-use pipevol_protocol::{CommitOutcome, OwnerId, VolumeEvent};
+use pipevol_protocol::{CommitOutcome, Epoch, OwnerId, VolumeEvent};
+use pipevol_replication::HostEvidence;
 use pipevol_supervision::{DriverAction, VolumeDriver};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -29,7 +30,7 @@ pub struct VolumeUpdate {
 
 #[derive(Debug)]
 pub enum StopCause {
-    Requested,
+    Requested { synced_epoch: Option<Epoch> },
     OwnershipLost,
     ShardFailed,
 }
@@ -50,6 +51,7 @@ impl VolumeTask {
     pub fn new(
         context: Arc<NodeContext>,
         assignment: VolumeAssignment,
+        host: HostEvidence,
         updates: mpsc::UnboundedReceiver<VolumeUpdate>,
     ) -> io::Result<Self> {
         let data_path = DataPath::start(&context, &assignment)?;
@@ -61,7 +63,7 @@ impl VolumeTask {
         exports.open_exports(&assignment);
         Ok(Self {
             context,
-            driver: VolumeDriver::new(OwnerId(rand::random()), assignment),
+            driver: VolumeDriver::new(OwnerId(rand::random()), assignment, host),
             exports,
             data_path,
             commits: JoinSet::new(),
@@ -156,7 +158,11 @@ impl VolumeTask {
                 }
                 DriverAction::QueryFinished => {}
                 DriverAction::Stopped { was_requested: true } => {
-                    return ControlFlow::Break(StopCause::Requested);
+                    let synced_epoch = self
+                        .driver
+                        .get_controller()
+                        .and_then(|controller| controller.get_synced_epoch());
+                    return ControlFlow::Break(StopCause::Requested { synced_epoch });
                 }
                 DriverAction::Stopped { .. } => {
                     return ControlFlow::Break(StopCause::OwnershipLost);

@@ -77,7 +77,7 @@ fn power_loss_on_every_member_loses_neither_flushed_nor_unflushed_data() {
 }
 
 #[test]
-fn export_fails_after_a_lost_write_until_it_is_attached_again() {
+fn export_fails_after_a_lost_write_until_it_is_detached() {
     let cluster = TestCluster::start();
     // The minimum prevents the eviction of a replica that a busy machine makes slow.
     let volume = cluster.create_named_volume("db", "--size 64M --shards 1 --min-replicas 3");
@@ -99,7 +99,52 @@ fn export_fails_after_a_lost_write_until_it_is_attached_again() {
     cluster.kill_node("controller-1").unwrap();
     cluster.start_stopped_nodes();
     assert_errno(read_block(&volume.uri, 0), Errno::IO);
+    cluster.run_command("volume detach db");
     assert_pattern(&cluster.attach_volume("db").uri, 0..MIB, Pattern(1));
+}
+
+#[test]
+fn export_fails_if_the_controller_stops_before_it_has_restored_lost_writes() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    write_pattern(&volume.uri, 0..4096, Pattern(1));
+    cluster.set_disk_faults(SYNC_STALL_FLAGS);
+    let images = REPLICAS.map(|node| DiskImage::save(&cluster, node, "synced"));
+    BlockClient::connect(&volume.uri).unwrap().write_at(0, &[2; 4096]).unwrap();
+    cut_power(&cluster, images);
+    cluster.stop_node("controller-1").unwrap();
+    restore_power(&cluster);
+
+    assert_errno(BlockClient::connect(&volume.uri).unwrap().flush(), Errno::IO);
+    cluster.wait_for_event(VolumeEventKind::DataLost);
+    cluster.build_command("volume attach db").expect_failure("pipevol volume detach db");
+    cluster.run_command("volume detach db");
+    assert_pattern(&cluster.attach_volume("db").uri, 0..4096, Pattern(1));
+}
+
+#[test]
+fn reboot_of_every_host_fails_only_remote_exports_and_none_after_a_clean_stop() {
+    let cluster = TestCluster::start();
+    let local = cluster.create_volume();
+    let remote = cluster.create_export(ExportKind::Tcp);
+    let proxied = cluster.create_export_with_flags(ExportKind::Unix, "--single-connection");
+    let uris = [&local.uri, &remote.uri, &proxied.uri];
+    for uri in uris {
+        BlockClient::connect(uri)
+            .unwrap()
+            .write_at(0, &Pattern(1).generate_bytes(0..4096))
+            .unwrap();
+    }
+    cluster.kill_node("manager-1").unwrap();
+    cluster.stop_node("controller-1").unwrap();
+    cluster.simulate_reboot();
+    cluster.start_stopped_nodes();
+    uris.iter().for_each(|uri| assert_pattern(uri, 0..4096, Pattern(1)));
+
+    cluster.simulate_reboot();
+    cluster.start_stopped_nodes();
+    assert_pattern(&local.uri, 0..4096, Pattern(1));
+    uris[1..].iter().for_each(|uri| assert_errno(read_block(uri, 0), Errno::IO));
 }
 
 #[test]

@@ -195,6 +195,7 @@ impl ShardController {
             scrub_cursor: self.jobs.scrub_cursor,
             members: self.replicas.iter_members().map(|peer| peer.disk).collect(),
             sole_durable_member: self.find_sole_durable_member(),
+            has_restored_writes: self.has_restored_writes(),
             peers: peers.collect(),
         };
         if status != self.reported_status {

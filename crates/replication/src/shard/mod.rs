@@ -267,13 +267,20 @@ impl ShardController {
             self.admit_changes(now);
             self.transmit_mutations(now);
             self.replicas.request_syncs(now, self.durability.sync_target());
-            if self.log.committed_sequence() >= self.replay_end {
+            if self.has_restored_writes() {
                 self.reads.dispatch_reads(now, &mut self.replicas, &self.log);
+                if !self.reported_status.has_restored_writes {
+                    self.report_status(now);
+                }
             }
             self.report_synced_commands(now);
         }
         self.advance_jobs(now);
         self.monitor_peers(now);
+    }
+
+    fn has_restored_writes(&self) -> bool {
+        self.phase == Phase::Serving && self.log.committed_sequence() >= self.replay_end
     }
 
     fn transmit_mutations(&mut self, now: Instant) {

@@ -54,6 +54,9 @@ impl ShardController {
                 self.replicas.outbox.send_reply(queued.requester, Err(OperationError::Revoked));
                 continue;
             }
+            if queued.requester.export != self.replicas.outbox.policy.writer_export {
+                return self.queued_changes.push_front(queued);
+            }
             if is_full && !matches!(queued.change, Change::Whole(Mutation::Trim(_))) {
                 let peers = self.replicas.peers.iter();
                 if peers.filter(|peer| peer.get_member_link().is_some() && !peer.is_full).count()

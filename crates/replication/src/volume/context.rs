@@ -9,15 +9,16 @@ use pipevol_protocol::{
     VolumeEventKind, VolumeSpec,
 };
 
-use super::VolumeAction;
 use super::attempt::ReplicaTracker;
 use super::committer::Committer;
+use super::{HostEvidence, VolumeAction};
 use crate::exchange::{AttemptId, Command, ShardCommand, ShardStatus};
 use crate::striping::{BLOCK_BYTES, Striping};
 
 pub(super) struct VolumeContext {
     pub spec: VolumeSpec,
     pub committer: Committer,
+    pub host: HostEvidence,
     pub trackers: BTreeMap<DiskId, ReplicaTracker>,
     pub last_attempt: AttemptId,
     pub shard_statuses: Vec<ShardStatus>,
@@ -28,12 +29,13 @@ pub(super) struct VolumeContext {
 }
 
 impl VolumeContext {
-    pub fn new(spec: VolumeSpec, committer: Committer) -> Self {
+    pub fn new(spec: VolumeSpec, committer: Committer, host: HostEvidence) -> Self {
         Self {
             initial_stamp: committer.membership.get_stamp(),
             shard_statuses: vec![ShardStatus::default(); spec.shard_count.into()],
             spec,
             committer,
+            host,
             trackers: BTreeMap::new(),
             last_attempt: AttemptId(0),
             wake_time: None,

@@ -117,6 +117,7 @@ impl VolumeController {
 
     pub(super) fn advance_serving(&mut self, now: Instant) {
         self.report_full_member();
+        self.update_writer(now);
         self.erasure_guard.expire_checks(&mut self.context);
         let tracked = self.context.trackers.keys().copied();
         let unplaced: Vec<_> =

@@ -13,6 +13,7 @@ mod queries;
 mod selection;
 mod status;
 mod takeover;
+mod writer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use pipevol_protocol::{
     VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
 };
 pub use queries::VerifyError;
+pub use writer::HostEvidence;
 
 use self::committer::{Committer, Settlement};
 use self::context::VolumeContext;
@@ -32,10 +34,10 @@ use self::intents::RunningIntent;
 use self::queries::Aggregates;
 use self::takeover::Takeover;
 use crate::exchange::{Check, ClientPolicy, Command, Report, ShardCommand, ShardReport};
-use crate::timing::MIN_REDIAL_INTERVAL;
+use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL};
 
 /// How long a stopping controller waits for its last sync and its last commit.
-const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_TIMEOUT: Duration = DEAD_TIMEOUT;
 
 #[derive(Debug)]
 pub enum VolumeAction {
@@ -84,10 +86,16 @@ pub struct VolumeController {
 
 impl VolumeController {
     /// `owner` must be random. `membership` may be out of date.
-    pub fn new(owner: OwnerId, spec: VolumeSpec, membership: Membership, now: Instant) -> Self {
+    pub fn new(
+        owner: OwnerId,
+        spec: VolumeSpec,
+        membership: Membership,
+        host: HostEvidence,
+        now: Instant,
+    ) -> Self {
         let committer = Committer::new(spec.id, owner, membership, now);
         let mut controller = Self {
-            context: VolumeContext::new(spec, committer),
+            context: VolumeContext::new(spec, committer, host),
             phase: Phase::TakingOver(Takeover::new(now, None).into()),
             policy: ClientPolicy::default(),
             record_copy: Arc::default(),
@@ -302,6 +310,7 @@ impl VolumeController {
         ];
         let policy = ClientPolicy {
             min_export: bounds.into_iter().flatten().fold(self.policy.min_export, Ord::max),
+            writer_export: membership.writer.map(|writer| writer.export),
             min_member_count: spec.min_replica_count.into(),
         };
         if (membership, &spec.description)
@@ -373,16 +382,16 @@ impl VolumeController {
     }
 
     fn advance_stop(&mut self, now: Instant, deadline: Instant, report_count: u16) {
-        let is_synced =
-            report_count == self.context.spec.shard_count && self.context.committer.is_idle();
-        if is_synced && self.get_progress_commit_interval().is_some() {
-            self.propose_change(now, |_| {});
+        let is_synced = report_count == self.context.spec.shard_count;
+        if is_synced {
+            self.context.host.synced_epoch = Some(self.context.committer.membership.epoch);
+            if self.context.committer.is_idle() && self.get_progress_commit_interval().is_some() {
+                self.propose_change(now, |_| {});
+            }
         }
-        let is_done = is_synced && self.context.committer.is_idle();
-        if is_done
-            || self.context.committer.is_failing()
-            || self.context.check_deadline(now, deadline)
-        {
+        let committer = &self.context.committer;
+        let is_done = is_synced && (committer.is_idle() || committer.is_failing());
+        if is_done || self.context.check_deadline(now, deadline) {
             self.finish_stop();
         }
     }

@@ -136,6 +136,24 @@ pub(super) fn select_healthy_set(
     Ok(selected)
 }
 
+/// Whether, in each shard, one of the `selected` replicas proves that it has every acknowledged write.
+pub(super) fn has_acknowledged_writes(
+    replicas: &[ObservedReplica],
+    selected: &BTreeSet<DiskId>,
+    watermarks: &[Position],
+    has_served: bool,
+) -> bool {
+    watermarks.iter().enumerate().all(|(index, watermark)| {
+        iter_candidates(replicas, index).any(|Candidate { disk, is_member, store }| {
+            let is_proven = match has_served {
+                true => store.has_acknowledged_writes,
+                false => is_member && store.continuity >= Continuity::ProcessCrash,
+            };
+            is_proven && selected.contains(&disk) && is_current(&store, Some(watermark))
+        })
+    })
+}
+
 /// The most recent opened replicas of each shard, whatever they lack. It is absent if some shard has
 /// only empty stores, from which the volume would serve zeros and erase the absent replicas.
 pub(super) fn select_salvage_set(

@@ -15,8 +15,8 @@ use pipevol_protocol::{
 use super::attempt::Stage;
 use super::context::VolumeContext;
 use super::selection::{
-    ObservedReplica, SelectionError, is_current, is_unwritten, select_healthy_set,
-    select_salvage_set,
+    ObservedReplica, SelectionError, has_acknowledged_writes, is_current, is_unwritten,
+    select_healthy_set, select_salvage_set,
 };
 use crate::exchange::{Command, Failure, ReconcilePlan, ShardStatus};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
@@ -103,8 +103,11 @@ impl Takeover {
         if let Step::Reconciling { report_count } = &mut self.step {
             *report_count += 1;
         }
+        let may_have_lost_writes = !self.has_served()
+            && context.committer.membership.may_lack_writes
+            && context.may_have_unsynced_client();
         // With a salvage, the operator has accepted the loss.
-        if has_lost_writes && self.salvage_count.is_none() {
+        if (has_lost_writes || may_have_lost_writes) && self.salvage_count.is_none() {
             let min_export = context.spec.head_export.map(ExportId::successor);
             self.min_export = self.min_export.max(Some(min_export.unwrap_or_default()));
         }
@@ -192,14 +195,23 @@ impl Takeover {
         has_every_answer: bool,
     ) {
         let (replicas, shard_count) = (observe_replicas(context), context.spec.shard_count.into());
-        let watermarks = &context.committer.membership.watermarks;
+        let Membership { watermarks, writer, may_lack_writes, .. } = &context.committer.membership;
         let selection = select_healthy_set(&replicas, watermarks, shard_count, self.has_served());
+        let has_unrecorded_loss = writer.is_some()
+            && !may_lack_writes
+            && selection.as_ref().is_ok_and(|selected| {
+                !has_acknowledged_writes(&replicas, selected, watermarks, self.has_served())
+            });
         let is_incomplete = selection.is_err()
             || replicas.iter().any(|replica| replica.is_member && replica.stores.is_none());
         if is_incomplete && !context.check_deadline(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
             return;
         }
         match selection {
+            Ok(_) if has_unrecorded_loss => {
+                tracing::debug!("no member proves that it has every acknowledged write");
+                context.committer.propose(now, |membership| membership.may_lack_writes = true)
+            }
             Ok(healthy_set) => self.adopt_healthy_set(now, context, healthy_set),
             // A replica that is still opening may be the newest.
             Err(_) if self.is_salvage_pending(context) && has_every_answer => {
@@ -292,8 +304,12 @@ impl Takeover {
         }
         let recorded_intent =
             context.shard_statuses.iter().map(|status| status.completed_intent).min();
+        let writer = context.get_expected_writer();
         context.committer.propose(now, |membership| {
             membership.watermarks = watermarks;
+            if !self.has_served() {
+                (membership.writer, membership.may_lack_writes) = (writer, false);
+            }
             membership.awaited_replicas.clear();
             membership.salvage_count = membership.salvage_count.max(salvage_count);
             membership.min_export = membership.min_export.max(self.min_export.unwrap_or_default());
@@ -319,8 +335,8 @@ impl Takeover {
             context.emit_event(VolumeEventKind::VolumeSalvaged, message);
         }
         if self.min_export.is_some() {
-            let message = "every remaining replica lost unflushed writes, and the flushed data is intact; \
-                           the export fails every request until you stop its client and attach the volume again";
+            let message = "unflushed writes may be lost, and the flushed data is intact; the export fails every \
+                           request until you stop its client, detach the volume and attach it again";
             context.emit_event(VolumeEventKind::DataLost, message.to_owned());
         }
     }

@@ -223,6 +223,7 @@ impl Checkers {
             self.losses.record_pong(self.now, link);
         } else if let Response::Opened(opened) = response {
             self.losses.record_opened(self.now, &self.observations, link, opened);
+            self.revocation.record_opened(link, opened.continuity);
             self.update_allowances(link.key.volume, false);
         } else if let Response::Store(StoreResponse::Progress(progress)) = response
             && self.losses.end_journal_failure(link, progress.durable)
@@ -296,7 +297,14 @@ impl Checkers {
             self.inspect_departure((volume, *disk), true);
         }
         let has_lost_writes = is_serving && self.losses.take_destroyed_write_flag(volume);
-        if membership.min_export > previous.min_export && !has_lost_writes {
+        let may_have_lost_writes = self.revocation.check_possible_loss(
+            &self.observations,
+            volume,
+            previous,
+            &membership,
+        )?;
+        if membership.min_export > previous.min_export && !has_lost_writes && !may_have_lost_writes
+        {
             let message = format!("{membership:?} revokes an export that has lost no write");
             return CheckerKind::Revocation.report_violation(message);
         }

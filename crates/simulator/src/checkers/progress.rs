@@ -197,7 +197,7 @@ pub(crate) fn check_serves_requests(simulation: &mut Simulation, volume: VolumeI
         }
         simulation.run_for(Duration::from_millis(200))?;
         wait_until_healthy(simulation)?;
-        simulation.retry_admin_request(AdminRequest::for_attach(volume, None))?;
+        simulation.restore_export(volume)?;
         let now = simulation.cluster.get_time();
         if now > *deadline.get_or_insert(now + PROBE_TIMEOUT) {
             return report_stall(simulation, "successful requests");

@@ -1,11 +1,15 @@
 //! An export is revoked only after a fault has destroyed a synced copy of a write that the controller
-//! no longer keeps. From then on, none of its requests succeeds.
+//! no longer keeps, or by a new owner after a takeover in which no member proved its continuity.
+//! From then on, none of its requests succeeds.
 
 use std::collections::BTreeMap;
 
-use pipevol_protocol::{ExportId, Membership, OperationError, OperationResult, View, VolumeId};
+use pipevol_protocol::{
+    Continuity, DiskId, Epoch, ExportId, Membership, OperationError, OperationResult, ShardKey,
+    View, VolumeId,
+};
 
-use super::observations::Observations;
+use super::observations::{LinkKey, Observations};
 use super::{CheckResult, CheckerKind, Invocation};
 use crate::cluster::ClientInfo;
 
@@ -13,6 +17,8 @@ use crate::cluster::ClientInfo;
 pub(super) struct RevocationChecker {
     /// For each volume, the open export of the head that last had a successful request.
     active_exports: BTreeMap<VolumeId, ExportId>,
+    /// Whether each open of a store in an epoch proved its continuity.
+    proven_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
 }
 
 impl RevocationChecker {
@@ -38,6 +44,36 @@ impl RevocationChecker {
             _ => return Ok(()),
         };
         CheckerKind::Revocation.report_violation(format!("{invocation:?} {problem}"))
+    }
+
+    pub fn record_opened(&mut self, link: LinkKey, continuity: Continuity) {
+        let is_proven = continuity >= Continuity::ProcessCrash;
+        *self.proven_stores.entry((link.disk, link.key, link.epoch)).or_insert(true) &= is_proven;
+    }
+
+    /// Returns whether `membership` may revoke an export for writes that an earlier owner kept.
+    pub fn check_possible_loss(
+        &self,
+        observations: &Observations,
+        volume: VolumeId,
+        previous: &Membership,
+        membership: &Membership,
+    ) -> CheckResult<bool> {
+        let served_epoch = previous.get_served_stamp().epoch;
+        let mut commits = observations.list_commits(volume).iter();
+        let is_new_owner = !commits
+            .any(|(_, commit)| (commit.epoch, commit.owner) == (served_epoch, membership.owner));
+        let is_proven = observations.iter_shards(volume).all(|key| {
+            membership
+                .healthy_set
+                .iter()
+                .all(|disk| self.proven_stores.get(&(*disk, key, membership.epoch)) == Some(&true))
+        });
+        if membership.may_lack_writes && !previous.may_lack_writes && is_new_owner && is_proven {
+            let message = format!("{membership:?} reports a possible loss on proven members");
+            return CheckerKind::Revocation.report_violation(message);
+        }
+        Ok(previous.may_lack_writes && is_new_owner)
     }
 
     pub fn record_closed_export(&mut self, client: &ClientInfo) {

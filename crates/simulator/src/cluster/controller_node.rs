@@ -76,6 +76,9 @@ impl ControllerProcess {
             self.agent.request_heartbeat(&mut context.environment);
         }
         if task.has_exited() {
+            let epoch =
+                task.driver.get_controller().and_then(|controller| controller.get_synced_epoch());
+            context.synced_epochs.extend(epoch.map(|epoch| ((self.node, task.volume), epoch)));
             let restart_at = context.environment.read_clock(self.node) + RESTART_DELAY;
             self.restart_times.insert(task.volume, restart_at);
             self.tasks.remove(&owner);

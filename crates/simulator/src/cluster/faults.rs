@@ -144,6 +144,7 @@ impl Cluster {
     /// Keeps a random subset of the unsynced sectors, and closes no connection.
     pub fn cut_power(&mut self, node: NodeId) -> CheckResult {
         self.end_process(node, HostState::PoweredOff)?;
+        self.context.boot_ids.entry(node).or_default().0 += 1;
         if let Some(replica) = self.replicas.get_mut(&node) {
             // A disk that is out of the host loses its witnesses too.
             let disks = std::mem::take(&mut replica.witnesses).into_keys().map(|(disk, _)| disk);

@@ -20,7 +20,8 @@ use pipevol_api::{ManagerPolicy, RecoveryAction};
 use pipevol_checker::{OperationId, Request};
 use pipevol_manager::rules::{Manager, Records};
 use pipevol_protocol::{
-    DiskId, Membership, Operation, Position, ShardKey, VolumeEventKind, VolumeId, VolumeStatus,
+    BootId, DiskId, Epoch, Membership, Operation, Position, ShardKey, VolumeEventKind, VolumeId,
+    VolumeStatus,
 };
 use pipevol_replication::{ClientId, ShardLimits};
 use pipevol_store::StoreTuning;
@@ -95,6 +96,8 @@ struct Context {
     listeners: BTreeMap<SocketAddr, NodeId>,
     /// What each controller node keeps on its disk.
     controller_markers: BTreeMap<NodeId, VolumeMarkers>,
+    synced_epochs: BTreeMap<(NodeId, VolumeId), Epoch>,
+    boot_ids: BTreeMap<NodeId, BootId>,
     commit_faults: CommitFaults,
     completions: Vec<Completion>,
     volume_events: Vec<VolumeEventKind>,
@@ -162,6 +165,8 @@ impl Cluster {
             checkers,
             listeners: replicas.values().map(|replica| (replica.address, replica.node)).collect(),
             controller_markers: BTreeMap::new(),
+            synced_epochs: BTreeMap::new(),
+            boot_ids: BTreeMap::new(),
             commit_faults: CommitFaults::default(),
             completions: Vec::new(),
             volume_events: Vec::new(),

@@ -7,7 +7,7 @@ use pipevol_api::{ExportReport, ExportSpec, ExportState, VolumeAssignment, Volum
 use pipevol_protocol::{
     CommitRequest, ExportId, OwnerId, ShardIndex, ShardKey, VolumeEvent, VolumeEventKind, VolumeId,
 };
-use pipevol_replication::ClientId;
+use pipevol_replication::{ClientId, HostEvidence};
 use pipevol_supervision::{DriverAction, VolumeDriver};
 use rand::Rng;
 
@@ -50,9 +50,13 @@ impl VolumeTask {
             (shard, ShardTask::new(node, owner, ShardKey { volume: spec.id, shard }, limits))
         });
 
+        let host = HostEvidence {
+            boot_id: Some(*context.boot_ids.entry(node).or_default()),
+            synced_epoch: context.synced_epochs.get(&(node, spec.id)).copied(),
+        };
         let mut task = Self {
             volume: spec.id,
-            driver: VolumeDriver::new(owner, assignment.clone()),
+            driver: VolumeDriver::new(owner, assignment.clone(), host),
             clients: BTreeMap::new(),
             has_urgent_report: false,
             node,

@@ -157,3 +157,73 @@ fn write_that_waited_for_min_replicas_succeeds_only_after_it_is_restored() -> Ch
     assert_eq!(simulation.cluster.count_outstanding_requests(), 1);
     simulation.check_recovery()
 }
+
+#[test]
+fn write_that_waited_for_min_replicas_fails_if_a_salvage_loses_it() -> CheckResult {
+    let volume = VolumeConfig { min_replica_count: 2, ..Default::default() };
+    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    let flushed = write_durable_block(&mut simulation)?;
+    simulation.reduce_members(&REPLICAS[..1])?;
+    simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
+    simulation.run_for(2 * SECOND)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.start_nodes(&REPLICAS[1..]);
+    simulation.run_for(5 * SECOND)?;
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    simulation.wait_for_replies()?;
+    let write = simulation.cluster.list_completions().last().unwrap();
+    assert_eq!(write.result, Err(OperationError::DataLost));
+    assert_eq!(simulation.read_block(0)?, flushed);
+    Ok(())
+}
+
+#[test]
+fn controller_crash_at_any_step_of_a_restoration_loses_no_write_silently() -> CheckResult {
+    let mut revoked_count = 0;
+    for step_count in 0.. {
+        let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+        simulation.run_for(SECOND)?;
+        let images = REPLICAS.map(|node| (node, stall_syncs(&mut simulation, node)));
+        let expected = write_without_flush(&mut simulation)?;
+        let epoch = simulation.cluster.get_membership(VOLUME).epoch;
+        for (node, image) in images {
+            lose_unsynced_writes(&mut simulation, node, image)?;
+        }
+        while simulation.cluster.get_membership(VOLUME).epoch == epoch {
+            simulation.run_for(MILLISECOND)?;
+        }
+        simulation.run_for(step_count * 200 * MICROSECOND)?;
+        simulation.cluster.kill_node(CONTROLLER)?;
+        simulation.cluster.start_node(CONTROLLER);
+        simulation.cluster.set_errors_forbidden(false);
+        if simulation.execute_request(Request::Flush)? != Err(OperationError::Revoked) {
+            assert!(simulation.read_block(0)? == expected, "write lost at step {step_count}");
+            break;
+        }
+        revoked_count += 1;
+        assert!(revoked_count < 500, "the export is revoked long after the restoration");
+    }
+    assert!(revoked_count > 1);
+    Ok(())
+}
+
+#[test]
+fn export_survives_a_power_loss_after_a_clean_stop_or_with_one_proven_member() -> CheckResult {
+    for is_clean_stop in [true, false] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let expected = write_without_flush(&mut simulation)?;
+        simulation.cluster.kill_node(NodeId::Manager)?;
+        if is_clean_stop {
+            simulation.cluster.restart_node(CONTROLLER)?;
+            simulation.run_for(SECOND)?;
+        }
+        simulation.kill_all_nodes()?;
+        for node in &REPLICAS[usize::from(!is_clean_stop)..] {
+            simulation.cluster.cut_power(*node)?;
+        }
+        simulation.cluster.remove_all_faults();
+        assert_eq!(simulation.read_block(0)?, expected);
+    }
+    Ok(())
+}

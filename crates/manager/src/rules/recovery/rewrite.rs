@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pipevol_api::NodeRole;
 use pipevol_protocol::{
-    Checksum, DiskId, Epoch, IntentAction, Membership, OwnerId, RecordStamp, Revision,
+    Checksum, DiskId, Epoch, IntentAction, Membership, OwnerId, RecordStamp, Revision, View, Writer,
 };
 
 use super::assessment::Assessment;
@@ -79,6 +79,11 @@ impl Assessment<'_> {
         record.takeover_revision = if is_new_epoch { membership.revision } else { Revision(0) };
         (record.membership, record.refused_revision, record.clone_source) =
             (membership, None, None);
+        // The commit of the writer may have reached no node's disk.
+        let export = record.find_export(View::Head).map(|export| export.spec.id);
+        if is_new_epoch && record.membership.writer.map(|writer| writer.export) != export {
+            record.membership.writer = export.map(|export| Writer { export, client_boot_id: None });
+        }
         record.replicas.retain(|replica| self.view.disks.contains_key(&replica.disk));
         for disk in record.membership.healthy_set.clone() {
             record.replicas.extend((!record.is_placed(disk)).then(|| ReplicaRecord::new(disk)));

@@ -139,6 +139,8 @@ impl Fleet {
         if !membership.healthy_set.iter().any(|disk| usable.contains_key(disk)) {
             return membership;
         }
+        let writer = spec.head_export.map(|export| Writer { export, client_boot_id: None });
+        membership.writer = writer.or(membership.writer);
         let members = &mut membership.healthy_set;
         members.retain(|disk| usable.contains_key(disk));
         for (disk, directive) in usable {

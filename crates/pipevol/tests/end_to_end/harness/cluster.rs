@@ -13,6 +13,7 @@ use tempfile::TempDir;
 
 use super::{CommandAssertions, EXECUTABLE, build_command, build_pipevol_command, wait_until};
 
+const BOOT_ID_FILE_NAME: &str = "boot-id";
 const FAILURE_LOG_LINE_COUNT: usize = 40;
 
 /// Has fault injection. Fails the test if a node panicked, and prints the logs of a failed test.
@@ -40,6 +41,11 @@ impl TestCluster {
         let witness_root = witness_directory.path().join("root").display().to_string();
         let replica_overrides = options.overrides.entry("replica".into()).or_default();
         replica_overrides.insert("witness_dir".into(), witness_root.into());
+        let boot_id_file = witness_directory.path().join(BOOT_ID_FILE_NAME);
+        fs::write(&boot_id_file, "0").unwrap();
+        let controller_overrides = options.overrides.entry("controller".into()).or_default();
+        controller_overrides
+            .insert("boot_id_file".into(), boot_id_file.display().to_string().into());
         // Tasks then move between event loops on a machine of any size.
         for role in ["controller", "replica"] {
             let overrides = options.overrides.entry(role.into()).or_default();
@@ -77,6 +83,8 @@ impl TestCluster {
     pub fn simulate_reboot(&self) {
         self.kill_all_nodes().unwrap();
         self.delete_witnesses();
+        let path = self.witness_directory.path().join(BOOT_ID_FILE_NAME);
+        fs::write(&path, fs::read_to_string(&path).unwrap() + "0").unwrap();
     }
 
     /// Every replica node must be stopped.
