@@ -12,11 +12,14 @@ use pipevol_protocol::{
 
 use super::peer::{Peer, Ping, Role, Suspicion};
 use super::{Phase, ShardController};
-use crate::exchange::{AttemptStep, Failure, OpenedSummary, PeerStatus, Report, ShardStatus};
+use crate::exchange::{
+    AttemptStep, Failure, LinkId, OpenedSummary, PeerStatus, Report, ShardStatus,
+};
 use crate::lineage::get_rank;
 use crate::timing::{
     ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, DEAD_TIMEOUT, IDLE_EVICTION_DELAY,
     IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT, STATUS_INTERVAL,
+    TAKEOVER_MEMBER_TIMEOUT,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -233,20 +236,21 @@ impl ShardController {
     /// The start of the longest wait for `peer` that has made no progress.
     fn find_wait_start(&self, peer: &Peer, includes_syncs: bool) -> Option<Instant> {
         let link = peer.link.as_ref()?;
-        let queries = self
-            .replicas
-            .queries
-            .values()
-            .filter(|query| query.link == link.id && query.reply.is_none());
         let disk_waits = [
             (!link.unheld_frames.is_empty()).then_some(link.write_progress_at),
             (includes_syncs && link.sync_requested > peer.durable).then_some(link.sync_progress_at),
-            queries.filter_map(|query| query.expected_at).min(),
+            self.find_query_wait_start(link.id),
         ];
         let link_waits =
             [(!link.is_open).then_some(link.dialed_at), link.pending_ping.map(|ping| ping.sent_at)];
         // A full store holds its changes until it has space, and still serves reads.
         disk_waits.into_iter().filter(|_| !peer.is_full).chain(link_waits).flatten().min()
+    }
+
+    fn find_query_wait_start(&self, link: LinkId) -> Option<Instant> {
+        let queries = self.replicas.queries.values();
+        let pending = queries.filter(|query| query.link == link && query.reply.is_none());
+        pending.filter_map(|query| query.expected_at).min()
     }
 
     fn is_unresponsive(&self, now: Instant, peer: &Peer, timeout: Duration) -> bool {
@@ -276,6 +280,9 @@ impl ShardController {
         if self.is_unresponsive(now, peer, DEAD_TIMEOUT) {
             return Some(Failure::Unresponsive);
         }
+        if self.phase == Phase::Reconciling && self.is_blocked_by_full_disk(now, peer) {
+            return Some(Failure::Full);
+        }
         let link = peer.get_open_link().filter(|_| self.phase == Phase::Serving)?;
         let is_late =
             |since: Option<Instant>| since.is_some_and(|since| since + SLOW_TIMEOUT <= now);
@@ -288,6 +295,17 @@ impl ShardController {
             }
         };
         if is_slow { Some(Failure::Slow) } else { peer.is_full.then_some(Failure::Full) }
+    }
+
+    /// Whether a reconciliation would finish sooner without `peer`, which waits for space.
+    fn is_blocked_by_full_disk(&self, now: Instant, peer: &Peer) -> bool {
+        let Some(link) = peer.get_open_link().filter(|_| peer.is_full) else { return false };
+        let is_dispensable = peer.role == Role::Target
+            || self.replicas.peers.iter().filter(|other| !other.is_full).count() >= 2;
+        is_dispensable
+            && self
+                .find_query_wait_start(link.id)
+                .is_some_and(|start| start + TAKEOVER_MEMBER_TIMEOUT <= now)
     }
 
     fn send_pings(&mut self, now: Instant, is_active: bool, suspected_at: Option<Instant>) {

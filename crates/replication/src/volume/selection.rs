@@ -11,6 +11,10 @@ pub(super) struct ObservedReplica {
     pub is_member: bool,
     /// See [`pipevol_protocol::Membership::awaited_replicas`].
     pub is_awaited: bool,
+    /// Its node has answered the last attempt with a disk error.
+    pub has_disk_error: bool,
+    /// A reconciliation has failed because its disk is full.
+    pub is_blocked: bool,
     /// Absent if the replica has not answered. A store is absent if it is damaged or its disk is lost.
     pub stores: Option<Vec<Option<OpenedSummary>>>,
 }
@@ -87,8 +91,13 @@ pub(super) fn select_healthy_set(
             || (has_served
                 && iter_current(index, true).any(|member| member.store.has_acknowledged_writes))
     });
-    let is_needed =
-        |replica: &ObservedReplica| replica.is_awaited || (replica.is_member && !may_omit_members);
+    // A store that does not open proves as little as a damaged one. Its error may pass, so it is
+    // given up only for two others.
+    let has_two_members = (0..shard_count).all(|index| iter_current(index, true).count() >= 2);
+    let is_needed = |replica: &ObservedReplica| {
+        let may_omit = may_omit_members || (replica.has_disk_error && has_two_members);
+        replica.is_awaited || (replica.is_member && !may_omit)
+    };
     let unreached =
         replicas.iter().filter(|replica| is_needed(replica) && replica.stores.is_none());
     let unreached = Vec::from_iter(unreached.map(|replica| replica.disk));
@@ -106,6 +115,7 @@ pub(super) fn select_healthy_set(
             own.is_complete && own.rank.epoch == best.epoch && own.rank >= best
         };
         match replica.is_member {
+            _ if replica.is_blocked => false,
             true => stores.all(|store| store.is_some()),
             false => {
                 stores.clone().all(|store| store.is_some_and(is_prefix))

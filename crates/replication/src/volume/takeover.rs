@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Checksum, Continuity, DiskId, ExportId, Fence, Membership, Position, ShardIndex,
-    VolumeEventKind,
+    Checksum, Continuity, DiskId, ExportId, Fence, Membership, Position, Refusal, ShardIndex,
+    StoreError, VolumeEventKind,
 };
 
 use super::attempt::Stage;
@@ -40,6 +40,8 @@ pub(super) struct Takeover {
     unreadable_sources: BTreeMap<ShardIndex, Vec<DiskId>>,
     /// The selected members, whose damaged stores are replaced by copies.
     selected_members: BTreeSet<DiskId>,
+    /// See [`ObservedReplica::is_blocked`].
+    blocked_replicas: BTreeSet<DiskId>,
 }
 
 impl Takeover {
@@ -52,6 +54,7 @@ impl Takeover {
             min_export,
             unreadable_sources,
             selected_members,
+            blocked_replicas: BTreeSet::new(),
         }
     }
 
@@ -95,6 +98,11 @@ impl Takeover {
 
     pub fn handle_failed_attempt(&mut self, now: Instant, context: &mut VolumeContext) {
         if matches!(self.step, Step::Reconciling { .. }) {
+            let full = context
+                .trackers
+                .iter()
+                .filter(|(_, tracker)| tracker.last_failure == Some(Failure::Full));
+            self.blocked_replicas.extend(full.map(|(disk, _)| disk));
             self.restart(context, now + MAX_REDIAL_INTERVAL / 4);
         }
     }
@@ -194,7 +202,8 @@ impl Takeover {
         started_at: Instant,
         has_every_answer: bool,
     ) {
-        let (replicas, shard_count) = (observe_replicas(context), context.spec.shard_count.into());
+        let (replicas, shard_count) =
+            (observe_replicas(context, &self.blocked_replicas), context.spec.shard_count.into());
         let Membership { watermarks, writer, may_lack_writes, .. } = &context.committer.membership;
         let selection = select_healthy_set(&replicas, watermarks, shard_count, self.has_served());
         let has_unrecorded_loss = writer.is_some()
@@ -252,7 +261,13 @@ impl Takeover {
         let committed =
             BTreeSet::from_iter(context.committer.membership.healthy_set.iter().copied());
         if selected != committed {
-            return propose_healthy_set(now, context, &committed, &selected);
+            return propose_healthy_set(
+                now,
+                context,
+                &committed,
+                &selected,
+                &self.blocked_replicas,
+            );
         }
         let is_damaged = |disk: &DiskId| {
             context.get_attempt(*disk).is_some_and(|attempt| attempt.has_damaged_store())
@@ -372,7 +387,7 @@ impl Takeover {
     }
 }
 
-fn observe_replicas(context: &VolumeContext) -> Vec<ObservedReplica> {
+fn observe_replicas(context: &VolumeContext, blocked: &BTreeSet<DiskId>) -> Vec<ObservedReplica> {
     // The specification can be older than the membership.
     let members = context.committer.membership.healthy_set.iter().copied();
     let disks = BTreeSet::from_iter(
@@ -385,7 +400,18 @@ fn observe_replicas(context: &VolumeContext) -> Vec<ObservedReplica> {
             _ => is_lost.then(|| vec![None; context.spec.shard_count.into()]),
         };
         let is_awaited = context.committer.membership.awaited_replicas.contains(&disk);
-        ObservedReplica { disk, is_member: context.committer.is_member(disk), is_awaited, stores }
+        let failure = context.trackers.get(&disk).and_then(|tracker| tracker.last_failure.as_ref());
+        ObservedReplica {
+            disk,
+            is_member: context.committer.is_member(disk),
+            is_awaited,
+            has_disk_error: matches!(
+                failure,
+                Some(Failure::Refused(Refusal::Store(StoreError::Io(_))))
+            ),
+            is_blocked: blocked.contains(&disk),
+            stores,
+        }
     };
     disks.into_iter().map(observe_replica).collect()
 }
@@ -395,6 +421,7 @@ fn propose_healthy_set(
     context: &mut VolumeContext,
     committed: &BTreeSet<DiskId>,
     selected: &BTreeSet<DiskId>,
+    blocked: &BTreeSet<DiskId>,
 ) {
     if !selected.is_subset(committed) {
         tracing::debug!("takeover adopts a replica from outside the healthy set");
@@ -403,7 +430,8 @@ fn propose_healthy_set(
         let tracker = context.get_tracker(*disk);
         if tracker.attempt.as_ref().is_some_and(|attempt| attempt.stage == Stage::Opened) {
             tracing::debug!("takeover evicts a member that it reached");
-            tracker.last_failure = Some(Failure::Regressed);
+            tracker.last_failure =
+                Some(if blocked.contains(disk) { Failure::Full } else { Failure::Regressed });
         } else {
             tracing::debug!("takeover evicts an unreached or empty member");
         }

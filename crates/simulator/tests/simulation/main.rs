@@ -11,3 +11,4 @@ mod retained_writes;
 mod seeds;
 mod store;
 mod support;
+mod takeover_outages;

@@ -1,0 +1,42 @@
+//! One member with a faulty disk does not block the takeover of two intact ones.
+
+use pipevol_checker::Request;
+use pipevol_replication::STRIPE_BYTES;
+
+use crate::support::*;
+
+#[test]
+fn lagging_member_on_a_full_disk_is_evicted_by_the_takeover() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.cluster.pause_node(REPLICAS[0]);
+    let (offset, length) = (STRIPE_BYTES, 3 * STRIPE_BYTES);
+    simulation.submit_request(Request::Write { offset, length, is_durable: false });
+    simulation.run_for(100 * MILLISECOND)?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.cluster.fill_disk(REPLICAS[0]);
+    simulation.start_nodes(&[REPLICAS[0], CONTROLLER]);
+    simulation.wait_for_members(&REPLICAS[1..])?;
+    assert_eq!(simulation.read_block(0)?, expected);
+    simulation.check_recovery()
+}
+
+#[test]
+fn member_whose_store_does_not_open_is_given_up_only_for_two_others() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.cut_all_power()?;
+    for node in &REPLICAS[..2] {
+        let faults = DiskFaults { read_error_probability: 1.0, ..Default::default() };
+        simulation.cluster.set_disk_faults(*node, faults);
+    }
+    simulation.start_nodes(&simulation.cluster.list_nodes());
+    simulation.assert_unavailable()?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.cluster.set_disk_faults(REPLICAS[1], DiskFaults::default());
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.wait_for_members(&REPLICAS[1..])?;
+    assert_eq!(simulation.read_block(0)?, expected);
+    simulation.check_recovery()
+}
