@@ -23,3 +23,13 @@ replica recovers the store instead, as after a process crash. Those writes were 
 
 A trim waits behind a blocked write. A takeover of members that differ needs space for the copy. Each takeover uses a few
 KiB of the preallocated log. A file system that copies on write gives no guarantee for preallocated space.
+
+## A takeover without the full or unreadable member
+
+A full store's disk waits have no timeout, since it still serves reads. A reconciliation that copied to one therefore never
+ended. Leaving out every lagging member that reports a full disk would be simpler, but that report comes at a threshold, below
+which a small copy still succeeds. So the takeover tries, and after 2 s without a reply it starts again without that member.
+The existing selection takes it back if a shard needs it as a source.
+
+A store whose open failed with `EIO` counted as unreached, and after a power loss a takeover waits for every member. It now
+counts as damaged, but only beside two current members: the error may pass, and one unproven member may be an old image.

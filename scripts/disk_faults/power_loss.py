@@ -53,7 +53,7 @@ class Server:
         """Returns when no cache above the device remains."""
         self.device.power_loss.set()
         self.cluster.kill_nodes(*self.cluster.list_node_names())
-        self.cluster.clear_witnesses()
+        self.cluster.simulate_reboot()
         self._mount_cleanup.close()
 
     def power_on(self, random, keep_probability, unit_bytes):

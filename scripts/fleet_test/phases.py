@@ -145,7 +145,7 @@ def measure_cold_start(fleet, metrics):
     cluster.kill_nodes(*cluster.list_node_names())
     if fleet.etcd:
         fleet.etcd.kill_members()
-    cluster.clear_witnesses()
+    cluster.simulate_reboot()
     started_at = time.monotonic()
     try:
         metrics["nodes_ready_s"] = measure_duration(fleet.restart_processes)

@@ -54,8 +54,12 @@ class TemporaryCluster:
                 path = self.directory / "nodes" / name
                 shutil.rmtree(path, ignore_errors=True)
                 path.symlink_to(create_temporary_directory(cleanup, parent_directory))
-            witness_setting = {"replica.witness_dir": str(self.witness_directory)}
-            self.apply_settings(witness_setting | self._settings)
+            self.change_boot_id()
+            boot_settings = {
+                "replica.witness_dir": str(self.witness_directory),
+                "controller.boot_id_file": str(self.directory / "boot-id"),
+            }
+            self.apply_settings(boot_settings | self._settings)
             self.start_nodes()
             self._cleanup = cleanup.pop_all()
         return self
@@ -146,8 +150,13 @@ class TemporaryCluster:
         self.signal_nodes(signal.SIGTERM, *names)
         wait_until(lambda: not any(map(self.get_pid, names)), "stopped nodes exit")
 
-    def clear_witnesses(self):
-        """Does to the stopped replica nodes what a reboot does."""
+    def change_boot_id(self):
+        """Does to the stopped controller nodes what a reboot does."""
+        (self.directory / "boot-id").write_bytes(os.urandom(16))
+
+    def simulate_reboot(self):
+        """Every node must be stopped."""
+        self.change_boot_id()
         for directory in self.witness_directory.iterdir():
             shutil.rmtree(directory)
 

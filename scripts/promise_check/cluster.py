@@ -115,6 +115,8 @@ class FaultCluster(TemporaryCluster):
     def halt_hosts(self, *names):
         """Kills the nodes and clears what a reboot clears. Their disks lose nothing."""
         self.kill_nodes(*names)
+        if any(name.startswith("controller") for name in names):
+            self.change_boot_id()
         for name in names:
             disks.clear_directory(self.witness_directory / name)
 

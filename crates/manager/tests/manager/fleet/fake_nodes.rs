@@ -1,5 +1,7 @@
 //! What the simulated controller and replica nodes do.
 
+use pipevol_protocol::Writer;
+
 use super::*;
 
 const REBUILD_STEP_COUNT: u64 = 6;

@@ -1,0 +1,33 @@
+# Writes that may be lost with their controller
+
+## Problem
+
+The controller [keeps unflushed writes](retained-writes.md), and restores them after the members lose power. If it restarted
+first, even on SIGTERM, they were gone. QEMU reconnects and repeats only unanswered requests, so its next flush succeeded.
+A new controller cannot know whether a write was lost, only that no member proves the contrary.
+
+## Decisions
+
+**The membership names the export that writes.** A shard admits its writes only after that commit, and `attach` waits for it.
+Failing whichever export exists at the takeover needs no commit, but also fails an export that was attached during the outage.
+The manager's stored URI is no substitute: a socket listens before its takeover, and a client can connect before the report.
+
+**A possible loss is committed before the reconciliation.** My first plan decided in the takeover's last commit. But the
+reconciliation confirms the members before that, so after a crash in between they look uninterrupted. A controller that
+restores its own writes has the same gap, until the members hold them again. One flag, `may_lack_writes`, covers both. A test
+kills the controller at every 200 µs of a restoration.
+
+**A clean stop is recorded on the controller's disk,** as the epoch whose writes are synced. A commit would fail in a site's
+shutdown that stops the managers first. An export belongs to one node, so no other node needs the record. It never has to be
+cleared, because the next takeover serves another epoch, and losing it only fails an export needlessly.
+
+**A client of a Unix socket ends with its host.** The writer carries the boot id, so an ordinary power failure of a site with local
+guests needs no operator. `--single-connection` indicates a proxy, and so a client that may be elsewhere.
+
+**Only a detach clears the state.** Automation repeats `attach`, which had replaced the export under a running client.
+
+## Costs and limits
+
+An attach takes one more commit, and so does a takeover after a reboot. An idle remote client loses its export in a power
+failure although it had nothing unflushed; avoiding that needs a commit before the first write after each idle period.
+A salvage still fails no export.
