@@ -168,5 +168,9 @@ fn old_disk_images_serve_nothing_after_a_controller_restart_without_a_reboot() {
     cluster.run_command("volume set db --io-timeout 30s");
     current_image.restore(&cluster);
     cluster.start_stopped_nodes();
+    // The old images have ended the continuity of every member.
+    assert_errno(read_block(&volume.uri, 0), Errno::IO);
+    cluster.run_command("volume detach db");
+    cluster.run_command("volume attach db");
     assert_pattern(&volume.uri, 0..2 * MIB, Pattern(2));
 }

@@ -303,8 +303,11 @@ impl Checkers {
             previous,
             &membership,
         )?;
-        if membership.min_export > previous.min_export && !has_lost_writes && !may_have_lost_writes
-        {
+        // A recovery of old metadata brings back earlier revocations.
+        let mut earlier_commits = self.observations.list_commits(volume).iter().rev().skip(1);
+        let is_revocation = membership.min_export > previous.min_export
+            && earlier_commits.all(|(_, commit)| commit.min_export != membership.min_export);
+        if is_revocation && !has_lost_writes && !may_have_lost_writes {
             let message = format!("{membership:?} revokes an export that has lost no write");
             return CheckerKind::Revocation.report_violation(message);
         }

@@ -53,6 +53,7 @@ fn detected_rollback_stays_detected_after_a_controller_restart() -> CheckResult 
         simulation.assert_unavailable()?;
 
         replace_disks(&mut simulation, latest_images)?;
+        replace_revoked_export(&mut simulation)?;
         assert_eq!(simulation.read_block(0)?, expected);
         simulation.check_recovery()?;
     }
@@ -164,6 +165,7 @@ fn old_images_without_a_reboot_give_no_old_data_to_a_new_controller() -> CheckRe
     simulation.cluster.start_node(CONTROLLER);
     simulation.assert_unavailable()?;
     replace_disks(&mut simulation, latest_images)?;
+    replace_revoked_export(&mut simulation)?;
     assert_eq!(simulation.read_block(0)?, expected);
     simulation.check_recovery()
 }

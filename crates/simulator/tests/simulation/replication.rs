@@ -82,6 +82,9 @@ fn damaged_half_replicated_write_does_not_destroy_the_acknowledged_version() -> 
                 .delete_witness(node, ShardKey { shard: ShardIndex(1), ..FIRST_SHARD });
         }
         simulation.cluster.remove_all_faults();
+        if is_other_shard_unproven {
+            replace_revoked_export(&mut simulation)?;
+        }
         assert_eq!(simulation.read_block(0)?, expected);
         simulation.check_recovery()?;
     }

@@ -6,8 +6,8 @@ use pipevol_api::AttachRequest;
 use pipevol_checker::Request;
 use pipevol_manager::rules::SnapshotAction;
 use pipevol_protocol::{
-    BLOCK_SIZE, OperationResult, Output, ReplicaStatus, ShardIndex, ShardKey, SnapshotId, View,
-    VolumeEventKind, VolumeId, VolumeState,
+    BLOCK_SIZE, OperationError, OperationResult, Output, ReplicaStatus, ShardIndex, ShardKey,
+    SnapshotId, View, VolumeEventKind, VolumeId, VolumeState,
 };
 use pipevol_replication::{STRIPE_BYTES, ShardLimits};
 pub use pipevol_simulator::*;
@@ -85,6 +85,14 @@ pub fn start_single_copy(config: ClusterConfig) -> CheckResult<Simulation> {
 pub fn write_durable_block(simulation: &mut Simulation) -> CheckResult<Vec<u8>> {
     simulation.write_stripes(1)?;
     simulation.read_block(0)
+}
+
+/// Asserts that the export fails for a possible loss of unflushed writes, and replaces it.
+pub fn replace_revoked_export(simulation: &mut Simulation) -> CheckResult {
+    simulation.cluster.set_errors_forbidden(false);
+    assert_eq!(simulation.execute_request(Request::Flush)?, Err(OperationError::Revoked));
+    simulation.cluster.set_errors_forbidden(true);
+    simulation.restore_export(VOLUME)
 }
 
 /// The files of replica 0 in the first shard.
