@@ -108,6 +108,13 @@ impl Membership {
                 .any(|end| end.epoch == stamp.epoch && end.revision >= stamp.revision)
     }
 
+    /// Whether `epoch` is later than the last one that served, but is not in this history.
+    pub fn has_abandoned(&self, epoch: Epoch) -> bool {
+        epoch > self.get_served_stamp().epoch
+            && self.history.len() < MAX_HISTORY_LENGTH
+            && self.iter_epoch_ends().all(|end| end.epoch != epoch)
+    }
+
     pub fn begin_epoch(&mut self, epoch: Epoch, owner: OwnerId) {
         self.history.push(self.get_stamp());
         self.history.drain(..self.history.len().saturating_sub(MAX_HISTORY_LENGTH));

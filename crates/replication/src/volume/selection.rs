@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pipevol_protocol::{Continuity, DiskId, Epoch, Position};
+use pipevol_protocol::{Continuity, DiskId, Epoch, Membership, Position};
 
 use crate::exchange::OpenedSummary;
 
@@ -166,14 +166,20 @@ pub(super) fn has_acknowledged_writes(
 
 /// The most recent opened replicas of each shard, whatever they lack. It is absent if some shard has
 /// only empty stores, from which the volume would serve zeros and erase the absent replicas.
+/// An abandoned history is selected only if no other store has data.
 pub(super) fn select_salvage_set(
     replicas: &[ObservedReplica],
+    membership: &Membership,
     shard_count: usize,
 ) -> Option<BTreeSet<DiskId>> {
+    let is_preferred = |candidate: &Candidate| {
+        candidate.is_member || !membership.has_abandoned(candidate.store.rank.epoch)
+    };
     let mut selected = BTreeSet::new();
     for candidates in (0..shard_count).map(|index| iter_candidates(replicas, index)) {
-        let best =
-            find_best(candidates.clone()).filter(|best| best.store.rank > Position::default())?;
+        let candidates = candidates.filter(|candidate| candidate.store.rank > Position::default());
+        let best = find_best(candidates.clone().filter(is_preferred))
+            .or_else(|| find_best(candidates.clone()))?;
         selected.extend(
             candidates.filter(|other| other.store.rank == best.store.rank).map(|other| other.disk),
         );

@@ -239,7 +239,11 @@ impl Takeover {
         replicas: &[ObservedReplica],
     ) {
         let salvage_count = self.get_salvage_count(context);
-        let salvage_set = select_salvage_set(replicas, context.spec.shard_count.into());
+        let salvage_set = select_salvage_set(
+            replicas,
+            &context.committer.membership,
+            context.spec.shard_count.into(),
+        );
         self.salvage_count = salvage_set.is_some().then_some(salvage_count);
         if let Some(salvage_set) = salvage_set {
             return self.adopt_healthy_set(now, context, salvage_set);

@@ -768,6 +768,40 @@ fn forked_history_is_reported_and_kept_until_the_operator_gives_it_up() -> Check
     simulation.check_recovery()
 }
 
+/// The abandoned history has the higher epoch, and the selected one has lost its only member.
+#[test]
+fn recovery_continues_from_a_stale_replica_and_not_from_the_abandoned_history() -> CheckResult {
+    for is_below_watermark in [false, true] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let copy = simulation.cluster.get_metadata().clone();
+        simulation.reduce_members(&REPLICAS[2..])?;
+        for _ in 0..2 {
+            simulation.cluster.kill_node(CONTROLLER)?;
+            simulation.cluster.start_node(CONTROLLER);
+            simulation.run_for(5 * SECOND)?;
+        }
+        write_durable_block(&mut simulation)?;
+        simulation.kill_all_nodes()?;
+        simulation.cluster.restore_metadata(copy)?;
+        simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, OTHER_CONTROLLER]);
+        simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?;
+        let expected = write_durable_block(&mut simulation)?;
+        simulation.reduce_members(&REPLICAS[1..2])?;
+        if is_below_watermark {
+            simulation.execute_request(build_write(1))?.unwrap();
+            simulation.execute_request(pipevol_checker::Request::Flush)?.unwrap();
+            simulation.run_for(2 * SECOND)?;
+        }
+        simulation.kill_all_nodes()?;
+        simulation.cluster.wipe_disk(REPLICAS[1])?;
+        simulation.cluster.restore_metadata(back_up_metadata(&simulation))?;
+        simulation.cluster.remove_all_faults();
+        recover_metadata(&mut simulation, true)?;
+        assert!(simulation.read_block(0)? == expected, "{is_below_watermark}");
+    }
+    Ok(())
+}
+
 #[test]
 fn recovery_that_accepts_no_loss_keeps_a_salvaged_history_on_an_unreported_node() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;

@@ -154,6 +154,14 @@ impl<'a> Assessment<'a> {
         stores.filter_map(Claim::get_store_disk).collect()
     }
 
+    /// Whether the store on `disk` has the writes of another history.
+    pub fn has_forked_store(&self, disk: DiskId) -> bool {
+        self.iter_stores().any(|claim| {
+            claim.get_store_disk() == Some(disk)
+                && self.may_have_served(claim.evidence.version.stamp)
+        })
+    }
+
     /// The replicas that may know of a later membership.
     pub fn list_missing_members(&self) -> BTreeSet<DiskId> {
         let holders = self.list_holders();

@@ -115,7 +115,10 @@ impl Assessment<'_> {
             membership.eviction_count.max(recorded_count) + dropped_count as u64;
         let needs_salvage = membership.healthy_set.is_empty();
         if needs_salvage || self.lacks_record_copies() {
-            membership.healthy_set = self.list_holders();
+            // The takeover selects the highest position, which may be that of an abandoned history.
+            let (forked, others): (_, Vec<_>) =
+                self.list_holders().into_iter().partition(|disk| self.has_forked_store(*disk));
+            membership.healthy_set = if others.is_empty() { forked } else { others };
         }
 
         // A serving controller has reported its last commit.
