@@ -65,10 +65,10 @@ impl ContinuityTracker {
             self.witness.held = Some(Position { epoch: fence_epoch, ..held });
         }
         let (Some(durable), old) = (durable, self.witness.durable) else { return };
-        // Two epochs with one number are from two histories, whose positions have no order.
-        let is_other_history =
-            durable.epoch != old.epoch && durable.epoch.number() == old.epoch.number();
-        self.witness.durable = if is_other_history { durable } else { durable.max(old) };
+        // Positions from two histories have no order. If a deposed controller has confirmed an old image,
+        // the watermarks of its successor expose that.
+        let is_other_epoch = durable.epoch == fence_epoch && durable.epoch != old.epoch;
+        self.witness.durable = if is_other_epoch { durable } else { durable.max(old) };
     }
 
     /// Returns the witness if it has changed since the last call.
@@ -83,13 +83,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn second_history_replaces_the_witness_and_an_earlier_epoch_does_not() {
+    fn confirmed_epoch_replaces_the_witness_of_another_history() {
         let build_position = |epoch| Position { epoch, ..Default::default() };
-        for (number, expected) in [(5, Continuity::Unproven), (4, Continuity::RolledBack)] {
-            let witness = Witness { held: None, durable: build_position(Epoch::new(5, 9)) };
+        let (witnessed, lower, sibling) = (Epoch::new(5, 9), Epoch::new(4, 1), Epoch::new(5, 1));
+        for (fence_epoch, epoch, expected) in [
+            (sibling, sibling, Continuity::Unproven),
+            (lower, lower, Continuity::Unproven),
+            (sibling, lower, Continuity::RolledBack),
+        ] {
+            let witness = Witness { held: None, durable: build_position(witnessed) };
             let mut tracker = ContinuityTracker::new(witness);
-            let position = build_position(Epoch::new(number, 1));
-            tracker.record_progress(position.epoch, position, Some(position));
+            let position = build_position(epoch);
+            tracker.record_progress(fence_epoch, position, Some(position));
             assert_eq!(tracker.get_continuity(position), expected);
         }
     }
