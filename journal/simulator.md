@@ -262,7 +262,7 @@ Each run used fresh seeds on a 32-core VM, after the fixes for the previous one.
 | 6 | 200,000 | 3 | 2 |
 | 7 | 200,000 | 2 | 2 |
 | 8, stopped early | 128,000, and 39,000 with 3703f4a | 4 | 1, and 1 unexplained |
-| 9 | 200,000 | 2 | 2, of which one is a [documented limit](#open-violations) |
+| 9 | 200,000 | 2 | 2, of which one is [explained below](#eight-open-seeds) |
 
 Run 9 used the code of commit 6fc747f and the seeds from 1083976854595. The fix that followed it (b728f84) has passed
 only the scripted tests, the 1,000 fixed seeds and 2,417 fresh ones.
@@ -328,23 +328,38 @@ gets `ENOSPC`, because it may be the only way to free space. Damage on such a di
 The first tests for the clone and for the reserve were wrong: without its fix, one failed for another reason and one
 passed. The four scripted tests now fail without their fixes. The endless rebuild has a unit test.
 
-### Open violations
+## Eight open seeds
 
-No checker was changed for these. The three seeds of run 8 were replayed on ab2f9e2 without 3703f4a.
+Runs 8 and 9 and the [fourth promise check](promise-check.md#fourth-check) left these. All eight replay on commit 962f96b.
+Six had been classed as errors of the checker. Three of those six are bugs in the product.
 
-| Run | Seed | Class | Cause |
+| Seed | Wrong | Cause | Change |
 |---|---|---|---|
-| 9 | 1083976975045 | Lost flushed write and stale read, without an error | The only member crashed 6 ms after a sync, before the journal's marker. Every node then lost power, and that journal segment was truncated, which looks like a torn tail. [The guarantees](../docs/guarantees.md) list this limit. Removing it costs a second sync for each flush. |
-| 8 | 329878441267 | Checker | The manifest of the only replica was damaged, and the check of full disks still required reads after a restart. An allowance would also have hidden seed 26236663418. |
-| 8 | 329878521185 | Checker | An accepted loss selected a history whose only copy of a block was truncated. The checker required a verification without mismatches. |
-| 8 | 329878450651 | Availability, unexplained | After a fork, one member had a damaged superblock and the other had the second history. The volume asked for a salvage, which the checker did not allow. |
+| 329878521185 | Product | `metadata recover` said that it gave up one history, and the selected one had only a stale replica. It made every store a member, and the takeover chose the highest position, which was in the abandoned history. That overwrote the selected one. | The recovery and the salvage prefer stores of the selected history. |
+| 549489320733 | Product | A truncation hit block 0, written at sequence 52, with 45 durable. The checker recovers a copy with the store's own code, which took that for a torn tail and returned an older, intact version. The repair was right. | Recovery must tell damage from a torn tail. No checker changed. |
+| 1083976975045 | Product | The only member crashed 7 ms after a sync, before the journal's marker. Every node then lost power, and that journal segment was truncated, which looks like a torn tail. | A sole member's flush must wait for its marker. No checker changed. |
+| 329878441267 | Product | The only replica had a bad bit in a log and in a manifest. `verify` passed, and the next restart lost the volume. | `verify` must repair metadata. No checker changed. |
+| 549489354225 | Checker | The only member's segment was deleted, and it failed to return block 244, which a client had filled with zeros. 0.1 ms later, the repair of block 9 created the segment again, so the hole matched that checksum when the mark was sent. | See `has_intact_data` below. |
+| 549489366231, 549489396474 | Checker | A replica joined 162 ms and 70 ms before a recovery, whose plan still listed it as missing. The operator accepted that, so the recovery evicted it. It rejoined within 140 ms. | An accepted plan excuses the eviction of the members that it names. |
+| 329878450651 | Checker | A recovery selected a history whose only member was damaged. Its salvage failed, because the one readable replica was stalled, and the volume rightly asked for another. The checker took that replica for current, since it had been a member of the abandoned history. | A store that was no member of the selected history counts as stale until a controller confirms it. |
 
-### Limits of the checkers
+The first seed was visible only because the abandoned history also had a damaged block: after an accepted loss, the history
+checker allows old data. `recovery_continues_from_a_stale_replica_and_not_from_the_abandoned_history` is its test. Removing
+the abandoned stores from the placement was rejected, because they may be the only ones with data.
 
-A second reading of the changes for the false alarms found none that allows a stale or torn read. These are wider
-than their causes:
+## Narrowed allowances
 
-- The erasure checker allows the deletion of a removed replica once any other member has left, even by a planned retirement.
-- It skips a shard if a remaining store does not open, so only the progress checker found seed 26236663418.
-- Index damage on any disk allows a `Lost` version in place of zeros, if no member has the zeros.
-- The allowed salvage after a replaced history excuses a real loss of availability.
+An audit found these wider than their causes.
+
+| Allowance | Excused | Now excuses |
+|---|---|---|
+| `has_replaced_history` | A salvage of a volume whose members were current, but had a witness from a history with a higher epoch | Nothing. The product is fixed. |
+| An accepted loss | Old data in every volume, and the loss of any volume or snapshot | Only the volumes for which the accepted plan names a loss. A volume may vanish only if the plan removes it, or no copy is left. |
+| `has_failed_member` | The deletion of a removed replica once any other member had left | Only if a member was evicted, wiped or rolled back since the removal |
+| A remaining store that does not open | The whole shard. Damaged metadata alone did not even start the check. | That store has no version, unless its fault came during the operation. |
+| `has_intact_data` | A lost mark on any block that the store had reported, if its recovery read any journaled block | Only a version whose slot a fault has changed, and which the store then failed to return |
+| `has_damaged_index` | A `Lost` version in place of zeros, after index damage on any disk | Only in a range that a store of that shard, with a damaged index, has reported as lost |
+
+The witness kept a higher epoch because a lower one might be that of a deposed controller, which has confirmed an old image.
+That protection was redundant. An epoch commits its watermarks before it acknowledges a write, so the watermarks expose any
+store from an earlier epoch. A confirmed position in the fence's epoch now replaces the witness of any other epoch.

@@ -155,11 +155,22 @@ impl AdminClient {
         let id = attempt.started_at.as_nanos() as u64;
         self.next_poll_at =
             now + ((now - attempt.started_at) / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
-        let result =
-            match cluster.call_manager(|manager, now| request.poll_result(manager, now, id)) {
-                None | Some(Err(ApiError { code: ErrorCode::Pending, .. })) => return Ok(()),
-                Some(result) => result,
-            };
+        let mut accepted_plan = None;
+        let result = cluster.call_manager(|manager, now| {
+            if matches!(request, AdminRequest::RecoverMetadata { accepts_losses: true }) {
+                accepted_plan = manager.get_recovery_plan(now, None).ok();
+            }
+            request.poll_result(manager, now, id)
+        });
+        if let Some(plan) = accepted_plan {
+            let nodes = cluster.list_replica_nodes().into_iter();
+            let disks = nodes.map(|node| (node.to_string(), cluster.get_disk(node).id)).collect();
+            cluster.get_checkers().observe_accepted_plan(&plan, &disks);
+        }
+        let result = match result {
+            None | Some(Err(ApiError { code: ErrorCode::Pending, .. })) => return Ok(()),
+            Some(result) => result,
+        };
         tracing::trace!("admin: {request:?} returned {result:?}");
         if let Ok(Some(report)) = &result {
             identity::check_verify_report(cluster.get_checkers(), attempt.started_at, report)?;
@@ -189,15 +200,6 @@ fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
         AdminRequest::CreateVolume(id, config) => checkers.register_volume(id, config.shard_count),
         AdminRequest::Volume(volume, VolumeAction::Salvage) => {
             checkers.losses.record_salvage(volume)
-        }
-        AdminRequest::RecoverMetadata { accepts_losses: true }
-            if !checkers.metadata.has_every_report || checkers.losses.has_destroyed_evidence() =>
-        {
-            checkers
-                .observations
-                .list_volumes()
-                .into_iter()
-                .for_each(|volume| checkers.losses.record_salvage(volume));
         }
         AdminRequest::Snapshot(volume, _, SnapshotAction::Create) => {
             attempt.snapshot_creation = Some(checkers.history.model.begin_snapshot(volume));

@@ -226,7 +226,8 @@ pub(super) fn check_stored_data(
             blocks.is_ok_and(|blocks| get_content(&blocks) == expected)
         };
         let is_destroyed = stored == Some(Content::Lost)
-            && (expected != Some(Content::Zero) || losses.has_damaged_index())
+            && (expected != Some(Content::Zero)
+                || checkers.unreadable.has_lost_index_page(key, block))
             && losses.get_allowances(key.volume).unreadable_blocks
             && !observations.list_members(key.volume).iter().any(has_intact_copy);
         if expected.is_some() && stored != expected && !is_destroyed {

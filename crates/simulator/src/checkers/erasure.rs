@@ -77,7 +77,7 @@ pub(super) fn check_lost_mark(
         };
         let is_intact = match mark {
             LostMark::Versions(keys) => (keys.iter().filter_map(|key| scan.entries.get(key)))
-                .any(|entry| has_intact_data(checkers, (disk, link.key), &scan, entry)),
+                .any(|entry| has_intact_data(checkers, (disk, link.key), entry)),
             LostMark::Range(blocks) => !scan.is_lost(blocks.start) || !scan.is_lost(blocks.end - 1),
         };
         if is_intact {
@@ -98,28 +98,25 @@ pub(super) fn check_departure(
     is_current: bool,
 ) -> CheckResult {
     let members = checkers.observations.list_members(volume);
-    let mut records = members.iter().map(|member| checkers.losses.get_disk(*member));
-    // An order to delete can arrive after the member that was checked for it has failed.
-    let commits = checkers.observations.list_commits(volume).iter();
-    let later_sets =
-        commits.filter(|(time, commit)| *time >= started_at && !commit.healthy_set.contains(&disk));
-    let has_failed_member =
-        (later_sets.flat_map(|(_, commit)| &commit.healthy_set)).any(|member| {
-            !members.contains(member)
-                || checkers.losses.get_disk(*member).replaced_at >= Some(started_at)
-        });
+    let records = members.iter().map(|member| checkers.losses.get_disk(*member));
     if has_read_errors(checkers, disk)
-        || (has_failed_member && checkers.observations.is_removed_replica(volume, disk))
-        || records.clone().all(|record| record.damaged_at.is_none())
-        || records.any(|record| record.damaged_at >= Some(started_at))
+        || has_lost_checked_member(checkers, (volume, disk), started_at)
+        || records.clone().all(|record| !record.has_damaged_data && !record.has_damaged_metadata)
+        || records.clone().any(|record| record.damaged_at >= Some(started_at))
     {
         return Ok(());
     }
     tracing::debug!("copy is erased beside a member that has had damage");
     for key in checkers.observations.iter_shards(volume) {
-        let scans = members.iter().chain([&disk]).map(|disk| inspector.scan_store(*disk, key));
-        let Ok(mut remaining) = scans.collect::<Result<Vec<_>, _>>() else { continue };
-        let departing = remaining.pop().expect("the departing store was scanned");
+        let Ok(departing) = inspector.scan_store(disk, key) else { continue };
+        let remaining = Vec::from_iter(members.iter().map(|disk| inspector.scan_store(*disk, key)));
+        // A store that does not open has no version. Only a fault during the operation excuses that.
+        let has_late_fault = remaining.iter().zip(records.clone()).any(|(scan, record)| {
+            scan.is_err() && record.metadata_damaged_at.max(record.replaced_at) >= Some(started_at)
+        });
+        if has_late_fault {
+            continue;
+        }
         let is_needed = |entry: &&ScanEntry| {
             let lacks_entry = |scan: &StoreScan| match scan.entries.get(&entry.key) {
                 Some(own) if own.content != Content::Lost => {
@@ -132,8 +129,8 @@ pub(super) fn check_departure(
                         && scan.is_lost(entry.key.block)
                 }
             };
-            has_intact_data(checkers, (disk, key), &departing, entry)
-                && remaining.iter().all(lacks_entry)
+            has_intact_data(checkers, (disk, key), entry)
+                && remaining.iter().flatten().all(lacks_entry)
         };
         if let Some(entry) = departing.entries.values().find(is_needed) {
             return report_violation(format!(
@@ -144,17 +141,40 @@ pub(super) fn check_departure(
     Ok(())
 }
 
-/// `scan` is from a recovery, whose writeback can restore a slot that the running store cannot read.
+/// The order to delete a removed replica can arrive after the member that was checked for it has been
+/// evicted, wiped or rolled back. A planned retirement has its own check, and excuses nothing.
+fn has_lost_checked_member(
+    checkers: &Checkers,
+    (volume, disk): (VolumeId, DiskId),
+    started_at: Time,
+) -> bool {
+    let Checkers { observations, losses, .. } = checkers;
+    let members = observations.list_members(volume);
+    let is_replaced = |member: &DiskId| losses.get_disk(*member).replaced_at >= Some(started_at);
+    let mut changes = observations.list_commits(volume).array_windows();
+    observations.is_removed_replica(volume, disk)
+        && (members.iter().any(is_replaced)
+            || changes.any(|[(_, old), (time, new)]| {
+                let is_evicted = |member: &DiskId| {
+                    !new.healthy_set.contains(member)
+                        && (!members.contains(member) || is_replaced(member))
+                };
+                *time >= started_at
+                    && (new.eviction_count, new.epoch) != (old.eviction_count, old.epoch)
+                    && !old.healthy_set.contains(&disk)
+                    && old.healthy_set.iter().any(is_evicted)
+            }))
+}
+
+/// `entry` is from a recovery, which can read a damaged slot that the running store could not: its replay
+/// rewrites the slot, and the hole in a deleted or truncated segment that has grown again matches zeros.
 fn has_intact_data(
     checkers: &Checkers,
     (disk, key): (DiskId, ShardKey),
-    scan: &StoreScan,
     entry: &ScanEntry,
 ) -> bool {
-    let has_damaged_slot = scan.has_journaled_blocks
-        && checkers.losses.get_disk(disk).has_damaged_data
-        && checkers.unreadable.unrepaired_blocks.contains(&(key, entry.key.block, disk));
-    matches!(entry.content, Content::Data(_)) && !entry.is_corrupt && !has_damaged_slot
+    let Content::Data(checksum) = entry.content else { return false };
+    !entry.is_corrupt && !checkers.unreadable.has_damaged_slot(key, entry.key.block, disk, checksum)
 }
 
 fn has_read_errors(checkers: &Checkers, disk: DiskId) -> bool {

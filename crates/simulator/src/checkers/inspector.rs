@@ -9,7 +9,6 @@ use pipevol_protocol::{
     StoreRequest, StoreResponse, Tag, VersionKey, View,
 };
 use pipevol_replication::Witness;
-use pipevol_store::disk::{DiskOperation, DiskOutput};
 use pipevol_store::memory_disk::MemoryDisk;
 use pipevol_store::staging::StagingRing;
 use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
@@ -39,8 +38,6 @@ pub(super) enum Interruption {
 pub(super) struct StoreScan {
     pub position: Position,
     pub entries: BTreeMap<VersionKey, ScanEntry>,
-    /// The recovery has read blocks from the journal, and written them to the segments.
-    pub has_journaled_blocks: bool,
     lost_ranges: Vec<BlockRange>,
 }
 
@@ -100,7 +97,7 @@ impl Inspector<'_> {
             scan.lost_ranges.extend(lost_ranges.into_iter().map(|range| range.blocks));
             start = end;
         }
-        Ok(StoreScan { has_journaled_blocks: store.has_journaled_blocks, ..scan })
+        Ok(scan)
     }
 
     pub(super) fn recover_store(
@@ -130,13 +127,7 @@ impl Inspector<'_> {
             staging_ring,
             witness,
         };
-        let mut store = RecoveredStore {
-            store: Store::open(options, now),
-            disk,
-            key,
-            now,
-            has_journaled_blocks: false,
-        };
+        let mut store = RecoveredStore { store: Store::open(options, now), disk, key, now };
         while store.wait_for_event()? != StoreEvent::Opened {}
         Ok(store)
     }
@@ -147,7 +138,6 @@ pub(super) struct RecoveredStore {
     disk: MemoryDisk,
     key: ShardKey,
     now: Instant,
-    has_journaled_blocks: bool,
 }
 
 impl RecoveredStore {
@@ -220,10 +210,7 @@ impl RecoveredStore {
         loop {
             while let Some(request) = self.store.poll_disk_request(self.now) {
                 let id = request.id;
-                let is_journal = matches!(request.operation, DiskOperation::Journal(_));
                 let result = self.disk.execute_request(self.key.shard, request);
-                self.has_journaled_blocks |=
-                    is_journal && matches!(result, Ok(DiskOutput::Data(_)));
                 self.store.handle_disk_completion(self.now, id, result);
             }
             match self.store.poll_event() {

@@ -57,6 +57,7 @@ pub(super) struct DiskRecord {
     pub read_failed_at: Option<Time>,
     /// Damage can stay undetected for any time, so a confirmation does not clear it.
     pub has_damaged_metadata: bool,
+    pub metadata_damaged_at: Option<Time>,
     /// In a segment or in the index.
     pub has_damaged_data: bool,
     pub has_damaged_index: bool,
@@ -75,8 +76,6 @@ struct StoreRecord {
     witnessed_at: Option<Time>,
     /// What it had on stable storage when its disk was last wiped or rolled back.
     destroyed_position: Position,
-    /// It has last opened in a lower epoch than that, which its witness may still show.
-    has_lower_epoch: bool,
     /// When the store last opened at or above its watermark, without a witness.
     passed_watermark_at: Option<Time>,
     /// The store could not prove its continuity when it reopened, and is not confirmed again yet.
@@ -156,17 +155,6 @@ impl LossModel {
         observations.list_members(volume).iter().copied().filter(is_durable).collect()
     }
 
-    /// Whether an old image has replaced a history with a higher epoch on every member. A rebuild in a
-    /// second history does not clear that evidence.
-    pub fn has_replaced_history(&self, observations: &Observations, volume: VolumeId) -> bool {
-        observations.iter_shards(volume).any(|key| {
-            observations
-                .list_members(volume)
-                .iter()
-                .all(|disk| self.get_store(*disk, key).has_lower_epoch)
-        })
-    }
-
     /// Whether a controller has confirmed each member since its last fault. Damage or a failed sync of the
     /// journal does not always make it open the store again.
     pub fn are_members_confirmed(&self, observations: &Observations, volume: VolumeId) -> bool {
@@ -180,10 +168,10 @@ impl LossModel {
         })
     }
 
-    /// Whether a recovery of the metadata may have to give something up, although every node runs.
-    pub fn has_destroyed_evidence(&self) -> bool {
+    /// Whether a recovery of `volume` may have to give something up, although every node runs.
+    pub fn has_destroyed_evidence(&self, volume: VolumeId) -> bool {
         self.disks.values().any(|disk| disk.replaced_at.is_some() || disk.has_damaged_metadata)
-            || self.volumes.values().any(|volume| volume.allowances.old_data)
+            || self.get_allowances(volume).old_data
     }
 
     /// Whether any disk has been damaged, or has failed a read since `time`.
@@ -204,10 +192,6 @@ impl LossModel {
 
     pub fn has_damaged_data(&self, disk: DiskId) -> bool {
         self.get_disk(disk).has_damaged_data
-    }
-
-    pub(super) fn has_damaged_index(&self) -> bool {
-        self.disks.values().any(|disk| disk.has_damaged_index)
     }
 
     pub(super) fn has_full_disk(&self) -> bool {
@@ -277,7 +261,9 @@ impl LossModel {
                         progress.durable;
                 }
             }
-            DiskFault::DamagedMetadata => record.has_damaged_metadata = true,
+            DiskFault::DamagedMetadata => {
+                (record.has_damaged_metadata, record.metadata_damaged_at) = (true, Some(now))
+            }
             // Damage to an unsynced write cannot be told from a write that power loss has torn.
             DiskFault::DamagedData | DiskFault::DamagedIndex => {
                 record.has_damaged_index |= matches!(fault, DiskFault::DamagedIndex);
@@ -313,7 +299,6 @@ impl LossModel {
         let watermark =
             membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
         let store = self.stores.entry((link.disk, link.key)).or_default();
-        store.has_lower_epoch = rank.epoch < store.destroyed_position.epoch;
         store.is_unproven =
             opened.continuity == Continuity::Unproven && store.confirmed_at.is_some();
         if Some(&rank) >= watermark && store.witnessed_at <= rebooted_at {

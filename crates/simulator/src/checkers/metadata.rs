@@ -1,10 +1,12 @@
 //! Old metadata excuses old data only if it is an unmarked copy, and no member has told the manager of
 //! the newer history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pipevol_api::Heartbeat;
+use pipevol_api::{Heartbeat, RecoveryAction, VolumeRecovery};
 use pipevol_protocol::{DiskId, Membership, RecordStamp, VolumeId};
+
+use crate::environment::Time;
 
 #[derive(Default)]
 pub(crate) struct MetadataChecker {
@@ -14,6 +16,10 @@ pub(crate) struct MetadataChecker {
     pub has_every_report: bool,
     /// The stamps of the record copies that the running manager has been told of.
     reported_stamps: BTreeMap<(VolumeId, DiskId), RecordStamp>,
+    /// The volumes that an accepted plan has given up entirely.
+    pub removed_volumes: BTreeSet<VolumeId>,
+    /// When an accepted plan last gave up each member.
+    pub member_removal_times: BTreeMap<(VolumeId, DiskId), Time>,
 }
 
 impl MetadataChecker {
@@ -22,6 +28,20 @@ impl MetadataChecker {
         self.reported_stamps.extend(
             stores.filter_map(|store| Some(((store.volume, store.disk?), store.version.stamp))),
         );
+    }
+
+    /// `disks` has the present disk of each replica node, by the node's name.
+    pub(super) fn record_accepted_loss(
+        &mut self,
+        now: Time,
+        recovery: &VolumeRecovery,
+        disks: &BTreeMap<String, DiskId>,
+    ) {
+        if recovery.action == RecoveryAction::Remove {
+            self.removed_volumes.insert(recovery.id);
+        }
+        let members = recovery.missing_members.iter().filter_map(|node| disks.get(node));
+        self.member_removal_times.extend(members.map(|disk| ((recovery.id, *disk), now)));
     }
 
     pub fn forget_reports(&mut self) {

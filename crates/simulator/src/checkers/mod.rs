@@ -19,7 +19,7 @@ mod unreadable;
 
 use std::collections::BTreeMap;
 
-use pipevol_api::Assignments;
+use pipevol_api::{Assignments, RecoveryPlan};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
     CatalogChange, DiskId, ExportId, Membership, Mutation, Operation, OperationResult, OwnerId,
@@ -252,6 +252,16 @@ impl Checkers {
             .for_each(|deletion| self.inspect_departure((deletion.volume, deletion.disk), false));
     }
 
+    /// An operator has accepted the losses of `plan`. That excuses only the volumes for which it names one.
+    pub fn observe_accepted_plan(&mut self, plan: &RecoveryPlan, disks: &BTreeMap<String, DiskId>) {
+        for recovery in plan.volumes.iter().filter(|recovery| recovery.loss.is_some()) {
+            if !self.metadata.has_every_report || self.losses.has_destroyed_evidence(recovery.id) {
+                self.losses.record_salvage(recovery.id);
+                self.metadata.record_accepted_loss(self.now, recovery, disks);
+            }
+        }
+    }
+
     pub fn observe_proposal(&mut self, membership: &Membership) {
         self.losses.record_proposal(self.now, membership);
     }
@@ -292,6 +302,12 @@ impl Checkers {
             .iter_epoch_ends()
             .any(|end| end.epoch == previous.epoch && end >= previous.get_stamp());
         let is_abandoned = !is_successor && self.losses.get_allowances(volume).old_data;
+        if is_abandoned && !is_serving {
+            // A member of the abandoned history lacks the writes of the selected one.
+            for disk in self.observations.list_foreign_members(volume, &membership) {
+                self.losses.record_adoption(self.now, volume, disk);
+            }
+        }
         let is_retirement = membership.eviction_count == previous.eviction_count && !is_abandoned;
         for disk in removed.filter(|_| is_retirement) {
             self.inspect_departure((volume, *disk), true);

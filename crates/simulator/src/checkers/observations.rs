@@ -139,6 +139,19 @@ impl Observations {
         self.get_membership(volume).map_or(&[], |membership| &membership.healthy_set)
     }
 
+    /// The members of `membership` that were none when its history last served.
+    pub(super) fn list_foreign_members(
+        &self,
+        volume: VolumeId,
+        membership: &Membership,
+    ) -> Vec<DiskId> {
+        let epoch = membership.get_served_stamp().epoch;
+        let served = self.list_commits(volume).iter().rfind(|(_, commit)| commit.epoch == epoch);
+        let mut members = membership.healthy_set.clone();
+        members.retain(|disk| served.is_some_and(|(_, commit)| !commit.healthy_set.contains(disk)));
+        members
+    }
+
     pub(super) fn get_progress(&self, disk: DiskId, key: ShardKey) -> Progress {
         self.progress.get(&(disk, key)).copied().unwrap_or_default()
     }

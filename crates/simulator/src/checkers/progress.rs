@@ -92,7 +92,10 @@ fn forget_lost_objects(simulation: &mut Simulation) -> CheckResult {
                 snapshots.remove(&name);
             }
         }
-        match is_absent(AdminRequest::ListSnapshots(volume))? {
+        let is_lost = is_absent(AdminRequest::ListSnapshots(volume))?
+            && (simulation.cluster.get_checkers().metadata.removed_volumes.contains(&volume)
+                || simulation.cluster.is_volume_destroyed(volume));
+        match is_lost {
             true => simulation.inventory.remove(&volume),
             false => simulation.inventory.insert(volume, snapshots),
         };
@@ -139,18 +142,23 @@ pub(crate) fn wait_until_healthy(simulation: &mut Simulation) -> CheckResult {
     })
 }
 
-/// A replica that was rebuilt after `faults_ended_at` must stay a member of an idle volume.
+/// A replica that was rebuilt after `faults_ended_at` must stay a member of an idle volume, unless an
+/// operator has since accepted a recovery plan that names it as missing.
 pub(crate) fn check_stable_members(
     simulation: &mut Simulation,
     faults_ended_at: Time,
 ) -> CheckResult {
     simulation.run_for(STABLE_DURATION)?;
-    let Checkers { observations, losses, .. } = simulation.cluster.get_checkers();
+    let Checkers { observations, losses, metadata, .. } = simulation.cluster.get_checkers();
     for volume in observations.list_volumes() {
         let mut joined_disks = Vec::new();
         for [(_, old), (time, new)] in observations.list_commits(volume).array_windows() {
             let is_evicted = |disk: &&DiskId| {
+                let removed_at = metadata.member_removal_times.get(&(volume, **disk));
+                let is_given_up = new.epoch != old.epoch
+                    && removed_at.is_some_and(|at| (faults_ended_at..*time).contains(at));
                 new.eviction_count > old.eviction_count
+                    && !is_given_up
                     && old.healthy_set.contains(disk)
                     && !new.healthy_set.contains(disk)
             };
@@ -259,8 +267,7 @@ fn may_need_salvage(checkers: &Checkers, volume: VolumeId) -> bool {
     // A clone of a salvaged volume may lack its snapshot.
     let has_served = observations.list_commits(volume).iter().any(|(_, commit)| is_serving(commit));
     losses.list_durable_members(observations, volume).is_empty()
-        || (losses.get_allowances(volume).old_data
-            && (!has_served || losses.has_replaced_history(observations, volume)))
+        || (losses.get_allowances(volume).old_data && !has_served)
 }
 
 fn get_state(simulation: &Simulation, volume: VolumeId) -> Option<VolumeState> {

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_protocol::{
-    BlockIndex, BlockRange, BlockRun, DiskId, Position, Request, Response, Sequence, ShardKey,
-    StoreReply, StoreRequest, StoreResponse, Tag, View, VolumeId,
+    BLOCK_SIZE, BlockIndex, BlockRange, BlockRun, Checksum, DiskId, Position, Request, Response,
+    Sequence, ShardKey, StoreReply, StoreRequest, StoreResponse, Tag, View, VolumeId,
 };
 
 use super::loss_model::LossModel;
@@ -25,9 +25,13 @@ pub(crate) struct UnreadableBlocks {
     /// When each disk last returned the block damaged, absent or lost for a known cause.
     failure_times: BTreeMap<(ShardKey, BlockIndex, DiskId), Time>,
     /// The blocks that a scan or a read has found damaged, and to which no repair has been sent since.
-    pub unrepaired_blocks: BTreeSet<(ShardKey, BlockIndex, DiskId)>,
+    unrepaired_blocks: BTreeSet<(ShardKey, BlockIndex, DiskId)>,
     /// The blocks that a repair has marked as lost, and at which position.
     marks: BTreeMap<ShardKey, Vec<(BlockRange, Position)>>,
+    /// The ranges that stores with a damaged index have reported as lost.
+    lost_index_ranges: BTreeSet<(ShardKey, BlockIndex, BlockIndex)>,
+    /// The checksums that the slots had before a fault changed them.
+    damaged_slots: Vec<(DiskId, Checksum)>,
     pub marked_replicas: BTreeSet<(VolumeId, DiskId)>,
     clone_sources: BTreeMap<VolumeId, VolumeId>,
 }
@@ -40,6 +44,30 @@ pub(super) fn iter_blocks(runs: &[BlockRun]) -> impl Iterator<Item = (&BlockRun,
 impl UnreadableBlocks {
     pub fn register_clone(&mut self, source: VolumeId, clone: VolumeId) {
         self.clone_sources.insert(clone, source);
+    }
+
+    /// A fault has changed a segment on `disk` from `old_bytes` to `new_bytes`.
+    pub fn record_segment_damage(&mut self, disk: DiskId, old_bytes: &[u8], new_bytes: &[u8]) {
+        let mut new_slots = new_bytes.chunks(BLOCK_SIZE);
+        let changed = old_bytes.chunks(BLOCK_SIZE).filter(|slot| new_slots.next() != Some(slot));
+        self.damaged_slots.extend(changed.map(|slot| (disk, Checksum::compute(slot))));
+    }
+
+    /// Whether a fault has hit the slot with `checksum`, and the store has since failed to return `block`.
+    pub(super) fn has_damaged_slot(
+        &self,
+        key: ShardKey,
+        block: BlockIndex,
+        disk: DiskId,
+        checksum: Checksum,
+    ) -> bool {
+        self.unrepaired_blocks.contains(&(key, block, disk))
+            && self.damaged_slots.contains(&(disk, checksum))
+    }
+
+    pub(super) fn has_lost_index_page(&self, key: ShardKey, block: BlockIndex) -> bool {
+        let mut ranges = self.lost_index_ranges.iter();
+        ranges.any(|&(other, start, end)| other == key && (start..end).contains(&block))
     }
 
     pub(super) fn has_failed(
@@ -113,14 +141,17 @@ impl UnreadableBlocks {
         response: &Response,
     ) {
         let Response::Store(StoreResponse::Reply { tag, reply }) = response else { return };
-        if let StoreReply::Entries { entries, .. } = reply {
+        let disk = losses.get_disk(link.disk);
+        if let StoreReply::Entries { entries, lost_ranges, .. } = reply {
+            let ranges = lost_ranges.iter().filter(|_| disk.has_damaged_index);
+            self.lost_index_ranges
+                .extend(ranges.map(|range| (link.key, range.blocks.start, range.blocks.end)));
             let corrupt = entries.iter().filter(|entry| entry.is_corrupt);
             self.unrepaired_blocks
                 .extend(corrupt.map(|entry| (link.key, entry.key.block, link.disk)));
         }
         let StoreReply::Blocks(runs) = reply else { return };
         let read = self.reads.remove(&(link, *tag)).expect("a reply follows its request");
-        let disk = losses.get_disk(link.disk);
         let has_unreadable_index =
             disk.has_damaged_index || disk.read_failed_at >= Some(read.sent_at);
         for (block, (run, index)) in read.blocks.into_iter().zip(iter_blocks(runs)) {

@@ -246,6 +246,7 @@ impl Cluster {
         tracing::trace!("fault: {damage:?} in {file:?} of {key:?} on {node}");
         let (replica, context) = self.get_replica(node);
         let DiskImage { id, files, .. } = &mut replica.disk.image;
+        let old_bytes = files.read_file(key, file).unwrap_or_default();
         match damage {
             Damage::FlipBit { bit_offset } => files.flip_bit(key, file, bit_offset),
             Damage::FlipDeviceBit { bit_offset } => files.flip_device_bit(key, file, bit_offset),
@@ -253,7 +254,11 @@ impl Cluster {
             Damage::Delete => files.delete_file(key, file),
         }
         let fault = match file.kind {
-            FileKind::Segment => DiskFault::DamagedData,
+            FileKind::Segment => {
+                let new_bytes = files.read_file(key, file).unwrap_or_default();
+                context.checkers.unreadable.record_segment_damage(*id, &old_bytes, &new_bytes);
+                DiskFault::DamagedData
+            }
             FileKind::Index => DiskFault::DamagedIndex,
             FileKind::Manifest | FileKind::Log => DiskFault::DamagedMetadata,
             FileKind::Journal => {
