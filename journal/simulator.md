@@ -353,6 +353,7 @@ An audit found these wider than their causes.
 
 | Allowance | Excused | Now excuses |
 |---|---|---|
+| Damaged data or index | The loss of every unflushed write, as after a power loss | Only errors on the damaged blocks. After a process crash, the store must still recover each acknowledged position. |
 | `has_replaced_history` | A salvage of a volume whose members were current, but had a witness from a history with a higher epoch | Nothing. The product is fixed. |
 | An accepted loss | Old data in every volume, and the loss of any volume or snapshot | Only the volumes for which the accepted plan names a loss. A volume may vanish only if the plan removes it, or no copy is left. |
 | `has_failed_member` | The deletion of a removed replica once any other member had left | Only if a member was evicted, wiped or rolled back since the removal |

@@ -191,8 +191,12 @@ pub(super) fn check_stored_data(
         false => (Interruption::ProcessCrash, Loss::None),
     };
     let epoch = observations.get_membership(key.volume).map(|membership| membership.epoch);
+    // Until the durable marker is synced, power loss makes damage look like a torn tail.
     let is_damaged = losses.get_disk(disk).has_damaged_data;
-    if epoch != Some(position.epoch) || losses.get_loss(disk, key) > max_loss || is_damaged {
+    if epoch != Some(position.epoch)
+        || losses.get_loss(disk, key) > max_loss
+        || (is_damaged && claim.is_durable)
+    {
         return Ok(());
     }
     let store = inspector
@@ -207,6 +211,9 @@ pub(super) fn check_stored_data(
             ));
         }
     };
+    if is_damaged {
+        return Ok(());
+    }
     let epoch_start = Position { sequence: Sequence(0), ..recovered };
     let effects = observations.iter_effects(key, epoch_start, recovered);
     let effects = effects.take_while(|effect| !matches!(effect, Effect::ChangeCatalog));

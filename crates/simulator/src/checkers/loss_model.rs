@@ -264,11 +264,11 @@ impl LossModel {
             DiskFault::DamagedMetadata => {
                 (record.has_damaged_metadata, record.metadata_damaged_at) = (true, Some(now))
             }
-            // Damage to an unsynced write cannot be told from a write that power loss has torn.
+            // Damage loses its own blocks, and no other write.
             DiskFault::DamagedData | DiskFault::DamagedIndex => {
                 record.has_damaged_index |= matches!(fault, DiskFault::DamagedIndex);
                 record.damaged_at = Some(now);
-                (record.has_damaged_data, record.unsynced_lost_at) = (true, Some(now));
+                record.has_damaged_data = true;
             }
             DiskFault::FailedJournalSync => {
                 let volumes = observations.list_volumes().into_iter();
