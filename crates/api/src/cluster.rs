@@ -76,6 +76,9 @@ pub struct NodeInfo {
     pub version: Option<String>,
     /// Why the manager refuses the node's version, and what to do. Such a node counts as down.
     pub refusal: Option<String>,
+    /// A disk acknowledges writes from the device.
+    #[serde(default)]
+    pub lacks_staging_ring: bool,
     /// Unix time. Also absent for a manager, which issues its own certificate.
     pub certificate_expires_at_ms: Option<u64>,
     /// The volumes that have their controller or a replica on this node.

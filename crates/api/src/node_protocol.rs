@@ -70,6 +70,9 @@ pub struct NodeReport {
     pub certificate_expires_at_ms: Option<u64>,
     /// Replica nodes only.
     pub allows_fault_injection: bool,
+    /// A disk acknowledges writes from the device.
+    #[serde(default)]
+    pub lacks_staging_ring: bool,
     /// Replica nodes only.
     pub disks: Vec<DiskReport>,
     /// Replica nodes only. The length of `data_dirs`, which includes the disks that failed to open.

@@ -295,6 +295,10 @@ impl Manager {
             host: registration.host.clone(),
             rack: registration.rack.clone(),
             version: node.software_version.clone(),
+            lacks_staging_ring: node
+                .session
+                .as_ref()
+                .is_some_and(|session| session.lacks_staging_ring),
             refusal: node.refusal.as_ref().map(|refusal| refusal.error.message.clone()),
             certificate_expires_at_ms: node.certificate_expires_at_ms,
             volume_count,

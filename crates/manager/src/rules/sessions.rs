@@ -37,6 +37,7 @@ pub(super) struct Session {
     /// Absent until the node has applied assignments of this term.
     pub applied_counter: Option<u64>,
     pub allows_fault_injection: bool,
+    pub lacks_staging_ring: bool,
     /// The node reports a disk for each entry of its `data_dirs`.
     pub reports_all_disks: bool,
     /// The latest disk reports, kept while one of the disks belongs to another node.
@@ -74,6 +75,7 @@ impl Manager {
             has_inspected_stores: false,
             applied_counter: None,
             allows_fault_injection: false,
+            lacks_staging_ring: false,
             reports_all_disks: false,
             conflicting_disks: None,
             duplicate_disks: Vec::new(),
@@ -307,6 +309,7 @@ impl Manager {
         session.stages = report.stages;
         session.has_inspected_stores = !report.is_inspecting_stores;
         session.allows_fault_injection = report.allows_fault_injection;
+        session.lacks_staging_ring = report.lacks_staging_ring;
         session.reports_all_disks = report.configured_disk_count == Some(report.disks.len());
         if !std::mem::replace(&mut session.has_reported, true) {
             node.state_changed_at = now;

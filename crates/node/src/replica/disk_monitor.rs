@@ -126,7 +126,10 @@ fn get_tolerance_bytes(available_bytes: u64) -> u64 {
 
 fn measure_disk(directory: &DataDirectory, limit_bytes: Option<u64>) -> io::Result<DiskReport> {
     let statistics = rustix::fs::statvfs(&directory.path)?;
-    let mut capacity_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
+    // The blocks that the file system reserves for other users are not capacity.
+    let used_block_count = statistics.f_blocks.saturating_sub(statistics.f_bfree);
+    let mut capacity_bytes =
+        (used_block_count + statistics.f_bavail).saturating_mul(statistics.f_frsize);
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
     let mut available_bytes = update_reserve(&directory.path, capacity_bytes, free_bytes)?;
     if let Some(limit_bytes) = limit_bytes {

@@ -78,6 +78,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
             disks.iter().flat_map(|disk| disk.directory.markers.list_evidence()).collect(),
         ),
         allows_fault_injection: config.fault_injection,
+        lacks_staging_ring: disks.iter().any(|disk| disk.directory.staging.is_none()),
         configured_disk_count: Some(config.data_dirs.len()),
         disks: disks.iter().map(|disk| disk.get_report()).collect(),
         ..NodeReport::default()

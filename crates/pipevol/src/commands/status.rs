@@ -78,6 +78,8 @@ fn find_node_problem(node: &NodeInfo) -> Option<[String; 3]> {
         format!("its drain is unfinished; `pipevol node drain {name}` shows the progress")
     } else if disks.iter().any(|disk| !disk.orphans.is_empty()) {
         format!("it holds replicas that the metadata does not list; see `pipevol node show {name}`")
+    } else if node.lacks_staging_ring {
+        "it has no staging ring, so writes wait for the device; free space in witness_dir and restart it".into()
     } else {
         return None;
     };
