@@ -209,6 +209,7 @@ fn injected_faults_delay_only_their_operations() {
     cluster.run_command("fault set replica-1 --latency 200ms");
     let started_at = Instant::now();
     client.write_at(0, &[1; 4096]).unwrap();
+    client.flush().unwrap();
     assert!(started_at.elapsed() >= Duration::from_millis(200));
 
     cluster.run_command("volume set db --io-timeout 1s");
@@ -217,7 +218,8 @@ fn injected_faults_delay_only_their_operations() {
     assert!(client.flush().is_err());
     client.write_at(0, &[3; 4096]).unwrap();
     cluster.run_command("fault set replica-1 --disk-stall 1h --every 1h");
-    assert!(client.write_at(0, &[4; 4096]).is_err());
+    // A store acknowledges at most half of the 64 MiB staging ring without its disk.
+    assert!((0..=32).any(|_| client.write_at(0, &vec![4; MIB as usize]).is_err()));
 
     cluster.run_command("fault clear replica-1");
     cluster.run_command("volume set db --io-timeout 30s");

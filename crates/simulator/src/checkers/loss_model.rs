@@ -23,8 +23,6 @@ const REPORT_DELAY: Duration = Duration::from_millis(20);
 pub(crate) enum DiskFault {
     PowerLoss,
     FailedSync(ShardKey),
-    /// It counts against each store of the disk, until that has synced a later write or is confirmed again.
-    FailedJournalSync,
     Wipe,
     OldImage,
     /// In a manifest or a log, which can cost the whole store.
@@ -68,8 +66,6 @@ pub(super) struct DiskRecord {
 #[derive(Clone, Copy, Default)]
 struct StoreRecord {
     sync_failed_at: Option<Time>,
-    /// When a sync of the disk's journal failed, and the last mutation that had been sent by then.
-    journal_failure: Option<(Time, Position)>,
     /// When the store sent the `Opened` that a controller last confirmed.
     confirmed_at: Option<Time>,
     /// When the store last proved that it had received a confirmation, which starts its witness.
@@ -164,7 +160,7 @@ impl LossModel {
                 || record.has_damaged_data
                 || observations
                     .iter_shards(volume)
-                    .all(|key| self.get_unconfirmed_loss(*disk, key) == Loss::None)
+                    .all(|key| self.get_loss(*disk, key) == Loss::None)
         })
     }
 
@@ -203,22 +199,6 @@ impl LossModel {
     }
 
     pub(super) fn get_loss(&self, disk: DiskId, key: ShardKey) -> Loss {
-        let journal_loss =
-            self.get_store(disk, key).journal_failure.map_or(Loss::None, |_| Loss::Unflushed);
-        self.get_unconfirmed_loss(disk, key).max(journal_loss)
-    }
-
-    /// Returns whether `durable` shows that a failed sync of the journal has cost the store nothing.
-    pub(super) fn end_journal_failure(&mut self, link: LinkKey, durable: Position) -> bool {
-        let Some(store) = self.stores.get_mut(&(link.disk, link.key)) else { return false };
-        let is_covered = |(failed_at, position): &mut (Time, Position)| {
-            *position < durable && self.opens[&link].sent_at < *failed_at
-        };
-        store.journal_failure.take_if(is_covered).is_some()
-    }
-
-    /// The loss from the faults that only a confirmation ends.
-    fn get_unconfirmed_loss(&self, disk: DiskId, key: ShardKey) -> Loss {
         let (record, store) = (self.get_disk(disk), self.get_store(disk, key));
         let volume = &self.volumes[&key.volume];
         let confirmed_at = store.confirmed_at.or(Some(volume.created_at));
@@ -270,13 +250,6 @@ impl LossModel {
                 record.damaged_at = Some(now);
                 record.has_damaged_data = true;
             }
-            DiskFault::FailedJournalSync => {
-                let volumes = observations.list_volumes().into_iter();
-                for key in volumes.flat_map(|volume| observations.iter_shards(volume)) {
-                    self.stores.entry((disk, key)).or_default().journal_failure =
-                        Some((now, observations.find_last_mutation(key)));
-                }
-            }
             DiskFault::ReadError => record.read_failed_at = Some(now),
             DiskFault::Full => _ = record.first_filled_at.get_or_insert(now),
             DiskFault::FailedSync(key) => {
@@ -321,7 +294,6 @@ impl LossModel {
             Request::Confirm => {
                 let store = self.stores.entry((link.disk, link.key)).or_default();
                 store.confirmed_at = store.confirmed_at.max(Some(open.sent_at));
-                store.journal_failure.take_if(|(failed_at, _)| *failed_at < open.sent_at);
                 (store.is_unproven, open.is_confirmed) = (false, true);
             }
             Request::Ping => open.has_ping_after_confirmation = open.is_confirmed,
@@ -376,10 +348,7 @@ impl LossModel {
         let is_known = |disk: DiskId, key: ShardKey| {
             let (record, store) = (self.get_disk(disk), self.get_store(disk, key));
             self.opens.iter().any(|(link, open)| {
-                let store_failed_at = store
-                    .sync_failed_at
-                    .filter(|_| link.key == key)
-                    .max(store.journal_failure.map(|(time, _)| time));
+                let store_failed_at = store.sync_failed_at.filter(|_| link.key == key);
                 let failed_at =
                     record.unsynced_lost_at.max(record.replaced_at).max(store_failed_at);
                 (link.disk, link.key.volume, link.epoch) == (disk, volume, membership.epoch)

@@ -23,7 +23,7 @@ use pipevol_api::{Assignments, RecoveryPlan};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
     CatalogChange, DiskId, ExportId, Membership, Mutation, Operation, OperationResult, OwnerId,
-    Response, SnapshotId, StoreRequest, StoreResponse, View, VolumeId,
+    Response, SnapshotId, StoreRequest, View, VolumeId,
 };
 use rand::Rng;
 
@@ -224,10 +224,6 @@ impl Checkers {
         } else if let Response::Opened(opened) = response {
             self.losses.record_opened(self.now, &self.observations, link, opened);
             self.revocation.record_opened(link, opened.continuity);
-            self.update_allowances(link.key.volume, false);
-        } else if let Response::Store(StoreResponse::Progress(progress)) = response
-            && self.losses.end_journal_failure(link, progress.durable)
-        {
             self.update_allowances(link.key.volume, false);
         }
     }

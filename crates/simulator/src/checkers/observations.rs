@@ -171,11 +171,6 @@ impl Observations {
         self.effects.range(range).rev().map(|(_, effect)| effect)
     }
 
-    pub(super) fn find_last_mutation(&self, key: ShardKey) -> Position {
-        let mut positions = self.effects.keys().rev();
-        positions.find(|(other, _)| *other == key).map_or_else(Position::default, |last| last.1)
-    }
-
     /// Whether a store of `volume` on `disk` would be the leftover of a removed replica.
     pub fn is_removed_replica(&self, volume: VolumeId, disk: DiskId) -> bool {
         self.placements.get(&volume).is_some_and(|disks| !disks.contains(&disk))

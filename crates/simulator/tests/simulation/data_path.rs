@@ -47,7 +47,7 @@ fn writes_that_complete_on_disk_in_opposite_orders_leave_identical_replicas() ->
     }
     for _ in 0..2 {
         simulation.submit_request(build_write(0));
-        simulation.run_for(5 * MILLISECOND)?;
+        simulation.run_for(WRITEBACK_TIME)?;
     }
     for node in REPLICAS {
         let reverses_stalled_requests = node == REPLICAS[0];
@@ -57,7 +57,8 @@ fn writes_that_complete_on_disk_in_opposite_orders_leave_identical_replicas() ->
     }
     let (sender, receiver) = mpsc::channel();
     let sink = Box::new(move |line: &str| sender.send(line.to_owned()).unwrap());
-    record_events(Some(sink), || simulation.wait_for_replies()).0?;
+    record_events(Some(sink), || simulation.run_for(5 * MILLISECOND)).0?;
+    simulation.wait_for_replies()?;
 
     let trace = Vec::from_iter(receiver);
     let [mut reversed, ordered, _] = REPLICAS.map(|node| {

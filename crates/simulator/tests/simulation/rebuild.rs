@@ -220,11 +220,11 @@ fn replaced_replica_is_deleted_only_once_the_volume_is_healthy_elsewhere() -> Ch
     simulation.wait_for_members(&members[1..])?;
     simulation.cluster.start_node(replaced_node);
     simulation.run_for(20 * SECOND)?;
-    assert_ne!(simulation.cluster.get_disk(replaced_node).files.get_used_bytes(), 0);
+    assert_ne!(get_store_bytes(&simulation, replaced_node), 0);
 
     simulation.check_recovery()?;
     simulation.wait_until(5 * SECOND, "the deletion", |simulation| {
-        simulation.cluster.get_disk(replaced_node).files.get_used_bytes() == 0
+        get_store_bytes(simulation, replaced_node) == 0
     })
 }
 

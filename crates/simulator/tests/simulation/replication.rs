@@ -7,6 +7,7 @@ use pipevol_protocol::{
 };
 use pipevol_replication::ShardLimits;
 use pipevol_store::disk::{FileId, FileKind};
+use pipevol_store::journal::JOURNAL_KEY;
 
 use crate::support::*;
 
@@ -61,10 +62,31 @@ fn half_replicated_write_is_reconciled_before_the_first_read() -> CheckResult {
     simulation.check_recovery()
 }
 
+/// Deletes a segment of replica 0, and damages the journal's copies of its blocks.
+fn destroy_first_segment(cluster: &mut Cluster) {
+    let segment = FileId { kind: FileKind::Segment, number: 0 };
+    let disk = cluster.get_disk(REPLICAS[0]).files.clone();
+    let slots = disk.read_file(FIRST_SHARD, segment).unwrap();
+    cluster.damage_file(REPLICAS[0], FIRST_SHARD, segment, Damage::Delete);
+    for file in disk.list_files(JOURNAL_KEY).into_iter().map(|info| info.file) {
+        let bytes = disk.read_file(JOURNAL_KEY, file).unwrap();
+        for (index, block) in (0..).zip(bytes.chunks(BLOCK_BYTES as usize)) {
+            if slots.chunks(block.len()).any(|slot| slot == block) {
+                let damage = Damage::FlipBit { bit_offset: 8 * index * BLOCK_BYTES };
+                cluster.damage_file(REPLICAS[0], JOURNAL_KEY, file, damage);
+            }
+        }
+    }
+}
+
 #[test]
 fn damaged_half_replicated_write_does_not_destroy_the_acknowledged_version() -> CheckResult {
-    for is_other_shard_unproven in [false, true] {
-        let mut simulation = start_used_volume(ClusterConfig::default())?;
+    for (uses_journal, is_other_shard_unproven) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let store_tuning = pipevol_store::StoreTuning::default().with_journal(uses_journal);
+        let mut simulation =
+            start_used_volume(ClusterConfig { store_tuning, ..Default::default() })?;
         let expected = simulation.read_block(0)?;
         REPLICAS[1..].iter().for_each(|node| simulation.cluster.pause_node(*node));
         simulation.submit_request(Request::Write {
@@ -72,10 +94,9 @@ fn damaged_half_replicated_write_does_not_destroy_the_acknowledged_version() -> 
             length: BLOCK_BYTES,
             is_durable: true,
         });
-        simulation.run_for(10 * MILLISECOND)?;
+        simulation.run_for(WRITEBACK_TIME)?;
         simulation.kill_all_nodes()?;
-        let segment = FileId { kind: FileKind::Segment, number: 0 };
-        simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, segment, Damage::Delete);
+        destroy_first_segment(&mut simulation.cluster);
         for node in REPLICAS.into_iter().filter(|_| is_other_shard_unproven) {
             simulation
                 .cluster
@@ -332,6 +353,7 @@ fn acknowledged_write_survives_a_replica_that_kept_only_its_successor() -> Check
     simulation.execute_request(build_write(101))?.unwrap();
     let expected = simulation.read_block(100)?;
     simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.run_for(WRITEBACK_TIME)?;
     // Every unsynced sector reaches the disk, except for one of the first write.
     let disk = simulation.cluster.get_disk(REPLICAS[0]).files.clone();
     let mut torn_count = 0;

@@ -187,29 +187,38 @@ fn flush_with_one_failed_sync(
 
 #[test]
 fn journal_sync_that_fails_once_evicts_its_replica() -> CheckResult {
-    assert_reaches_path("a sync of the journal failed", || {
-        (0..10).try_for_each(|seed| {
-            let store_tuning = pipevol_store::StoreTuning::default();
-            let mut simulation = start_used_volume(ClusterConfig {
-                seed,
-                store_tuning,
-                inspection_probability: 1.0,
-                ..Default::default()
-            })?;
-            simulation.run_for(2 * SECOND)?;
-            assert_eq!(flush_with_one_failed_sync(&mut simulation, 0)?, Ok(()));
-            assert_eq!(simulation.get_eviction_count(), 1);
-            simulation.check_recovery()
-        })
-    })
+    // A small commit syncs only its frame. A large one also syncs the segment that has its data.
+    for (block_count, sync_index) in [(1, 0), (32, 0), (32, 1)] {
+        assert_reaches_path("a disk request of the journal failed", || {
+            (0..10).try_for_each(|seed| {
+                let config =
+                    ClusterConfig { seed, inspection_probability: 1.0, ..Default::default() };
+                let mut simulation = start_used_volume(config)?;
+                simulation.run_for(2 * SECOND)?;
+                for block in 1..block_count {
+                    simulation.execute_request(build_write(block))?.unwrap();
+                }
+                assert_eq!(flush_with_one_failed_sync(&mut simulation, sync_index)?, Ok(()));
+                assert_eq!(simulation.get_eviction_count(), 1);
+                simulation.check_recovery()
+            })
+        })?;
+    }
+    Ok(())
 }
 
 #[test]
 fn sync_that_fails_once_is_never_retried_and_trusted() -> CheckResult {
-    // A flush syncs the segment and the log, and then the durable marker.
-    for sync_index in 0..3 {
+    // Without a journal, a flush syncs the segment and both logs, and then both superblocks with the marker.
+    for sync_index in 0..5 {
         for seed in 0..20 {
-            let config = ClusterConfig { seed, inspection_probability: 1.0, ..Default::default() };
+            let store_tuning = pipevol_store::StoreTuning::default().with_journal(false);
+            let config = ClusterConfig {
+                seed,
+                store_tuning,
+                inspection_probability: 1.0,
+                ..Default::default()
+            };
             let mut simulation = start_used_volume(config)?;
             assert_eq!(flush_with_one_failed_sync(&mut simulation, sync_index)?, Ok(()));
             assert_eq!(simulation.get_eviction_count(), 1);
@@ -217,8 +226,8 @@ fn sync_that_fails_once_is_never_retried_and_trusted() -> CheckResult {
     }
 
     // The first flush of a volume also syncs the directory before the marker.
-    const MARKER_SYNC_INDEX: u32 = 3;
-    for sync_index in 0..=MARKER_SYNC_INDEX {
+    const MARKER_SYNC_INDEX: u32 = 4;
+    for sync_index in 0..MARKER_SYNC_INDEX + 2 {
         let write_and_flush =
             |simulation: &mut _| flush_with_one_failed_sync(simulation, sync_index);
         let (result, path_counts) = record_events(None, || {
@@ -262,6 +271,10 @@ fn full_disks_refuse_only_writes_and_recover() -> CheckResult {
 #[test]
 fn host_space_returns_after_snapshot_deletion_and_trim() -> CheckResult {
     let size_bytes = VolumeConfig::default().size_bytes;
+    // Each of two shards keeps two copies of its superblock, its manifest and its preallocated log.
+    const EMPTY_REPLICA_BYTES: u64 = (2 * 2 * (4 + 4 + 64)) << 10;
+    // Two marker files, the current segment and a spare one.
+    const IDLE_JOURNAL_BYTES: u64 = (2 * 2 + 2 * 24) * BLOCK_BYTES;
     let get_used_bytes =
         |simulation: &Simulation| simulation.cluster.get_disk(REPLICAS[0]).files.get_used_bytes();
     let config = ClusterConfig { inspection_probability: 0.0, ..Default::default() };
@@ -279,7 +292,8 @@ fn host_space_returns_after_snapshot_deletion_and_trim() -> CheckResult {
         .execute_request(Request::Zero { offset: 0, length: size_bytes, is_durable: false })?
         .unwrap();
     simulation.wait_until(30 * SECOND, "the trimmed space", |simulation| {
-        get_used_bytes(simulation) < 256 << 10
+        get_store_bytes(simulation, REPLICAS[0]) <= EMPTY_REPLICA_BYTES
+            && get_journal_bytes(simulation, REPLICAS[0]) <= IDLE_JOURNAL_BYTES
     })?;
     simulation.check_recovery()
 }

@@ -13,6 +13,7 @@ use pipevol_replication::{STRIPE_BYTES, ShardLimits};
 pub use pipevol_simulator::*;
 use pipevol_store::StoreTuning;
 use pipevol_store::disk::{FileId, FileKind};
+use pipevol_store::journal::JOURNAL_KEY;
 
 pub const VOLUME: VolumeId = VolumeId(1);
 pub const CLONE: VolumeId = VolumeId(2);
@@ -24,6 +25,8 @@ pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 pub const MICROSECOND: Duration = Duration::from_micros(1);
 pub const MILLISECOND: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);
+/// Staged writes start their writeback within this time.
+pub const WRITEBACK_TIME: Duration = Duration::from_millis(40);
 pub const RESTORATION_PATH: &str =
     "takeover restores an acknowledged mutation that every member lost";
 
@@ -99,6 +102,16 @@ pub fn replace_revoked_export(simulation: &mut Simulation) -> CheckResult {
 pub fn list_files(simulation: &Simulation, kind: FileKind) -> Vec<FileId> {
     let files = simulation.cluster.get_disk(REPLICAS[0]).files.list_files(FIRST_SHARD);
     files.into_iter().map(|info| info.file).filter(|file| file.kind == kind).collect()
+}
+
+pub fn get_journal_bytes(simulation: &Simulation, node: NodeId) -> u64 {
+    let files = simulation.cluster.get_disk(node).files.list_files(JOURNAL_KEY);
+    files.iter().map(|info| info.allocated_bytes).sum()
+}
+
+/// The used space of the disk of `node`, except for its journal.
+pub fn get_store_bytes(simulation: &Simulation, node: NodeId) -> u64 {
+    simulation.cluster.get_disk(node).files.get_used_bytes() - get_journal_bytes(simulation, node)
 }
 
 pub fn truncate_files(simulation: &mut Simulation, kind: FileKind) {
