@@ -20,7 +20,7 @@ pub enum DriverAction {
         command: ShardCommand,
     },
     /// See [`VolumeAction::Commit`].
-    Commit(CommitRequest),
+    Commit(Box<CommitRequest>),
     Event(VolumeEvent),
     /// The report has a new query result.
     QueryFinished,

@@ -63,13 +63,13 @@ pub enum TransactionOutcome {
 
 pub enum MetadataStore {
     Embedded(EmbeddedStore),
-    Etcd(EtcdStore),
+    Etcd(Box<EtcdStore>),
 }
 
 impl MetadataStore {
     pub fn open(config: &ManagerConfig) -> Result<Self, StoreError> {
         match &config.etcd {
-            Some(etcd) => EtcdStore::new(etcd, config.cluster_id).map(Self::Etcd),
+            Some(etcd) => EtcdStore::new(etcd, config.cluster_id).map(Box::new).map(Self::Etcd),
             None => EmbeddedStore::open(&config.data_dir).map(Self::Embedded),
         }
     }

@@ -46,7 +46,7 @@ pub enum VolumeAction {
         command: ShardCommand,
     },
     /// Answer exactly once, through [`VolumeController::handle_commit_result`].
-    Commit(CommitRequest),
+    Commit(Box<CommitRequest>),
     Event(VolumeEvent),
     Verified {
         id: u64,
@@ -284,9 +284,9 @@ impl VolumeController {
         }
         self.update_erasable_replicas(now);
         self.report_outage();
-        self.context
-            .actions
-            .extend(self.context.committer.poll_request(now).map(VolumeAction::Commit));
+        self.context.actions.extend(
+            self.context.committer.poll_request(now).map(Box::new).map(VolumeAction::Commit),
+        );
         if let Some(retry_at) = self.context.committer.poll_timeout() {
             self.context.check_deadline(now, retry_at);
         }

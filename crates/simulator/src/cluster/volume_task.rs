@@ -179,7 +179,7 @@ impl VolumeTask {
                 DriverAction::Command { shard, command } => {
                     self.send_to_shard(context, shard, Message::ShardCommand(command));
                 }
-                DriverAction::Commit(request) => self.send_commit(context, request),
+                DriverAction::Commit(request) => self.send_commit(context, *request),
                 DriverAction::Event(event) => self.record_event(context, event),
                 DriverAction::QueryFinished => self.has_urgent_report = true,
                 DriverAction::Stopped { .. } => {
