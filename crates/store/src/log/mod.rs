@@ -231,6 +231,10 @@ impl Log {
             return;
         }
         let share_blocks = self.staging.as_ref().map_or(0, |(ring, _)| ring.get_share_blocks());
+        if self.writeback.queued_block_count > share_blocks {
+            // The share can be smaller than a group, which would leave the batch waiting for the timer.
+            self.writeback.start_group(context.directory(), WritebackScope::Data);
+        }
         let max_block_count = self.writeback.count_written_blocks() + share_blocks;
         for Batch { end, is_staged, .. } in
             self.batches.range(self.count_batches_through(self.held.batch)..)

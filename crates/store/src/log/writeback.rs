@@ -43,7 +43,7 @@ pub struct Writeback {
     queued_end: BatchEnd,
     /// The store's block count at the last record that was submitted.
     submitted_block_count: u64,
-    queued_block_count: u64,
+    pub queued_block_count: u64,
     /// The blocks that are queued or in flight.
     unwritten_block_count: u64,
     /// The staged blocks among them, for reads.

@@ -43,6 +43,20 @@ fn stuck_writeback_is_backpressure() {
 }
 
 #[test]
+fn write_beyond_the_share_of_the_ring_waits_for_no_timer() {
+    let mut driver = Driver::open_staging_store();
+    let tuning = &mut driver.options.tuning;
+    (tuning.writeback_blocks, tuning.record_writeback_blocks, tuning.sync_blocks) = (999, 999, 999);
+    (tuning.min_memtable_entries, tuning.min_segment_slots) = (256, 256);
+    let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+    for first_block in (0..100).step_by(4) {
+        driver
+            .apply_mutations((first_block..first_block + 4).map(|block| build_write(block, block)));
+        assert_eq!(driver.store.get_progress().held, driver.store.get_state().position);
+    }
+}
+
+#[test]
 fn every_held_write_can_be_flushed_on_a_disk_that_another_program_has_filled() {
     let mut driver = Driver::open_staging_store();
     driver.disk.set_capacity_bytes(driver.disk.get_used_bytes());
