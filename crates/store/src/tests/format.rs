@@ -14,6 +14,7 @@ use super::driver::*;
 use super::model::Model;
 use crate::disk::{DiskOperation, DiskRequest, DiskRequestId, FileId};
 use crate::envelope::{FORMAT_VERSION, Structure};
+use crate::journal::JOURNAL_KEY;
 use crate::memory_disk::MemoryDisk;
 use crate::superblock::{SUPERBLOCK_FILES, StoreStatus};
 use crate::{Result, StoreEvent, StoreOptions, StoreTuning};
@@ -191,6 +192,39 @@ fn version_2_source_and_clone_survive_power_loss_at_each_step_of_their_upgrade()
             break;
         }
     }
+}
+
+/// Release 0.2.0 was killed after a flush of blocks 0 to 3 and a write of block 4. Only block 0 is in the
+/// store's files. The journal's segment is cut to the frames of the others.
+#[test]
+fn crashed_version_4_store_keeps_its_journal_entries_through_power_loss_at_each_step_of_its_upgrade()
+ {
+    let key = ShardKey { volume: VolumeId(0xe290_0f07_9b7c_388a_5b0f_36ea_f1b8_f0d0), ..KEY };
+    let options = StoreOptions { key, ..build_options(StoreTuning::tiny(), 0) };
+    let mut image = MemoryDisk::default();
+    add_fixture(&mut image, "4-crashed", key.volume, |_, _| {});
+    add_fixture(&mut image, "4-journal", JOURNAL_KEY.volume, |_, _| {});
+    for step_count in 0.. {
+        let mut driver = Driver::new(image.clone(), options.clone());
+        let is_finished = !(0..step_count).all(|_| driver.run_step());
+        driver.disk.lose_power(&mut SmallRng::seed_from_u64(step_count));
+        let mut driver = Driver::open(driver.disk, options.clone()).unwrap();
+        assert_eq!(driver.read_blocks(0..5), [0, 1, 2, 3, 4].map(get_content));
+        assert_eq!(
+            (driver.store.is_rolled_back(), driver.store.get_progress().damage_count),
+            (false, 0)
+        );
+        if is_finished {
+            break;
+        }
+    }
+
+    // The markers of version 4 show that flushed records are missing.
+    let segment = image.list_files(JOURNAL_KEY).pop().unwrap().file;
+    image.delete_file(JOURNAL_KEY, segment);
+    let mut driver = Driver::open(image, options).unwrap();
+    assert!(driver.store.is_rolled_back());
+    assert_ne!(driver.read_blocks(1..2), [get_content(1)]);
 }
 
 fn load_with_edited_superblock(version: u32, edit: impl Fn(&mut [u8])) -> MemoryDisk {
