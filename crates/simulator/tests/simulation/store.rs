@@ -187,22 +187,34 @@ fn flush_with_one_failed_sync(
 
 #[test]
 fn journal_sync_that_fails_once_evicts_its_replica() -> CheckResult {
-    // A small commit syncs only its frame. A large one also syncs the segment that has its data.
+    // A large commit syncs the segment that has its data beside its frame, in either order.
     for (block_count, sync_index) in [(1, 0), (32, 0), (32, 1)] {
-        assert_reaches_path("a disk request of the journal failed", || {
-            (0..10).try_for_each(|seed| {
-                let config =
-                    ClusterConfig { seed, inspection_probability: 1.0, ..Default::default() };
-                let mut simulation = start_used_volume(config)?;
-                simulation.run_for(2 * SECOND)?;
-                for block in 1..block_count {
-                    simulation.execute_request(build_write(block))?.unwrap();
-                }
-                assert_eq!(flush_with_one_failed_sync(&mut simulation, sync_index)?, Ok(()));
-                assert_eq!(simulation.get_eviction_count(), 1);
-                simulation.check_recovery()
-            })
-        })?;
+        let mut failed_requests = String::new();
+        for seed in 0..10 {
+            let config = ClusterConfig { seed, inspection_probability: 1.0, ..Default::default() };
+            let mut simulation = start_used_volume(config)?;
+            simulation.run_for(2 * SECOND)?;
+            for block in 1..block_count {
+                simulation.execute_request(build_write(block))?.unwrap();
+            }
+            let (sender, receiver) = std::sync::mpsc::channel();
+            let sink = Box::new(move |line: &str| sender.send(line.to_owned()).unwrap());
+            let flush = || flush_with_one_failed_sync(&mut simulation, sync_index);
+            assert_eq!(record_events(Some(sink), flush).0?, Ok(()));
+            let request = receiver.try_iter().find(|line| line.contains("failed: true")).unwrap();
+            // No commit depends on a spare journal segment that is being created.
+            let is_spare_segment =
+                block_count > 1 && request.contains("Sync { file: FileId { kind: Journal");
+            assert_eq!(
+                simulation.get_eviction_count(),
+                u64::from(!is_spare_segment),
+                "{request:.300}"
+            );
+            failed_requests += &request;
+            simulation.check_recovery()?;
+        }
+        assert!(failed_requests.contains("WriteDurably"));
+        assert!(block_count == 1 || failed_requests.contains("kind: Segment"));
     }
     Ok(())
 }
@@ -227,16 +239,18 @@ fn sync_that_fails_once_is_never_retried_and_trusted() -> CheckResult {
 
     // The first flush of a volume also syncs the directory before the marker.
     const MARKER_SYNC_INDEX: u32 = 4;
+    // Those syncs complete in random order, and only the segment's can lose the write.
+    const SEED_COUNT: u64 = 100;
     for sync_index in 0..MARKER_SYNC_INDEX + 2 {
         let write_and_flush =
             |simulation: &mut _| flush_with_one_failed_sync(simulation, sync_index);
         let (result, path_counts) = record_events(None, || {
-            (0..20).try_for_each(|seed| {
+            (0..SEED_COUNT).try_for_each(|seed| {
                 assert_flush_is_durable(build_in_place_config(seed), write_and_flush)
             })
         });
         result?;
-        assert_eq!(path_counts["store failed"], 20);
+        assert_eq!(path_counts["store failed"], SEED_COUNT);
         // The data is durable before the marker's sync starts.
         assert_eq!(path_counts.contains_key(RESTORATION_PATH), sync_index < MARKER_SYNC_INDEX);
     }
