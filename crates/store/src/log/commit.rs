@@ -26,7 +26,8 @@ enum DataLocation {
 pub async fn commit_batches(context: &Context, target: BatchEnd) -> Result<()> {
     let uses_journal = context.superblock.borrow().current.journal.is_some()
         && context.log.borrow().count_pending_file_syncs() <= MAX_PENDING_FILE_SYNC_COUNT;
-    let is_small = context.log.borrow().fits_journal(target, context);
+    let is_small = context.log.borrow().fits_journal(target, context)
+        && context.log.borrow().has_all_data(target);
     let is_committed = uses_journal
         && ((is_small && try_commit(context, target, DataLocation::Journal).await?)
             || try_commit(context, target, DataLocation::Segments).await?);
@@ -72,6 +73,13 @@ pub fn start_journal_request(context: &Context, operation: JournalOperation) -> 
 }
 
 impl Log {
+    /// Otherwise segments are synced in any case, and writing the other blocks twice would save no sync.
+    fn has_all_data(&self, target: BatchEnd) -> bool {
+        self.batches
+            .range(..self.count_batches_through(target.batch))
+            .all(|batch| batch.data.is_some())
+    }
+
     /// Returns the entries for the journal, and the files to sync beside them.
     fn plan_commit(
         &mut self,
