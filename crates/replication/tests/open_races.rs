@@ -184,6 +184,8 @@ fn inspection_reports_an_absent_an_intact_and_a_damaged_store() {
     assert_eq!(inspect_store(SOURCE, &mut disk), expected);
     assert_eq!(inspect_store(CLONE, &mut disk), Ok(StoreSummary::default()));
     disk.delete_file(source.key, FileId::from_file_name("0.manifest").unwrap());
+    assert_eq!(inspect_store(SOURCE, &mut disk), expected);
+    disk.delete_file(source.key, FileId::from_file_name("3.manifest").unwrap());
     assert!(matches!(inspect_store(SOURCE, &mut disk), Err(StoreError::Damaged(_))));
 }
 

@@ -188,9 +188,11 @@ fn flush_with_one_failed_sync(
 #[test]
 fn journal_sync_that_fails_once_evicts_its_replica() -> CheckResult {
     // A large commit syncs the segment that has its data beside its frame, in either order.
-    for (block_count, sync_index) in [(1, 0), (32, 0), (32, 1)] {
+    for (block_count, sync_count) in [(1, 1), (32, 2)] {
         let mut failed_requests = String::new();
-        for seed in 0..10 {
+        for (seed, sync_index) in
+            (0..10).flat_map(|seed| (0..sync_count).map(move |index| (seed, index)))
+        {
             let config = ClusterConfig { seed, inspection_probability: 1.0, ..Default::default() };
             let mut simulation = start_used_volume(config)?;
             simulation.run_for(2 * SECOND)?;

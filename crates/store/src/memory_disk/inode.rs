@@ -170,17 +170,18 @@ impl Inode {
         }
     }
 
-    /// Writes back the last `change_count` changes, and the earlier ones that they overlap.
+    /// Writes back the last `change_count` changes, after every change up to the last that they overlap.
     pub fn sync_last_writes(&mut self, change_count: usize) {
-        let first = self.unsynced[self.unsynced.len() - change_count].1.get_range();
-        let end = self.unsynced[self.unsynced.len() - 1].1.get_range().end;
-        self.unsynced.retain(|(_, change)| {
-            let overlaps = change.get_range().start < end && first.start < change.get_range().end;
-            if overlaps {
-                self.durable.apply_change(change);
-            }
-            !overlaps
-        });
+        let writes = self.unsynced.split_off(self.unsynced.len() - change_count);
+        let (start, end) =
+            (writes[0].1.get_range().start, writes[change_count - 1].1.get_range().end);
+        let overlaps = |range: Range<u64>| range.start < end && start < range.end;
+        let last_index = self.unsynced.iter().rposition(|(_, change)| overlaps(change.get_range()));
+        for (_, change) in
+            self.unsynced.drain(..last_index.map_or(0, |index| index + 1)).chain(writes)
+        {
+            self.durable.apply_change(&change);
+        }
     }
 
     /// Writes back a random part of the changes that completed by `time`, and forgets the rest.
