@@ -20,5 +20,10 @@ commit, batching and two shards were measured only together. The model missed to
 
 The replica on the disk acknowledged with a p99 of 0.2 to 0.5 ms, while its device's was 1.6 to 4.6 ms.
 
+On a second VM with a quiet host, five trials of 6 s met the p99 target. See `docs/performance.md`.
+
+**A wasted round.** A commit with unstaged batches synced its segments, was refused by a full journal, and synced them
+again. Three of 276 requests then missed 2 ms in the simulator. Such a commit no longer offers its data.
+
 **A wrong guess.** The lending threshold was a fifth of `f_blocks`, which includes reserved blocks. A 252 GB file
 system with 20 GB used and 24 GB available would have lent nothing. Capacity now excludes them.

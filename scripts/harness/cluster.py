@@ -55,10 +55,10 @@ class TemporaryCluster:
                 shutil.rmtree(path, ignore_errors=True)
                 path.symlink_to(create_temporary_directory(cleanup, parent_directory))
             self.change_boot_id()
-            boot_settings = {
-                "replica.witness_dir": str(self.witness_directory),
-                "controller.boot_id_file": str(self.directory / "boot-id"),
-            }
+            boot_settings = {"replica.witness_dir": str(self.witness_directory)}
+            # A benchmark's baseline may be a release without this setting.
+            if b"boot_id_file" in Path(self.binary).read_bytes():
+                boot_settings["controller.boot_id_file"] = str(self.directory / "boot-id")
             self.apply_settings(boot_settings | self._settings)
             self.start_nodes()
             self._cleanup = cleanup.pop_all()

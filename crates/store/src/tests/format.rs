@@ -219,7 +219,15 @@ fn crashed_version_4_store_keeps_its_journal_entries_through_power_loss_at_each_
         }
     }
 
-    // The markers of version 4 show that flushed records are missing.
+    // The markers of version 4 show that flushed records are missing. The kill preceded this store's marker,
+    // so another store's is given its key, its incarnation and a position above its superblock's.
+    add_fixture(&mut image, "4-journal", JOURNAL_KEY.volume, |_, bytes| {
+        let Some(length) = Structure::JournalMarkers.parse_length(bytes) else { return };
+        let (covered, checksum) = bytes[..length].split_at_mut(length - 8);
+        covered[22..54].copy_from_slice(format!("{:032x}", key.volume.0).as_bytes());
+        covered[55..66].copy_from_slice(b"\x11\x0a\x23\xe1\x92\x12\x3d\xe9\x00\xcc\x2a");
+        checksum.copy_from_slice(&Checksum::compute(covered).0.to_le_bytes());
+    });
     let segment = image.list_files(JOURNAL_KEY).pop().unwrap().file;
     image.delete_file(JOURNAL_KEY, segment);
     let mut driver = Driver::open(image, options).unwrap();
