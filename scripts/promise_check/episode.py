@@ -18,6 +18,7 @@ COMMON_PROMISES = (
     Promise.ONE_REPLY,
     Promise.NO_ERROR,
     Promise.FENCED_WRITES,
+    Promise.REPORTED_LOSS,
     Promise.IDENTICAL,
     Promise.RECOVERY,
 )

@@ -26,7 +26,8 @@ def run_final_checks(cluster, volumes):
 def check_members_alone(cluster, images, members):
     """Restarts the same crashed cluster once for each replica node, with all other disks empty.
 
-    No rebuild or takeover can therefore repair a member before it is read.
+    No rebuild or takeover can therefore repair a member before it is read. Every write was
+    flushed, so the image must be equal even where the reboot fails the export.
     """
     cluster.pause_nodes(*cluster.nodes)
     cluster.halt_hosts(*cluster.nodes)
@@ -41,6 +42,7 @@ def check_members_alone(cluster, images, members):
         cluster.start_nodes()
         for volume, expected in images.items():
             if node in members[volume]:
+                volume.resume_after_reboot()
                 actual = read_contents(volume, Promise.DURABLE)
                 check_equal_images(expected, actual, Promise.IDENTICAL, f"{volume.name} on {node}")
 

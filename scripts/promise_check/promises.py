@@ -7,6 +7,7 @@ class Promise(enum.Enum):
     LINEARIZABLE = "A read returns each block's latest acknowledged write, or a concurrent one."
     WHOLE_BLOCKS = "No block is torn, corrupt, or from another offset or volume."
     DURABLE = "A flushed or FUA write survives power loss and the loss of all but one member."
+    REPORTED_LOSS = "An export fails until a detach if, and only if, its client may lack a write."
     IDENTICAL = "Once writes stop, each member alone serves the same bytes, and `verify` agrees."
     NO_STALE_REPLICA = "A stale replica serves no read and counts toward no acknowledgement."
     ONE_REPLY = "Each request on an open connection gets one reply, within about the I/O timeout."

@@ -8,7 +8,7 @@ import time
 from harness import HarnessError, report_progress, wait_until
 
 from . import history_checker
-from .history import Exemption, History, Kind, Operation, Outcome
+from .history import MUTATION_KINDS, Exemption, History, Kind, Operation, Outcome
 from .nbd_client import NbdConnection
 from .promises import Promise, Violation, require_condition
 from .sectors import SECTORS_PER_MIB, get_block_sectors
@@ -40,6 +40,7 @@ class RecordedVolume:
         self.protocol_violations = []
         self._cluster = cluster
         self._generator = generator
+        self._attach_arguments = ()
         self._exemptions = []
         self._io_timeout_s = DEFAULT_IO_TIMEOUT_S
         self._snapshot_count = 0
@@ -51,6 +52,12 @@ class RecordedVolume:
         uri = self.run_command("attach", *arguments, **options)
         self.uris = [old for old in self.uris if keep_old_uris and old != uri] + [uri]
         self.attached_uris.add(uri)
+        self._attach_arguments = arguments
+
+    def has_local_client(self):
+        """Returns whether a reboot of the controller's host also ends the export's client."""
+        is_unix = self.uris[-1].startswith("nbd+unix")
+        return is_unix and "--single-connection" not in self._attach_arguments
 
     def delete_volume(self):
         self.run_command("detach")
@@ -149,7 +156,11 @@ class RecordedVolume:
 
     def probe_blocks(self, *kinds, uri=None):
         """Sends each kind of request to 32 often written blocks, and returns those that succeed."""
-        probes = [Operation(kind, get_block_sectors(i)) for kind in kinds for i in range(32)]
+        probes = [
+            Operation(kind, range(0) if kind is Kind.FLUSH else get_block_sectors(block_index))
+            for kind in kinds
+            for block_index in range(32)
+        ]
         # An unavailable export may also refuse the handshake.
         with contextlib.suppress(OSError), self.open_connection(uri or self.uris[-1]) as connection:
             connection.execute_operations(probes)
@@ -193,17 +204,47 @@ class RecordedVolume:
         for violation in history_checker.find_loss_violations(previous, image, durable_before):
             raise violation
 
-    def accept_reported_loss(self):
-        """Permits the loss of unflushed writes only if the export fails until the next attach."""
+    def has_failed_export(self):
+        """Waits until the export either serves a read or is reported as failed."""
 
         def get_export_state():
             if self.probe_blocks(Kind.READ):
                 return "serving"
             return "fails every request" in (self.get_status()["reason"] or "") and "failed"
 
-        if self.wait_for_recovery(get_export_state, "serves or reports a loss") == "failed":
-            self.require_failure(Promise.DURABLE, Kind.READ, Kind.WRITE)
-            self.attach_export()
+        with self.permit_outcomes(Outcome.EIO, Outcome.DISCONNECTED):
+            return self.wait_for_recovery(get_export_state, "serves or reports a loss") == "failed"
+
+    def require_failed_export(self):
+        """Checks that every request fails, also after a repeated attach, which must be refused."""
+        message = f"{self.name} serves, although no member proves that it has every write"
+        require_condition(self.has_failed_export(), Promise.REPORTED_LOSS, message)
+        try:
+            self.run_command("attach", *self._attach_arguments)
+        except HarnessError as error:
+            require_condition("volume detach" in str(error), Promise.REPORTED_LOSS, str(error))
+        else:
+            raise Violation(Promise.REPORTED_LOSS, f"the failed export of {self.name} was attached")
+        with self.permit_outcomes(Outcome.EIO, Outcome.DISCONNECTED):
+            self.require_failure(Promise.REPORTED_LOSS, Kind.READ, *MUTATION_KINDS, Kind.FLUSH)
+
+    def replace_failed_export(self):
+        self.require_failed_export()
+        self.run_command("detach")
+        self.attach_export(*self._attach_arguments)
+
+    def resume_after_reboot(self):
+        """Follows a reboot of the controller and of every member, without a clean stop.
+
+        The export must fail if its client can have survived. Otherwise it stays as it is.
+        """
+        if not self.has_local_client():
+            self.replace_failed_export()
+
+    def accept_reported_loss(self):
+        """Permits the loss of unflushed writes only if the export fails until a detach."""
+        if self.has_failed_export():
+            self.replace_failed_export()
             self.accept_loss()
 
     def create_snapshot(self, **options):
