@@ -21,7 +21,7 @@ replica recovers the store instead, as after a process crash. Those writes were 
 
 ## Limits
 
-A trim waits behind a blocked write. A takeover of members that differ needs space for the copy. Each takeover uses a few
+A takeover of members that differ needs space for the copy. Each takeover uses a few
 KiB of the preallocated log. A file system that copies on write gives no guarantee for preallocated space.
 
 ## A takeover without the full or unreadable member
@@ -33,3 +33,25 @@ The existing selection takes it back if a shard needs it as a source.
 
 A store whose open failed with `EIO` counted as unreached, and after a power loss a takeover waits for every member. It now
 counts as damaged, but only beside two current members: the error may pass, and one unproven member may be an old image.
+
+## A trim behind a blocked write
+
+The staging ring did not remove this outage. Its slot reserve is an eighth of the recent writes, which is less than eight
+1 MiB writes in flight. With three ext4 disks kept full, a trim and a read of its range still failed with `EIO` at the 8 s timeout.
+
+| Option | Result |
+|---|---|
+| Sequence only writes whose space every member has reported as allocated | It prevents the case. But it adds a credit to the protocol and a round trip after each idle period, and a slow `fallocate` would stall writes unseen by the eviction timers. Not built. |
+| Let the trim pass in the store | A position is a gap-free prefix. |
+| Keep the blocked writes in the journal | One store would block the journal's reuse. |
+| Release the reserve file just before each retry | It races with the other program. |
+| A new epoch without the unacknowledged writes | Chosen. An open already drops blocked changes, and a reconciliation already undoes a tail. The write path is unchanged. |
+
+The source is the lowest member that has every acknowledged write. From the highest, the takeover would copy the dropped
+writes to the full disks, and evict them. Every shard drops its writes, since one that repeated them would stall its reads. A
+takeover stalls reads until a manager answers, so a commit must succeed first.
+
+On the same ext4 disks, the trim and the read now succeed in 3 of 3 runs, with no eviction. Undoing a write to an unwritten block needs
+no slot, but undoing an overwrite does. A member that was ahead and is now full too can therefore be evicted, also if one other remains.
+
+My first test expected three members at three positions. That state does not last: the lowest is evicted as slow after 400 ms.

@@ -185,7 +185,7 @@ Another model ran `scripts/check-promises` at commit 8a9d9b5. [The counts](../do
 | Finding | Evidence | Outcome |
 |---|---|---|
 | After SIGKILL everywhere and one flipped bit in an unsynced block of each replica, reads return old data. | `damage_unflushed_blocks`, both runs on tmpfs. On ext4, the journal has a second copy. | **Open** |
-| On disks that another program has filled, trims wait for space, and reads behind them time out. | `fill_disks`, seed 11721277 | **Open** |
+| On disks that another program has filled, trims wait for space, and reads behind them time out. | `fill_disks`, seed 11721277 | [Fixed](full-disks.md#a-trim-behind-a-blocked-write) |
 | The simulator's inspector drops a damaged tail, and then counts an older version as intact. | Seed 549489320733 | [The store's recovery](simulator.md#eight-open-seeds), as in the first finding |
 | A hole in a recreated segment matches a block of zeros. | Seed 549489354225 | [The checker](simulator.md#eight-open-seeds) |
 | A replica that `metadata recover` gave up rejoins at once. | Seeds 549489366231 and 549489396474 | [The checker](simulator.md#eight-open-seeds) |

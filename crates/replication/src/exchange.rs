@@ -131,6 +131,8 @@ pub struct ShardCommand(pub(crate) Command);
 pub(crate) enum Command {
     /// Stop serving and close every link.
     Suspend,
+    /// As `Suspend`, and fail the sequenced writes that are not acknowledged with `NoSpace`.
+    SuspendWithoutWrites,
     BeginEpoch(Fence),
     /// Answered by `Opened`, or at any later time by `Failed`.
     Open {
@@ -316,6 +318,8 @@ pub(crate) struct ShardStatus {
     pub sole_durable_member: Option<DiskId>,
     /// The shard serves, and the members hold every mutation that it kept from earlier epochs.
     pub has_restored_writes: bool,
+    /// A trim or a catalog change is behind a write for which a full member has no space.
+    pub has_blocked_trim: bool,
     pub peers: Vec<PeerStatus>,
 }
 

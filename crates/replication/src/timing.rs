@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const SLOW_TIMEOUT: Duration = Duration::from_millis(400);
 /// A replica is dead when its pending I/O has made no progress for this long.
 pub const DEAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a write may wait for space ahead of a trim. It leaves the time to evict the full member.
+pub(crate) const BLOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Precedes [`DEAD_TIMEOUT`] for a clone, whose cost grows with the store.
 pub(crate) const CLONE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a disconnected member may take to return, if no request waits for it.

@@ -17,6 +17,7 @@ impl ShardController {
         self.has_input = true;
         match command.0 {
             Command::Suspend => self.suspend(),
+            Command::SuspendWithoutWrites => self.suspend_without_writes(),
             Command::BeginEpoch(fence) => self.replicas.outbox.fence = fence,
             Command::Open { disk, address, attempt, discards_damaged } => {
                 self.replicas.peers.push(Peer::new(disk, address, attempt, now));

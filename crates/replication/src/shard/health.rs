@@ -199,6 +199,7 @@ impl ShardController {
             members: self.replicas.iter_members().map(|peer| peer.disk).collect(),
             sole_durable_member: self.find_sole_durable_member(),
             has_restored_writes: self.has_restored_writes(),
+            has_blocked_trim: self.has_blocked_trim(now),
             peers: peers.collect(),
         };
         if status != self.reported_status {

@@ -3,6 +3,7 @@
 //! Inputs only record what happened. `poll_action` then advances the whole shard once, so that a
 //! batch of requests leaves as a few frames, and one acknowledgement completes many writes.
 
+mod blocked_writes;
 mod broadcast;
 mod chunk;
 mod commands;
@@ -111,6 +112,8 @@ pub struct ShardController {
     replay_end: Sequence,
     /// See [`crate::exchange::Report::Reconciled`].
     has_lost_writes: bool,
+    /// The next reconciliation undoes the writes that `suspend_without_writes` has failed.
+    has_dropped_writes: bool,
     durability: Durability,
     reads: ReadTable,
     jobs: JobTable,
@@ -147,6 +150,7 @@ impl ShardController {
             replayed_entries: VecDeque::new(),
             replay_end: Sequence(0),
             has_lost_writes: false,
+            has_dropped_writes: false,
             durability: Durability::new(limits.max_retained_block_count),
             reads: ReadTable::default(),
             jobs: JobTable::default(),

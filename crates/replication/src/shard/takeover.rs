@@ -29,12 +29,15 @@ impl ShardController {
     pub(super) fn start_reconciliation(&mut self, now: Instant, plan: &ReconcilePlan) {
         let ReconcilePlan { members, excluded_sources, watermark, completed_intent } = plan;
         self.remove_peers(|peer| !members.contains(&peer.disk));
+        let has_dropped_writes = std::mem::take(&mut self.has_dropped_writes);
         let peers = self.replicas.peers.iter();
         let states: Vec<_> = peers.clone().filter_map(|peer| peer.opened_state.clone()).collect();
         let sources = peers.zip(&states).filter(|(peer, _)| !excluded_sources.contains(&peer.disk));
-        let source = sources
-            .map(|(_, state)| state)
-            .max_by_key(|state| (get_rank(state), state.lineage.rebuild.is_none()));
+        let sources = sources.map(|(_, state)| state);
+        let source = self
+            .find_lowest_source(sources.clone())
+            .filter(|_| has_dropped_writes)
+            .or(sources.max_by_key(|state| (get_rank(state), state.lineage.rebuild.is_none())));
         // A missing member has been reported, and the takeover starts again.
         let Some(source) = source.filter(|_| states.len() == members.len()) else { return };
 

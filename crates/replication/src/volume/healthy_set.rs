@@ -136,8 +136,14 @@ impl VolumeController {
             }
         }
         self.advance_intent(now);
+        let has_blocked_trim =
+            self.context.shard_statuses.iter().any(|status| status.has_blocked_trim);
+        self.has_probed_manager &= has_blocked_trim;
         if !self.context.committer.is_idle() {
             return;
+        }
+        if has_blocked_trim {
+            return self.drop_blocked_writes(now);
         }
         let (membership, salvage_count) =
             (&self.context.committer.membership, self.context.spec.salvage_count);
@@ -152,6 +158,18 @@ impl VolumeController {
         {
             self.propose_change(now, |_| {});
         }
+    }
+
+    /// A takeover stalls every read until a manager answers, so a commit must succeed first.
+    fn drop_blocked_writes(&mut self, now: Instant) {
+        self.has_probed_manager = !self.has_probed_manager;
+        if self.has_probed_manager {
+            return self.propose_change(now, |_| {});
+        }
+        tracing::debug!("new epoch drops the writes that wait for space");
+        self.context.broadcast_command(Command::SuspendWithoutWrites);
+        self.take_over_again(now);
+        self.advance(now);
     }
 
     /// Absent if the committed watermarks and scrub cursors are current.

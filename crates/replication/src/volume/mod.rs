@@ -82,6 +82,8 @@ pub struct VolumeController {
     damage_event_times: BTreeMap<VolumeEventKind, Instant>,
     has_reported_outage: bool,
     has_full_member: bool,
+    /// A commit was proposed since a shard first reported a blocked trim.
+    has_probed_manager: bool,
 }
 
 impl VolumeController {
@@ -107,6 +109,7 @@ impl VolumeController {
             damage_event_times: BTreeMap::new(),
             has_reported_outage: false,
             has_full_member: false,
+            has_probed_manager: false,
         };
         controller.advance(now);
         controller

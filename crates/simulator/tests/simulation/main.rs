@@ -4,6 +4,7 @@
 mod data_loss;
 mod data_path;
 mod fencing;
+mod full_disks;
 mod old_metadata;
 mod rebuild;
 mod replication;

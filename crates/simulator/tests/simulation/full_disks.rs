@@ -1,0 +1,71 @@
+//! Disks that another program fills, and keeps full.
+
+use pipevol_checker::Request;
+use pipevol_manager::rules::SnapshotAction;
+use pipevol_protocol::OperationError;
+use pipevol_replication::STRIPE_BYTES;
+
+use crate::support::*;
+
+const TRIM: Request = Request::Zero { offset: 0, length: 8 * BLOCK_BYTES, is_durable: false };
+
+/// Has one flushed stripe and a snapshot. Each disk fills up after `available_mib` of a 6 MiB write.
+fn start_volume_with_blocked_writes(available_mib: [u64; 3]) -> CheckResult<Simulation> {
+    let volume = VolumeConfig { size_bytes: 8 * STRIPE_BYTES, ..Default::default() };
+    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.write_stripes(1)?;
+    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+    for (node, mib) in REPLICAS.into_iter().zip(available_mib) {
+        simulation.cluster.limit_free_space(node, Some(mib << 20));
+    }
+    let (offset, length) = (2 * STRIPE_BYTES, 6 * STRIPE_BYTES);
+    simulation.submit_request(Request::Write { offset, length, is_durable: false });
+    simulation.run_for(50 * MILLISECOND)?;
+    REPLICAS.into_iter().for_each(|node| simulation.cluster.fill_disk(node));
+    simulation.run_for(2 * SECOND)?;
+    assert_ne!(simulation.cluster.count_outstanding_requests(), 0, "no write waits for space");
+    Ok(simulation)
+}
+
+#[test]
+fn trim_and_reads_of_its_range_pass_writes_that_wait_for_space() -> CheckResult {
+    for available_mib in [[0, 0, 0], [0, 0, 20], [0, 3, 20]] {
+        let mut simulation = start_volume_with_blocked_writes(available_mib)?;
+        let eviction_count = simulation.get_eviction_count();
+        simulation.execute_request(TRIM)?.expect("the trim succeeds");
+        assert_eq!(simulation.read_block(0)?, [0; BLOCK_BYTES as usize]);
+        simulation.execute_request(Request::Flush)?.expect("the flush succeeds");
+        assert_eq!(simulation.execute_request(build_write(0))?, Err(OperationError::NoSpace));
+        assert_eq!(simulation.get_eviction_count(), eviction_count, "{available_mib:?}");
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn snapshot_deletion_passes_writes_that_wait_for_space() -> CheckResult {
+    let mut simulation = start_volume_with_blocked_writes([0; 3])?;
+    simulation.execute_snapshot_action("old", SnapshotAction::Delete)?;
+    simulation.check_recovery()
+}
+
+#[test]
+fn blocked_trim_does_not_stall_other_reads_while_no_manager_leads() -> CheckResult {
+    let mut simulation = start_volume_with_blocked_writes([0; 3])?;
+    simulation.cluster.kill_node(NodeId::Manager)?;
+    simulation.submit_request(TRIM);
+    simulation.run_for(5 * SECOND)?;
+    let index = simulation.cluster.list_completions().len();
+    let count_successes = |simulation: &Simulation| {
+        let completions = simulation.cluster.list_completions()[index..].iter();
+        completions.filter(|completion| completion.result.is_ok()).count()
+    };
+    simulation.submit_request(build_read(100));
+    simulation.run_for(100 * MILLISECOND)?;
+    assert_eq!(count_successes(&simulation), 1, "the read stalls");
+    simulation.cluster.start_node(NodeId::Manager);
+    simulation
+        .wait_until(10 * SECOND, "the trim", |simulation| count_successes(simulation) == 2)?;
+    simulation.check_recovery()
+}
