@@ -55,3 +55,10 @@ On the same ext4 disks, the trim and the read now succeed in 3 of 3 runs, with n
 no slot, but undoing an overwrite does. A member that was ahead and is now full too can therefore be evicted, also if one other remains.
 
 My first test expected three members at three positions. That state does not last: the lowest is evicted as slow after 400 ms.
+
+## The checkpoint before an erasure
+
+That checkpoint replaces metadata whose damage only a restart would find. On `ENOSPC` it replied `Done`, because an erasure may be
+the only way to get space. So a lower replica count on three full disks retired two copies on trust. It now replies `NoSpace`,
+and the check repeats every 5 s. The cost: while any member's disk has no byte free, the departing one included, no copy is retired.
+A disk that is only below the 96 MiB threshold still has space for its checkpoint.

@@ -188,7 +188,7 @@ pub enum StoreRequest {
     /// Fails the store with [`StoreError::Discarded`]. The next open deletes its files.
     Discard,
     /// As `SyncAll`, but it also replaces the superblock, the manifest and the log, whose damage only
-    /// a restart would find. The reply does not wait for that while the disk refuses writes for lack of space.
+    /// a restart would find. Answered by `NoSpace` instead if the disk refuses a write for lack of space.
     Checkpoint { tag: Tag },
 }
 
@@ -225,6 +225,8 @@ pub enum StoreReply {
     },
     /// For each snapshot, the bytes that deleting it would release.
     Usage(Vec<(SnapshotId, u64)>),
+    /// The checkpoint is unfinished, and continues when the disk has space.
+    NoSpace,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -300,7 +300,7 @@ pub(crate) struct CheckSummary {
     pub version_count: u64,
     pub mismatch_count: u64,
     pub repaired_count: u64,
-    /// Some member still lacks data of which another has an intact copy.
+    /// Some member still lacks data of which another has an intact copy, or has not synced its repairs.
     pub has_failed_repair: bool,
     /// The first few mismatches.
     pub mismatch_blocks: Vec<BlockIndex>,

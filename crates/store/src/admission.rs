@@ -200,9 +200,12 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         StoreRequest::Checkpoint { tag } => {
             let (batch, log_number) = (request_file_sync(context), request_checkpoint(context));
             reply_later!(tag, context = context.clone(), {
-                wait_for_checkpoint(&context, log_number).await;
-                wait_until_synced(&context, batch).await;
-                Result::Ok(StoreReply::Done)
+                if wait_for_checkpoint(&context, log_number).await {
+                    wait_until_synced(&context, batch).await;
+                    Result::Ok(StoreReply::Done)
+                } else {
+                    Result::Ok(StoreReply::NoSpace)
+                }
             });
         }
         StoreRequest::Read { tag, view, range } => {

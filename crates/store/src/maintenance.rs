@@ -94,12 +94,14 @@ pub fn request_checkpoint(context: &Context) -> u64 {
     log_number
 }
 
-/// Also ready while a write waits for free space, which erasing a replica may be the only way to get.
-pub fn wait_for_checkpoint(context: &Context, log_number: u64) -> impl Future<Output = ()> {
-    context.scheduler.wait_until(move || {
-        context.superblock.borrow().get_synced_log_number() >= log_number
-            || context.space_retries.borrow().is_blocked()
-    })
+/// Returns false, without waiting further, if a write lacks space before the checkpoint has finished.
+pub async fn wait_for_checkpoint(context: &Context, log_number: u64) -> bool {
+    let is_finished = || context.superblock.borrow().get_synced_log_number() >= log_number;
+    context
+        .scheduler
+        .wait_until(|| is_finished() || context.space_retries.borrow().is_blocked())
+        .await;
+    is_finished()
 }
 
 fn needs_checkpoint(context: &Context) -> bool {

@@ -26,7 +26,8 @@ pub async fn repair_metadata(context: &Context) {
             && !has_intact_copies(context, structure, files, size_bytes as usize).await
         {
             tracing::debug!("store found a bad copy of its metadata");
-            return wait_for_checkpoint(context, request_checkpoint(context)).await;
+            wait_for_checkpoint(context, request_checkpoint(context)).await;
+            return;
         }
     }
 }

@@ -121,8 +121,9 @@ impl Traversal {
         }
         match self.sync_queries.as_ref().map(|queries| replicas.poll_queries(queries)) {
             Some(QueryOutcome::Pending) => return false,
-            Some(QueryOutcome::Answered(_)) => {}
-            Some(QueryOutcome::Interrupted) | None => self.results.summary.has_failed_repair = true,
+            Some(QueryOutcome::Answered(replies))
+                if replies.iter().all(|reply| *reply == StoreReply::Done) => {}
+            _ => self.results.summary.has_failed_repair = true,
         }
         true
     }

@@ -1,7 +1,8 @@
 //! Disks that another program fills, and keeps full.
 
+use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
-use pipevol_manager::rules::SnapshotAction;
+use pipevol_manager::rules::{SnapshotAction, VolumeAction};
 use pipevol_protocol::OperationError;
 use pipevol_replication::STRIPE_BYTES;
 
@@ -68,4 +69,20 @@ fn blocked_trim_does_not_stall_other_reads_while_no_manager_leads() -> CheckResu
     simulation
         .wait_until(10 * SECOND, "the trim", |simulation| count_successes(simulation) == 2)?;
     simulation.check_recovery()
+}
+
+#[test]
+fn no_copy_is_retired_while_the_checkpoint_waits_for_space() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.run_for(60 * SECOND)?;
+    REPLICAS.into_iter().for_each(|node| simulation.cluster.fill_disk(node));
+    let update = UpdateVolumeRequest { replica_count: Some(1), ..Default::default() };
+    simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)));
+    simulation.run_for(30 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS);
+    simulation.cluster.remove_all_faults();
+    simulation.wait_for_members(&REPLICAS[..1])?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
 }
