@@ -45,3 +45,16 @@ next scan finds what it left. The second scan reads index pages only.
 6. **Marking a block as lost as soon as the source cannot read it.** A transient EIO would become
    permanent loss. The rebuild now tries every member, for 30 s, and then marks only the target; the
    scrub repairs the mark if the source recovers.
+
+## A target whose store does not open
+
+A rebuild asked each target to discard a damaged store in its first `Open`. With both manifest copies truncated on the target,
+and one block damaged on both members, that erased the only intact copy. The first open now discards nothing. After a refusal
+for damage, the erasure guard reads the members, as it does for a stale replica on a full disk.
+
+The cost is time at reduced redundancy: the check reads about 100 MiB/s per shard before the copy starts. If the members have lost
+a block, the store is kept, and the volume stays degraded until that block is written again or the replica is replaced. Renaming the
+directory would let the rebuild start at once, but needs twice the space, and a rule for deleting the old one.
+
+A takeover still replaces the damaged store of a member that it needs for another shard. A check there would keep the
+volume unavailable for a full read.

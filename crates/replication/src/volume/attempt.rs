@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{DiskId, RecordStamp, Refusal, ReplicaSpec, ShardIndex, VolumeEventKind};
+use pipevol_protocol::{
+    DiskId, RecordStamp, Refusal, ReplicaSpec, ShardIndex, StoreError, VolumeEventKind,
+};
 
 use super::context::VolumeContext;
 use crate::exchange::{AttemptId, AttemptStep, Command, Failure, OpenedSummary};
@@ -50,6 +52,13 @@ pub(super) struct ReplicaTracker {
     /// of another history, so it is not rebuilt.
     pub unrecorded_stamp: Option<RecordStamp>,
     pub joined_at: Option<Instant>,
+}
+
+impl ReplicaTracker {
+    /// Whether the replica last failed because the metadata of one of its stores is damaged.
+    pub fn has_damaged_store(&self) -> bool {
+        matches!(self.last_failure, Some(Failure::Refused(Refusal::Store(StoreError::Damaged(_)))))
+    }
 }
 
 impl VolumeContext {

@@ -117,14 +117,16 @@ impl ErasureGuard {
         self.running.iter_mut().for_each(|check| _ = check.members.remove(&member));
     }
 
-    /// A check counts for one period with a surplus replica, or else with a stale one on a full disk.
+    /// A check counts for one period with a surplus replica, or else with a stale one that must be
+    /// emptied, because its disk is full or its store is damaged.
     pub fn expire_checks(&mut self, context: &mut VolumeContext) {
         let has_surplus = context.spec.replicas.len() > context.spec.replica_count.into();
         let had_surplus = std::mem::replace(&mut self.has_surplus, has_surplus);
-        let has_full_target = context.trackers.iter().any(|(disk, tracker)| {
-            tracker.last_failure == Some(Failure::Full) && !context.committer.is_member(*disk)
+        let has_blocked_target = context.trackers.iter().any(|(disk, tracker)| {
+            (tracker.last_failure == Some(Failure::Full) || tracker.has_damaged_store())
+                && !context.committer.is_member(*disk)
         });
-        if has_surplus != had_surplus || !(has_surplus || has_full_target) {
+        if has_surplus != had_surplus || !(has_surplus || has_blocked_target) {
             self.end_operation(context);
         }
     }

@@ -308,16 +308,26 @@ impl VolumeController {
         })
     }
 
+    /// A store that does not open may still have the only intact copy of a block in its files.
+    fn open_target(&mut self, now: Instant, replica: &ReplicaSpec) {
+        let members = Vec::from_iter(self.iter_working_members().map(|member| member.disk));
+        let tracker = self.context.get_tracker(replica.disk);
+        let discards_damaged = tracker.attempt.is_none()
+            && tracker.has_damaged_store()
+            && self.erasure_guard.permits_erasure(now, &mut self.context, replica.disk, &members);
+        self.context.open_replica_if_due(now, replica, discards_damaged);
+    }
+
     fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {
         let disk = replica.disk;
         match replica.directive {
             ReplicaDirective::Retiring if self.erasure_guard.needs_comparison(disk) => {
-                self.context.open_replica_if_due(now, replica, true);
+                self.open_target(now, replica)
             }
             ReplicaDirective::Retiring | ReplicaDirective::Lost | ReplicaDirective::Replaced => {
                 return self.context.cancel_attempt(disk);
             }
-            ReplicaDirective::Active => self.context.open_replica_if_due(now, replica, true),
+            ReplicaDirective::Active => self.open_target(now, replica),
             ReplicaDirective::RebuildDeferred => {}
         }
         let rebuild_delay = get_rebuild_delay(self.context.get_tracker(disk).flap_count);

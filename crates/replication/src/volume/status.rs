@@ -7,7 +7,7 @@ use pipevol_protocol::{
     ReplicaStatistics, ReplicaStatus, ShardIndex, StoreError, VolumeState, VolumeStatus,
 };
 
-use super::attempt::Stage;
+use super::attempt::{ReplicaTracker, Stage};
 use super::selection::{SelectionError, is_current};
 use super::{Phase, VolumeController};
 use crate::exchange::{Failure, PeerStatus};
@@ -171,6 +171,17 @@ impl VolumeController {
                 ReplicaDirective::Lost | ReplicaDirective::Replaced | ReplicaDirective::Retiring,
             ) => {
                 format!("the old replica on {node} is being replaced")
+            }
+            _ if self
+                .context
+                .trackers
+                .get(&replica.disk)
+                .is_some_and(ReplicaTracker::has_damaged_store) =>
+            {
+                format!(
+                    "{} is erased and rebuilt once a check finds every block intact on the other replicas",
+                    self.describe_failure(replica.disk)
+                )
             }
             _ => format!(
                 "{} is rebuilt when it recovers, so check that node",

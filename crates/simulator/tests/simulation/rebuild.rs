@@ -385,3 +385,35 @@ fn reconciliation_survives_the_loss_of_a_source_with_an_uncommitted_snapshot() -
         Ok(())
     })
 }
+
+#[test]
+fn store_that_does_not_open_is_kept_while_the_members_lack_a_block() -> CheckResult {
+    let segment = FileId { kind: FileKind::Segment, number: 0 };
+    for damaged_members in [&REPLICAS[1..2], &REPLICAS[1..]] {
+        let mut simulation = start_empty_volume(build_in_place_config(0), VolumeConfig::default())?;
+        simulation.cluster.set_errors_forbidden(false);
+        simulation.write_stripes(1)?;
+        simulation.reduce_members(&REPLICAS[1..])?;
+        truncate_files(&mut simulation, FileKind::Manifest);
+        for node in damaged_members {
+            let damage = Damage::FlipBit { bit_offset: 0 };
+            simulation.cluster.damage_file(*node, FIRST_SHARD, segment, damage);
+        }
+        let read_segment = |simulation: &Simulation| {
+            simulation.cluster.get_disk(TARGET).files.read_file(FIRST_SHARD, segment)
+        };
+        let expected = read_segment(&simulation);
+        simulation.cluster.start_node(TARGET);
+        if damaged_members.len() == 2 {
+            simulation.run_for(120 * SECOND)?;
+            assert!(read_segment(&simulation) == expected, "the only intact copy was erased");
+            assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+            simulation.write_stripes(1)?;
+        }
+        simulation.wait_until(200 * SECOND, "the rebuild", |simulation| {
+            simulation.cluster.list_member_nodes(VOLUME) == REPLICAS
+        })?;
+        simulation.reduce_members(&[TARGET])?;
+    }
+    Ok(())
+}
