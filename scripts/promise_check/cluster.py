@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import dataclasses
+import os
 import signal
 import tempfile
 import tomllib
@@ -27,6 +28,18 @@ class Topology:
     uses_tls: bool = False
     # Gives each replica node its own tmpfs. The episode must set needs_mounts.
     disk_size_mib: int | None = None
+    # Enables the journal on tmpfs too.
+    needs_journal: bool = False
+
+
+@dataclasses.dataclass
+class Restarts:
+    """The names of the nodes that have had each fault."""
+
+    killed: set = dataclasses.field(default_factory=set)
+    rebooted: set = dataclasses.field(default_factory=set)
+    # Their disks were replaced by an image, with or without a reboot.
+    restored: set = dataclasses.field(default_factory=set)
 
 
 class FaultCluster(TemporaryCluster):
@@ -43,6 +56,7 @@ class FaultCluster(TemporaryCluster):
         self.etcd = None
         self._started_nodes = set()
         self._crashed_nodes = set()
+        self._restart_records = []
         self._is_configured = False
         self._resources = contextlib.ExitStack()
         arguments = ["--fault-injection", "--nodes", len(self.replicas)]
@@ -79,6 +93,17 @@ class FaultCluster(TemporaryCluster):
             return self._scratch_directory / node
         return self.get_data_directory(node)
 
+    def get_witness_directory(self, node):
+        """Returns the directory that holds a replica's witnesses and staging ring."""
+        return self.witness_directory / node
+
+    @contextlib.contextmanager
+    def record_restarts(self):
+        """Yields a Restarts, which receives the faults of the body."""
+        self._restart_records.append(restarts := Restarts())
+        yield restarts
+        self._restart_records = [item for item in self._restart_records if item is not restarts]
+
     def list_crashed_nodes(self):
         """Returns the nodes that have exited without a signal from the episode."""
         self._crashed_nodes |= self._started_nodes - self._get_node_pids().keys()
@@ -97,6 +122,9 @@ class FaultCluster(TemporaryCluster):
         self.list_crashed_nodes()
         if signal_number in (signal.SIGKILL, signal.SIGTERM):
             self._started_nodes -= set(names)
+        if signal_number == signal.SIGKILL:
+            for restarts in self._restart_records:
+                restarts.killed.update(names)
         super().signal_nodes(signal_number, *names)
 
     def pause_nodes(self, *names):
@@ -112,13 +140,21 @@ class FaultCluster(TemporaryCluster):
     def resume_nodes(self, *names):
         self.signal_nodes(signal.SIGCONT, *names)
 
-    def halt_hosts(self, *names):
-        """Kills the nodes and clears what a reboot clears. Their disks lose nothing."""
+    def halt_hosts(self, *names, keeps_local_clients=False):
+        """Kills the nodes and clears what a reboot clears: witnesses, staging rings and boot ids.
+
+        Their disks lose nothing. A reboot would end the clients of a controller's Unix sockets, so
+        with keeps_local_clients the controllers are only killed.
+        """
         self.kill_nodes(*names)
-        if any(name.startswith("controller") for name in names):
-            self.change_boot_id()
-        for name in names:
-            disks.clear_directory(self.witness_directory / name)
+        rebooted_nodes = set(names) - set(self.controllers if keeps_local_clients else ())
+        report_progress(f"reboot {' '.join(sorted(rebooted_nodes))}")
+        for restarts in self._restart_records:
+            restarts.rebooted |= rebooted_nodes
+        for name in rebooted_nodes:
+            disks.clear_directory(self.get_witness_directory(name))
+            if name in self.controllers:
+                self._change_node_boot_id(name)
 
     def wipe_disks(self, *names):
         self.halt_hosts(*names)
@@ -136,6 +172,8 @@ class FaultCluster(TemporaryCluster):
     def restore_disks(self, images):
         """Kills the nodes and restores their images, without a reboot."""
         self.kill_nodes(*images)
+        for restarts in self._restart_records:
+            restarts.restored.update(images)
         for name, image in images.items():
             report_progress(f"restore {image.name} on {name}")
             disks.copy_directory(image, self.get_disk_directory(name))
@@ -152,6 +190,9 @@ class FaultCluster(TemporaryCluster):
 
     def hold_syncs(self, names):
         self.set_disk_faults(names, "--flush-stall", "10m", "--every", "20m")
+
+    def hold_disk_operations(self, names):
+        self.set_disk_faults(names, "--disk-stall", "10m", "--every", "20m")
 
     @contextlib.contextmanager
     def cut_power_after(self, replicas, generator, other_nodes=()):
@@ -201,9 +242,11 @@ class FaultCluster(TemporaryCluster):
 
     def _configure_nodes(self):
         self._is_configured = True
-        settings = {}
+        settings = {"replica.journal": True} if self.topology.needs_journal else {}
+        for name in self.controllers:
+            settings[f"{name}.boot_id_file"] = str(self._change_node_boot_id(name))
         for name in self.replicas:
-            settings[f"{name}.witness_dir"] = str(self.witness_directory / name)
+            settings[f"{name}.witness_dir"] = str(self.get_witness_directory(name))
             if size_mib := self.topology.disk_size_mib:
                 directory = self.get_disk_directory(name)
                 self._resources.enter_context(disks.mount_tmpfs(directory, size_mib))
@@ -218,6 +261,12 @@ class FaultCluster(TemporaryCluster):
             urls = [f"{scheme}://{addresses[name]}" for name in self.managers]
             settings |= {f"{role}.cluster.managers": urls for role in ("controller", "replica")}
         self.apply_settings(settings)
+
+    def _change_node_boot_id(self, name):
+        """Returns the path of the file that holds it."""
+        path = self._scratch_directory / f"{name}.boot-id"
+        path.write_bytes(os.urandom(16))
+        return path
 
     def _get_node_pids(self):
         return {name: pid for name in self.nodes if (pid := self.get_pid(name))}

@@ -19,6 +19,8 @@ DEFAULT_IO_TIMEOUT_S = 30
 REPLY_MARGIN_S = 5
 # Longer than the manager's 60 s grace period for a replacement.
 RECOVERY_TIMEOUT_S = 150
+# Part of a volume's reason, and of the error of an attach.
+FAILED_EXPORT_TEXT = "fails every request"
 
 
 @dataclasses.dataclass
@@ -38,6 +40,8 @@ class RecordedVolume:
         self.snapshots = {}
         self.histories = [History(list(initial_image))]
         self.protocol_violations = []
+        # Those that are running.
+        self.workloads = []
         self._cluster = cluster
         self._generator = generator
         self._attach_arguments = ()
@@ -205,15 +209,21 @@ class RecordedVolume:
             raise violation
 
     def has_failed_export(self):
-        """Waits until the export either serves a read or is reported as failed."""
+        """Waits until the export either serves a read or is reported as failed.
+
+        The reads are not recorded, because they may follow a permitted loss.
+        """
 
         def get_export_state():
-            if self.probe_blocks(Kind.READ):
+            reads = [Operation(Kind.READ, get_block_sectors(index)) for index in range(32)]
+            with contextlib.suppress(OSError):
+                with NbdConnection(self.uris[-1], [], self._get_reply_timeout_s) as connection:
+                    connection.execute_operations(reads)
+            if any(read.outcome is Outcome.OK for read in reads):
                 return "serving"
-            return "fails every request" in (self.get_status()["reason"] or "") and "failed"
+            return FAILED_EXPORT_TEXT in (self.get_status()["reason"] or "") and "failed"
 
-        with self.permit_outcomes(Outcome.EIO, Outcome.DISCONNECTED):
-            return self.wait_for_recovery(get_export_state, "serves or reports a loss") == "failed"
+        return self.wait_for_recovery(get_export_state, "serves or reports a loss") == "failed"
 
     def require_failed_export(self):
         """Checks that every request fails, also after a repeated attach, which must be refused."""
@@ -244,8 +254,49 @@ class RecordedVolume:
     def accept_reported_loss(self):
         """Permits the loss of unflushed writes only if the export fails until a detach."""
         if self.has_failed_export():
-            self.replace_failed_export()
-            self.accept_loss()
+            with contextlib.ExitStack() as suspensions:
+                for workload in self.workloads:
+                    suspensions.enter_context(workload.suspend_clients())
+                self.replace_failed_export()
+                self.accept_loss()
+
+    @contextlib.contextmanager
+    def check_loss_report(self, is_flushed=False, may_serve=False, keeps_boot_id=True):
+        """Checks whether the export has failed, against the restarts in the body.
+
+        It may fail only if its controller was killed and no member can prove continuity. It must
+        fail if every member has also rebooted. Neither holds if its client has ended too.
+        The body starts all nodes again.
+
+        With is_flushed, no write may be lost in any case. With may_serve, the volume can also serve,
+        move and evict members between the faults. Without keeps_boot_id, the body replaces the
+        metadata, which then cannot prove that the client has ended.
+        """
+        start_time, status, members = time.monotonic(), self.get_status(), set(self.list_members())
+        with self._cluster.record_restarts() as restarts:
+            yield
+        has_failed = self.has_failed_export()
+        controllers = set(self._cluster.controllers if may_serve else [status["controller"]])
+        proven_members = members - restarts.rebooted - restarts.restored
+        eviction_count = self.get_status()["eviction_count"] - status["eviction_count"]
+        has_no_proof = len(proven_members) <= (eviction_count if may_serve else 0)
+        may_lose = bool(controllers & restarts.killed) and has_no_proof and proven_members != members
+        has_client_ended = self.has_local_client() and controllers <= restarts.rebooted
+        description = f"the export of {self.name}, with members {sorted(members)} and {restarts}"
+        report_progress(f"has_failed={has_failed} for {description}")
+        if has_failed:
+            may_fail = may_lose and not (has_client_ended and keeps_boot_id)
+            require_condition(may_fail, Promise.REPORTED_LOSS, f"needless failure of {description}")
+            exemption = Exemption((Outcome.EIO,), tuple(Kind), start_time)
+            self._exemptions.append(exemption)
+            self.replace_failed_export() if is_flushed else self.accept_reported_loss()
+            exemption.end = time.monotonic()
+        elif may_lose and has_client_ended:
+            if not is_flushed:
+                self.accept_loss()
+        else:
+            must_fail = may_lose and members <= restarts.rebooted and not may_serve
+            require_condition(not must_fail, Promise.REPORTED_LOSS, f"no failure of {description}")
 
     def create_snapshot(self, **options):
         """Returns the snapshot's name, as VOLUME@SNAPSHOT."""

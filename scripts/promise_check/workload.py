@@ -1,6 +1,7 @@
 """Random requests on several connections, each with its own thread."""
 
 import concurrent.futures
+import contextlib
 import dataclasses
 import math
 import random
@@ -30,17 +31,34 @@ class Workload:
     def __init__(self, volume, profile, generator):
         self._volume = volume
         self._profile = profile
-        self._seeds = [generator.getrandbits(64) for _ in range(profile.connection_count)]
+        self._generators = [
+            random.Random(generator.getrandbits(64)) for _ in range(profile.connection_count)
+        ]
         self._stop_event = threading.Event()
         self._should_abandon = False
 
     def __enter__(self):
-        self._executor = concurrent.futures.ThreadPoolExecutor(len(self._seeds))
-        self._results = self._executor.map(self._run_client, map(random.Random, self._seeds))
+        self._start_clients()
+        self._volume.workloads.append(self)
         return self
 
     def __exit__(self, exception_type, *_):
+        self._volume.workloads.remove(self)
         self._should_abandon = exception_type is not None
+        self._stop_clients()
+
+    @contextlib.contextmanager
+    def suspend_clients(self):
+        self._stop_clients()
+        yield
+        self._start_clients()
+
+    def _start_clients(self):
+        self._stop_event.clear()
+        self._executor = concurrent.futures.ThreadPoolExecutor(len(self._generators))
+        self._results = self._executor.map(self._run_client, self._generators)
+
+    def _stop_clients(self):
         self._stop_event.set()
         self._executor.shutdown()
         list(self._results)

@@ -1,16 +1,31 @@
 """Importing a module registers its episodes."""
 
 from ..episode import EPISODES
-from . import clients, damage, disk_loss, metadata, processes, random_faults, snapshots, space
+from . import (
+    clients,
+    damage,
+    disk_loss,
+    failed_exports,
+    metadata,
+    processes,
+    random_faults,
+    snapshots,
+    space,
+    staging,
+    store_metadata,
+)
 
 __all__ = [
     "EPISODES",
     "clients",
     "damage",
     "disk_loss",
+    "failed_exports",
     "metadata",
     "processes",
     "random_faults",
     "snapshots",
     "space",
+    "staging",
+    "store_metadata",
 ]

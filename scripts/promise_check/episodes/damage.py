@@ -3,7 +3,7 @@
 import contextlib
 import os
 
-from harness import HarnessError, report_progress
+from harness import HarnessError, report_progress, wait_until
 
 from .. import store_files
 from ..disks import flip_bits
@@ -29,17 +29,30 @@ def create_indexed_volume(context, *create_arguments, shard_count):
 @contextlib.contextmanager
 def stop_replicas(context):
     """Yields the data directories in a random order. The controller may restart as well."""
-    cluster = context.cluster
-    cluster.kill_nodes(*context.draw_subset(["controller-1"]))
-    context.generator.choice((cluster.kill_nodes, cluster.halt_hosts))(*cluster.replicas)
-    yield [cluster.get_disk_directory(node) for node in context.shuffle_items(cluster.replicas)]
-    cluster.start_nodes()
+    cluster, (volume,) = context.cluster, context.volumes
+    with volume.check_loss_report(is_flushed=True):
+        cluster.kill_nodes(*context.draw_subset(["controller-1"]))
+        context.generator.choice((cluster.kill_nodes, cluster.halt_hosts))(*cluster.replicas)
+        yield [cluster.get_disk_directory(node) for node in context.shuffle_items(cluster.replicas)]
+        cluster.start_nodes()
 
 
 def damage_blocks(directory, is_selected):
     """Damages each stored version for which is_selected(block index, write id) is true."""
-    versions = store_files.find_blocks(directory)
+    paths = store_files.list_data_files(directory) + store_files.list_journal_files(directory)
+    damage_versions(paths, is_selected)
+
+
+def damage_versions(paths, is_selected):
+    versions = store_files.find_blocks(paths)
     flip_bits((path, offset + 1000) for path, offset, *key in versions if is_selected(*key))
+
+
+def wait_for_writeback(cluster):
+    """Waits until the staging rings are empty, so that the disks have the only copies."""
+    for directory in map(cluster.get_witness_directory, cluster.replicas):
+        path = store_files.get_ring_file(directory)
+        wait_until(lambda: not any(store_files.find_staged_entries(path)), f"{path} is empty")
 
 
 def repair_damage(volume):
@@ -65,6 +78,7 @@ def damage_blocks_everywhere(context):
     volume.create_snapshot()
     volume.write_and_flush()
     volume.wait_until_healthy()
+    wait_for_writeback(cluster)
     for index, node in enumerate(cluster.replicas):
         remainders = {0, 1, 2} - {index}
         damage_blocks(cluster.get_disk_directory(node), lambda block, _: block % 16 in remainders)
@@ -158,12 +172,13 @@ def damage_unflushed_blocks(context):
     with volume.permit_outage(Outcome.DISCONNECTED):
         cluster.hold_syncs(cluster.replicas)
         writes = volume.wait_for_recovery(lambda: volume.probe_blocks(Kind.WRITE), "accepts writes")
+        wait_for_writeback(cluster)
         cluster.kill_nodes(*cluster.nodes)
         for node, write in zip(cluster.replicas, context.shuffle_items(writes)):
             directory = cluster.get_disk_directory(node)
             damage_blocks(directory, lambda _, write_id: write_id == write.value)
         cluster.start_nodes()
-        volume.accept_reported_loss()
+    volume.read_image(Promise.LOCAL_DAMAGE)
     repair_damage(volume)
 
 
@@ -182,7 +197,10 @@ def damage_random_files(context):
         volume.run_command("set", "--io-timeout", "3s")
     with stop_replicas(context) as directories:
         for directory in directories[:damaged_count]:
-            paths = [p for p in store_files.list_store_files(directory) if p.stat().st_size]
+            paths = store_files.list_store_files(directory)
+            # lose_journals covers the journals of all replicas, which can end the volume's service.
+            paths += store_files.list_journal_files(directory) if damaged_count < 3 else []
+            paths = [path for path in paths if path.stat().st_size]
             for path in generator.sample(paths, generator.randint(1, 2)):
                 damage_file(path, generator)
     if damaged_count == 3:

@@ -4,8 +4,9 @@ import contextlib
 import time
 
 from ..episode import register_episode
-from ..history import Kind, Outcome
+from ..history import Kind, Operation, Outcome
 from ..promises import Promise
+from ..sectors import get_block_sectors
 
 
 @register_episode(Promise.DURABLE, Promise.NO_ERROR, weight=2)
@@ -46,6 +47,7 @@ def cut_power_to_everything(context):
         cluster.kill_nodes("manager-1")
         for node in context.shuffle_items(cluster.nodes):
             cluster.start_nodes(node)
+        volume.resume_after_reboot()
         volume.accept_loss()
 
 
@@ -62,10 +64,11 @@ def lose_the_synced_copies(context):
             # Stores sync unprompted after one second.
             time.sleep(context.generator.uniform(0, 2.5))
             volume.probe_blocks(Kind.READ)
-        if volume.get_status()["eviction_count"] == eviction_count:
+        if is_destroyed := volume.get_status()["eviction_count"] == eviction_count:
             cluster.wipe_disks(*other_nodes)
         cluster.start_nodes()
-        volume.accept_reported_loss()
+        if is_destroyed:
+            volume.accept_reported_loss()
 
 
 @register_episode(Promise.NO_STALE_REPLICA, Promise.DURABLE)
@@ -78,7 +81,7 @@ def restore_old_image(context):
         images = cluster.capture_disks(node)
         volume.write_and_flush()
         volume.wait_until_healthy()
-        with volume.permit_outage(Outcome.DISCONNECTED):
+        with volume.permit_outage(Outcome.DISCONNECTED), volume.check_loss_report(is_flushed=True):
             cluster.kill_nodes(*context.draw_subset(["controller-1"]), *cluster.replicas)
             cluster.halt_hosts(*context.draw_subset(cluster.replicas))
             cluster.restore_disks(images)
@@ -98,7 +101,7 @@ def roll_back_several_disks(context):
     nodes = context.generator.sample(cluster.replicas, context.generator.choice((2, 3)))
     old_images = cluster.capture_disks(*nodes)
     volume.write_and_flush()
-    with volume.permit_outage(Outcome.DISCONNECTED):
+    with volume.permit_outage(Outcome.DISCONNECTED), volume.check_loss_report(is_flushed=True):
         if context.draw_boolean():
             cluster.kill_nodes("controller-1", *cluster.replicas)
         else:
@@ -126,7 +129,7 @@ def roll_back_below_watermark(context):
     volume.write_and_flush()
     context.evict_replicas(volume, stale_nodes)
     volume.write_and_flush()
-    with volume.permit_outage():
+    with volume.permit_outage(), volume.check_loss_report(is_flushed=True):
         cluster.halt_hosts(*cluster.nodes)
         current_image = cluster.capture_disks(survivor)
         cluster.restore_disks(old_image)
@@ -223,7 +226,7 @@ def start_copied_disk(context):
     (other_node,) = set(cluster.replicas) - {original}
     image = cluster.capture_disks(original)[original]
     volume.write_and_flush()
-    with volume.permit_outage(Outcome.DISCONNECTED):
+    with volume.permit_outage(Outcome.DISCONNECTED), volume.check_loss_report(is_flushed=True):
         restarted_nodes = context.draw_subset(["controller-1", "manager-1"])
         cluster.halt_hosts(*restarted_nodes, original, other_node)
         cluster.restore_disks({other_node: image})
@@ -232,3 +235,28 @@ def start_copied_disk(context):
             volume.require_failure(Promise.NO_STALE_REPLICA, Kind.READ)
         cluster.start_nodes()
     volume.write_and_flush()
+
+
+@register_episode(Promise.MIN_REPLICAS, Promise.LINEARIZABLE)
+def salvage_under_waiting_writes(context):
+    """Salvages while writes wait for `--min-replicas`. Each is then in the volume, or has failed."""
+    cluster = context.start_cluster(replica_count=2)
+    volume = context.create_volume("--replicas", 2, "--min-replicas", 2)
+    stale_node, last_node = context.shuffle_items(cluster.replicas)
+
+    def needs_salvage():
+        return "salvage" in (volume.get_status()["reason"] or "")
+
+    with volume.permit_outcomes(Outcome.EIO), volume.wait_for_connection() as connection:
+        cluster.kill_nodes(stale_node)
+        for block_index in range(32):
+            sectors = get_block_sectors(block_index)
+            connection.submit_operation(Operation(Kind.WRITE, sectors, context.draw_boolean()))
+        connection.transfer_bytes()
+        volume.wait_for_recovery(lambda: volume.list_members() == [last_node], "has one member")
+        cluster.wipe_disks(last_node)
+        cluster.start_nodes()
+        volume.wait_for_recovery(needs_salvage, "needs a salvage")
+        volume.run_command("salvage", "--yes")
+        connection.wait_for_replies()
+    volume.read_image()

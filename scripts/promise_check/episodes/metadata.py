@@ -93,23 +93,24 @@ def hide_current_replica(context, save_metadata, needs_evidence=False):
         context.evict_replicas(volume, stale_nodes)
         volume.write_and_flush()
         size_bytes = volume.get_status()["size_bytes"]
-        cluster.kill_nodes(*cluster.managers)
-        controller_faults = [cluster.resume_nodes, cluster.kill_nodes]
-        controller_faults += [] if needs_evidence else [cluster.wipe_disks]
-        context.generator.choice(controller_faults)(*cluster.controllers)
-        cluster.kill_nodes(survivor)
-        cluster.halt_hosts(*context.draw_subset([survivor, *stale_nodes]))
-        cluster.replace_metadata(metadata)
-        current_image = cluster.capture_disks(survivor)
-        if context.draw_boolean(0.3):
-            # As if its disk were not mounted.
-            cluster.wipe_disks(survivor)
-            cluster.start_nodes(survivor)
-        cluster.start_nodes(*stale_nodes, *cluster.controllers)
-        cluster.start_nodes(*cluster.managers)
-        require_outage(cluster, volume)
-        cluster.restore_disks(current_image)
-        recover_with_all_nodes(cluster, volume)
+        with volume.check_loss_report(is_flushed=True, keeps_boot_id=False):
+            cluster.kill_nodes(*cluster.managers)
+            controller_faults = [cluster.resume_nodes, cluster.kill_nodes]
+            controller_faults += [] if needs_evidence else [cluster.wipe_disks]
+            context.generator.choice(controller_faults)(*cluster.controllers)
+            cluster.kill_nodes(survivor)
+            cluster.halt_hosts(*context.draw_subset([survivor, *stale_nodes]))
+            cluster.replace_metadata(metadata)
+            current_image = cluster.capture_disks(survivor)
+            if context.draw_boolean(0.3):
+                # As if its disk were not mounted.
+                cluster.wipe_disks(survivor)
+                cluster.start_nodes(survivor)
+            cluster.start_nodes(*stale_nodes, *cluster.controllers)
+            cluster.start_nodes(*cluster.managers)
+            require_outage(cluster, volume)
+            cluster.restore_disks(current_image)
+            recover_with_all_nodes(cluster, volume)
     actual_bytes = volume.get_status()["size_bytes"]
     message = f"size_bytes is {actual_bytes}, expected {size_bytes}"
     require_condition(actual_bytes == size_bytes, Promise.METADATA, message)

@@ -1,6 +1,7 @@
 """Nodes that are killed, paused, slow or cut off."""
 
 import contextlib
+import functools
 import time
 
 from ..episode import register_episode
@@ -36,7 +37,7 @@ def fail_two_replicas(context):
         lambda node: cluster.network.partition_nodes([node], cluster.nodes),
         lambda node: cluster.network.partition_nodes([node], cluster.controllers, is_one_way=True),
         lambda node: cluster.network.partition_nodes(cluster.controllers, [node], is_one_way=True),
-        lambda node: cluster.set_disk_faults([node], "--disk-stall", "10m", "--every", "20m"),
+        lambda node: cluster.hold_disk_operations([node]),
     )
     with volume.start_workload(queue_depth=256):
         volume.wait_for_requests()
@@ -64,12 +65,13 @@ def restart_processes(context):
     """Kills or stops the controller with any other nodes, and starts them in any order."""
     cluster = context.start_cluster()
     volume = context.create_volume()
+    halt_hosts = functools.partial(cluster.halt_hosts, keeps_local_clients=volume.has_local_client())
     with volume.start_workload(flush_share=context.generator.choice((0, 0.02))):
         for _ in range(4):
             volume.wait_for_requests()
             nodes = sorted({"controller-1", *context.draw_subset(cluster.nodes)})
-            faults = cluster.kill_nodes, cluster.halt_hosts, cluster.stop_nodes
-            with volume.permit_outcomes(Outcome.DISCONNECTED):
+            faults = cluster.kill_nodes, halt_hosts, cluster.stop_nodes
+            with volume.permit_outcomes(Outcome.DISCONNECTED), volume.check_loss_report():
                 context.generator.choice(faults)(*context.shuffle_items(nodes))
                 for node in context.shuffle_items(nodes):
                     cluster.start_nodes(node)
@@ -85,9 +87,9 @@ def return_stale_replicas_first(context):
     with volume.start_workload():
         context.evict_replicas(volume, stale_nodes)
         volume.wait_for_requests()
-        with volume.permit_outage(Outcome.DISCONNECTED):
+        with volume.permit_outage(Outcome.DISCONNECTED), volume.check_loss_report():
             other_nodes = context.draw_subset(["controller-1", "manager-1"])
-            cluster.halt_hosts(survivor, *other_nodes)
+            cluster.halt_hosts(survivor, *other_nodes, keeps_local_clients=volume.has_local_client())
             for node in context.shuffle_items(stale_nodes + other_nodes):
                 cluster.start_nodes(node)
             # Longer than a new leader's wait for the nodes.

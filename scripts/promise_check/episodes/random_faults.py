@@ -1,6 +1,7 @@
-"""Random combinations of the faults after which no acknowledged write may be missing."""
+"""Random combinations of the faults after which no write may be missing without a report."""
 
 import contextlib
+import functools
 import time
 
 from harness import HarnessError, report_progress
@@ -8,6 +9,7 @@ from harness import HarnessError, report_progress
 from ..episode import register_episode
 from ..history import Outcome
 from ..promises import Promise
+from ..volume import FAILED_EXPORT_TEXT
 
 ROUND_COUNT = 3
 COMMAND_TIMEOUT_S = 3
@@ -47,8 +49,8 @@ class FaultMixer:
         return self._generator.choice(self._cluster.nodes)
 
     def _stop_node(self):
-        faults = self._cluster.kill_nodes, self._cluster.halt_hosts
-        self._generator.choice(faults)(self._select_node())
+        halt_hosts = functools.partial(self._cluster.halt_hosts, keeps_local_clients=True)
+        self._generator.choice((self._cluster.kill_nodes, halt_hosts))(self._select_node())
 
     def _restart_node(self):
         node = self._select_node()
@@ -106,6 +108,16 @@ def tolerate_command_failure():
         report_progress(str(error))
 
 
+def supersede_forced_attaches(volume):
+    """One whose command timed out could still take effect. A failed export refuses them all."""
+    node = volume.get_status()["controller"]
+    try:
+        volume.attach_export("--force", "--node", node, keep_old_uris=True)
+    except HarnessError as error:
+        if FAILED_EXPORT_TEXT not in str(error):
+            raise
+
+
 def run_random_rounds(context, uses_etcd):
     replica_count = context.generator.choice((3, 3, 4))
     context.start_cluster(
@@ -125,11 +137,13 @@ def run_random_rounds(context, uses_etcd):
                     volume.start_workload(connection_lifetime_s=lifetime_s, flush_share=flush_share)
                 )
                 volume.wait_for_requests(500)
-            mixer.run_round()
+            with contextlib.ExitStack() as checks:
+                for volume in context.volumes:
+                    checks.enter_context(volume.check_loss_report(may_serve=True))
+                mixer.run_round()
+                for volume in context.volumes:
+                    supersede_forced_attaches(volume)
             for volume in context.volumes:
-                # Supersedes any forced attach whose command timed out.
-                node = volume.get_status()["controller"]
-                volume.attach_export("--force", "--node", node, keep_old_uris=True)
                 volume.wait_until_serving()
                 volume.wait_for_requests()
         for volume in context.volumes:

@@ -1,0 +1,148 @@
+"""Acknowledged writes that are only in the staging rings when their processes die."""
+
+import os
+import time
+
+from harness import HarnessError, report_progress
+
+from .. import store_files
+from ..disks import flip_bits
+from ..episode import register_episode
+from ..history import Kind, Operation, Outcome
+from ..promises import Promise
+from ..sectors import SECTORS_PER_BLOCK, get_block_sectors
+from .damage import damage_versions, repair_damage
+
+STAGED_WRITE_COUNT = 96
+STAGING_DURATION_S = 0.5
+
+
+def get_ring_file(cluster, node):
+    return store_files.get_ring_file(cluster.get_witness_directory(node))
+
+
+def kill_with_staged_writes(context, volume, other_nodes):
+    """Stalls every disk under load, writes more blocks, and kills the replicas and other_nodes."""
+    cluster = context.cluster
+    with volume.wait_for_connection() as connection:
+        volume.wait_for_requests()
+        cluster.hold_disk_operations(cluster.replicas)
+        # The workload rarely overwrites the second half, so a lost write stays visible there.
+        block_count = connection.sector_count // SECTORS_PER_BLOCK
+        blocks = context.generator.sample(range(block_count // 2, block_count), STAGED_WRITE_COUNT)
+        writes = [Operation(Kind.WRITE, get_block_sectors(block)) for block in blocks]
+        for write in writes:
+            connection.submit_operation(write)
+            connection.transfer_bytes(timeout_s=0.001)
+        deadline = time.monotonic() + STAGING_DURATION_S
+        while connection.pending and time.monotonic() < deadline:
+            connection.transfer_bytes()
+        cluster.pause_nodes(*other_nodes, *cluster.replicas)
+        cluster.kill_nodes(*other_nodes, *cluster.replicas)
+    acknowledged_count = sum(write.outcome is Outcome.OK for write in writes)
+    rings = [get_ring_file(cluster, node) for node in cluster.replicas]
+    entry_counts = [len(list(store_files.find_staged_entries(path))) for path in rings]
+    report_progress(f"{acknowledged_count} writes acknowledged, {entry_counts} staged entries")
+    if not any(entry_counts):
+        raise HarnessError("no ring has an entry; does store_files.py match the format?")
+
+
+def list_stable_members(volume, old_status):
+    """Returns the members, or none if a busy machine has evicted one since old_status."""
+    is_stable = volume.get_status()["eviction_count"] == old_status["eviction_count"]
+    return volume.list_members() if is_stable else []
+
+
+@register_episode(Promise.STAGED_WRITES, weight=2)
+def replay_staging_rings(context):
+    """Kills every process with staged writes, also during the replay. One ring must suffice."""
+    cluster = context.start_cluster()
+    volume = context.create_volume()
+    with volume.start_workload(flush_share=context.generator.choice((0, 0.002))):
+        for round_index in range(3):
+            status = volume.wait_until_healthy()
+            with volume.permit_outcomes(Outcome.DISCONNECTED):
+                kill_with_staged_writes(context, volume, ["controller-1"])
+                if round_index > 0:
+                    lose_data = cluster.wipe_disks if round_index == 1 else cluster.halt_hosts
+                    lose_data(*context.shuffle_items(list_stable_members(volume, status))[1:])
+                if context.draw_boolean():
+                    cluster.start_nodes()
+                    time.sleep(context.generator.uniform(0, 0.1))
+                    cluster.kill_nodes("controller-1", *cluster.replicas)
+                cluster.start_nodes()
+            volume.read_image(Promise.STAGED_WRITES)
+
+
+@register_episode(Promise.STAGED_WRITES, weight=2)
+def lose_staging_rings(context):
+    """Deletes, truncates, damages or rolls back rings. Only a loss of every copy fails the export."""
+    cluster = context.start_cluster()
+    volume = context.create_volume()
+    # The number of bad rings, and whether the controller's copies are lost too.
+    cases = context.shuffle_items([(2, True), (3, False), (3, True)])
+    with volume.start_workload(flush_share=0):
+        for ring_count, kills_controller in cases:
+            status = volume.wait_until_healthy()
+            old_rings = {node: get_ring_file(cluster, node).read_bytes() for node in cluster.replicas}
+            may_fail = kills_controller and ring_count == 3
+            outcomes = [Outcome.DISCONNECTED] * kills_controller + [Outcome.EIO] * may_fail
+            with volume.permit_outcomes(*outcomes):
+                kill_with_staged_writes(context, volume, ["controller-1"] * kills_controller)
+                for node in context.shuffle_items(list_stable_members(volume, status))[:ring_count]:
+                    damage_ring(get_ring_file(cluster, node), old_rings[node], context.generator)
+                cluster.start_nodes()
+                if may_fail:
+                    volume.accept_reported_loss()
+            volume.read_image(Promise.STAGED_WRITES)
+
+
+def damage_ring(path, old_contents, generator):
+    entries = list(store_files.find_staged_entries(path))
+    action = generator.choice(("delete", "truncate", "flip", "roll back")) if entries else "delete"
+    report_progress(f"{action} {path} with {len(entries)} entries")
+    if action == "delete":
+        path.unlink()
+    elif action == "truncate":
+        os.truncate(path, generator.choice(entries)[1])
+    elif action == "flip":
+        flip_bits([generator.choice(entries)])
+    else:
+        path.write_bytes(old_contents)
+
+
+@register_episode(Promise.STAGED_WRITES, Promise.LOCAL_DAMAGE)
+def damage_staged_blocks(context):
+    """Kills every process, and damages a different third of the blocks in each ring."""
+    cluster = context.start_cluster()
+    volume = context.create_volume()
+    status = volume.wait_until_healthy()
+    with volume.permit_outcomes(Outcome.DISCONNECTED), volume.start_workload(flush_share=0):
+        kill_with_staged_writes(context, volume, ["controller-1"])
+    for index, node in enumerate(list_stable_members(volume, status)):
+        damage_versions([get_ring_file(cluster, node)], lambda block, _: block % 3 == index)
+    cluster.start_nodes()
+    volume.accept_reported_loss()
+    volume.read_image(Promise.LOCAL_DAMAGE)
+    repair_damage(volume)
+
+
+@register_episode(Promise.STAGED_WRITES, Promise.NO_STALE_REPLICA)
+def roll_back_disks_below_rings(context):
+    """Restores old images of every disk beside current rings, which must not make them current."""
+    cluster = context.start_cluster()
+    volume = context.create_volume()
+    old_images = cluster.capture_disks(*cluster.replicas)
+    volume.write_and_flush(context.generator.choice((1, 1000)))
+    with volume.permit_outage(Outcome.DISCONNECTED), volume.check_loss_report():
+        with volume.start_workload(flush_share=0):
+            kill_with_staged_writes(context, volume, ["controller-1"])
+        current_images = cluster.capture_disks(*cluster.replicas)
+        cluster.restore_disks(old_images)
+        for _ in range(2):
+            cluster.start_nodes()
+            for _ in range(3):
+                volume.require_failure(Promise.NO_STALE_REPLICA, Kind.READ)
+            cluster.kill_nodes("controller-1", *cluster.replicas)
+        cluster.restore_disks(current_images)
+        cluster.start_nodes()
