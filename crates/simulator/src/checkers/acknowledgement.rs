@@ -22,10 +22,10 @@ use super::{CheckResult, CheckerKind, Checkers, Invocation};
 /// What one acknowledgement says about one store.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct StorageClaim {
-    id: OperationId,
-    disk: DiskId,
-    key: ShardKey,
-    position: Position,
+    pub id: OperationId,
+    pub disk: DiskId,
+    pub key: ShardKey,
+    pub position: Position,
     pub is_durable: bool,
 }
 
@@ -186,17 +186,15 @@ pub(super) fn check_stored_data(
 ) -> CheckResult {
     let (Checkers { observations, losses, .. }, StorageClaim { disk, key, position, .. }) =
         (checkers, claim);
-    let (interruption, max_loss) = match claim.is_durable {
+    // Until the durable marker is synced, power loss makes damage look like a torn tail. A process crash
+    // does not.
+    let is_damaged = losses.get_disk(disk).has_damaged_data;
+    let (interruption, max_loss) = match claim.is_durable && !is_damaged {
         true => (Interruption::PowerLoss { seed: claim.id.0 }, Loss::Unflushed),
         false => (Interruption::ProcessCrash, Loss::None),
     };
     let epoch = observations.get_membership(key.volume).map(|membership| membership.epoch);
-    // Until the durable marker is synced, power loss makes damage look like a torn tail.
-    let is_damaged = losses.get_disk(disk).has_damaged_data;
-    if epoch != Some(position.epoch)
-        || losses.get_loss(disk, key) > max_loss
-        || (is_damaged && claim.is_durable)
-    {
+    if epoch != Some(position.epoch) || losses.get_loss(disk, key) > max_loss {
         return Ok(());
     }
     let store = inspector
@@ -211,9 +209,6 @@ pub(super) fn check_stored_data(
             ));
         }
     };
-    if is_damaged {
-        return Ok(());
-    }
     let epoch_start = Position { sequence: Sequence(0), ..recovered };
     let effects = observations.iter_effects(key, epoch_start, recovered);
     let effects = effects.take_while(|effect| !matches!(effect, Effect::ChangeCatalog));
@@ -226,6 +221,9 @@ pub(super) fn check_stored_data(
         let get_content =
             |blocks: &ViewContents| blocks.get(&block).copied().unwrap_or(Some(Content::Zero));
         let stored = get_content(&blocks);
+        if is_damaged && matches!(stored, None | Some(Content::Lost)) {
+            continue;
+        }
         // A rebuild marks a block as lost if damage has left no member with an intact copy.
         let has_intact_copy = |member: &DiskId| {
             let store = inspector.recover_store(*member, key, Interruption::ProcessCrash);

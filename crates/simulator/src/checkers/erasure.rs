@@ -101,7 +101,7 @@ pub(super) fn check_departure(
     let records = members.iter().map(|member| checkers.losses.get_disk(*member));
     if has_read_errors(checkers, disk)
         || has_lost_checked_member(checkers, (volume, disk), started_at)
-        || records.clone().all(|record| !record.has_damaged_data && !record.has_damaged_metadata)
+        || records.clone().all(|record| !record.has_damaged_data && !record.has_damaged_copy)
         || records.clone().any(|record| record.damaged_at >= Some(started_at))
     {
         return Ok(());
@@ -109,10 +109,14 @@ pub(super) fn check_departure(
     tracing::debug!("copy is erased beside a member that has had damage");
     for key in checkers.observations.iter_shards(volume) {
         let Ok(departing) = inspector.scan_store(disk, key) else { continue };
-        let remaining = Vec::from_iter(members.iter().map(|disk| inspector.scan_store(*disk, key)));
-        // A store that does not open has no version. Only a fault during the operation excuses that.
+        let scan_store = |disk: &DiskId| {
+            inspector.scan_store(*disk, key).ok().filter(|scan| !scan.is_rolled_back)
+        };
+        let remaining = Vec::from_iter(members.iter().map(scan_store));
+        // A store that does not open, or opens as stale, has no version. Only a fault during the operation
+        // excuses that.
         let has_late_fault = remaining.iter().zip(records.clone()).any(|(scan, record)| {
-            scan.is_err() && record.metadata_damaged_at.max(record.replaced_at) >= Some(started_at)
+            scan.is_none() && record.metadata_damaged_at.max(record.replaced_at) >= Some(started_at)
         });
         if has_late_fault {
             continue;

@@ -38,6 +38,8 @@ pub(super) enum Interruption {
 pub(super) struct StoreScan {
     pub position: Position,
     pub entries: BTreeMap<VersionKey, ScanEntry>,
+    /// The store lacks flushed records, so it can serve only after a salvage.
+    pub is_rolled_back: bool,
     lost_ranges: Vec<BlockRange>,
 }
 
@@ -97,7 +99,7 @@ impl Inspector<'_> {
             scan.lost_ranges.extend(lost_ranges.into_iter().map(|range| range.blocks));
             start = end;
         }
-        Ok(scan)
+        Ok(StoreScan { is_rolled_back: store.store.is_rolled_back(), ..scan })
     }
 
     pub(super) fn recover_store(

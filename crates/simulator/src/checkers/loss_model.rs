@@ -3,7 +3,7 @@
 //! A fault counts against a store until a controller confirms that store on a link that was opened
 //! after the fault. Nothing is allowed while, in every shard, some member has no fault against it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use pipevol_protocol::{
     Continuity, DiskId, Membership, OpenedShard, OwnerId, Position, Request, Revision, ShardKey,
     StoreRequest, VolumeId,
 };
+use pipevol_store::disk::{FileId, FileKind};
 
 use super::Invocation;
 use super::observations::{LinkKey, Observations, get_complete_position, is_serving};
@@ -25,7 +26,9 @@ pub(crate) enum DiskFault {
     FailedSync(ShardKey),
     Wipe,
     OldImage,
-    /// In a manifest or a log, which can cost the whole store.
+    /// In one copy of a superblock, a manifest, a log, a frame header or the markers. It loses nothing.
+    DamagedCopy,
+    /// In both copies, or in a whole file of the journal. It can lose the whole store.
     DamagedMetadata,
     DamagedIndex,
     DamagedData,
@@ -35,7 +38,14 @@ pub(crate) enum DiskFault {
 
 impl DiskFault {
     pub(super) fn loses_writes(self) -> bool {
-        !matches!(self, Self::ReadError | Self::Full)
+        matches!(
+            self,
+            Self::PowerLoss
+                | Self::FailedSync(_)
+                | Self::Wipe
+                | Self::OldImage
+                | Self::DamagedMetadata
+        )
     }
 }
 
@@ -56,6 +66,8 @@ pub(super) struct DiskRecord {
     /// Damage can stay undetected for any time, so a confirmation does not clear it.
     pub has_damaged_metadata: bool,
     pub metadata_damaged_at: Option<Time>,
+    /// Damage to at least one copy of some metadata. The sync of a deleted copy fails its store.
+    pub has_damaged_copy: bool,
     /// In a segment or in the index.
     pub has_damaged_data: bool,
     pub has_damaged_index: bool,
@@ -120,6 +132,7 @@ pub(crate) struct LossModel {
     stores: BTreeMap<(DiskId, ShardKey), StoreRecord>,
     volumes: BTreeMap<VolumeId, VolumeRecord>,
     opens: BTreeMap<LinkKey, OpenRecord>,
+    damaged_files: BTreeSet<(DiskId, ShardKey, FileId)>,
     proposal_times: BTreeMap<(OwnerId, Revision), Time>,
 }
 
@@ -190,6 +203,23 @@ impl LossModel {
         self.get_disk(disk).has_damaged_data
     }
 
+    pub fn record_damaged_file(&mut self, disk: DiskId, key: ShardKey, file: FileId) {
+        self.damaged_files.insert((disk, key, file));
+    }
+
+    /// Whether a fault has hit a file that may have the other copy of what `file` has.
+    pub fn has_damaged_other_copy(&self, disk: DiskId, key: ShardKey, file: FileId) -> bool {
+        let is_other_copy = |other: FileId| match file.kind {
+            FileKind::Manifest => other.number.abs_diff(file.number) == 3,
+            FileKind::Log => other.number.abs_diff(file.number) == 2,
+            FileKind::Journal => true,
+            FileKind::Index | FileKind::Segment => false,
+        };
+        self.damaged_files.iter().any(|&(other_disk, other_key, other)| {
+            (other_disk, other_key, other.kind) == (disk, key, file.kind) && is_other_copy(other)
+        })
+    }
+
     pub(super) fn has_full_disk(&self) -> bool {
         self.disks.values().any(|disk| disk.first_filled_at.is_some())
     }
@@ -241,7 +271,9 @@ impl LossModel {
                         progress.durable;
                 }
             }
+            DiskFault::DamagedCopy => record.has_damaged_copy = true,
             DiskFault::DamagedMetadata => {
+                record.has_damaged_copy = true;
                 (record.has_damaged_metadata, record.metadata_damaged_at) = (true, Some(now))
             }
             // Damage loses its own blocks, and no other write.

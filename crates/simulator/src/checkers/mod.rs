@@ -15,6 +15,8 @@ mod observations;
 pub(crate) mod progress;
 mod revocation;
 mod staleness;
+#[cfg(test)]
+mod tests;
 mod unreadable;
 
 use std::collections::BTreeMap;
@@ -22,8 +24,8 @@ use std::collections::BTreeMap;
 use pipevol_api::{Assignments, RecoveryPlan};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
-    CatalogChange, DiskId, ExportId, Membership, Mutation, Operation, OperationResult, OwnerId,
-    Response, SnapshotId, StoreRequest, View, VolumeId,
+    CatalogChange, Checksum, Content, DiskId, ExportId, Membership, Mutation, Operation,
+    OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, View, VolumeId,
 };
 use rand::Rng;
 
@@ -223,7 +225,7 @@ impl Checkers {
             self.losses.record_pong(self.now, link);
         } else if let Response::Opened(opened) = response {
             self.losses.record_opened(self.now, &self.observations, link, opened);
-            self.revocation.record_opened(link, opened.continuity);
+            self.revocation.record_opened(&self.observations, link, opened);
             self.update_allowances(link.key.volume, false);
         }
     }
@@ -349,6 +351,27 @@ impl Checkers {
         for volume in self.observations.list_volumes() {
             let is_member = self.observations.list_members(volume).contains(&disk);
             self.update_allowances(volume, is_member && fault.loses_writes());
+        }
+    }
+
+    /// A restored image of `disk` lacks `unwritten_blocks`. If its log has their records and reaches the
+    /// host's witness, no store can tell that from damage to those blocks.
+    pub fn observe_unwritten_blocks(
+        &mut self,
+        inspector: &Inspector,
+        disk: DiskId,
+        unwritten_blocks: &BTreeMap<ShardKey, Vec<Checksum>>,
+    ) {
+        for (key, checksums) in unwritten_blocks {
+            let entries = inspector.scan_store(disk, *key).unwrap_or_default().entries;
+            for entry in entries.values().filter(|entry| entry.is_corrupt) {
+                if let Content::Data(checksum) = entry.content
+                    && checksums.contains(&checksum)
+                {
+                    tracing::debug!("old image has a witnessed record without its data");
+                    self.observe_fault(disk, DiskFault::DamagedData);
+                }
+            }
         }
     }
 

@@ -22,7 +22,7 @@ pub(crate) struct LinkKey {
     pub disk: DiskId,
     pub key: ShardKey,
     pub epoch: Epoch,
-    connection: u64,
+    pub(super) connection: u64,
 }
 
 impl LinkKey {

@@ -77,7 +77,7 @@ pub(crate) fn wait_for_recovered_metadata(simulation: &mut Simulation) -> CheckR
 }
 
 /// Forgets the volumes and snapshots that an accepted loss has removed.
-fn forget_lost_objects(simulation: &mut Simulation) -> CheckResult {
+pub(super) fn forget_lost_objects(simulation: &mut Simulation) -> CheckResult {
     for (volume, mut snapshots) in simulation.inventory.clone() {
         if !simulation.cluster.get_checkers().losses.get_allowances(volume).old_data {
             continue;
@@ -172,7 +172,7 @@ pub(crate) fn check_stable_members(
                 let was_opened =
                     |key| losses.has_confirmed_link(**disk, key, faults_ended_at..*time);
                 is_serving(new)
-                    && !losses.get_disk(**disk).has_damaged_metadata
+                    && !losses.get_disk(**disk).has_damaged_copy
                     && observations.iter_shards(volume).all(was_opened)
             }));
         }

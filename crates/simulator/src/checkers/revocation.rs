@@ -5,11 +5,11 @@
 use std::collections::BTreeMap;
 
 use pipevol_protocol::{
-    Continuity, DiskId, Epoch, ExportId, Membership, OperationError, OperationResult, ShardKey,
-    View, VolumeId,
+    Continuity, DiskId, Epoch, ExportId, Membership, OpenedShard, OperationError, OperationResult,
+    ShardKey, View, VolumeId,
 };
 
-use super::observations::{LinkKey, Observations};
+use super::observations::{LinkKey, Observations, get_complete_position};
 use super::{CheckResult, CheckerKind, Invocation};
 use crate::cluster::ClientInfo;
 
@@ -17,7 +17,7 @@ use crate::cluster::ClientInfo;
 pub(super) struct RevocationChecker {
     /// For each volume, the open export of the head that last had a successful request.
     active_exports: BTreeMap<VolumeId, ExportId>,
-    /// Whether each open of a store in an epoch proved its continuity.
+    /// Whether each open of a store in an epoch proved its continuity, at or above its watermark.
     proven_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
 }
 
@@ -46,8 +46,17 @@ impl RevocationChecker {
         CheckerKind::Revocation.report_violation(format!("{invocation:?} {problem}"))
     }
 
-    pub fn record_opened(&mut self, link: LinkKey, continuity: Continuity) {
-        let is_proven = continuity >= Continuity::ProcessCrash;
+    pub fn record_opened(
+        &mut self,
+        observations: &Observations,
+        link: LinkKey,
+        opened: &OpenedShard,
+    ) {
+        let membership = observations.get_membership(link.key.volume);
+        let watermark =
+            membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
+        let is_proven = opened.continuity >= Continuity::ProcessCrash
+            && Some(&get_complete_position(&opened.state)) >= watermark;
         *self.proven_stores.entry((link.disk, link.key, link.epoch)).or_insert(true) &= is_proven;
     }
 
@@ -63,14 +72,25 @@ impl RevocationChecker {
         let mut commits = observations.list_commits(volume).iter();
         let is_new_owner = !commits
             .any(|(_, commit)| (commit.epoch, commit.owner) == (served_epoch, membership.owner));
-        let is_proven = observations.iter_shards(volume).all(|key| {
-            membership
-                .healthy_set
-                .iter()
-                .all(|disk| self.proven_stores.get(&(*disk, key, membership.epoch)) == Some(&true))
-        });
-        if membership.may_lack_writes && !previous.may_lack_writes && is_new_owner && is_proven {
-            let message = format!("{membership:?} reports a possible loss on proven members");
+        let is_proven = |disk: &DiskId| {
+            let mut keys = observations.iter_shards(volume);
+            keys.all(|key| self.proven_stores.get(&(*disk, key, membership.epoch)) == Some(&true))
+        };
+        let has_unjustified_flag = match (previous.may_lack_writes, membership.may_lack_writes) {
+            (false, true) => membership.healthy_set.iter().all(is_proven),
+            // One proven member suffices, but only the last commit shows whether the takeover could use it.
+            (true, false) => {
+                let mut commits = observations.list_commits(volume).iter().rev().skip(1);
+                commits.find(|(_, commit)| !commit.may_lack_writes).is_some_and(|(_, unflagged)| {
+                    let is_kept = |disk: &&DiskId| unflagged.healthy_set.contains(disk);
+                    unflagged.epoch == membership.epoch
+                        && membership.healthy_set.iter().filter(is_kept).any(is_proven)
+                })
+            }
+            _ => false,
+        };
+        if has_unjustified_flag && is_new_owner {
+            let message = format!("{membership:?} reports a possible loss despite a proven member");
             return CheckerKind::Revocation.report_violation(message);
         }
         Ok(previous.may_lack_writes && is_new_owner)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{DiskId, ShardKey};
+use pipevol_protocol::{BLOCK_SIZE, Checksum, DiskId, ShardKey};
 use pipevol_store::disk::{DiskOperation, DiskRequest, DiskRequestId, DiskResult, FileKind};
 use pipevol_store::journal::{JOURNAL_KEY, Journal, JournalTuning};
 use pipevol_store::memory_disk::{MemoryDisk, PendingRequest};
@@ -38,6 +38,8 @@ pub struct DiskImage {
     pub id: DiskId,
     pub files: MemoryDisk,
     pub markers: VolumeMarkers,
+    /// In a saved image, the checksums of the blocks whose writes to a segment were in flight.
+    pub(super) unwritten_blocks: BTreeMap<ShardKey, Vec<Checksum>>,
 }
 
 impl DiskImage {
@@ -46,6 +48,7 @@ impl DiskImage {
             id: DiskId(environment.allocate_id().into()),
             files: MemoryDisk::default(),
             markers: VolumeMarkers::default(),
+            unwritten_blocks: BTreeMap::new(),
         }
     }
 }
@@ -83,6 +86,23 @@ impl VirtualDisk {
             journal_timer,
             journal_requests,
         }
+    }
+
+    pub fn save_image(&self) -> DiskImage {
+        let mut image = self.image.clone();
+        for (key, request) in self.requests.values() {
+            if let DiskOperation::Write { file, buffers, .. } = &request.operation
+                && file.kind == FileKind::Segment
+            {
+                let blocks = buffers.iter().flat_map(|buffer| buffer.chunks(BLOCK_SIZE));
+                image
+                    .unwritten_blocks
+                    .entry(*key)
+                    .or_default()
+                    .extend(blocks.map(Checksum::compute));
+            }
+        }
+        image
     }
 
     pub fn recover_journal(&mut self, environment: &Environment) {
@@ -171,7 +191,7 @@ impl VirtualDisk {
         id: u64,
     ) -> Option<(ShardKey, DiskRequestId, DiskResult)> {
         let (_, request) = self.requests.get(&id)?;
-        let faults = &self.faults;
+        let (faults, losses) = (&self.faults, &context.checkers.losses);
         let (is_sync, error_probability, fault) = match request.operation {
             DiskOperation::Sync { .. } if request.key != JOURNAL_KEY => {
                 (true, faults.sync_error_probability, Some(DiskFault::FailedSync(request.key)))
@@ -181,6 +201,13 @@ impl VirtualDisk {
                 if faults.fails_index_reads && file.kind == FileKind::Index =>
             {
                 (false, 1.0, Some(DiskFault::DamagedIndex))
+            }
+            // With its other copy damaged, a log that fails a read ends early.
+            DiskOperation::Read { file, .. }
+                if file.kind == FileKind::Log
+                    && losses.has_damaged_other_copy(self.image.id, request.key, file) =>
+            {
+                (false, faults.read_error_probability, Some(DiskFault::DamagedMetadata))
             }
             DiskOperation::Read { .. } => {
                 (false, faults.read_error_probability, Some(DiskFault::ReadError))

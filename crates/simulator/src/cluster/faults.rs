@@ -10,7 +10,7 @@ use pipevol_store::disk::{FileId, FileKind};
 use pipevol_store::memory_disk::MemoryDisk;
 
 use super::controller_node::ControllerProcess;
-use super::{ClientInfo, Cluster, DiskFaults, DiskImage, RequestQueue};
+use super::{ClientInfo, Cluster, DiskFaults, DiskImage, RequestQueue, build_inspector};
 use crate::checkers::{CheckResult, DiskFault};
 use crate::environment::{HostState, NetworkFaults};
 use crate::message::{Message, NodeId, Route};
@@ -253,6 +253,12 @@ impl Cluster {
             Damage::Truncate { size_bytes } => files.truncate_file(key, file, size_bytes),
             Damage::Delete => files.delete_file(key, file),
         }
+        let losses = &mut context.checkers.losses;
+        let has_intact_copy = !losses.has_damaged_other_copy(*id, key, file)
+            && (file.kind != FileKind::Journal || matches!(damage, Damage::FlipBit { .. }));
+        losses.record_damaged_file(*id, key, file);
+        let metadata_fault =
+            if has_intact_copy { DiskFault::DamagedCopy } else { DiskFault::DamagedMetadata };
         let fault = match file.kind {
             FileKind::Segment => {
                 let new_bytes = files.read_file(key, file).unwrap_or_default();
@@ -260,10 +266,10 @@ impl Cluster {
                 DiskFault::DamagedData
             }
             FileKind::Index => DiskFault::DamagedIndex,
-            FileKind::Manifest | FileKind::Log => DiskFault::DamagedMetadata,
+            FileKind::Manifest | FileKind::Log => metadata_fault,
             FileKind::Journal => {
                 context.checkers.observe_fault(*id, DiskFault::DamagedData);
-                DiskFault::DamagedMetadata
+                metadata_fault
             }
         };
         context.checkers.observe_fault(*id, fault);
@@ -275,12 +281,19 @@ impl Cluster {
         self.replace_disk(node, image)
     }
 
+    /// Copies the data directory at this instant, without the writes in flight.
+    pub fn save_disk_image(&self, node: NodeId) -> DiskImage {
+        self.replicas[&node].disk.save_image()
+    }
+
     /// Kills the process and restores an earlier copy of its data directory.
     pub fn restore_disk(&mut self, node: NodeId, mut image: DiskImage) -> CheckResult {
-        let id = image.id;
+        let (id, unwritten_blocks) = (image.id, std::mem::take(&mut image.unwritten_blocks));
         image.files.set_capacity_bytes(MemoryDisk::default().get_available_bytes());
         self.replace_disk(node, image)?;
         self.context.checkers.observe_fault(id, DiskFault::OldImage);
+        let inspector = build_inspector(&self.replicas, &self.context.config);
+        self.context.checkers.observe_unwritten_blocks(&inspector, id, &unwritten_blocks);
         Ok(())
     }
 

@@ -278,7 +278,7 @@ impl ReplicaNode {
 }
 
 fn build_report(
-    DiskImage { id, files, markers }: &DiskImage,
+    DiskImage { id, files, markers, .. }: &DiskImage,
     inventory: &StoreInventory,
 ) -> NodeReport {
     let disk = DiskReport {

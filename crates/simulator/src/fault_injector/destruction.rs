@@ -56,7 +56,7 @@ impl FaultInjector {
         } else if let Some(image) = self.images.remove(&node) {
             cluster.restore_disk(node, image)?;
         } else {
-            self.images.insert(node, cluster.get_disk(node).clone());
+            self.images.insert(node, cluster.save_disk_image(node));
             return Ok(None);
         }
         Ok(Some(Repair::StartNode(node)))

@@ -1,0 +1,255 @@
+//! Each allowance excuses its own cause, and the checker reports a violation beside it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pipevol_api::UpdateVolumeRequest;
+use pipevol_checker::{OperationId, Request};
+use pipevol_manager::rules::VolumeAction;
+use pipevol_protocol::{
+    BLOCK_SIZE, DiskId, LostRange, Response, ScanEntry, Sequence, ShardIndex, ShardKey, StoreReply,
+    StoreResponse, Tag, View, VolumeId,
+};
+use pipevol_store::StoreTuning;
+use pipevol_store::disk::{FileId, FileKind};
+
+use super::acknowledgement::{StorageClaim, check_stored_data};
+use super::erasure::{LostMark, check_departure, check_lost_mark};
+use super::loss_model::Loss;
+use super::progress::forget_lost_objects;
+use super::{CheckResult, CheckerKind, DiskFault, InspectedHost, Inspector, LinkKey};
+use crate::{
+    AdminRequest, ClusterConfig, Damage, DiskImage, NodeId, Simulation, VolumeConfig,
+    WorkloadConfig,
+};
+
+const VOLUME: VolumeId = VolumeId(1);
+const KEY: ShardKey = ShardKey { volume: VOLUME, shard: ShardIndex(0) };
+const REPLICAS: [NodeId; 3] = [NodeId::Replica(0), NodeId::Replica(1), NodeId::Replica(2)];
+const CONTROLLER: NodeId = NodeId::Controller(0);
+const OTHER_CONTROLLER: NodeId = NodeId::Controller(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Block 0 is synced in the files of each store.
+fn start_volume() -> CheckResult<Simulation> {
+    let mut simulation = Simulation::start(ClusterConfig::default(), WorkloadConfig::default());
+    simulation.run_for(SECOND)?;
+    simulation.create_volume(VOLUME, VolumeConfig { shard_count: 1, ..Default::default() })?;
+    write_block(&mut simulation)?;
+    Ok(simulation)
+}
+
+fn write_block(simulation: &mut Simulation) -> CheckResult {
+    let write = Request::Write { offset: 0, length: BLOCK_SIZE as u64, is_durable: true };
+    assert!(simulation.execute_requests(VOLUME, View::Head, &[write])?[0].is_ok());
+    simulation.run_for(2 * SECOND)
+}
+
+fn save_images(simulation: &Simulation) -> [DiskImage; 3] {
+    REPLICAS.map(|node| simulation.cluster.save_disk_image(node))
+}
+
+/// Calls `inspect` for `images`, of whose changes the checkers know nothing.
+fn inspect_images<T>(images: &[DiskImage], inspect: impl FnOnce(&Inspector) -> T) -> T {
+    let witnesses = &BTreeMap::new();
+    let hosts = images.iter().map(|image| {
+        (image.id, InspectedHost { files: &image.files, staging_ring: None, witnesses })
+    });
+    inspect(&Inspector { disks: hosts.collect(), tuning: &StoreTuning::default() })
+}
+
+fn get_failed_checker(result: CheckResult) -> Option<CheckerKind> {
+    result.err().map(|violation| violation.checker)
+}
+
+/// Records a scan's reply from `disk`, and returns its link.
+fn observe_scan(
+    simulation: &mut Simulation,
+    disk: DiskId,
+    entries: Vec<ScanEntry>,
+    lost_ranges: Vec<LostRange>,
+) -> CheckResult<LinkKey> {
+    let epoch = simulation.cluster.get_membership(VOLUME).epoch;
+    let link = LinkKey { disk, key: KEY, epoch, connection: 0 };
+    let reply = StoreReply::Entries { entries, lost_ranges, token: None, end: 1 };
+    let response = Response::Store(StoreResponse::Reply { tag: Tag(0), reply });
+    simulation.cluster.get_checkers().observe_received_response(link, &response).map(|()| link)
+}
+
+#[test]
+fn damaged_data_excuses_an_unreadable_block_and_no_lost_write() -> CheckResult {
+    let mut simulation = start_volume()?;
+    let old_images = save_images(&simulation);
+    write_block(&mut simulation)?;
+    let mut images = save_images(&simulation);
+    images[0].files.delete_file(KEY, FileId { kind: FileKind::Segment, number: 0 });
+    let (checkers, disk) = (simulation.cluster.get_checkers(), images[0].id);
+    checkers.observe_fault(disk, DiskFault::DamagedData);
+    let position = checkers.observations.get_progress(disk, KEY).durable;
+    for is_durable in [false, true] {
+        let claim = StorageClaim { id: OperationId(0), disk, key: KEY, position, is_durable };
+        let check_claim = |inspector: &Inspector| check_stored_data(checkers, inspector, claim);
+        inspect_images(&images, check_claim)?;
+        let result = inspect_images(&old_images, check_claim);
+        assert_eq!(get_failed_checker(result), Some(CheckerKind::Acknowledgement));
+    }
+    Ok(())
+}
+
+#[test]
+fn damaged_metadata_excuses_a_loss_only_with_its_other_copy() -> CheckResult {
+    for (kind, numbers) in [(FileKind::Manifest, [0, 1, 3]), (FileKind::Log, [0, 1, 2])] {
+        let mut simulation = start_volume()?;
+        let losses = numbers.map(|number| {
+            let (cluster, file) = (&mut simulation.cluster, FileId { kind, number });
+            cluster.damage_file(REPLICAS[0], KEY, file, Damage::Delete);
+            let disk = cluster.get_disk(REPLICAS[0]).id;
+            cluster.get_checkers().losses.get_loss(disk, KEY)
+        });
+        assert_eq!(losses, [Loss::None, Loss::None, Loss::Flushed]);
+    }
+    Ok(())
+}
+
+#[test]
+fn erasure_beside_an_unusable_store_is_reported_also_after_a_planned_retirement() -> CheckResult {
+    let mut simulation = start_volume()?;
+    let images = save_images(&simulation);
+    for image in &images {
+        simulation.cluster.get_checkers().observe_fault(image.id, DiskFault::DamagedCopy);
+    }
+    let (started_at, mut departed_disk) = (simulation.cluster.get_time(), None);
+    for replica_count in [2, 1] {
+        let update =
+            UpdateVolumeRequest { replica_count: Some(replica_count), ..Default::default() };
+        simulation
+            .retry_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+        simulation.run_for(10 * SECOND)?;
+        let members = simulation.cluster.get_membership(VOLUME).healthy_set;
+        assert_eq!(members.len(), usize::from(replica_count));
+        let mut disks = images.iter().map(|image| image.id);
+        departed_disk = departed_disk.or(disks.find(|disk| !members.contains(disk)));
+    }
+    let member = simulation.cluster.get_membership(VOLUME).healthy_set[0];
+    let check_erasure = |simulation: &mut Simulation, kind, numbers: &[u64]| {
+        let mut images = images.clone();
+        let image = images.iter_mut().find(|image| image.id == member).unwrap();
+        for &number in numbers {
+            image.files.truncate_file(KEY, FileId { kind, number }, 20);
+        }
+        let (checkers, replica) =
+            (simulation.cluster.get_checkers(), (VOLUME, departed_disk.unwrap()));
+        get_failed_checker(inspect_images(&images, |inspector| {
+            check_departure(checkers, inspector, replica, started_at, false)
+        }))
+    };
+    // Without its superblock the store does not open. Without its log it opens as stale.
+    let file_pairs = [(FileKind::Manifest, [0, 3]), (FileKind::Log, [0, 2])];
+    for (kind, numbers) in file_pairs {
+        assert_eq!(check_erasure(&mut simulation, kind, &numbers[..1]), None);
+        assert_eq!(check_erasure(&mut simulation, kind, &numbers), Some(CheckerKind::Erasure));
+    }
+    simulation.cluster.get_checkers().observe_fault(member, DiskFault::DamagedMetadata);
+    for (kind, numbers) in file_pairs {
+        assert_eq!(check_erasure(&mut simulation, kind, &numbers), None);
+    }
+    Ok(())
+}
+
+#[test]
+fn lost_mark_on_an_intact_version_is_excused_only_by_damage_to_its_slot() -> CheckResult {
+    let mut simulation = start_volume()?;
+    let images = save_images(&simulation);
+    let (images, disk) = (&images[..1], images[0].id);
+    let scan = inspect_images(images, |inspector| inspector.scan_store(disk, KEY)).unwrap();
+    let entry = scan.entries.into_values().next().unwrap();
+    let mark = LostMark::Versions(vec![entry.key]);
+    let corrupt_entry = ScanEntry { is_corrupt: true, ..entry };
+    let link = observe_scan(&mut simulation, disk, vec![corrupt_entry], Vec::new())?;
+    let segment = FileId { kind: FileKind::Segment, number: 0 };
+    for (slot, expected) in [(1, Some(CheckerKind::Erasure)), (0, None)] {
+        let damage = Damage::FlipBit { bit_offset: 8 * slot * BLOCK_SIZE as u64 };
+        simulation.cluster.damage_file(REPLICAS[0], KEY, segment, damage);
+        let checkers = simulation.cluster.get_checkers();
+        let result =
+            inspect_images(images, |inspector| check_lost_mark(checkers, inspector, link, &mark));
+        assert_eq!(get_failed_checker(result), expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn damaged_index_excuses_only_the_range_that_its_store_has_reported() -> CheckResult {
+    let mut simulation = start_volume()?;
+    let disks = save_images(&simulation).map(|image| image.id);
+    simulation.cluster.get_checkers().observe_fault(disks[0], DiskFault::DamagedIndex);
+    for (disk, blocks) in [(disks[0], 0..1), (disks[1], 1..2)] {
+        let range = LostRange { blocks, stamp: Sequence(0), trimmed_generations: Vec::new() };
+        observe_scan(&mut simulation, disk, Vec::new(), vec![range])?;
+    }
+    let unreadable = &simulation.cluster.get_checkers().unreadable;
+    assert_eq!(
+        [0, 1, 2].map(|block| unreadable.has_lost_index_page(KEY, block)),
+        [true, false, false]
+    );
+    assert!(!unreadable.has_lost_index_page(ShardKey { shard: ShardIndex(1), ..KEY }, 0));
+    Ok(())
+}
+
+#[test]
+fn accepted_loss_excuses_an_absent_volume_only_if_the_plan_removes_it() -> CheckResult {
+    let mut simulation = start_volume()?;
+    let inventory = simulation.inventory.clone();
+    REPLICAS.into_iter().try_for_each(|node| simulation.cluster.kill_node(node))?;
+    for action in [VolumeAction::Detach, VolumeAction::Delete] {
+        simulation.execute_admin_request(AdminRequest::Volume(VOLUME, action))?.unwrap();
+    }
+    simulation.inventory = inventory;
+    simulation.cluster.get_checkers().losses.record_salvage(VOLUME);
+    forget_lost_objects(&mut simulation)?;
+    assert_eq!(simulation.list_volumes(), [VOLUME]);
+    simulation.cluster.get_checkers().metadata.removed_volumes.insert(VOLUME);
+    forget_lost_objects(&mut simulation)?;
+    assert_eq!(simulation.list_volumes(), []);
+    Ok(())
+}
+
+/// The operator would salvage the volume if the progress checker allowed it.
+#[test]
+fn member_with_the_witness_of_an_abandoned_history_needs_no_salvage() -> CheckResult {
+    let mut simulation = start_volume()?;
+    let (images, records) = (save_images(&simulation), simulation.cluster.get_metadata().clone());
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.run_for(10 * SECOND)?;
+    simulation.retry_admin_request(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?;
+    for _ in 0..4 {
+        simulation.cluster.kill_node(OTHER_CONTROLLER)?;
+        simulation.cluster.start_node(OTHER_CONTROLLER);
+        write_block(&mut simulation)?;
+    }
+    let abandoned_epoch = simulation.cluster.get_membership(VOLUME).epoch;
+    // That node knows the abandoned history, so it stays down.
+    simulation.cluster.kill_node(OTHER_CONTROLLER)?;
+    for (node, image) in REPLICAS.into_iter().zip(images) {
+        simulation.cluster.restore_disk(node, image)?;
+    }
+    REPLICAS[..2].iter().try_for_each(|node| simulation.cluster.cut_power(*node))?;
+    simulation.cluster.restore_metadata(records)?;
+    for node in REPLICAS.into_iter().chain([NodeId::Manager, CONTROLLER]) {
+        simulation.cluster.start_node(node);
+    }
+    simulation.run_for(20 * SECOND)?;
+    simulation.restore_export(VOLUME)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS);
+
+    REPLICAS[..2].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+    write_block(&mut simulation)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[2..]);
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.start_node(CONTROLLER);
+    simulation.may_salvage = true;
+    write_block(&mut simulation)?;
+    let membership = simulation.cluster.get_membership(VOLUME);
+    assert!(membership.epoch < abandoned_epoch && membership.salvage_count == 0, "{membership:?}");
+    Ok(())
+}

@@ -1,0 +1,109 @@
+//! Recovery tells damage from a torn tail, and one bad copy of metadata loses nothing.
+
+use pipevol_checker::Request;
+use pipevol_protocol::ShardKey;
+use pipevol_store::disk::{FileId, FileKind};
+use pipevol_store::journal::JOURNAL_KEY;
+
+use crate::support::*;
+
+/// Flips a bit in each copy of `bytes` in directory `key` of `node`. Returns the number of copies.
+fn damage_block(cluster: &mut Cluster, node: NodeId, key: ShardKey, bytes: &[u8]) -> usize {
+    let (disk, mut copy_count) = (cluster.get_disk(node).files.clone(), 0);
+    for file in disk.list_files(key).into_iter().map(|info| info.file) {
+        let contents = disk.read_file(key, file).unwrap();
+        for (index, _) in (0..).zip(contents.chunks(bytes.len())).filter(|block| block.1 == bytes) {
+            cluster.damage_file(
+                node,
+                key,
+                file,
+                Damage::FlipBit { bit_offset: 8 * index * BLOCK_BYTES },
+            );
+            copy_count += 1;
+        }
+    }
+    copy_count
+}
+
+#[test]
+fn different_damaged_unflushed_block_on_each_member_loses_no_write() -> CheckResult {
+    for uses_journal in [false, true] {
+        let store_tuning = pipevol_store::StoreTuning::default().with_journal(uses_journal);
+        let mut simulation =
+            start_used_volume(ClusterConfig { store_tuning, ..Default::default() })?;
+        simulation.run_for(2 * SECOND)?;
+        let mut expected = Vec::new();
+        for block in 0..4 {
+            simulation.execute_request(build_write(block))?.unwrap();
+            expected.push(simulation.read_block(block)?);
+        }
+        simulation.run_for(WRITEBACK_TIME)?;
+        simulation.kill_all_nodes()?;
+        for (node, bytes) in REPLICAS.into_iter().zip(&expected) {
+            assert_eq!(damage_block(&mut simulation.cluster, node, FIRST_SHARD, bytes), 1);
+        }
+        simulation.cluster.remove_all_faults();
+        for (block, expected) in (0..).zip(expected) {
+            assert!(simulation.read_block(block)? == expected, "block {block}");
+        }
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn last_flush_of_a_sole_member_never_passes_for_a_torn_tail() -> CheckResult {
+    let mut simulation = start_single_copy(ClusterConfig::default())?;
+    // The first commit creates the journal's segment.
+    write_durable_block(&mut simulation)?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.execute_request(build_write(0))?.unwrap();
+    let bytes = simulation.read_block(0)?;
+    simulation.execute_request(Request::Flush)?.unwrap();
+    simulation.cut_all_power()?;
+    assert_eq!(damage_block(&mut simulation.cluster, REPLICAS[0], JOURNAL_KEY, &bytes), 1);
+    simulation.cluster.remove_all_faults();
+    simulation.cluster.set_errors_forbidden(false);
+    assert!(simulation.execute_request(build_read(0))?.is_err());
+    Ok(())
+}
+
+#[test]
+fn verify_repairs_one_copy_of_metadata_before_the_other_is_damaged() -> CheckResult {
+    let superblocks = [0, 3].map(|number| FileId { kind: FileKind::Manifest, number });
+    let logs = [0, 2].map(|number| FileId { kind: FileKind::Log, number });
+    for [first, second] in [superblocks, logs] {
+        let mut simulation = start_single_copy(ClusterConfig::default())?;
+        let expected = write_durable_block(&mut simulation)?;
+        simulation.run_for(2 * SECOND)?;
+        let damage = Damage::FlipBit { bit_offset: 8 * 14 };
+        simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, first, damage);
+        simulation.execute_command(AdminRequest::Verify(VOLUME))?;
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, second, damage);
+        simulation.cluster.remove_all_faults();
+        assert!(simulation.read_block(0)? == expected, "{first:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn old_image_with_a_witnessed_record_and_without_its_data_is_repaired() -> CheckResult {
+    assert_reaches_path("old image has a witnessed record without its data", || {
+        for step_count in 0..20 {
+            let config =
+                ClusterConfig { seed: step_count, has_staging_rings: false, ..Default::default() };
+            let mut simulation = start_empty_volume(config, VolumeConfig::default())?;
+            simulation.submit_request(build_write(0));
+            simulation.run_for(100 * MICROSECOND + step_count as u32 * 10 * MICROSECOND)?;
+            let image = simulation.cluster.save_disk_image(REPLICAS[0]);
+            simulation.wait_for_replies()?;
+            let expected = simulation.read_block(0)?;
+            simulation.cluster.restore_disk(REPLICAS[0], image)?;
+            simulation.cluster.remove_all_faults();
+            assert_eq!(simulation.read_block(0)?, expected);
+            simulation.check_recovery()?;
+        }
+        Ok(())
+    })
+}
