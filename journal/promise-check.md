@@ -184,7 +184,7 @@ Another model ran `scripts/check-promises` at commit 8a9d9b5. [The counts](../do
 
 | Finding | Evidence | Outcome |
 |---|---|---|
-| After SIGKILL everywhere and one flipped bit in an unsynced block of each replica, reads return old data. | `damage_unflushed_blocks`, both runs on tmpfs. On ext4, the journal has a second copy. | **Open** |
+| After SIGKILL everywhere and one flipped bit in an unsynced block of each replica, reads return old data. | `damage_unflushed_blocks`, both runs on tmpfs. On ext4, the journal has a second copy. | [Fixed in the store's recovery](simulator.md#the-products-seeds-replayed) |
 | On disks that another program has filled, trims wait for space, and reads behind them time out. | `fill_disks`, seed 11721277 | [Fixed](full-disks.md#a-trim-behind-a-blocked-write) |
 | The simulator's inspector drops a damaged tail, and then counts an older version as intact. | Seed 549489320733 | [The store's recovery](simulator.md#eight-open-seeds), as in the first finding |
 | A hole in a recreated segment matches a block of zeros. | Seed 549489354225 | [The checker](simulator.md#eight-open-seeds) |
@@ -193,6 +193,6 @@ Another model ran `scripts/check-promises` at commit 8a9d9b5. [The counts](../do
 Commit ed4838e let recovery keep every record up to the witness, with its bad blocks marked. The episode then passed 12
 of 12 runs. But 12 of 118,788 seeds failed, most with damage on an undamaged disk, so it is reverted. My unconfirmed explanation
 is an old image with a torn tail, which is below the witness too. The rule should probably apply only if the chain of records
-reaches the witness.
+reaches the witness. That rule is now in place, and [one such image](simulator.md#seed-731000003496-damage-on-an-undamaged-disk) still reaches it.
 
 No episode covers damage to the journal, a full ext4, stopped clocks or the scrub.

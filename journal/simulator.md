@@ -364,3 +364,53 @@ An audit found these wider than their causes.
 The witness kept a higher epoch because a lower one might be that of a deposed controller, which has confirmed an old image.
 That protection was redundant. An epoch commits its watermarks before it acknowledges a write, so the watermarks expose any
 store from an earlier epoch. A confirmed position in the fence's epoch now replaces the witness of any other epoch.
+
+## Review of the narrowed allowances and the adapted tests
+
+A model that wrote none of these changes reviewed them. The narrowing that followed is that model's own, and has had no second reader.
+
+| Change | Verdict | It fails in |
+|---|---|---|
+| Damaged data is no power loss | Stricter, but a damaged disk still skipped every claim of a flush and every comparison of bytes. Now only its unreadable blocks are skipped, and a flush must survive a process crash. | `damaged_data_excuses_an_unreadable_block_and_no_lost_write` |
+| Damaged metadata, unchanged | Too wide since format 5: one bad copy excused the loss of its whole store, for good. Now that needs both copies, a whole journal file, or a second bad bit in the journal. | Mutation `read-one-metadata-copy`, seed 18 |
+| `has_replaced_history`, and the witness (446d036) | Stricter. Only a confirmed position replaces the witness, and the watermarks expose an earlier epoch. | Mutation `keep-abandoned-witness` |
+| `forget_lost_objects` | Stricter. A loss that the plan names is still accepted after a wipe of any disk, even one without that volume. | `accepted_loss_excuses_an_absent_volume_only_if_the_plan_removes_it` |
+| The erasure check | Stricter as committed, but format 5 undid part of it. A store without its log now opens as stale, and so counted as having every version. It has none again. | `erasure_beside_an_unusable_store_is_reported_also_after_a_planned_retirement` |
+| `has_intact_data` | As narrow as its cause | `lost_mark_on_an_intact_version_is_excused_only_by_damage_to_its_slot` |
+| Zeros lost to index damage | As narrow as its cause | `damaged_index_excuses_only_the_range_that_its_store_has_reported` |
+| Revocation for a possible loss (e80d254, 8cef21d) | Too wide: one unproven member excused it, although one proven member must prevent it. Narrowed. A flag that a live owner sets is still unchecked. | Mutation `revoke-despite-proven-member`, seed 0 |
+| Tests that expect a failed export | As strict. Each asserts the error, and then the same data as before. | |
+| `recovered_volume_whose_name_is_taken_gets_its_id_as_a_suffix`, replaced (4a8e84a) | As strict. Its creation must now be refused, and the suffix is checked for three kinds of metadata. A creation before any node has reported has no test. | |
+| Tests adapted to staged writes (9cfafbb, 7a823d0, 160b65c) | As strict. Each added sync fails in turn. Going from 20 to 100 seeds only adds runs, each with the same assertions. | |
+| An empty store, 76 to 144 KiB; two of them, 256 to 320 KiB | Exactly two copies of 4 + 4 + 64 KiB. The slack of the second limit fell from 104 to 32 KiB. | |
+| One more segment; 600 to 900 steps | The segment is the slot reserve. The step count only selects a workload, and each step still gets every fault. | |
+
+Random seeds miss two kinds of bug, so `scripts/check-mutations` names a scripted test for them. A recovery that takes damage for a
+torn tail passed the first 2,000 seeds. A missing revocation cannot fail a seed, because the loss model allows the rollback to every client.
+
+### The product's seeds, replayed
+
+The generator and the store's timing have changed, so all eight open seeds now run other scenarios, and their passing proves nothing.
+On commit 962f96b these four still fail, and their violations and last faults match the table above.
+
+| Seed | Now covered by |
+|---|---|
+| 549489320733 | `different_damaged_unflushed_block_on_each_member_loses_no_write` |
+| 1083976975045 | `last_flush_of_a_sole_member_never_passes_for_a_torn_tail` |
+| 329878441267 | `verify_repairs_one_copy_of_metadata_before_the_other_is_damaged` |
+| 329878450651 | A change of the checker, with no scripted test |
+
+### Seed 731000003496: damage on an undamaged disk
+
+The checker was wrong. The image of one disk was taken 20 µs before a segment write completed, and after both log writes of its
+record. It was restored 50 ms later without a reboot. The ring extended its log to the witness, so recovery took the missing block for damage.
+
+No store can tell that image from a disk whose block was damaged, and the block's checksum prevents wrong data. Calling the store stale
+was rejected: after a crash and one bad block on each member, that would lose undamaged writes again. The loss model now counts such
+an image as damaged, but only if a block that was in flight when it was saved is corrupt after its recovery.
+
+### More damage
+
+A build that added metadata damage, data damage and cluster-wide crashes to every seed ran over 3,000 seeds with the narrowed checkers.
+One failed, on a bug in the product. The slot reserve alternated forever between two ranges of one segment, with 3.1 million allocations
+in 420 s. Maintenance waited for it, so a damaged index page was never repaired. No checker looks for such a loop of disk requests.
