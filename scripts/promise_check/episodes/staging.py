@@ -22,7 +22,10 @@ def get_ring_file(cluster, node):
 
 
 def kill_with_staged_writes(context, volume, other_nodes):
-    """Stalls every disk under load, writes more blocks, and kills the replicas and other_nodes."""
+    """Stalls every disk under load, writes more blocks, and kills the replicas and other_nodes.
+
+    Returns the members at that time. The stall can evict one whose slots are not allocated.
+    """
     cluster = context.cluster
     with volume.wait_for_connection() as connection:
         volume.wait_for_requests()
@@ -38,19 +41,22 @@ def kill_with_staged_writes(context, volume, other_nodes):
         while connection.pending and time.monotonic() < deadline:
             connection.transfer_bytes()
         cluster.pause_nodes(*other_nodes, *cluster.replicas)
+        # The status shows a member on a dead node as stale.
+        members = volume.list_members()
         cluster.kill_nodes(*other_nodes, *cluster.replicas)
     acknowledged_count = sum(write.outcome is Outcome.OK for write in writes)
     rings = [get_ring_file(cluster, node) for node in cluster.replicas]
     entry_counts = [len(list(store_files.find_staged_entries(path))) for path in rings]
-    report_progress(f"{acknowledged_count} writes acknowledged, {entry_counts} staged entries")
+    report_progress(f"{acknowledged_count} writes acknowledged by {members}; {entry_counts} entries")
     if not any(entry_counts):
         raise HarnessError("no ring has an entry; does store_files.py match the format?")
+    return members
 
 
-def list_stable_members(volume, old_status):
-    """Returns the members, or none if a busy machine has evicted one since old_status."""
-    is_stable = volume.get_status()["eviction_count"] == old_status["eviction_count"]
-    return volume.list_members() if is_stable else []
+def list_dispensable_replicas(context, members):
+    """Returns every replica but one member."""
+    survivor = context.generator.choice(members)
+    return [node for node in context.cluster.replicas if node != survivor]
 
 
 @register_episode(Promise.STAGED_WRITES, weight=2)
@@ -60,12 +66,12 @@ def replay_staging_rings(context):
     volume = context.create_volume()
     with volume.start_workload(flush_share=context.generator.choice((0, 0.002))):
         for round_index in range(3):
-            status = volume.wait_until_healthy()
+            volume.wait_until_healthy()
             with volume.permit_outcomes(Outcome.DISCONNECTED):
-                kill_with_staged_writes(context, volume, ["controller-1"])
+                members = kill_with_staged_writes(context, volume, ["controller-1"])
                 if round_index > 0:
                     lose_data = cluster.wipe_disks if round_index == 1 else cluster.halt_hosts
-                    lose_data(*context.shuffle_items(list_stable_members(volume, status))[1:])
+                    lose_data(*list_dispensable_replicas(context, members))
                 if context.draw_boolean():
                     cluster.start_nodes()
                     time.sleep(context.generator.uniform(0, 0.1))
@@ -79,17 +85,19 @@ def lose_staging_rings(context):
     """Deletes, truncates, damages or rolls back rings. Only a loss of every copy fails the export."""
     cluster = context.start_cluster()
     volume = context.create_volume()
-    # The number of bad rings, and whether the controller's copies are lost too.
-    cases = context.shuffle_items([(2, True), (3, False), (3, True)])
+    # Whether every ring is bad, and whether the controller's copies are lost.
+    cases = context.shuffle_items([(False, True), (True, False), (True, True)])
     with volume.start_workload(flush_share=0):
-        for ring_count, kills_controller in cases:
-            status = volume.wait_until_healthy()
+        for is_total, kills_controller in cases:
+            volume.wait_until_healthy()
             old_rings = {node: get_ring_file(cluster, node).read_bytes() for node in cluster.replicas}
-            may_fail = kills_controller and ring_count == 3
+            may_fail = kills_controller and is_total
             outcomes = [Outcome.DISCONNECTED] * kills_controller + [Outcome.EIO] * may_fail
             with volume.permit_outcomes(*outcomes):
-                kill_with_staged_writes(context, volume, ["controller-1"] * kills_controller)
-                for node in context.shuffle_items(list_stable_members(volume, status))[:ring_count]:
+                other_nodes = ["controller-1"] * kills_controller
+                members = kill_with_staged_writes(context, volume, other_nodes)
+                nodes = cluster.replicas if is_total else list_dispensable_replicas(context, members)
+                for node in nodes:
                     damage_ring(get_ring_file(cluster, node), old_rings[node], context.generator)
                 cluster.start_nodes()
                 if may_fail:
@@ -116,10 +124,9 @@ def damage_staged_blocks(context):
     """Kills every process, and damages a different third of the blocks in each ring."""
     cluster = context.start_cluster()
     volume = context.create_volume()
-    status = volume.wait_until_healthy()
     with volume.permit_outcomes(Outcome.DISCONNECTED), volume.start_workload(flush_share=0):
-        kill_with_staged_writes(context, volume, ["controller-1"])
-    for index, node in enumerate(list_stable_members(volume, status)):
+        members = kill_with_staged_writes(context, volume, ["controller-1"])
+    for index, node in enumerate(members if len(members) > 1 else []):
         damage_versions([get_ring_file(cluster, node)], lambda block, _: block % 3 == index)
     cluster.start_nodes()
     volume.accept_reported_loss()
