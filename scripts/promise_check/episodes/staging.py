@@ -153,3 +153,32 @@ def roll_back_disks_below_rings(context):
             cluster.kill_nodes("controller-1", *cluster.replicas)
         cluster.restore_disks(current_images)
         cluster.start_nodes()
+
+
+def damage_only_staged_copy(context, other_nodes):
+    """Leaves a bad block in one ring, and reboots the other replicas. Each has the flushed version."""
+    cluster = context.start_cluster()
+    volume = context.create_volume()
+    with volume.permit_outcomes(Outcome.DISCONNECTED), volume.start_workload(flush_share=0):
+        members = kill_with_staged_writes(context, volume, other_nodes)
+        rebooted_nodes = list_dispensable_replicas(context, members)
+        cluster.halt_hosts(*rebooted_nodes)
+        (survivor,) = set(cluster.replicas) - set(rebooted_nodes)
+        damage_versions([get_ring_file(cluster, survivor)], lambda block, _: block % 8 == 0)
+        with volume.permit_outcomes(*[Outcome.EIO] * bool(other_nodes)):
+            cluster.start_nodes()
+            if other_nodes:
+                volume.accept_reported_loss()
+    volume.read_image(Promise.DURABLE)
+
+
+@register_episode(Promise.STAGED_WRITES, Promise.DURABLE)
+def damage_staged_copy_under_controller(context):
+    """Damages the replicas' only copy of staged blocks. The controller must send them again."""
+    damage_only_staged_copy(context, [])
+
+
+@register_episode(Promise.REPORTED_LOSS, Promise.DURABLE)
+def damage_staged_copy_without_controller(context):
+    """Damages the last copy of staged blocks. The export fails, and the flushed versions remain."""
+    damage_only_staged_copy(context, ["controller-1"])
