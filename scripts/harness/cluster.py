@@ -10,7 +10,7 @@ import tomllib
 from pathlib import Path
 
 from .api import ApiClient
-from .commands import BackgroundCommand, wait_until
+from .commands import BackgroundCommand, run_command, wait_until
 from .system import read_stat_fields, sum_process_usage
 
 
@@ -43,6 +43,11 @@ class TemporaryCluster:
             self.directory = create_temporary_directory(cleanup, self._parent_directory)
             self.config_path = self.directory / "client.toml"
             self.witness_directory = create_temporary_directory(cleanup, "/dev/shm")
+            # The nodes' PID files are in these, so they are deleted after the nodes are killed.
+            node_directories = {
+                name: create_temporary_directory(cleanup, parent_directory)
+                for name, parent_directory in self._node_parent_directories.items()
+            }
             if self._log_directory:
                 cleanup.callback(self.copy_logs, self._log_directory)
             cleanup.callback(lambda: self.kill_nodes(*self.list_node_names()))
@@ -50,14 +55,14 @@ class TemporaryCluster:
             self._run_up(*self._up_arguments, "--only", "replica-1")
             self.kill_nodes("replica-1")
             shutil.rmtree(self.get_data_directory("replica-1"))
-            for name, parent_directory in self._node_parent_directories.items():
+            for name, directory in node_directories.items():
                 path = self.directory / "nodes" / name
                 shutil.rmtree(path, ignore_errors=True)
-                path.symlink_to(create_temporary_directory(cleanup, parent_directory))
+                path.symlink_to(directory)
             self.change_boot_id()
             boot_settings = {"replica.witness_dir": str(self.witness_directory)}
             # A benchmark's baseline may be a release without this setting.
-            if b"boot_id_file" in Path(self.binary).read_bytes():
+            if run_command([self.binary, "--version"]).split()[-1] != "0.1.0":
                 boot_settings["controller.boot_id_file"] = str(self.directory / "boot-id")
             self.apply_settings(boot_settings | self._settings)
             self.start_nodes()
