@@ -228,6 +228,10 @@ impl VirtualDisk {
         tracing::trace!("{} disk (failed: {is_failed}): {request:?}", self.node);
         if !is_failed {
             let result = self.image.files.complete_request(request);
+            // The sync of a file that a fault has deleted fails too.
+            if let Some(fault @ DiskFault::FailedSync(_)) = fault.filter(|_| result.is_err()) {
+                context.checkers.observe_fault(self.image.id, fault);
+            }
             if self.loses_released_space {
                 self.image.files.set_capacity_bytes(self.image.files.get_used_bytes());
             }
