@@ -48,3 +48,17 @@ The store serialized the protocol's types, so removing one field from a message 
 its own (`stored/`). A rewrite of each store at the upgrade was not needed: every envelope names its version, so old and new
 structures share a store, and index files stay shared with clones. The first superblock write is the only step that the old
 release can notice. Before it, that release takes the new `Open` record for a torn tail.
+
+## What a review of format 5 found
+
+A model that had not written the code read it, and found four faults that no test could see.
+
+| Fault | Why the tests missed it | Fix |
+|---|---|---|
+| A disk ran on another host, crashed and returned. The old witness was below the store, which counted as proof. | The simulator clears the witnesses of a disk that leaves. | The superblock and the witness share a random id. Binding it to the incarnation was rejected: a crash between the two updates would fail an export for nothing. |
+| An outage that ended during the journal scan's last sleep made a whole segment bad. | Only outages of 0.3 and 60 s were tried. | A probe precedes each retry. The test tries every length to 2.5 s. |
+| One unreadable sector failed every open, because ext4 reads a block before a partial write. | The memory disk had no lasting bad sector. | It has now. Superblocks and manifests are whole blocks, and recovery overwrites a bad log sector from its copy. |
+| Both superblocks were in flight at once. | The same | They take turns. |
+
+The same sector of both log copies can still be in flight at once. A device that leaves both unreadable breaks the assumption of
+atomic sectors, and loses that replica.

@@ -11,7 +11,7 @@ use pipevol_protocol::{BLOCK_SIZE, Checksum, RepairToken};
 
 use crate::Result;
 use crate::context::Context;
-use crate::directory::{ReadSource, build_io_error};
+use crate::directory::{ReadResult, ReadSource, build_io_error};
 use crate::disk::DiskError;
 use crate::index::Block;
 use crate::log::record::LogOperation;
@@ -116,4 +116,19 @@ pub async fn prepare_read_retry(
         context.scheduler.wait_for_retry().await;
     }
     probe_disk(context).await
+}
+
+/// Repeats a read that failed. A sector that was being written when the power failed can stay
+/// unreadable, and then gives `None`.
+pub async fn retry_read<T>(
+    context: &Context,
+    mut result: ReadResult<T>,
+    read_again: impl AsyncFn() -> ReadResult<T>,
+) -> Result<Option<T>> {
+    for _ in 0..READ_RETRY_COUNT {
+        let Err(error) = &result else { break };
+        prepare_read_retry(context, error, 1).await?;
+        result = read_again().await;
+    }
+    Ok(result.ok())
 }

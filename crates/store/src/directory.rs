@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use pipevol_protocol::{StoreError, VolumeId};
+use pipevol_protocol::{BLOCK_SIZE, StoreError, VolumeId};
 use smallvec::smallvec;
 
 use crate::Result;
@@ -137,15 +137,22 @@ impl<'a> Directory<'a> {
         }
     }
 
-    /// Writes at the start of both `files`.
-    pub async fn write_copies(self, files: FileCopies, bytes: Vec<u8>) -> Result<()> {
+    /// Writes `bytes` to each of `files`, padded to whole blocks. A file system reads a block before a
+    /// partial write to it, which fails for a bad sector.
+    pub async fn write_blocks(
+        self,
+        files: &[FileId],
+        offset: u64,
+        mut bytes: Vec<u8>,
+    ) -> Result<()> {
+        bytes.resize(bytes.len().max(1).next_multiple_of(BLOCK_SIZE), 0);
         let bytes = Bytes::from(bytes);
-        let writes = files.map(|file| DiskOperation::Write {
+        let writes = files.iter().map(|&file| DiskOperation::Write {
             file,
-            offset: 0,
+            offset,
             buffers: smallvec![bytes.clone()],
         });
-        self.execute_all("write manifest", writes, AbsentFile::Fail).await
+        self.execute_all("write metadata", writes, AbsentFile::Fail).await
     }
 
     /// Makes the contents and the names of `files` durable.

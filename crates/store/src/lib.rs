@@ -46,6 +46,7 @@ mod validation;
 pub use cache::IndexCache;
 pub use inspection::{Inspection, InspectionStep};
 pub use store::{Store, StoreEvent, StoreOptions};
+pub use superblock::WitnessId;
 pub use tuning::StoreTuning;
 
 type Result<T> = std::result::Result<T, pipevol_protocol::StoreError>;

@@ -72,7 +72,7 @@ pub async fn write_manifest(
     append_items(directory.scheduler, &mut buffer, &index.used_pages).await;
     let checksum = Structure::Manifest.seal_envelope(&mut buffer);
     let size_bytes = buffer.len() as u64;
-    directory.write_copies(get_manifest_files(log_number), buffer).await?;
+    directory.write_blocks(&get_manifest_files(log_number), 0, buffer).await?;
     Ok(ManifestRef { size_bytes, checksum })
 }
 

@@ -1,15 +1,20 @@
 //! Finds a bad copy of the superblock, the manifest or the log while the store is open, and so before the
 //! other copy is needed.
 
+use std::ops::Range;
+
 use pipevol_protocol::BLOCK_SIZE;
 
+use crate::Result;
 use crate::context::Context;
+use crate::damage::retry_read;
 use crate::directory::ReadSource;
-use crate::disk::FileCopies;
+use crate::disk::{FileCopies, FileId};
 use crate::envelope::{OVERHEAD_BYTES, Structure};
 use crate::log::record::get_log_files;
 use crate::maintenance::{request_checkpoint, wait_for_checkpoint};
 use crate::manifest::get_manifest_files;
+use crate::scheduler::join_all;
 use crate::superblock::{SUPERBLOCK_FILES, Superblock};
 
 /// A checkpoint replaces all three. A concurrent write can look like damage, which costs only that.
@@ -54,4 +59,30 @@ async fn has_intact_copies(
         }
     }
     true
+}
+
+/// Overwrites each unreadable block of `file` within `range` with that of `copy`, if that is readable.
+/// A bad sector would otherwise hide the records after it, and fail an append.
+pub async fn repair_bad_sectors(
+    context: &Context,
+    file: FileId,
+    copy: FileId,
+    range: Range<u64>,
+) -> Result<()> {
+    let directory = context.directory();
+    let repair_block = async |offset| {
+        let read_block =
+            async |file| directory.start_read(file, offset, BLOCK_SIZE, ReadSource::Device).await;
+        if retry_read(context, read_block(file).await, async || read_block(file).await)
+            .await?
+            .is_none()
+            && let Ok(bytes) = read_block(copy).await
+        {
+            tracing::debug!("store overwrote a bad sector of its log");
+            directory.write_blocks(&[file], offset, bytes.into()).await?;
+        }
+        Ok(())
+    };
+    let start = range.start - range.start % BLOCK_SIZE as u64;
+    join_all((start..range.end).step_by(BLOCK_SIZE).map(repair_block)).await.map(drop)
 }

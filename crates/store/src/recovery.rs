@@ -20,7 +20,7 @@ use crate::manifest::read_manifest;
 use crate::slot::{SLOT_BYTES, build_file_id};
 use crate::space::release::observe_files;
 use crate::superblock::{SUPERBLOCK_FILES, StoreStatus, Superblock, clear_directory};
-use crate::{Result, StoreOptions};
+use crate::{Result, StoreOptions, WitnessId};
 
 /// Returns once the recovered state is durable.
 pub async fn open_store(context: &Context, options: StoreOptions) -> Result<()> {
@@ -30,6 +30,7 @@ pub async fn open_store(context: &Context, options: StoreOptions) -> Result<()> 
         let superblock = Superblock::read_from(directory, context.key, &files).await?;
         if let Some(superblock) = &superblock {
             check_superblock(superblock)?;
+            superblock.repair_copies(directory, context.key).await?;
             observe_files(context, &files).await;
             outcome = load_state(context, superblock, &files, &options).await?;
         }
@@ -82,9 +83,12 @@ async fn start_incarnation(
 ) -> Result<()> {
     let journal = recovered.load_journal_tail(context.directory()).await?.id;
     let seeds = [recovered.incarnation.0, options.random_seed].map(u64::to_le_bytes);
+    let random_id = Checksum::compute(seeds.as_flattened()).0;
+    let is_witnessed = options.find_witnessed_position(recovered.witness_id).is_some();
     let superblock = Superblock {
         status: StoreStatus::Complete,
-        incarnation: Incarnation(Checksum::compute(seeds.as_flattened()).0),
+        incarnation: Incarnation(random_id),
+        witness_id: if is_witnessed { recovered.witness_id } else { WitnessId(random_id) },
         journal: journal.filter(|_| context.tuning.uses_journal),
         ..recovered
     };
@@ -120,7 +124,8 @@ async fn load_state(
     let ring = options.staging_ring.as_ref();
     let replay = Replay::apply_synced_records(context, *superblock, ring).await?;
     let has_short_file = has_short_file(context, files);
-    let mut outcome = replay.apply_tail(options.witness).await?;
+    let mut outcome =
+        replay.apply_tail(options.find_witnessed_position(superblock.witness_id)).await?;
     outcome.has_damaged_block |= has_short_file;
     outcome.has_single_copy |= !has_both_manifests;
     Ok(outcome)

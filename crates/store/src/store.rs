@@ -28,7 +28,7 @@ use crate::superblock::{StoreStatus, save_superblock};
 use crate::tasks::{Outcome, Tasks};
 use crate::timers::Timers;
 use crate::validation::accept_request;
-use crate::{IndexCache, Result, StoreTuning};
+use crate::{IndexCache, Result, StoreTuning, WitnessId};
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -43,7 +43,14 @@ pub struct StoreOptions {
     pub staging_ring: Option<StagingRing>,
     /// The epoch of the fence and the last sequence that were acknowledged, unless the store may have lost
     /// unsynced writes since. If the log reaches it, a bad block before it is damage and not a torn tail.
-    pub witness: Option<Position>,
+    pub witness: Option<(WitnessId, Position)>,
+}
+
+impl StoreOptions {
+    /// The witnessed position, if the witness has `id`.
+    pub(crate) fn find_witnessed_position(&self, id: WitnessId) -> Option<Position> {
+        self.witness.filter(|witness| witness.0 == id).map(|witness| witness.1)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -234,6 +241,11 @@ impl Store {
     /// Whether recovery has found flushed records missing, and no `Reset` has followed.
     pub fn is_rolled_back(&self) -> bool {
         self.context.superblock.borrow().current.is_rolled_back
+    }
+
+    /// It equals that of [`StoreOptions::witness`] only if the store has never run without that witness.
+    pub fn get_witness_id(&self) -> WitnessId {
+        self.context.superblock.borrow().current.witness_id
     }
 
     /// A sole member has no peer that could tell damage to its last flush from a torn tail, so its flushes

@@ -3,12 +3,12 @@
 
 use std::cell::Cell;
 
-use pipevol_protocol::{Checksum, ShardKey, StoreError};
+use pipevol_protocol::{BLOCK_SIZE, Checksum, ShardKey, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::context::Context;
-use crate::directory::{Directory, build_io_error};
+use crate::directory::{Directory, ReadSource, build_io_error};
 use crate::disk::{DiskOperation, DiskOutput, FileCopies, FileId, FileInfo, FileKind};
 use crate::envelope::{Structure, append_value, start_envelope};
 use crate::journal::request::{
@@ -25,6 +25,11 @@ pub const SUPERBLOCK_FILES: FileCopies = [
 ];
 /// A disk writes one sector atomically.
 const SECTOR_BYTES: usize = 512;
+
+/// Random, and replaced when a store opens without the witness that has this id. A witness that has missed
+/// a run of the store, as on a host to which a disk returns, therefore proves nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StoreStatus {
@@ -50,7 +55,7 @@ pub struct Superblock {
     /// It follows the other fields, from format version 4 on.
     #[serde(skip)]
     pub incarnation: Incarnation,
-    /// The journal that may have flushed records. This field and the next follow from format version 5 on.
+    /// The journal that may have flushed records. This field and the rest follow from format version 5 on.
     #[serde(skip)]
     pub journal: Option<JournalId>,
     /// The index is wrong without the lost ranges that the log records below this position.
@@ -59,6 +64,8 @@ pub struct Superblock {
     /// The store has lost flushed records, and no controller has reset it since.
     #[serde(skip)]
     pub is_rolled_back: bool,
+    #[serde(skip)]
+    pub witness_id: WitnessId,
 }
 
 impl Superblock {
@@ -97,6 +104,7 @@ impl Superblock {
         let added: Option<_> = structure.take_added_value(payload)?;
         (superblock.journal, superblock.min_log_end, superblock.is_rolled_back) =
             added.unwrap_or((None, superblock.durable_marker, false));
+        superblock.witness_id = structure.take_added_value(payload)?;
         if stored_key != key.into() {
             return Err(structure.build_damage_error(&format!("belongs to {stored_key}")));
         }
@@ -121,14 +129,32 @@ impl Superblock {
         }
     }
 
+    /// A power loss can leave a sector that was being written unreadable, so the copies take turns.
     pub async fn write_durably(self, directory: Directory<'_>, key: ShardKey) -> Result<()> {
-        let mut buffer = start_envelope(SECTOR_BYTES);
+        for file in SUPERBLOCK_FILES {
+            self.write_copy(directory, key, file).await?;
+        }
+        Ok(())
+    }
+
+    /// Rewrites a copy that the device does not return, since [`crate::damage::probe_disk`] needs it.
+    pub async fn repair_copies(self, directory: Directory<'_>, key: ShardKey) -> Result<()> {
+        for file in SUPERBLOCK_FILES {
+            if directory.start_read(file, 0, BLOCK_SIZE, ReadSource::Device).await.is_err() {
+                self.write_copy(directory, key, file).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_copy(self, directory: Directory<'_>, key: ShardKey, file: FileId) -> Result<()> {
+        let mut buffer = start_envelope(BLOCK_SIZE);
         let added = Some((self.journal, self.min_log_end, self.is_rolled_back));
-        append_value(&mut buffer, &(StoredKey::from(key), self, self.incarnation, added));
+        let key = StoredKey::from(key);
+        append_value(&mut buffer, &(key, self, self.incarnation, added, self.witness_id));
         Structure::Superblock.seal_envelope(&mut buffer);
-        buffer.resize(SECTOR_BYTES, 0);
-        directory.write_copies(SUPERBLOCK_FILES, buffer).await?;
-        directory.sync_files(&SUPERBLOCK_FILES).await
+        directory.write_blocks(&[file], 0, buffer).await?;
+        directory.sync_files(&[file]).await
     }
 }
 

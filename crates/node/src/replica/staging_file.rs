@@ -7,6 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use memmap2::MmapOptions;
+use pipevol_io::ignore_not_found;
 use pipevol_protocol::DiskId;
 use pipevol_store::staging::{CHUNK_BYTES, StagingRing};
 use rustix::fs::{FallocateFlags, fallocate};
@@ -32,6 +33,13 @@ impl StagingFile {
         // SAFETY: the directory is private, and its lock excludes every other process that maps the file.
         let memory = unsafe { MmapOptions::new().populate().map_mut(&file) }?;
         Ok(Self { ring: StagingRing::open(memory, CHUNK_BYTES, disk), path })
+    }
+
+    /// The caller must hold the lock of `directory`.
+    pub fn has_entries(directory: &Path, disk: DiskId) -> io::Result<bool> {
+        let metadata = ignore_not_found(fs::metadata(directory.join(FILE_NAME)))?;
+        Ok(metadata.is_some_and(|metadata| metadata.len() > 0)
+            && !Self::open(directory, disk, 0)?.ring.is_empty())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Each store's last acknowledged and durable positions, in memory that outlives the process but not a reboot.
 //!
 //! A witness is a mapped file, `<root>/<disk id>/<volume id>/<shard>`, so recording a position takes
-//! five stores to memory and no system call. Losing a witness is always safe: the replica then
+//! six stores to memory and no system call. Losing a witness is always safe: the replica then
 //! counts as unproven. Keeping an outdated one is not.
 
 #![allow(unsafe_code)]
@@ -16,6 +16,7 @@ use pipevol_files::create_private_directory;
 use pipevol_io::{ignore_not_found, is_memory_file_system};
 use pipevol_protocol::{Checksum, DiskId, Epoch, Position, Sequence, ShardKey, VolumeId};
 use pipevol_replication::Witness;
+use pipevol_store::WitnessId;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::geteuid;
@@ -67,7 +68,7 @@ fn remove_if_orphaned(directory: &Path) {
     if fs::read_link(link).is_ok_and(|target| matches!(target.try_exists(), Ok(false)))
         && let Ok(Some(_lock)) = File::open(directory).and_then(try_lock_file)
         && let Some(disk) = directory.file_name().and_then(|name| name.to_str()?.parse().ok())
-        && !StagingFile::open(directory, disk, 0).is_ok_and(|file| !file.ring.is_empty())
+        && matches!(StagingFile::has_entries(directory, disk), Ok(false))
     {
         let _ = fs::remove_dir_all(directory);
     }
@@ -108,6 +109,8 @@ struct Record {
     /// Any value but that of `compute_selector` means no position.
     selector: AtomicU64,
     slots: [[AtomicU64; 4]; 2],
+    /// It changes last, so that an old position never has a new id.
+    id: AtomicU64,
 }
 
 /// The lowest bit is `slot_index`, and the others are a checksum. A position that damage has lowered
@@ -146,7 +149,7 @@ impl WitnessFile {
     }
 
     pub fn load_witness(&self) -> Witness {
-        let Record { selector, slots } = self.get_record();
+        let Record { selector, slots, id } = self.get_record();
         let selector = selector.load(Ordering::Acquire);
         let index = (selector & 1) as usize;
         let words = slots[index].each_ref().map(|word| word.load(Ordering::Acquire));
@@ -157,16 +160,18 @@ impl WitnessFile {
             epoch: Epoch(words[offset]),
             sequence: Sequence(words[offset + 1]),
         });
-        Witness { held: (held.epoch != Epoch(0)).then_some(held), durable }
+        let id = WitnessId(id.load(Ordering::Acquire));
+        Witness { id, held: (held.epoch != Epoch(0)).then_some(held), durable }
     }
 
-    pub fn store_witness(&mut self, Witness { held, durable }: Witness) {
-        let Record { selector, slots } = self.get_record();
+    pub fn store_witness(&mut self, Witness { id, held, durable }: Witness) {
+        let record @ Record { selector, slots, .. } = self.get_record();
         let held = held.unwrap_or_default();
         let words = [held.epoch.0, held.sequence.0, durable.epoch.0, durable.sequence.0];
         let index = (!selector.load(Ordering::Acquire) & 1) as usize;
         slots[index].iter().zip(words).for_each(|(slot, word)| slot.store(word, Ordering::Release));
         selector.store(compute_selector(index, words), Ordering::Release);
+        record.id.store(id.0, Ordering::Release);
     }
 }
 
@@ -187,8 +192,11 @@ mod tests {
 
     const KEY: ShardKey = ShardKey { volume: VolumeId(1), shard: ShardIndex(2) };
     const POSITION: Position = Position { epoch: Epoch(3), sequence: Sequence(4) };
-    const WITNESS: Witness =
-        Witness { held: Some(Position { sequence: Sequence(9), ..POSITION }), durable: POSITION };
+    const WITNESS: Witness = Witness {
+        id: WitnessId(7),
+        held: Some(Position { sequence: Sequence(9), ..POSITION }),
+        durable: POSITION,
+    };
 
     fn open_directory(parent: &Path) -> WitnessDirectory {
         WitnessRoot::open(&parent.join("root")).unwrap().open_directory(DiskId(5)).unwrap()
@@ -243,8 +251,11 @@ mod tests {
             case.mutate_bytes(&mut bytes);
             fs::write(&file, &bytes).unwrap();
             let mut witness = WitnessFile::open(file.path()).unwrap();
+            // No store has a damaged id.
             let position = witness.load_witness();
-            assert!([WITNESS, Witness::default()].contains(&position), "{position:?}");
+            let expected =
+                [WITNESS, Witness::default()].map(|other| Witness { id: position.id, ..other });
+            assert!(expected.contains(&position), "{position:?}");
             case.record_outcome(position.held);
             witness.store_witness(WITNESS);
             assert_eq!(witness.load_witness(), WITNESS);

@@ -112,6 +112,20 @@ async fn restart_keeps_data_and_proves_continuity_only_with_the_witness() {
 }
 
 #[tokio::test]
+async fn witness_that_has_missed_a_run_of_the_store_proves_nothing() {
+    let mut fixture = Fixture::new().await;
+    let disk = fixture.start_daemon().await.disks[1].id;
+    write_blocks(&mut open_store(&fixture, disk, VOLUME).await.0, 300).await;
+    let first_directory = fixture.config.witness_dir.clone().unwrap();
+    for directory in [first_directory.with_extension("other"), first_directory] {
+        fixture.stop_daemon().await;
+        fixture.config.witness_dir = Some(directory);
+        fixture.start_daemon().await;
+        assert_eq!(open_store(&fixture, disk, VOLUME).await.1.continuity, Continuity::Unproven);
+    }
+}
+
+#[tokio::test]
 async fn frames_beyond_one_turn_are_all_answered() {
     let mut fixture = Fixture::new().await;
     let disk = fixture.start_daemon().await.disks[0].id;

@@ -2,15 +2,25 @@
 //! its data directory.
 
 use pipevol_protocol::{Continuity, Epoch, Position};
+use pipevol_store::WitnessId;
 
 /// Survives a crash of the process and a change of the data directory, but not a reboot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Witness {
+    /// `held` counts only for a store with this id.
+    pub id: WitnessId,
     /// The last acknowledged sequence, with the epoch of the fence, so that an image from before a
     /// fence is unproven too. An unproven store has none, so a further restart cannot prove it.
     pub held: Option<Position>,
     /// The store has had every mutation up to here on stable storage.
     pub durable: Position,
+}
+
+impl Witness {
+    /// The value for [`pipevol_store::StoreOptions::witness`].
+    pub fn get_held(&self) -> Option<(WitnessId, Position)> {
+        self.held.map(|held| (self.id, held))
+    }
 }
 
 pub(super) struct ContinuityTracker {
@@ -29,13 +39,14 @@ impl ContinuityTracker {
         if rank < self.witness.durable { Continuity::RolledBack } else { self.continuity }
     }
 
-    pub fn get_held_witness(&self) -> Option<Position> {
-        self.witness.held
+    pub fn get_witness(&self) -> Witness {
+        self.witness
     }
 
-    pub fn handle_recovery(&mut self, fence_epoch: Epoch, held: Position) {
+    pub fn handle_recovery(&mut self, id: WitnessId, fence_epoch: Epoch, held: Position) {
         let recovered = Position { epoch: fence_epoch, ..held };
-        self.witness.held.take_if(|witness| recovered < *witness);
+        let is_outdated = std::mem::replace(&mut self.witness.id, id) != id;
+        self.witness.held.take_if(|witness| is_outdated || recovered < *witness);
         if self.witness.held.is_some() {
             self.continuity = Continuity::ProcessCrash;
         }
@@ -91,7 +102,7 @@ mod tests {
             (lower, lower, Continuity::Unproven),
             (sibling, lower, Continuity::RolledBack),
         ] {
-            let witness = Witness { held: None, durable: build_position(witnessed) };
+            let witness = Witness { durable: build_position(witnessed), ..Witness::default() };
             let mut tracker = ContinuityTracker::new(witness);
             let position = build_position(epoch);
             tracker.record_progress(fence_epoch, position, Some(position));

@@ -84,7 +84,7 @@ impl ReplicaShard {
             discards_damaged,
             random_seed: self.config.random_seed,
             staging_ring: self.config.staging_ring.clone(),
-            witness: self.continuity.get_held_witness(),
+            witness: self.continuity.get_witness().get_held(),
         };
         // Recovery publishes the summary.
         self.inspector.cancel_inspection();
@@ -99,7 +99,8 @@ impl ReplicaShard {
         self.is_recovered = true;
         let held = self.get_store().get_progress().held;
         let stored_fence = self.get_store().get_fence();
-        self.continuity.handle_recovery(stored_fence.epoch, held);
+        let witness_id = self.get_store().get_witness_id();
+        self.continuity.handle_recovery(witness_id, stored_fence.epoch, held);
         (self.accepted_fence, self.previous_epoch) = (stored_fence, stored_fence.epoch);
         self.update_member_count();
         self.publish_summary();

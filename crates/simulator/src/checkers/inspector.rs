@@ -111,7 +111,7 @@ impl Inspector<'_> {
         let missing = || StoreError::Io("no node has the disk".to_owned());
         let host = self.disks.get(&disk).ok_or_else(missing)?;
         let mut staging_ring = host.staging_ring.map(StagingRing::reopen_copy);
-        let mut witness = host.witnesses.get(&(disk, key)).and_then(|witness| witness.held);
+        let mut witness = host.witnesses.get(&(disk, key)).and_then(Witness::get_held);
         let mut disk = host.files.clone();
         disk.set_capacity_bytes(MemoryDisk::default().get_available_bytes());
         if let Interruption::PowerLoss { seed } = interruption {

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{BLOCK_SIZE, VolumeId};
 
-use super::format::{DurableMarker, FrameHeader, MARKER_FILE_COUNT, decode_markers};
+use super::format::{
+    DurableMarker, FrameHeader, MARKER_FILE_COUNT, decode_markers, get_journal_file,
+};
 use super::request::{JournalExtent, JournalId};
 use super::{Journal, JournalTuning};
 use crate::damage::READ_RETRY_COUNT;
@@ -124,7 +126,8 @@ fn read_file(
                 block_count: READ_BLOCKS.min(block_count - first_block),
             }
         }));
-    for retry_count in 0..=READ_RETRY_COUNT {
+    let (mut retry_count, mut failed_probe_count) = (0, 0);
+    loop {
         for extent @ JournalExtent { first_block, block_count, .. } in std::mem::take(&mut unread) {
             match directory.execute_operation(extent.build_read()) {
                 Ok(DiskOutput::Data(bytes)) => {
@@ -142,17 +145,22 @@ fn read_file(
                 Err(error) => return Err(error),
             }
         }
-        if unread.is_empty() {
-            return Ok((contents, true));
+        if unread.is_empty() || retry_count == READ_RETRY_COUNT {
+            return Ok((contents, unread.is_empty()));
         }
         let bad_block_count = unread.len();
         tracing::warn!(segment, bad_block_count, retry_count, "cannot read the journal");
         directory.sleep(READ_RETRY_DELAY);
+        retry_count += 1;
+        // Nothing is given up while the whole disk fails, because it may return. A marker can be the bad sector.
+        let file = get_journal_file(failed_probe_count as u64 % MARKER_FILE_COUNT);
+        let probe =
+            DiskOperation::Read { file, offset: 0, length: BLOCK_SIZE, bypasses_cache: true };
+        if directory.execute_operation(probe).is_err_and(|error| error != DiskError::NotFound) {
+            (retry_count, failed_probe_count) = (0, failed_probe_count + 1);
+            if failed_probe_count > READ_RETRY_COUNT {
+                return Err(DiskError::Device);
+            }
+        }
     }
-    // Nothing is given up while the whole disk fails, because it may return.
-    let is_readable = |segment| {
-        let read = JournalExtent { segment, first_block: 0, block_count: 1 }.build_read();
-        directory.execute_operation(read).err() != Some(DiskError::Device)
-    };
-    (0..MARKER_FILE_COUNT).any(is_readable).then_some((contents, false)).ok_or(DiskError::Device)
 }

@@ -51,20 +51,26 @@ async fn try_commit(context: &Context, target: BatchEnd, location: DataLocation)
         context.scheduler.wait_until(|| count_written() >= target.block_count).await;
     }
     context.directory().sync_files(&files).await?;
-    let build_error = |error| build_io_error("write journal", &error);
-    match commit.await {
-        Err(DiskError::NoSpace) => return Ok(false),
-        result => result.map_err(build_error)?,
-    };
+    if !await_commit(commit).await? {
+        return Ok(false);
+    }
     if marker.is_none() {
         let marker = build_marker();
         let operation = JournalOperation::Commit { entries: Vec::new(), marker: Some(marker) };
         let completion = start_journal_request(context, operation);
         if marker.is_awaited {
-            completion.await.map_err(build_error)?;
+            return await_commit(completion).await;
         }
     }
     Ok(true)
+}
+
+async fn await_commit(completion: Completion<'_>) -> Result<bool> {
+    match completion.await {
+        Ok(_) => Ok(true),
+        Err(DiskError::NoSpace) => Ok(false),
+        Err(error) => Err(build_io_error("write journal", &error)),
+    }
 }
 
 pub fn start_journal_request(context: &Context, operation: JournalOperation) -> Completion<'_> {

@@ -7,11 +7,13 @@ use pipevol_protocol::{Checksum, StoreError};
 
 use super::record::{LogOperation, LogPosition, get_log_files};
 use crate::Result;
+use crate::context::Context;
 use crate::directory::{AbsentFile, Directory};
 use crate::disk::{DiskOperation, FileId};
 use crate::envelope::{HEADER_BYTES, OpenedEnvelope, Structure};
 use crate::index::entry::Location;
 use crate::journal::request::{JournalEntry, JournalExtent, JournalTail};
+use crate::metadata_check::repair_bad_sectors;
 use crate::staging::StagedEntry;
 use crate::stored::version2;
 use crate::superblock::Superblock;
@@ -51,25 +53,6 @@ struct FileBuffer {
     error: Option<StoreError>,
 }
 
-impl FileBuffer {
-    /// Reads until the buffer has the whole record at `offset`, if the file has one.
-    async fn fill_record(&mut self, directory: Directory<'_>, file: FileId, offset: u64) {
-        loop {
-            let length = Structure::LogRecord.parse_length(&self.bytes);
-            let min_bytes =
-                length.filter(|length| *length <= MAX_RECORD_BYTES).unwrap_or(HEADER_BYTES);
-            if self.is_exhausted || self.bytes.len() >= min_bytes {
-                return;
-            }
-            let length = min_bytes.max(CHUNK_BYTES);
-            match directory.read_file(file, offset, length).await {
-                Ok(bytes) => (self.is_exhausted, self.bytes) = (bytes.len() < length, bytes),
-                Err(error) => (self.is_exhausted, self.error) = (true, Some(error)),
-            }
-        }
-    }
-}
-
 pub struct LogReader<'a> {
     directory: Directory<'a>,
     pub position: LogPosition,
@@ -80,6 +63,8 @@ pub struct LogReader<'a> {
     pub staged_entries: Vec<StagedEntry>,
     buffers: [FileBuffer; 2],
     uncached_files: BTreeSet<FileId>,
+    /// The store that is recovering, whose bad sectors the reader overwrites.
+    pub repairing_store: Option<&'a Context>,
 }
 
 /// The entries at `position` in the sorted `entries`.
@@ -104,6 +89,7 @@ impl<'a> LogReader<'a> {
             staged_entries: Vec::new(),
             buffers: Default::default(),
             uncached_files: BTreeSet::new(),
+            repairing_store: None,
         }
     }
 
@@ -116,10 +102,10 @@ impl<'a> LogReader<'a> {
 
     /// Returns `None` at the end of the chain.
     pub async fn read_record(&mut self) -> Result<Option<Record>> {
-        let LogPosition { number, offset } = self.position;
-        for (index, file) in get_log_files(number).into_iter().enumerate() {
-            self.drop_caches([file]).await?;
-            self.buffers[index].fill_record(self.directory, file, offset).await;
+        let number = self.position.number;
+        self.drop_caches(get_log_files(number)).await?;
+        for index in 0..self.buffers.len() {
+            self.fill_buffer(index).await?;
         }
         let Some(record) = self.select_record()? else { return self.check_end().map(|()| None) };
         (self.position, self.checksum) = (record.end, record.checksum);
@@ -131,6 +117,31 @@ impl<'a> LogReader<'a> {
         }
         self.directory.scheduler.charge_work(200 + 2 * record.bytes.len()).await;
         Ok(Some(record))
+    }
+
+    /// Reads until the buffer of copy `index` has the whole next record, if the file has one.
+    async fn fill_buffer(&mut self, index: usize) -> Result<()> {
+        let (files, offset) = (get_log_files(self.position.number), self.position.offset);
+        let buffer = &mut self.buffers[index];
+        loop {
+            let length = Structure::LogRecord.parse_length(&buffer.bytes);
+            let min_bytes =
+                length.filter(|length| *length <= MAX_RECORD_BYTES).unwrap_or(HEADER_BYTES);
+            if buffer.is_exhausted || buffer.bytes.len() >= min_bytes {
+                return Ok(());
+            }
+            let length = min_bytes.max(CHUNK_BYTES);
+            let mut result = self.directory.read_file(files[index], offset, length).await;
+            if let (Err(_), Some(context)) = (&result, self.repairing_store) {
+                let range = offset..offset + length as u64;
+                repair_bad_sectors(context, files[index], files[1 - index], range).await?;
+                result = self.directory.read_file(files[index], offset, length).await;
+            }
+            match result {
+                Ok(bytes) => (buffer.is_exhausted, buffer.bytes) = (bytes.len() < length, bytes),
+                Err(error) => (buffer.is_exhausted, buffer.error) = (true, Some(error)),
+            }
+        }
     }
 
     /// A read error may pass, so it must not end the chain if the other file cannot stand in.

@@ -13,7 +13,7 @@ use super::record::{LogOperation, LogPosition};
 use crate::Result;
 use crate::consistency::{check_operation, check_state};
 use crate::context::Context;
-use crate::damage::{READ_RETRY_COUNT, prepare_read_retry};
+use crate::damage::retry_read;
 use crate::data::{BLOCK_COST_NS, verify_blocks};
 use crate::directory::ReadResult;
 use crate::disk::{FileId, FileKind};
@@ -63,6 +63,7 @@ impl<'a> Replay<'a> {
         let tail = superblock.load_journal_tail(context.directory()).await?;
         let has_lost_journal = superblock.journal.is_some() && superblock.journal != tail.id;
         let mut reader = LogReader::new(context.directory(), &superblock, tail);
+        reader.repairing_store = Some(context);
         if let Some(ring) = ring {
             reader.staged_entries = ring.load_entries((context.key, superblock.incarnation));
         }
@@ -224,21 +225,6 @@ impl<'a> Replay<'a> {
 
 fn verify_block(location: &Location, bytes: Bytes) -> Option<Bytes> {
     (bytes.len() == BLOCK_SIZE && Checksum::compute(&bytes) == location.checksum).then_some(bytes)
-}
-
-/// Repeats a read that failed. A sector that was being written when the power failed can stay
-/// unreadable, and then gives `None`.
-async fn retry_read<T>(
-    context: &Context,
-    mut result: ReadResult<T>,
-    read_again: impl AsyncFn() -> ReadResult<T>,
-) -> Result<Option<T>> {
-    for _ in 0..READ_RETRY_COUNT {
-        let Err(error) = &result else { break };
-        prepare_read_retry(context, error, 1).await?;
-        result = read_again().await;
-    }
-    Ok(result.ok())
 }
 
 async fn apply_record(context: &Context, record: &Record) -> Result<()> {

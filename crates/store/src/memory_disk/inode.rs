@@ -1,6 +1,6 @@
 //! The cached and the durable contents of one in-memory file.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -24,7 +24,7 @@ pub(super) enum Change {
 }
 
 impl Change {
-    fn get_range(&self) -> Range<u64> {
+    pub fn get_range(&self) -> Range<u64> {
         match self {
             Self::Write { offset, bytes } => *offset..offset + bytes.len() as u64,
             Self::Allocate { range, .. } | Self::PunchHole(range) => range.clone(),
@@ -160,9 +160,25 @@ pub(super) struct Inode {
     /// Changes with their completion times, in order.
     pub unsynced: VecDeque<(u64, Change)>,
     pub link_count: u64,
+    /// The pages that fail each read and partial write, until they are overwritten.
+    pub bad_pages: BTreeSet<u64>,
 }
 
 impl Inode {
+    pub fn is_readable(&self, range: Range<u64>) -> bool {
+        self.bad_pages
+            .range(range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES))
+            .next()
+            .is_none()
+    }
+
+    /// Repairs the pages that a write of `range` covers. Returns false if it has a part of a bad page.
+    pub fn overwrite_bad_pages(&mut self, range: Range<u64>) -> bool {
+        let pages = range.start.div_ceil(PAGE_BYTES)..range.end / PAGE_BYTES;
+        self.bad_pages.retain(|page| !pages.contains(page));
+        range.is_empty() || self.is_readable(range)
+    }
+
     /// Writes back the changes that completed by `time`.
     pub fn sync_changes(&mut self, time: u64) {
         while let Some((_, change)) = self.unsynced.pop_front_if(|change| change.0 <= time) {

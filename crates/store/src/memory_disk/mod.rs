@@ -13,7 +13,7 @@ use bytes::Bytes;
 use pipevol_protocol::{ShardIndex, ShardKey};
 use rand::Rng;
 
-use self::inode::{Change, Contents, Inode};
+use self::inode::{Change, Contents, Inode, PAGE_BYTES};
 use crate::disk::{
     DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileId, FileInfo,
     FileKind,
@@ -143,6 +143,9 @@ impl MemoryDisk {
             }
             DiskOperation::Read { file, offset, length, bypasses_cache } => {
                 let inode = &self.inodes[&self.find_inode(key, file)?];
+                if !inode.is_readable(offset..offset + length as u64) {
+                    return Err(DiskError::Device);
+                }
                 let reads_device = bypasses_cache && inode.unsynced.is_empty();
                 let contents = if reads_device { &inode.durable } else { &inode.cached };
                 return Ok(DiskOutput::Data(contents.read_range(offset, length)));
@@ -304,6 +307,13 @@ impl MemoryDisk {
         }
     }
 
+    /// Makes the page at `offset` unreadable, until a write covers it.
+    pub fn add_bad_sector(&mut self, key: ShardKey, file: FileId, offset: u64) {
+        if let Ok(id) = self.find_inode(key, file) {
+            self.update_inode(id, |inode| _ = inode.bad_pages.insert(offset / PAGE_BYTES));
+        }
+    }
+
     /// Durably shortens a file.
     pub fn truncate_file(&mut self, key: ShardKey, file: FileId, size_bytes: u64) {
         self.damage_file(key, file, |contents| contents.truncate(size_bytes));
@@ -386,6 +396,11 @@ impl MemoryDisk {
             if self.inodes[&id].cached.count_unallocated_bytes(&change) > self.get_available_bytes()
             {
                 return Err(DiskError::NoSpace);
+            }
+            if matches!(change, Change::Write { .. })
+                && !self.inodes.entry(id).or_default().overwrite_bad_pages(change.get_range())
+            {
+                return Err(DiskError::Device);
             }
             self.update_inode(id, |inode| {
                 inode.cached.apply_change(&change);

@@ -12,7 +12,7 @@ use crate::log::record::get_log_files;
 use crate::manifest::get_manifest_files;
 use crate::memory_disk::MemoryDisk;
 use crate::superblock::SUPERBLOCK_FILES;
-use crate::{Result, StoreOptions, StoreTuning};
+use crate::{Result, StoreEvent, StoreOptions, StoreTuning};
 
 const BLOCK_COUNT: u64 = 40;
 
@@ -80,6 +80,32 @@ fn an_open_and_a_verifying_scan_each_repair_a_damaged_copy_of_metadata() {
             }
         }
         assert_eq!((driver.scan_all(), driver.store.is_rolled_back()), (expected, false));
+    }
+}
+
+#[test]
+fn bad_sectors_in_one_copy_of_each_block_of_metadata_lose_nothing() {
+    let mut flushed = open_flushed();
+    let expected = flushed.scan_all();
+    for index in 0..2 {
+        let mut disk = flushed.disk.clone();
+        disk.add_bad_sector(KEY, SUPERBLOCK_FILES[index], 0);
+        for number in 0..2 {
+            disk.add_bad_sector(KEY, get_manifest_files(number)[index], 0);
+            disk.add_bad_sector(KEY, get_log_files(number)[index], 0);
+            disk.add_bad_sector(KEY, get_log_files(number)[1 - index], 4096);
+        }
+        // The first append to the next log fails the store, whose recovery then repairs that file too.
+        for is_last_open in [false, true] {
+            let mut driver = Driver::new(disk, flushed.options.clone());
+            while driver.events.is_empty() && driver.run_step() {}
+            assert_eq!(driver.events.pop_front(), Some(StoreEvent::Opened));
+            driver.wait_until_idle();
+            if is_last_open {
+                assert_eq!((&driver.scan_all(), driver.store.is_rolled_back()), (&expected, false));
+            }
+            disk = driver.disk;
+        }
     }
 }
 

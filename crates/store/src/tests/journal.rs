@@ -125,9 +125,11 @@ fn store_that_lacks_flushed_records_opens_at_their_prefix_as_stale_until_a_reset
     }
 }
 
-/// Fails every read until it has slept for `outage`.
+/// Fails every read from the first of `segment` on, until it has slept for `outage`.
 struct FailingDirectory<'a> {
     disk: &'a mut MemoryDisk,
+    segment: u64,
+    has_started: bool,
     outage: Duration,
 }
 
@@ -137,10 +139,13 @@ impl BlockingDirectory for FailingDirectory<'_> {
     }
 
     fn execute_operation(&mut self, operation: DiskOperation) -> DiskResult {
-        match operation {
-            DiskOperation::Read { .. } if !self.outage.is_zero() => Err(DiskError::Device),
-            operation => self.disk.execute_operation(operation),
+        if let DiskOperation::Read { file, .. } = operation {
+            self.has_started |= file.number == self.segment;
+            if self.has_started && !self.outage.is_zero() {
+                return Err(DiskError::Device);
+            }
         }
+        self.disk.execute_operation(operation)
     }
 
     fn sleep(&mut self, duration: Duration) {
@@ -151,16 +156,26 @@ impl BlockingDirectory for FailingDirectory<'_> {
 #[test]
 fn scan_outlasts_a_short_read_error_and_gives_nothing_up_in_a_long_one() {
     let (disk, options) = commit_to_journal_and_lose_power(false);
-    let mut driver = Driver::new(disk, options);
-    let mut recover_journal = |outage_ms| {
-        let outage = Duration::from_millis(outage_ms);
-        let directory = &mut FailingDirectory { disk: &mut driver.disk, outage };
-        Journal::recover(JournalTuning::tiny(), Instant::now(), 0, &[KEY.volume], directory)
-    };
-    assert_eq!(recover_journal(60_000).err(), Some(DiskError::Device));
-    driver.journal = recover_journal(300).unwrap();
-    driver.take_reply().unwrap();
-    assert_has_flushed_blocks(&mut driver);
+    for outage_ms in (100..2500).step_by(100) {
+        let mut driver = Driver::new(disk.clone(), options.clone());
+        for segment in [0, find_in_journal(&disk, &get_block(1).bytes).0.number] {
+            let (outage, has_started) = (Duration::from_millis(outage_ms), false);
+            let directory =
+                &mut FailingDirectory { disk: &mut driver.disk, segment, has_started, outage };
+            match Journal::recover(
+                JournalTuning::tiny(),
+                Instant::now(),
+                0,
+                &[KEY.volume],
+                directory,
+            ) {
+                Ok(journal) => driver.journal = journal,
+                Err(error) => assert!(error == DiskError::Device && outage_ms > 1000),
+            }
+        }
+        driver.take_reply().unwrap();
+        assert_has_flushed_blocks(&mut driver);
+    }
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use pipevol_protocol::{Position, Sequence, StoreRequest};
 
 use super::driver::*;
-use crate::StoreOptions;
 use crate::disk::DiskOperation;
+use crate::{StoreOptions, WitnessId};
 
 fn is_write(operation: &DiskOperation) -> bool {
     matches!(operation, DiskOperation::Write { .. })
@@ -91,7 +91,13 @@ fn bad_unflushed_block_is_damage_only_if_the_log_reaches_the_witness() {
     driver.disk.flip_bit(KEY, file, bit_offset);
     let held = driver.store.get_progress().held;
     let beyond = Position { sequence: Sequence(held.sequence.0 + 1), ..held };
-    for (witness, is_damage) in [(Some(held), true), (Some(beyond), false), (None, false)] {
+    let id = driver.store.get_witness_id();
+    for (witness, is_damage) in [
+        (Some((id, held)), true),
+        (Some((id, beyond)), false),
+        (Some((WitnessId(!id.0), held)), false),
+        (None, false),
+    ] {
         let options = StoreOptions { witness, ..driver.options.clone() };
         let mut copy = Driver::open(driver.disk.clone(), options).unwrap();
         assert_eq!(copy.read_blocks(0..1), [get_content(0).filter(|_| !is_damage)]);
