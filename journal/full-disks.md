@@ -54,6 +54,8 @@ takeover stalls reads until a manager answers, so a commit must succeed first.
 On the same ext4 disks, the trim and the read now succeed in 3 of 3 runs, with no eviction. Undoing a write to an unwritten block needs
 no slot, but undoing an overwrite does. A member that was ahead and is now full too can therefore be evicted, also if one other remains.
 
+Seed 11721277 of the `fill_disks` episode, which had found the outage, passed once before and once after the change, with debug builds.
+
 My first test expected three members at three positions. That state does not last: the lowest is evicted as slow after 400 ms.
 
 ## The checkpoint before an erasure

@@ -58,3 +58,19 @@ directory would let the rebuild start at once, but needs twice the space, and a 
 
 A takeover still replaces the damaged store of a member that it needs for another shard. A check there would keep the
 volume unavailable for a full read.
+
+## A lost version that the target has
+
+Replica A has the only current copy of a block, and it is damaged. B is rebuilt from A, and marks the block as lost. A dies, and
+stale C returns with the block intact. The mark was a change after C's position, so the rebuild copied it over C's data.
+
+| Option | Result |
+|---|---|
+| Compare the mark's stamp with the target's position | A stamp belongs to a range, and is that of the repair, not of the write. |
+| Report the mark as corrupt data with its checksum | No new type, but an older controller would leave a target's different data in place. |
+| A new content, `LostData`, with the checksum | Chosen. An index row already has the field, and an older peer closes the link instead of misreading it. |
+
+A target whose version has that checksum keeps it. The check that ends the rebuild then reads everything, and repairs the members.
+Marks that were written earlier have no checksum, and neither have those for a version that a lost range could hide.
+
+The erasure guard had the same gap: a mark on every member is no mismatch, so its check passed. It now counts as unreadable data.

@@ -262,6 +262,25 @@ pub enum Content {
     Zero,
     /// No good copy exists. Reads fail until the block is written or trimmed.
     Lost,
+    /// As `Lost`, and any copy with this checksum can restore it.
+    LostData(Checksum),
+}
+
+impl Content {
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Lost | Self::LostData(_))
+    }
+
+    /// What replaces this content if no copy of it is readable. Stores use checksum 0 for an unknown one.
+    #[must_use]
+    pub fn to_lost(self) -> Self {
+        match self {
+            Self::Data(checksum) | Self::LostData(checksum) if checksum.0 != 0 => {
+                Self::LostData(checksum)
+            }
+            _ => Self::Lost,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -290,7 +309,7 @@ crate::define_counter! {
     RepairToken(u64);
 }
 
-/// Consecutive blocks of one kind. Each variant but `Data` holds its block count.
+/// Consecutive blocks of one kind. A `u32` is the block count.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BlockRun {
     Data(BlockData),
@@ -300,6 +319,8 @@ pub enum BlockRun {
     /// In a reply: the version or view does not exist, or the disk could not read it.
     /// In a repair: remove the version.
     Absent(u32),
+    /// One block, only in a repair. It reads as `Lost`. See [`Content::LostData`].
+    LostData(Checksum),
 }
 
 impl BlockRun {
@@ -307,6 +328,7 @@ impl BlockRun {
         match self {
             Self::Data(data) => data.block_count(),
             Self::Zero(count) | Self::Lost(count) | Self::Absent(count) => u64::from(*count),
+            Self::LostData(_) => 1,
         }
     }
 }

@@ -302,6 +302,8 @@ pub(crate) struct CheckSummary {
     pub repaired_count: u64,
     /// Some member still lacks data of which another has an intact copy, or has not synced its repairs.
     pub has_failed_repair: bool,
+    /// A version is marked as lost on every member, and another replica may have its data.
+    pub has_lost_data: bool,
     /// The first few mismatches.
     pub mismatch_blocks: Vec<BlockIndex>,
 }

@@ -326,6 +326,7 @@ fn write_run(context: &Context, run: BlockRun) -> Locations {
     let block_count = run.block_count() as usize;
     let marker = match run {
         BlockRun::Data(data) => return write_data(context, data),
+        BlockRun::LostData(checksum) => return smallvec![Location { slot: Slot::LOST, checksum }],
         BlockRun::Zero(_) => Slot::ZERO,
         BlockRun::Lost(_) => Slot::LOST,
         BlockRun::Absent(_) => Slot::ABSENT,

@@ -66,7 +66,8 @@ pub(super) struct Context<'a> {
 pub(super) struct ChunkResults {
     pub summary: CheckSummary,
     pub first_unreadable_at: Option<Instant>,
-    pub has_lost_range: bool,
+    /// The sources have a lost range, or a lost version whose data the target has.
+    pub has_lost_data: bool,
     /// When a loss of the sources was first about to replace data or zeros on the target.
     pub first_erasure_at: Option<Instant>,
 }
@@ -251,15 +252,15 @@ impl Chunk {
         let plan = match self.mode {
             Mode::Rebuild { target, exact_prefix } => {
                 self.stamp_target(context, target);
-                let is_lost = |entry: &ScanEntry| entry.content == Content::Lost;
+                let is_lost = |entry: &ScanEntry| entry.content.is_lost();
                 let has_lost_range = !scans[0].lost_ranges.is_empty();
-                results.has_lost_range |= has_lost_range;
+                results.has_lost_data |= has_lost_range;
                 if (has_lost_range || scans[0].entries.iter().any(is_lost))
                     && !std::mem::replace(&mut self.scans_all_members, true)
                 {
                     return State::Waiting { until: context.now };
                 }
-                let correction = self.plan_rebuild(context, &scans, exact_prefix);
+                let correction = self.plan_rebuild(context, results, &scans, exact_prefix);
                 // The delay lets a takeover choose the target as its source instead.
                 if correction.as_ref().is_some_and(Correction::marks_loss)
                     && let until = *results.first_erasure_at.get_or_insert(context.now)
@@ -346,6 +347,7 @@ impl Chunk {
     fn plan_rebuild(
         &self,
         context: &Context,
+        results: &mut ChunkResults,
         scans: &[Scan],
         exact_prefix: Option<Sequence>,
     ) -> Option<Correction> {
@@ -356,9 +358,10 @@ impl Chunk {
         }
         for entry in &mut expected.entries {
             if self.lost_versions.get(&entry.key) == Some(&Some(entry.content)) {
-                entry.content = Content::Lost;
+                entry.content = entry.content.to_lost();
             }
         }
+        results.has_lost_data |= expected.inherit_lost_data(target);
         // A range becomes lost before its versions are removed.
         let ranges = expected.list_unshared_lost_ranges(target);
         if !ranges.is_empty() {
@@ -394,6 +397,7 @@ impl Chunk {
         summary.mismatch_count += mismatch_count.saturating_sub(self.unrepaired_count);
         summary.repaired_count += self.unrepaired_count.saturating_sub(mismatch_count);
         self.unrepaired_count = mismatch_count;
+        summary.has_lost_data |= damage.has_lost_data;
         summary.has_failed_repair |=
             damage.has_divergence || scans.iter().any(|scan| scan.token.is_none());
         let has_lost_range = scans.iter().any(|scan| !scan.lost_ranges.is_empty());

@@ -33,7 +33,7 @@ impl Correction {
         match self {
             Self::SetLostRanges { is_lost, .. } => *is_lost,
             Self::CopyVersions(differences) => {
-                differences.values().any(|content| *content == Some(Content::Lost))
+                differences.values().any(|content| content.is_some_and(Content::is_lost))
             }
         }
     }
@@ -100,9 +100,9 @@ impl Scan {
             if columns.any(|(scan, entry)| entry.is_none() && !scan.is_lost(key.block)) {
                 return None;
             }
-            row.into_iter()
-                .flatten()
-                .min_by_key(|entry| (entry.content == Content::Lost, entry.is_corrupt))
+            row.into_iter().flatten().min_by_key(|entry| {
+                (entry.content == Content::Lost, entry.content.is_lost(), entry.is_corrupt)
+            })
         });
         Self {
             entries: entries.collect(),
@@ -135,6 +135,20 @@ impl Scan {
         self.lost_ranges = subtract_ranges(&self.lost_ranges, &restored);
     }
 
+    /// Replaces each lost version whose data `target` has. Returns whether there is one.
+    pub fn inherit_lost_data(&mut self, target: &Self) -> bool {
+        let mut has_inherited = false;
+        for entry in &mut self.entries {
+            if let Content::LostData(checksum) = entry.content
+                && let Ok(index) = target.entries.binary_search_by_key(&entry.key, |own| own.key)
+                && target.entries[index].content == Content::Data(checksum)
+            {
+                (entry.content, has_inherited) = (Content::Data(checksum), true);
+            }
+        }
+        has_inherited
+    }
+
     /// The lost ranges that `target` does not have with the same stamp and trims.
     pub fn list_unshared_lost_ranges(&self, target: &Self) -> Vec<LostRange> {
         let shared = intersect_ranges(&self.lost_ranges, &target.lost_ranges, |own, other| {
@@ -154,7 +168,7 @@ impl Scan {
                 let generations = (versions.iter().map(|entry| entry.key.generation))
                     .chain(range.trimmed_generations.iter().copied());
                 // A store marks an older version as lost if the range may have had a later one.
-                versions.iter().all(|entry| entry.content != Content::Lost)
+                versions.iter().all(|entry| !entry.content.is_lost())
                     && catalog
                         .iter_views()
                         .all(|view| catalog.has_ancestor_in(view, generations.clone()))
@@ -236,14 +250,14 @@ pub(super) fn find_correction(
         // In a lost range, inherited versions can hide a trim or a `Lost` version of `expected`.
         if is_different
             && row[1].is_none()
-            && matches!(content, Some(Content::Zero | Content::Lost))
+            && content.is_some_and(|content| content == Content::Zero || content.is_lost())
             && expected.is_hidden(key, catalog)
         {
             return None;
         }
         // Without an intact copy, only a version that the target lacks altogether needs a mark.
         match is_corrupt(row[0]) {
-            true => row[1].is_none().then_some((key, Some(Content::Lost))),
+            true => row[1].is_none().then_some((key, content.map(Content::to_lost))),
             false => is_different.then_some((key, content)),
         }
     });
@@ -273,6 +287,8 @@ pub(super) struct Damage {
     pub mismatch_blocks: Vec<BlockIndex>,
     /// Intact indexes disagree. No damage explains that, so no replica is known to be right.
     pub has_divergence: bool,
+    /// See [`crate::exchange::CheckSummary::has_lost_data`].
+    pub has_lost_data: bool,
 }
 
 pub(super) fn find_damage(scans: &[Scan], catalog: &Catalog) -> Damage {
@@ -281,13 +297,15 @@ pub(super) fn find_damage(scans: &[Scan], catalog: &Catalog) -> Damage {
         damage.version_count += 1;
         if row.iter().all(|entry| *entry == row[0] && entry.is_some_and(|entry| !entry.is_corrupt))
         {
+            damage.has_lost_data |=
+                row[0].is_some_and(|entry| matches!(entry.content, Content::LostData(_)));
             continue;
         }
         damage.mismatch_blocks.push(key.block);
         let mut contents = (scans.iter().zip(row))
             .filter(|(scan, _)| !scan.is_lost(key.block))
             .map(|(_, entry)| entry.map(|entry| entry.content))
-            .filter(|content| *content != Some(Content::Lost));
+            .filter(|content| !content.is_some_and(Content::is_lost));
         let first = contents.next();
         damage.has_divergence |= contents.any(|content| Some(content) != first);
     }

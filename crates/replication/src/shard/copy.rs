@@ -143,7 +143,7 @@ impl Copying {
             _ => {
                 self.unreadable_keys.extend(&keys);
                 let differences = self.differences.range(batch.keys.clone());
-                let lost = differences.filter(|(_, content)| **content == Some(Content::Lost));
+                let lost = differences.filter(|(_, content)| content.is_some_and(Content::is_lost));
                 let mut skipped_blocks =
                     BTreeSet::from_iter(lost.map(|(key, _)| key).chain(&keys).map(|key| key.block));
                 skipped_blocks
@@ -177,13 +177,17 @@ impl Copying {
                 (_, Some(data)) => BlockRun::Data(data),
                 (None, _) => BlockRun::Absent(1),
                 (Some(Content::Zero), _) => BlockRun::Zero(1),
-                (Some(Content::Lost), _) => BlockRun::Lost(1),
-                (Some(Content::Data(_)), _) => {
-                    self.marked_versions.insert(*key, *content);
-                    BlockRun::Lost(1)
+                (Some(unreadable), _) => {
+                    if !unreadable.is_lost() {
+                        self.marked_versions.insert(*key, *content);
+                    }
+                    match unreadable.to_lost() {
+                        Content::LostData(checksum) => BlockRun::LostData(checksum),
+                        _ => BlockRun::Lost(1),
+                    }
                 }
             };
-            if !matches!(run, BlockRun::Lost(_)) {
+            if !matches!(run, BlockRun::Lost(_) | BlockRun::LostData(_)) {
                 append_range(&mut restored_ranges, key.block..key.block + 1);
             }
             (*key, run)

@@ -275,7 +275,7 @@ impl ShardController {
                 self.finish_copy(
                     now,
                     target,
-                    results.has_lost_range || results.first_unreadable_at.is_some(),
+                    results.has_lost_data || results.first_unreadable_at.is_some(),
                 )
             }
             Purpose::Rebuild(_)

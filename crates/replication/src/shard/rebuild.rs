@@ -55,25 +55,25 @@ impl ShardController {
         }
     }
 
-    /// With `has_lost_range`, the target may have data that the members have lost.
-    pub(super) fn finish_copy(&mut self, now: Instant, target: LinkId, has_lost_range: bool) {
+    /// With `has_lost_data`, the target may have data that the members have lost.
+    pub(super) fn finish_copy(&mut self, now: Instant, target: LinkId, has_lost_data: bool) {
         let Some(index) = self.replicas.find_by_link(target) else { return };
         self.replicas
             .outbox
             .send_store_request(target, StoreRequest::SetLineage(self.lineage.clone()));
         // The copy does not visit a lost range whose stamp the target has reached.
-        let has_lost_range =
-            has_lost_range || self.replicas.iter_members().any(|member| member.damage_count > 0);
+        let has_lost_data =
+            has_lost_data || self.replicas.iter_members().any(|member| member.damage_count > 0);
         let peer = &mut self.replicas.peers[index];
         if self.phase != Phase::Serving {
             peer.role = Role::Member;
-            if has_lost_range {
+            if has_lost_data {
                 self.jobs.request_urgent_scrub();
             }
             return self.sync_if_reconciled();
         }
         let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
-        if has_lost_range {
+        if has_lost_data {
             check.remaining_version_count = None;
         }
         if peer.damage_count != check.damage_count {

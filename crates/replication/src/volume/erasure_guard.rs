@@ -75,7 +75,8 @@ impl ErasureGuard {
             return;
         };
         check.report_count += 1;
-        check.has_unreadable_data |= summary.repaired_count < summary.mismatch_count;
+        check.has_unreadable_data |=
+            summary.has_lost_data || summary.repaired_count < summary.mismatch_count;
         if summary.has_failed_repair {
             check.members.clear();
             self.retry_at = Some(now + RETRY_DELAY);

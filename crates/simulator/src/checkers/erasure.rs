@@ -28,7 +28,9 @@ impl LostMark {
     pub fn from_request(request: &Request) -> Option<Self> {
         match request {
             Request::Store(StoreRequest::Repair { versions, .. }) => {
-                let lost = versions.iter().filter(|(_, run)| matches!(run, BlockRun::Lost(_)));
+                let lost = versions
+                    .iter()
+                    .filter(|(_, run)| matches!(run, BlockRun::Lost(_) | BlockRun::LostData(_)));
                 let keys = Vec::from_iter(lost.map(|(key, _)| *key));
                 (!keys.is_empty()).then_some(Self::Versions(keys))
             }
@@ -123,7 +125,7 @@ pub(super) fn check_departure(
         }
         let is_needed = |entry: &&ScanEntry| {
             let lacks_entry = |scan: &StoreScan| match scan.entries.get(&entry.key) {
-                Some(own) if own.content != Content::Lost => {
+                Some(own) if !own.content.is_lost() => {
                     own.is_corrupt && own.content == entry.content
                 }
                 Some(_) => is_current,

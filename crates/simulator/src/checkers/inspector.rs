@@ -191,7 +191,7 @@ impl RecoveredStore {
                 (checksum == data.checksums[index]).then_some(Content::Data(checksum))
             }
             BlockRun::Zero(_) => Some(Content::Zero),
-            BlockRun::Lost(_) => Some(Content::Lost),
+            BlockRun::Lost(_) | BlockRun::LostData(_) => Some(Content::Lost),
             BlockRun::Absent(_) => None,
         };
         Ok(iter_blocks(&runs).map(|(run, index)| read_block(run, index)).collect())

@@ -118,7 +118,9 @@ impl UnreadableBlocks {
                 for (version, _) in versions {
                     self.unrepaired_blocks.remove(&(key, version.block, link.disk));
                 }
-                let lost = versions.iter().filter(|(_, run)| matches!(run, BlockRun::Lost(_)));
+                let lost = versions
+                    .iter()
+                    .filter(|(_, run)| matches!(run, BlockRun::Lost(_) | BlockRun::LostData(_)));
                 self.marked_replicas.extend(lost.clone().map(|_| (key.volume, link.disk)));
                 self.marks
                     .entry(key)
@@ -158,7 +160,7 @@ impl UnreadableBlocks {
             let has_failed = match run {
                 BlockRun::Data(data) => !data.slice_block(index).is_intact(),
                 BlockRun::Zero(_) => false,
-                BlockRun::Absent(_) => true,
+                BlockRun::Absent(_) | BlockRun::LostData(_) => true,
                 BlockRun::Lost(_) if has_unreadable_index => true,
                 BlockRun::Lost(_) => self.find_mark(link.key, block).is_some_and(|mark| {
                     !read

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use pipevol_api::{ErrorCode, ManagerPolicy, UpdateVolumeRequest};
 use pipevol_checker::Request;
 use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
-use pipevol_protocol::{Operation, ReplicaState, View, VolumeEventKind, VolumeId};
+use pipevol_protocol::{Operation, OperationError, ReplicaState, View, VolumeEventKind, VolumeId};
 use pipevol_store::disk::{FileId, FileKind};
 
 use crate::support::*;
@@ -416,4 +416,64 @@ fn store_that_does_not_open_is_kept_while_the_members_lack_a_block() -> CheckRes
         simulation.reduce_members(&[TARGET])?;
     }
     Ok(())
+}
+
+/// Block 0 is marked as lost on replica 1, the only member. [`TARGET`] is down, and has the returned
+/// content of that block, which is the lost version unless `is_overwritten`.
+fn start_volume_with_lost_block(is_overwritten: bool) -> CheckResult<(Simulation, Vec<u8>)> {
+    let mut simulation = start_empty_volume(build_in_place_config(0), VolumeConfig::default())?;
+    simulation.reduce_members(&[TARGET, REPLICAS[2]])?;
+    simulation.cluster.set_errors_forbidden(false);
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.reduce_members(&REPLICAS[2..])?;
+    simulation.execute_request(build_write(if is_overwritten { 0 } else { 512 }))?.unwrap();
+    let latest = simulation.read_block(0)?;
+    simulation.run_for(SECOND)?;
+    damage_block(&mut simulation, REPLICAS[2], &latest);
+
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.run_for(60 * SECOND)?;
+    simulation.cluster.kill_node(REPLICAS[2])?;
+    simulation.wait_for_members(&REPLICAS[1..2])?;
+    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+    Ok((simulation, expected))
+}
+
+#[test]
+fn store_that_does_not_open_is_kept_while_every_member_marks_a_block_as_lost() -> CheckResult {
+    let (mut simulation, _) = start_volume_with_lost_block(false)?;
+    truncate_files(&mut simulation, FileKind::Manifest);
+    simulation.cluster.start_node(TARGET);
+    simulation.run_for(60 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..2]);
+    Ok(())
+}
+
+#[test]
+fn stale_target_restores_a_lost_block_only_if_it_has_the_lost_version() -> CheckResult {
+    for is_overwritten in [false, true] {
+        let (mut simulation, expected) = start_volume_with_lost_block(is_overwritten)?;
+        simulation.cluster.start_node(TARGET);
+        simulation.wait_for_members(&REPLICAS[..2])?;
+        if is_overwritten {
+            assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+        } else {
+            simulation.cluster.kill_node(TARGET)?;
+            assert!(simulation.read_block(0)? == expected, "replica 1 was not repaired");
+        }
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+/// Flips one bit in each slot of the first shard that holds `block`.
+fn damage_block(simulation: &mut Simulation, node: NodeId, block: &[u8]) {
+    let files = simulation.cluster.get_disk(node).files.clone();
+    for info in files.list_files(FIRST_SHARD) {
+        let bytes = files.read_file(FIRST_SHARD, info.file).unwrap_or_default();
+        for (index, _) in (0..).zip(bytes.chunks(block.len())).filter(|(_, slot)| *slot == block) {
+            let damage = Damage::FlipBit { bit_offset: index * BLOCK_BYTES * 8 };
+            simulation.cluster.damage_file(node, FIRST_SHARD, info.file, damage);
+        }
+    }
 }

@@ -45,7 +45,7 @@ impl Entry {
     pub fn get_content(&self) -> Content {
         match self.location.slot {
             Slot::ZERO => Content::Zero,
-            Slot::LOST => Content::Lost,
+            Slot::LOST => Content::Data(self.location.checksum).to_lost(),
             _ => Content::Data(self.location.checksum),
         }
     }

@@ -66,6 +66,7 @@ pub fn list_contents(runs: &[BlockRun]) -> Vec<Option<Content>> {
             .map(|block| block.is_intact().then_some(Content::Data(block.checksums[0])))
             .collect(),
         BlockRun::Zero(count) => vec![Some(Content::Zero); *count as usize],
+        BlockRun::LostData(checksum) => vec![Some(Content::LostData(*checksum))],
         BlockRun::Lost(count) => vec![Some(Content::Lost); *count as usize],
         BlockRun::Absent(count) => vec![None; *count as usize],
     };
