@@ -26,6 +26,10 @@ guests needs no operator. `--single-connection` indicates a proxy, and so a clie
 
 **Only a detach clears the state.** Automation repeats `attach`, which had replaced the export under a running client.
 
+**A forced attach is no detach.** It was refused once the export had failed, but before the takeover it created a new export, which
+was not the writer and so never failed. A client that follows a failover would have missed the loss. An export now records the first
+one that it replaced, and fails in its place. A failover whose members kept running is unaffected.
+
 ## Costs and limits
 
 An attach takes one more commit, and so does a takeover after a reboot. An idle remote client loses its export in a power

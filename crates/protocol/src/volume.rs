@@ -26,6 +26,9 @@ pub struct VolumeSpec {
     pub min_replica_count: u8,
     #[serde(default)]
     pub head_export: Option<ExportId>,
+    /// The first export of the head since its last detach, if a forced attach has replaced it.
+    #[serde(default)]
+    pub replaced_export: Option<ExportId>,
     /// The client of `head_export` runs on the controller's host.
     #[serde(default)]
     pub has_local_client: bool,

@@ -16,6 +16,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         replica_count: 1,
         min_replica_count: 1,
         head_export: None,
+        replaced_export: None,
         has_local_client: false,
         description: VolumeDescription { version, json: version.to_string(), ..Default::default() },
         replicas: Vec::new(),

@@ -154,6 +154,9 @@ impl Manager {
             replicas: replicas.collect(),
             min_replica_count: record.min_replica_count,
             head_export: record.find_export(View::Head).map(|export| export.spec.id),
+            replaced_export: record
+                .find_export(View::Head)
+                .and_then(|export| export.replaced_export),
             has_local_client: record
                 .find_export(View::Head)
                 .is_some_and(|export| export.spec.has_local_client()),

@@ -94,8 +94,10 @@ impl Manager {
         self.get_volume_mut(id).export_failure = None;
         self.update_volume(id, |record| {
             let spec = ExportSpec { id: ExportId(record.allocate_id()), ..spec };
+            let replaced_export =
+                record.find_export(view).map(|old| old.replaced_export.unwrap_or(old.spec.id));
             record.exports.retain(|export| export.spec.view != view);
-            record.exports.push(ExportRecord { spec, uri: None });
+            record.exports.push(ExportRecord { spec, uri: None, replaced_export });
         });
         self.notify_controller(id);
         Ok(())

@@ -9,8 +9,8 @@ use pipevol_api::{
     VolumeLimits,
 };
 use pipevol_protocol::{
-    CatalogChange, DiskId, Intent, IntentAction, Membership, RecordStamp, Revision, SnapshotId,
-    View, VolumeDescription, VolumeId,
+    CatalogChange, DiskId, ExportId, Intent, IntentAction, Membership, RecordStamp, Revision,
+    SnapshotId, View, VolumeDescription, VolumeId,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -213,6 +213,9 @@ pub(super) struct ExportRecord {
     pub spec: ExportSpec,
     /// Absent until the controller first reports that the export listens.
     pub uri: Option<String>,
+    /// See [`pipevol_protocol::VolumeSpec::replaced_export`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_export: Option<ExportId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

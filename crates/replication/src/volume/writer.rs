@@ -29,14 +29,20 @@ impl VolumeContext {
 
     /// Whether a client of the head's export may still rely on writes that an earlier owner had not synced.
     pub fn may_have_unsynced_client(&self) -> bool {
-        let membership = &self.committer.membership;
-        let has_rebooted = |writer: Writer| {
-            writer.client_boot_id.zip(self.host.boot_id).is_some_and(|(old, new)| old != new)
+        self.host.synced_epoch != Some(self.committer.membership.get_served_stamp().epoch)
+            && self.may_have_surviving_client()
+    }
+
+    /// Whether the writer's client may use the head's export. It can follow a forced attach to a new export,
+    /// so only a detach or a reboot of its host shows that it has stopped.
+    pub fn may_have_surviving_client(&self) -> bool {
+        let (Some(writer), Some(head)) = (self.committer.membership.writer, self.spec.head_export)
+        else {
+            return false;
         };
-        self.host.synced_epoch != Some(membership.get_served_stamp().epoch)
-            && membership.writer.is_some_and(|writer| {
-                Some(writer.export) == self.spec.head_export && !has_rebooted(writer)
-            })
+        let has_rebooted =
+            writer.client_boot_id.zip(self.host.boot_id).is_some_and(|(old, new)| old != new);
+        (self.spec.replaced_export.unwrap_or(head)..=head).contains(&writer.export) && !has_rebooted
     }
 }
 

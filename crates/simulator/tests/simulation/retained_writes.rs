@@ -227,3 +227,26 @@ fn export_survives_a_power_loss_after_a_clean_stop_or_with_one_proven_member() -
     }
     Ok(())
 }
+
+#[test]
+fn forced_attach_before_the_takeover_fails_if_writes_may_be_lost() -> CheckResult {
+    for has_lost_power in [true, false] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let expected = write_durable_block(&mut simulation)?;
+        simulation.execute_request(build_write(1))?.unwrap();
+        simulation.cluster.kill_node(CONTROLLER)?;
+        if has_lost_power {
+            REPLICAS.into_iter().try_for_each(|node| simulation.cluster.cut_power(node))?;
+            simulation.start_nodes(&REPLICAS);
+        }
+        let attach = AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER));
+        let result = simulation.execute_admin_request(attach)?;
+        assert_eq!(result.is_err(), has_lost_power, "{result:?}");
+        if has_lost_power {
+            replace_revoked_export(&mut simulation)?;
+        }
+        assert!(simulation.read_block(0)? == expected);
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
