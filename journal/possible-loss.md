@@ -30,8 +30,11 @@ guests needs no operator. `--single-connection` indicates a proxy, and so a clie
 was not the writer and so never failed. A client that follows a failover would have missed the loss. An export now records the first
 one that it replaced, and fails in its place. A failover whose members kept running is unaffected.
 
+**A salvage fails the export too.** It was exempt because the operator accepts the loss. But a running file system has not, and
+writes on top of a disk that went back in time. The failure is committed before the reconciliation, for the reason above. It ignores a
+clean stop, since flushed writes are lost as well. The runbook detaches first, so its steps are unchanged.
+
 ## Costs and limits
 
 An attach takes one more commit, and so does a takeover after a reboot. An idle remote client loses its export in a power
 failure although it had nothing unflushed; avoiding that needs a commit before the first write after each idle period.
-A salvage still fails no export.

@@ -178,6 +178,7 @@ def accept_metadata_loss(context):
     cluster.replace_metadata(backup)
     cluster.start_nodes(*(node for node in cluster.nodes if node != survivor))
     report_progress(cluster.run_logged_command("metadata", "recover", "--yes"))
+    volume.run_command("detach")
     volume.attach_export()
     volume.accept_loss(durable_before=eviction_time)
     volume.write_and_flush(context.generator.choice((300, 3000)))

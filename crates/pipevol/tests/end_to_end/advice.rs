@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use pipevol_api::{NodeAgent, NodeReport, ReplicaConfig, TlsCredential, load_config};
 use pipevol_protocol::VolumeState;
+use rustix::io::Errno;
 
 use crate::harness::*;
 
@@ -46,6 +47,9 @@ fn salvage_uses_the_store_of_a_removed_replica() {
     volume.wait_for_state(VolumeState::Unavailable);
     cluster.run_command("up --detach --only replica-1");
     cluster.run_command("volume salvage db --yes");
+    assert_errno(read_block(&volume.uri, LOAD_BYTES), Errno::IO);
+    cluster.run_command("volume detach db");
+    let volume = cluster.attach_volume("db");
     assert_pattern(&volume.uri, DATA, Pattern(1));
 }
 

@@ -6,6 +6,7 @@ use std::time::Instant;
 use pipevol::cluster::LocalCluster;
 use pipevol_bench::BlockClient;
 use pipevol_protocol::ReplicaState;
+use rustix::io::Errno;
 
 use crate::harness::*;
 
@@ -177,6 +178,9 @@ fn salvage_continues_from_the_best_remaining_replica() {
     cluster.run_command("up --detach --only replica-1,replica-2");
     volume.assert_waits_for_node("replica-3");
     cluster.run_command("volume salvage db --yes");
+    assert_errno(read_block(&volume.uri, LOAD_BYTES), Errno::IO);
+    cluster.run_command("volume detach db");
+    let volume = cluster.attach_volume("db");
     assert_pattern(&volume.uri, DATA, Pattern(2));
     cluster.start_stopped_nodes();
     volume.assert_converged();

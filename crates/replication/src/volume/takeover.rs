@@ -114,7 +114,7 @@ impl Takeover {
         let may_have_lost_writes = !self.has_served()
             && context.committer.membership.may_lack_writes
             && context.may_have_unsynced_client();
-        // With a salvage, the operator has accepted the loss.
+        // A salvage has already failed the export.
         if (has_lost_writes || may_have_lost_writes) && self.salvage_count.is_none() {
             let min_export = context.spec.head_export.map(ExportId::successor);
             self.min_export = self.min_export.max(Some(min_export.unwrap_or_default()));
@@ -246,6 +246,15 @@ impl Takeover {
         );
         self.salvage_count = salvage_set.is_some().then_some(salvage_count);
         if let Some(salvage_set) = salvage_set {
+            // This precedes the reconciliation, after which a later takeover would see no loss.
+            if let Some(export) = context.spec.head_export
+                && export >= context.committer.membership.min_export
+                && context.may_have_surviving_client()
+            {
+                return context
+                    .committer
+                    .propose(now, |membership| membership.min_export = export.successor());
+            }
             return self.adopt_healthy_set(now, context, salvage_set);
         }
         let message = "the salvage failed, because no reachable replica has data; start every \

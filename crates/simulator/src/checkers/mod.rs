@@ -243,6 +243,7 @@ impl Checkers {
         for volume in &assignments.volumes {
             self.operation_times.record_spec(self.now, &volume.spec);
             self.observations.record_placement(&volume.spec);
+            self.revocation.record_spec(&volume.spec);
         }
         assignments
             .deletions
@@ -321,7 +322,8 @@ impl Checkers {
         let mut earlier_commits = self.observations.list_commits(volume).iter().rev().skip(1);
         let is_revocation = membership.min_export > previous.min_export
             && earlier_commits.all(|(_, commit)| commit.min_export != membership.min_export);
-        if is_revocation && !has_lost_writes && !may_have_lost_writes {
+        let is_salvage = self.revocation.is_salvage_pending(volume, &membership);
+        if is_revocation && !has_lost_writes && !may_have_lost_writes && !is_salvage {
             let message = format!("{membership:?} revokes an export that has lost no write");
             return CheckerKind::Revocation.report_violation(message);
         }

@@ -1,12 +1,12 @@
 //! An export is revoked only after a fault has destroyed a synced copy of a write that the controller
-//! no longer keeps, or by a new owner after a takeover in which no member proved its continuity.
-//! From then on, none of its requests succeeds.
+//! no longer keeps, or by a new owner after a takeover in which no member proved its continuity, or by
+//! a salvage. From then on, none of its requests succeeds.
 
 use std::collections::BTreeMap;
 
 use pipevol_protocol::{
     Continuity, DiskId, Epoch, ExportId, Membership, OpenedShard, OperationError, OperationResult,
-    ShardKey, View, VolumeId,
+    ShardKey, View, VolumeId, VolumeSpec,
 };
 
 use super::observations::{LinkKey, Observations, get_complete_position};
@@ -19,6 +19,8 @@ pub(super) struct RevocationChecker {
     active_exports: BTreeMap<VolumeId, ExportId>,
     /// Whether each open of a store in an epoch proved its continuity, at or above its watermark.
     proven_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
+    /// The highest salvage count that each volume's controllers were assigned.
+    salvage_counts: BTreeMap<VolumeId, u64>,
 }
 
 impl RevocationChecker {
@@ -44,6 +46,15 @@ impl RevocationChecker {
             _ => return Ok(()),
         };
         CheckerKind::Revocation.report_violation(format!("{invocation:?} {problem}"))
+    }
+
+    pub fn record_spec(&mut self, spec: &VolumeSpec) {
+        let count = self.salvage_counts.entry(spec.id).or_default();
+        *count = spec.salvage_count.max(*count);
+    }
+
+    pub fn is_salvage_pending(&self, volume: VolumeId, membership: &Membership) -> bool {
+        self.salvage_counts.get(&volume).is_some_and(|count| *count > membership.salvage_count)
     }
 
     pub fn record_opened(

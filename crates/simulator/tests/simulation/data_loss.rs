@@ -87,6 +87,7 @@ fn salvage_discards_no_damaged_store_and_selects_no_empty_store() -> CheckResult
         simulation.start_nodes(&REPLICAS[1..]);
         simulation.assert_unavailable()?;
         simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+        replace_revoked_export(&mut simulation)?;
         assert_eq!(simulation.read_block(0)?, expected);
         assert_eq!(simulation.cluster.count_events(VolumeEventKind::VolumeSalvaged), 1);
         simulation.check_recovery()?;
@@ -135,6 +136,7 @@ fn salvage_waits_for_a_newer_replica_that_is_still_opening() -> CheckResult {
     simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Salvage));
     simulation.run_for(3 * SECOND)?;
     simulation.cluster.set_disk_faults(REPLICAS[1], DiskFaults::default());
+    replace_revoked_export(&mut simulation)?;
     assert!(simulation.read_block(0)? == expected, "the salvage selected the older replica");
     simulation.check_recovery()
 }

@@ -315,6 +315,7 @@ fn salvage_that_was_pending_at_a_copy_of_the_metadata_is_not_repeated() -> Check
     let salvage = AdminRequest::Volume(VOLUME, VolumeAction::Salvage);
     let copy = copy_metadata_during(&mut simulation, salvage)?;
     simulation.wait_for_members(&REPLICAS[..2])?;
+    replace_revoked_export(&mut simulation)?;
     simulation.reduce_members(&REPLICAS[1..2])?;
     write_durable_block(&mut simulation)?;
     simulation.kill_all_nodes()?;
@@ -479,6 +480,7 @@ fn orphan_that_returns_after_a_salvage_stops_no_later_takeover() -> CheckResult 
     simulation.cluster.restore_disk(old_node, old_image)?;
     simulation.start_nodes(&[old_node, NodeId::Manager, CONTROLLER]);
     recover_metadata(&mut simulation, true)?;
+    replace_revoked_export(&mut simulation)?;
     let expected = write_durable_block(&mut simulation)?;
     simulation.cluster.remove_all_faults();
     simulation.run_for(3 * SECOND)?;
@@ -797,6 +799,9 @@ fn recovery_continues_from_a_stale_replica_and_not_from_the_abandoned_history() 
         simulation.cluster.restore_metadata(back_up_metadata(&simulation))?;
         simulation.cluster.remove_all_faults();
         recover_metadata(&mut simulation, true)?;
+        if is_below_watermark {
+            replace_revoked_export(&mut simulation)?;
+        }
         assert!(simulation.read_block(0)? == expected, "{is_below_watermark}");
     }
     Ok(())
@@ -815,6 +820,7 @@ fn recovery_that_accepts_no_loss_keeps_a_salvaged_history_on_an_unreported_node(
         .execute_admin_request(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?
         .unwrap_err();
     simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    replace_revoked_export(&mut simulation)?;
     let expected = write_durable_block(&mut simulation)?;
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(backup)?;

@@ -206,6 +206,8 @@ fn requests_fail_at_the_io_timeout_until_a_salvage() -> CheckResult {
         assert_eq!(simulation.execute_request(request)?, Err(OperationError::TimedOut));
     }
     simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    replace_revoked_export(&mut simulation)?;
+    simulation.cluster.set_errors_forbidden(false);
     assert_eq!(simulation.read_block(0)?, old_data);
     simulation.check_recovery()?;
 

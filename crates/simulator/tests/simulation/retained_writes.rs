@@ -173,7 +173,8 @@ fn write_that_waited_for_min_replicas_fails_if_a_salvage_loses_it() -> CheckResu
     simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
     simulation.wait_for_replies()?;
     let write = simulation.cluster.list_completions().last().unwrap();
-    assert_eq!(write.result, Err(OperationError::DataLost));
+    assert_eq!(write.result, Err(OperationError::Revoked));
+    replace_revoked_export(&mut simulation)?;
     assert_eq!(simulation.read_block(0)?, flushed);
     Ok(())
 }
@@ -246,6 +247,27 @@ fn forced_attach_before_the_takeover_fails_if_writes_may_be_lost() -> CheckResul
             replace_revoked_export(&mut simulation)?;
         }
         assert!(simulation.read_block(0)? == expected);
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn salvage_fails_the_export_whose_client_may_have_survived() -> CheckResult {
+    for restarts_controller in [false, true] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let old = write_durable_block(&mut simulation)?;
+        simulation.reduce_members(&REPLICAS[..1])?;
+        write_durable_block(&mut simulation)?;
+        if restarts_controller {
+            simulation.cluster.kill_node(CONTROLLER)?;
+        }
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        simulation.start_nodes(&[REPLICAS[1], REPLICAS[2], CONTROLLER]);
+        simulation.run_for(10 * SECOND)?;
+        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+        replace_revoked_export(&mut simulation)?;
+        assert!(simulation.read_block(0)? == old);
         simulation.check_recovery()?;
     }
     Ok(())
