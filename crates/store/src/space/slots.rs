@@ -4,7 +4,7 @@
 //! index objects, and only those of the next few segments are loaded, ahead of need. When none is
 //! loaded the allocator appends to a segment, so a write never waits.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use super::bitmap::Bitmap;
@@ -164,7 +164,10 @@ impl SlotAllocator {
             (number, offsets.clone(), offsets.len() as u32)
         });
         let mut needed_count = slot_count;
-        let mut candidates = open.chain(tails).filter(|(.., free_count)| *free_count > 0);
+        // A segment records one allocated range, so its tail waits while it has open gaps.
+        let mut numbers = BTreeSet::new();
+        let mut candidates = (open.chain(tails).filter(|(.., free_count)| *free_count > 0))
+            .take_while(|(number, ..)| numbers.insert(*number));
         let (number, offsets) = loop {
             let (number, offsets, free_count) = candidates.next().filter(|_| needed_count > 0)?;
             let find_end = |count: u32| {
@@ -350,6 +353,17 @@ pub async fn prefetch_segment(context: &Context, number: usize) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reserve_of_a_segment_with_gaps_and_a_tail_needs_one_allocation() {
+        let (mut allocator, tuning) = (SlotAllocator::default(), StoreTuning::default());
+        allocator.extend_segment(0, 8);
+        allocator.open_segment(0, Bitmap::from_bytes(&[0b0000_1111]));
+        allocator.extend_segment(0, 64);
+        let (number, offsets) = allocator.find_unallocated(32, &tuning).unwrap();
+        allocator.segments[number].record_allocation(offsets);
+        assert_eq!(allocator.find_unallocated(32, &tuning), None);
+    }
 
     #[test]
     fn single_free_slots_are_skipped_unless_they_are_most_of_the_free_space() {
