@@ -2,6 +2,8 @@
 //!
 //! A batch's writes complete and persist in any order, so a record whose data fails its checksums is a torn
 //! tail. It is damage instead if a durable marker covers it, or if the chain reaches the witness after it.
+//! A damaged entry of the staging ring ends the chain as a missing one does, so that the controller sends its
+//! writes again or reports their loss, and the flushed versions remain.
 
 use std::collections::BTreeSet;
 
@@ -89,19 +91,19 @@ impl<'a> Replay<'a> {
         }
         let witnessed_end =
             witness.and_then(|witness| self.find_position(start, &records, witness));
-        self.outcome.is_rolled_back = self.reader.position < self.reader.durable_marker
-            || (self.has_lost_journal && witnessed_end.is_none());
-        let acknowledged_end = self.reader.durable_marker.max(witnessed_end.unwrap_or_default());
         let mut cost = 0;
         let is_same_group = |record: &Record, _: &Record| {
             cost += record.iter_data().count().max(1);
             cost < GROUP_BLOCKS || std::mem::take(&mut cost) == 0
         };
         for group in records.chunk_by(is_same_group) {
-            if !self.apply_group(group, acknowledged_end).await? {
+            if !self.apply_group(group, witnessed_end).await? {
                 break;
             }
         }
+        let end = self.context.log.borrow().appended.log;
+        self.outcome.is_rolled_back = end < self.reader.durable_marker
+            || (self.has_lost_journal && witnessed_end.is_none_or(|witnessed| end < witnessed));
         self.context.directory().sync_files(&Vec::from_iter(self.unsynced_files)).await?;
         Ok(self.outcome)
     }
@@ -143,7 +145,7 @@ impl<'a> Replay<'a> {
     async fn apply_group(
         &mut self,
         records: &[Record],
-        acknowledged_end: LogPosition,
+        witnessed_end: Option<LogPosition>,
     ) -> Result<bool> {
         let context = self.context;
         let reads = Vec::from_iter(records.iter().map(|record| self.read_copied_blocks(record)));
@@ -156,13 +158,14 @@ impl<'a> Replay<'a> {
         self.reader.drop_caches(missing.iter().map(get_segment_file)).await?;
         let mut results = verify_blocks(context, &missing).await.into_iter();
         for (record, blocks) in records.iter().zip(blocks) {
+            let is_witnessed = record.staged_data.is_none() && Some(record.start) < witnessed_end;
             for ((location, _), result) in
                 blocks.iter().filter(|(_, bytes)| bytes.is_none()).zip(&mut results)
             {
                 let verify_again = async || verify_blocks(context, &[*location]).await.remove(0);
                 if retry_read(context, result, verify_again).await? == Some(true) {
                     self.unsynced_files.insert(get_segment_file(location));
-                } else if record.start < acknowledged_end {
+                } else if is_witnessed || record.start < self.reader.durable_marker {
                     self.outcome.has_damaged_block = true;
                 } else {
                     tracing::debug!("store recovery ended at a record with torn data");
