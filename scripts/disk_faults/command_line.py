@@ -54,7 +54,10 @@ def iter_checks(test, options):
                 check = partial(stalls.check_volume, file_system=file_system, scenario=scenario)
                 yield f"stall: {scenario}", file_system, check
         if test == "power-loss":
-            yield test, file_system, partial(power_loss.check_power_loss, **logs)
+            for name, load in power_loss.LOADS.items():
+                directory = logs["log_directory"] / name.replace(" ", "-")
+                check = partial(power_loss.check_power_loss, log_directory=directory, load=load)
+                yield f"{test}: {name}", file_system, check
         if test == "negative":
             for glob in options.omit_syncs or OMITTED_SYNC_GLOBS:
                 check = partial(power_loss.check_omitted_syncs, glob=glob, **logs)

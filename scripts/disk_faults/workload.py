@@ -61,6 +61,12 @@ class Workload:
         self._run_operation(None, "volume", "resize", VOLUME, f"--size={size_bytes}")
         model.size_bytes = size_bytes
 
+    def flush_volume(self):
+        versions = self._models[VOLUME].begin_flush()
+        with nbd.NbdClient(self._attach_export(VOLUME)) as client:
+            client.execute_request(nbd.CMD_FLUSH)
+        self._models[VOLUME].mark_durable(versions)
+
     def check_contents(self):
         """Reads every block of every volume and snapshot. Returns the block count."""
         self._settle_uncertain_name()
@@ -120,11 +126,11 @@ def read_chunk(client, name, offset):
         raise HarnessError(f"cannot read {name} at offset {offset}: {error}") from None
 
 
-def write_until_resized(uri, model, writer_index, random, flush_probability):
+def write_until_resized(uri, model, writer_index, random, flush_probability, block_counts):
     """A request has force unit access, or a flush follows it, each with flush_probability."""
     with nbd.NbdClient(uri) as client:
         while client.size_bytes >= model.size_bytes:
-            blocks = choose_blocks(random, client.size_bytes, writer_index)
+            blocks = choose_blocks(random, client.size_bytes, writer_index, block_counts)
             is_trim = random.random() < TRIM_PROBABILITY
             flags = nbd.CMD_FLAG_FUA if random.random() < flush_probability else 0
             version = model.begin_mutation(blocks, is_trim)
@@ -141,9 +147,9 @@ def write_until_resized(uri, model, writer_index, random, flush_probability):
                 model.mark_durable(versions)
 
 
-def choose_blocks(random, size_bytes, writer_index):
+def choose_blocks(random, size_bytes, writer_index, block_counts):
     stripe_count = size_bytes // BLOCK_BYTES // STRIPE_BLOCK_COUNT
     stripe = random.randrange(writer_index, stripe_count, WRITER_COUNT)
-    block_count = random.choice((1, 1, 1, 2, 16, STRIPE_BLOCK_COUNT))
+    block_count = random.choice(block_counts)
     first_block = stripe * STRIPE_BLOCK_COUNT + random.randint(0, STRIPE_BLOCK_COUNT - block_count)
     return range(first_block, first_block + block_count)
