@@ -196,3 +196,48 @@ is an old image with a torn tail, which is below the witness too. The rule shoul
 reaches the witness. That rule is now in place, and [one such image](simulator.md#seed-731000003496-damage-on-an-undamaged-disk) still reaches it.
 
 No episode covers damage to the journal, a full ext4, stopped clocks or the scrub.
+
+## Fifth check
+
+Another model adapted the check to the staging ring, store format 5 and failed exports, and added 15 episodes. It ran a release
+build of 160b65c, one episode at a time, on two cores with a load average of up to 12.
+
+| Run | Episodes passed | Requests |
+|---|---|---|
+| One pass on ext4, before the last four episodes existed | 70 of 71. The failure was the check's. | 2.2 million |
+| The corrected staging episodes, on ext4 | 11 of 11 | 366,000 |
+| A salvage under waiting writes, and old metadata of a failed export | 5 of 5 | 34,000 |
+| A damaged staged block that no other replica has | 0 of 2 | 14,000 |
+| Fifteen episodes with restarts, after the last change of the check | 14 of 15 | 268,000 |
+| Ten episodes on tmpfs | 9 of 10 | 163,000 |
+| `scripts/test-disk-faults power-loss` on ext4 | 16 and 8 rounds of the mixed load, and 8 of small commits, all passed | |
+
+No read was stale, torn or corrupt, and no export failed or served against the rule. Two controls failed as they must: a local
+client that survives its host's reboot reads old data, and damage to both copies of the frame headers ends the service.
+
+### Findings
+
+All three were open at 160b65c.
+
+| Finding | Evidence |
+|---|---|
+| One bit flips in a staged block, and the other members reboot. The block then reads `EIO` everywhere, although they had its flushed version, and even if the controller still has the write. | `damage_staged_copy_under_controller` and `damage_staged_copy_without_controller`, seed 1 |
+| Without the controller, that takeover lasts 30 s, which is also the I/O timeout. | The second of these |
+| `verify` does not read the journal's markers. After it, damage to their other copies makes every store stale. | `verify_metadata_copies`, seeds 512 and 600, in 2 of 5 runs. With only the markers damaged it failed 2 of 2, and without them 0 of 2. |
+
+### Mistakes of the check
+
+- The final check rebooted every host and expected a TCP export to serve. It now requires the failure, and compares the same image.
+- The first staging episodes passed without damaging a ring. They asked for the members after the kill, and the status shows
+  a member on a dead node as stale. The sign was that no export had failed with three bad rings.
+- After a failed export, the check read the whole volume, including the blocks that `damage_last_replica` had destroyed (seed 217).
+  Where everything is flushed, the history now continues instead, which is stricter.
+- All controller nodes shared one boot id, so a reboot of one also counted for the others.
+- With the journal's syncs skipped, the mixed load lost nothing in 12 rounds; format 4 failed in the first. The likely reason is that
+  a large commit now syncs its segments in the same round, which flushes the device. That negative test now uses small commits, and failed
+  in the fourth round. With no sync skipped, the same settings passed 8 rounds.
+
+### Not covered
+
+NBD over TLS and its single connection, vhost-user-blk, a full or missing `witness_dir`, read errors during the journal's scan,
+damage to the manager's database, and the scrub. The disk fault test ran neither on xfs nor in its emulated guest.
