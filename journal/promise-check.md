@@ -217,7 +217,7 @@ client that survives its host's reboot reads old data, and damage to both copies
 
 ### Findings
 
-All three were open at 160b65c.
+Commit b1142c3 fixed the first, and both its episodes then passed in 7 s or less. Five others passed once on that build. The third is **open**.
 
 | Finding | Evidence |
 |---|---|

@@ -45,6 +45,8 @@ class RecordedVolume:
         self._cluster = cluster
         self._generator = generator
         self._attach_arguments = ()
+        # The --node of each attach. One that has timed out can still take effect.
+        self._requested_nodes = []
         self._exemptions = []
         self._io_timeout_s = DEFAULT_IO_TIMEOUT_S
         self._snapshot_count = 0
@@ -53,6 +55,8 @@ class RecordedVolume:
         return self._cluster.run_logged_command("volume", verb, self.name, *arguments, **options)
 
     def attach_export(self, *arguments, keep_old_uris=False, **options):
+        if "--node" in arguments:
+            self._requested_nodes.append(arguments[arguments.index("--node") + 1])
         uri = self.run_command("attach", *arguments, **options)
         self.uris = [old for old in self.uris if keep_old_uris and old != uri] + [uri]
         self.attached_uris.add(uri)
@@ -264,8 +268,8 @@ class RecordedVolume:
     def check_loss_report(self, is_flushed=False, may_serve=False, keeps_boot_id=True):
         """Checks whether the export has failed, against the restarts in the body.
 
-        It may fail only if its controller was killed and no member can prove continuity. It must
-        fail if every member has also rebooted. Neither holds if its client has ended too.
+        It may fail only if its controller was killed or replaced, and no member can prove continuity.
+        It must fail if every member has also rebooted. Neither holds if its client has ended too.
         The body starts all nodes again.
 
         With is_flushed, no write may be lost in any case. With may_serve, the volume can also serve,
@@ -273,6 +277,7 @@ class RecordedVolume:
         metadata, which then cannot prove that the client has ended.
         """
         start_time, status, members = time.monotonic(), self.get_status(), set(self.list_members())
+        request_count = len(self._requested_nodes)
         with self._cluster.record_restarts() as restarts:
             yield
         has_failed = self.has_failed_export()
@@ -280,7 +285,9 @@ class RecordedVolume:
         proven_members = members - restarts.rebooted - restarts.restored
         eviction_count = self.get_status()["eviction_count"] - status["eviction_count"]
         has_no_proof = len(proven_members) <= (eviction_count if may_serve else 0)
-        may_lose = bool(controllers & restarts.killed) and has_no_proof and proven_members != members
+        has_moved = bool(set(self._requested_nodes[request_count:]) - {status["controller"]})
+        is_controller_lost = has_moved or bool(controllers & restarts.killed)
+        may_lose = is_controller_lost and has_no_proof and proven_members != members
         has_client_ended = self.has_local_client() and controllers <= restarts.rebooted
         description = f"the export of {self.name}, with members {sorted(members)} and {restarts}"
         report_progress(f"has_failed={has_failed} for {description}")

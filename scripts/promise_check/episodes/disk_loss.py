@@ -239,7 +239,7 @@ def start_copied_disk(context):
 
 @register_episode(Promise.MIN_REPLICAS, Promise.LINEARIZABLE)
 def salvage_under_waiting_writes(context):
-    """Salvages while writes wait for `--min-replicas`. Each is then in the volume, or has failed."""
+    """Salvages while writes wait for `--min-replicas`. None is lost silently, and the export fails."""
     cluster = context.start_cluster(replica_count=2)
     volume = context.create_volume("--replicas", 2, "--min-replicas", 2)
     stale_node, last_node = context.shuffle_items(cluster.replicas)
@@ -259,4 +259,5 @@ def salvage_under_waiting_writes(context):
         volume.wait_for_recovery(needs_salvage, "needs a salvage")
         volume.run_command("salvage", "--yes")
         connection.wait_for_replies()
+    volume.replace_failed_export()
     volume.read_image()
