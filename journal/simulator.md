@@ -388,6 +388,24 @@ A model that wrote none of these changes reviewed them. The narrowing that follo
 Random seeds miss two kinds of bug, so `scripts/check-mutations` names a scripted test for them. A recovery that takes damage for a
 torn tail passed the first 2,000 seeds. A missing revocation cannot fail a seed, because the loss model allows the rollback to every client.
 
+### Second reading
+
+Another model read that narrowing (7788fdf), and the checker changes that followed it. Its own narrowing has had no further reader.
+
+| Change | Verdict | Now |
+|---|---|---|
+| An old image without a data write in flight (7788fdf) | The design permits it only if the chain reaches the witness, but the checker asked the product's recovery. A recovery that took a torn tail for damage excused itself. | The checker compares the recovered sequence with the witness. |
+| The sync of a deleted file (421f5e1) | Too wide: a store that synced a file which it had removed itself was allowed to lose its unflushed writes. | A fault must have hit that file. |
+| Revocation by a salvage (f8c2342) | Too wide: a salvage that was withdrawn excused every later revocation of its volume. | It must have been pending since the previous commit. |
+| Lost marks with a checksum (49526a8) | Too wide twice. Such a mark in a read's reply needed no evidence, and a stale store with exactly the lost version could be erased. | Both are reported. `replaced_replica_restores_a_lost_block_before_its_store_is_deleted` shows that the product keeps that store. |
+| The other allowances of 7788fdf; the final check of the promises (30db284); the forced attach (e5d413c); the adapted salvage tests | Stricter, or as strict. Each adapted test asserts the error, and then the same data as before. | |
+
+Three allowances remain wider than their causes, though narrower than in release 0.2.0:
+
+- The old image marks its whole disk as damaged for the rest of the run, as any other damage does.
+- Two damaged copies of metadata excuse the loss of a store even if the first was repaired before the second.
+- One failed read of a log whose other copy is damaged excuses the same. By reading, it can lose only what no marker covers.
+
 ### The product's seeds, replayed
 
 The generator and the store's timing have changed, so all eight open seeds now run other scenarios, and their passing proves nothing.

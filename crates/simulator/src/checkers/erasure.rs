@@ -91,7 +91,8 @@ pub(super) fn check_lost_mark(
     Ok(())
 }
 
-/// With `is_current`, the store was a member until now, so it also has what the members have lost.
+/// With `is_current`, the store was a member until now, so it also has what the members have lost. A stale
+/// store has that only where a lost mark has the checksum of its version.
 pub(super) fn check_departure(
     checkers: &Checkers,
     inspector: &Inspector,
@@ -128,7 +129,7 @@ pub(super) fn check_departure(
                 Some(own) if !own.content.is_lost() => {
                     own.is_corrupt && own.content == entry.content
                 }
-                Some(_) => is_current,
+                Some(own) => is_current || own.content == entry.content.to_lost(),
                 None => {
                     is_current
                         && scan.position == departing.position

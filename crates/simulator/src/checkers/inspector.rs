@@ -78,6 +78,10 @@ impl Inspector<'_> {
         (0..keys.len()).all(|index| copies.iter().any(|copy| copy[index] > base))
     }
 
+    pub(super) fn get_witnessed_position(&self, disk: DiskId, key: ShardKey) -> Option<Position> {
+        self.disks.get(&disk)?.witnesses.get(&(disk, key))?.held
+    }
+
     pub(super) fn scan_store(&self, disk: DiskId, key: ShardKey) -> Result<StoreScan, StoreError> {
         let mut store = self.recover_store(disk, key, Interruption::ProcessCrash)?;
         let (mut scan, mut start) =

@@ -207,6 +207,10 @@ impl LossModel {
         self.damaged_files.insert((disk, key, file));
     }
 
+    pub fn has_damaged_file(&self, disk: DiskId, key: ShardKey, file: FileId) -> bool {
+        self.damaged_files.contains(&(disk, key, file))
+    }
+
     /// Whether a fault has hit a file that may have the other copy of what `file` has.
     pub fn has_damaged_other_copy(&self, disk: DiskId, key: ShardKey, file: FileId) -> bool {
         let is_other_copy = |other: FileId| match file.kind {

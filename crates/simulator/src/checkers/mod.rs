@@ -43,6 +43,7 @@ use self::staleness::StalenessChecker;
 use self::unreadable::UnreadableBlocks;
 use crate::cluster::ClientInfo;
 use crate::environment::Time;
+use crate::message::NodeId;
 use crate::random::Random;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -238,12 +239,12 @@ impl Checkers {
         identity::check_reported_damage(self, link, response)
     }
 
-    /// Call before a node applies `assignments`.
-    pub fn observe_assignments(&mut self, assignments: &Assignments) {
+    /// Call before `node` applies `assignments`.
+    pub fn observe_assignments(&mut self, node: NodeId, assignments: &Assignments) {
         for volume in &assignments.volumes {
             self.operation_times.record_spec(self.now, &volume.spec);
             self.observations.record_placement(&volume.spec);
-            self.revocation.record_spec(&volume.spec);
+            self.revocation.record_salvage_count(node, volume.spec.id, volume.spec.salvage_count);
         }
         assignments
             .deletions
@@ -322,7 +323,7 @@ impl Checkers {
         let mut earlier_commits = self.observations.list_commits(volume).iter().rev().skip(1);
         let is_revocation = membership.min_export > previous.min_export
             && earlier_commits.all(|(_, commit)| commit.min_export != membership.min_export);
-        let is_salvage = self.revocation.is_salvage_pending(volume, &membership);
+        let is_salvage = self.revocation.take_pending_salvage(volume, &membership);
         if is_revocation && !has_lost_writes && !may_have_lost_writes && !is_salvage {
             let message = format!("{membership:?} revokes an export that has lost no write");
             return CheckerKind::Revocation.report_violation(message);
@@ -365,8 +366,13 @@ impl Checkers {
         unwritten_blocks: &BTreeMap<ShardKey, Vec<Checksum>>,
     ) {
         for (key, checksums) in unwritten_blocks {
-            let entries = inspector.scan_store(disk, *key).unwrap_or_default().entries;
-            for entry in entries.values().filter(|entry| entry.is_corrupt) {
+            let scan = inspector.scan_store(disk, *key).unwrap_or_default();
+            // Below the witness, a recovery that keeps such a record has taken a torn tail for damage.
+            let witness = inspector.get_witnessed_position(disk, *key);
+            if witness.is_none_or(|witness| scan.position.sequence < witness.sequence) {
+                continue;
+            }
+            for entry in scan.entries.values().filter(|entry| entry.is_corrupt) {
                 if let Content::Data(checksum) = entry.content
                     && checksums.contains(&checksum)
                 {

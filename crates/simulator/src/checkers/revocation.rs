@@ -6,12 +6,13 @@ use std::collections::BTreeMap;
 
 use pipevol_protocol::{
     Continuity, DiskId, Epoch, ExportId, Membership, OpenedShard, OperationError, OperationResult,
-    ShardKey, View, VolumeId, VolumeSpec,
+    ShardKey, View, VolumeId,
 };
 
 use super::observations::{LinkKey, Observations, get_complete_position};
 use super::{CheckResult, CheckerKind, Invocation};
 use crate::cluster::ClientInfo;
+use crate::message::NodeId;
 
 #[derive(Default)]
 pub(super) struct RevocationChecker {
@@ -19,8 +20,15 @@ pub(super) struct RevocationChecker {
     active_exports: BTreeMap<VolumeId, ExportId>,
     /// Whether each open of a store in an epoch proved its continuity, at or above its watermark.
     proven_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
-    /// The highest salvage count that each volume's controllers were assigned.
-    salvage_counts: BTreeMap<VolumeId, u64>,
+    salvages: BTreeMap<VolumeId, AssignedSalvages>,
+}
+
+/// Values of [`pipevol_protocol::VolumeSpec::salvage_count`], which returns to 0 when a salvage is withdrawn.
+#[derive(Default)]
+struct AssignedSalvages {
+    latest_counts: BTreeMap<NodeId, u64>,
+    /// A proposal can commit after the withdrawal of the salvage that caused it.
+    max_count_since_commit: u64,
 }
 
 impl RevocationChecker {
@@ -48,13 +56,17 @@ impl RevocationChecker {
         CheckerKind::Revocation.report_violation(format!("{invocation:?} {problem}"))
     }
 
-    pub fn record_spec(&mut self, spec: &VolumeSpec) {
-        let count = self.salvage_counts.entry(spec.id).or_default();
-        *count = spec.salvage_count.max(*count);
+    pub fn record_salvage_count(&mut self, node: NodeId, volume: VolumeId, count: u64) {
+        let salvages = self.salvages.entry(volume).or_default();
+        salvages.latest_counts.insert(node, count);
+        salvages.max_count_since_commit = salvages.max_count_since_commit.max(count);
     }
 
-    pub fn is_salvage_pending(&self, volume: VolumeId, membership: &Membership) -> bool {
-        self.salvage_counts.get(&volume).is_some_and(|count| *count > membership.salvage_count)
+    /// Call once for each commit. Returns whether a salvage was pending at some time since the previous one.
+    pub fn take_pending_salvage(&mut self, volume: VolumeId, membership: &Membership) -> bool {
+        let salvages = self.salvages.entry(volume).or_default();
+        let count = salvages.latest_counts.values().copied().max().unwrap_or_default();
+        std::mem::replace(&mut salvages.max_count_since_commit, count) > membership.salvage_count
     }
 
     pub fn record_opened(

@@ -253,3 +253,17 @@ fn member_with_the_witness_of_an_abandoned_history_needs_no_salvage() -> CheckRe
     assert!(membership.epoch < abandoned_epoch && membership.salvage_count == 0, "{membership:?}");
     Ok(())
 }
+
+#[test]
+fn withdrawn_salvage_excuses_a_revocation_only_in_the_next_commit() -> CheckResult {
+    let mut simulation = start_volume()?;
+    let membership = simulation.cluster.get_membership(VOLUME);
+    let revocation = &mut simulation.cluster.get_checkers().revocation;
+    revocation.record_salvage_count(CONTROLLER, VOLUME, 1);
+    revocation.record_salvage_count(OTHER_CONTROLLER, VOLUME, 0);
+    assert_eq!([(); 2].map(|()| revocation.take_pending_salvage(VOLUME, &membership)), [true; 2]);
+    revocation.record_salvage_count(CONTROLLER, VOLUME, 0);
+    let results = [(); 2].map(|()| revocation.take_pending_salvage(VOLUME, &membership));
+    assert_eq!(results, [true, false]);
+    Ok(())
+}

@@ -160,7 +160,8 @@ impl UnreadableBlocks {
             let has_failed = match run {
                 BlockRun::Data(data) => !data.slice_block(index).is_intact(),
                 BlockRun::Zero(_) => false,
-                BlockRun::Absent(_) | BlockRun::LostData(_) => true,
+                BlockRun::Absent(_) => true,
+                BlockRun::LostData(_) => panic!("BlockRun::LostData is valid only in a repair"),
                 BlockRun::Lost(_) if has_unreadable_index => true,
                 BlockRun::Lost(_) => self.find_mark(link.key, block).is_some_and(|mark| {
                     !read

@@ -227,9 +227,12 @@ impl VirtualDisk {
         }
         tracing::trace!("{} disk (failed: {is_failed}): {request:?}", self.node);
         if !is_failed {
+            let syncs_damaged_file = matches!(request.operation, DiskOperation::Sync { file }
+                if losses.has_damaged_file(self.image.id, request.key, file));
             let result = self.image.files.complete_request(request);
-            // The sync of a file that a fault has deleted fails too.
-            if let Some(fault @ DiskFault::FailedSync(_)) = fault.filter(|_| result.is_err()) {
+            // The sync of a file that a fault has deleted fails too. A file that the store itself has removed,
+            // or never created, excuses nothing.
+            if let Some(fault) = fault.filter(|_| syncs_damaged_file && result.is_err()) {
                 context.checkers.observe_fault(self.image.id, fault);
             }
             if self.loses_released_space {

@@ -379,7 +379,7 @@ impl Cluster {
             let route = turn.route;
             tracing::trace!("{} -> {} #{}: {message:?}", route.from, route.to, route.connection);
             if let Message::Assignments(assignments) = message {
-                self.context.checkers.observe_assignments(assignments);
+                self.context.checkers.observe_assignments(route.to.node, assignments);
                 self.run_inspections()?;
             }
         }

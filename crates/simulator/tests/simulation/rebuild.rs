@@ -466,6 +466,28 @@ fn stale_target_restores_a_lost_block_only_if_it_has_the_lost_version() -> Check
     Ok(())
 }
 
+#[test]
+fn replaced_replica_restores_a_lost_block_before_its_store_is_deleted() -> CheckResult {
+    let config = ClusterConfig { replica_node_count: 4, ..build_in_place_config(0) };
+    let mut simulation = start_empty_volume(config, VolumeConfig::default())?;
+    let members = simulation.cluster.list_member_nodes(VOLUME);
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.reduce_members(&members[1..])?;
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.run_for(SECOND)?;
+    for node in &members[1..] {
+        damage_block(&mut simulation, *node, &expected);
+    }
+    simulation.run_for(300 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME).len(), 3);
+    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+
+    simulation.cluster.start_node(members[0]);
+    simulation.run_for(300 * SECOND)?;
+    assert!(simulation.read_block(0)? == expected);
+    simulation.check_recovery()
+}
+
 /// Flips one bit in each slot of the first shard that holds `block`.
 fn damage_block(simulation: &mut Simulation, node: NodeId, block: &[u8]) {
     let files = simulation.cluster.get_disk(node).files.clone();
