@@ -254,6 +254,8 @@ pub(crate) enum Report {
 pub(crate) enum AttemptStep {
     /// Without a summary, the store's metadata is damaged.
     Opened(Option<OpenedSummary>),
+    /// Other replicas have opened long ago. Repeated while the attempt continues.
+    Late,
     Rebuilt,
     Promoted,
     Failed(Failure),

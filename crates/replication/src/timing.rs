@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
-/// A member is slow when it has delayed a request for this long.
+/// A member is slow when it has made no progress for this long, while its peers were prompt.
 pub const SLOW_TIMEOUT: Duration = Duration::from_millis(400);
+/// A member that makes progress is slow when one write has waited this long. Load alone queues writes
+/// for longer than [`SLOW_TIMEOUT`], and always at the slowest member.
+pub(crate) const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+/// A member is slow when it has spent this much more time in short pauses than between them.
+pub(crate) const PAUSE_BUDGET: Duration = Duration::from_secs(2);
 /// A replica is dead when its pending I/O has made no progress for this long.
 pub const DEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a write may wait for space ahead of a trim. It leaves the time to evict the full member.
@@ -16,6 +21,7 @@ pub(crate) const IDLE_EVICTION_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const ACTIVE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) const ACTIVE_PING_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) const IDLE_PING_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) const MAX_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const STATUS_INTERVAL: Duration = Duration::from_millis(200);

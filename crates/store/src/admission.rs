@@ -27,6 +27,7 @@ use crate::metadata_check::repair_metadata;
 use crate::query::Cut;
 use crate::slot::Slot;
 use crate::space::slots::MemtableKind;
+use crate::superblock::SUPERBLOCK_FILES;
 use crate::tasks::{Outcome, Tasks};
 use crate::validation::clamp_range;
 
@@ -192,7 +193,12 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         StoreRequest::Sync { through } => context.log.borrow_mut().request_commit(through),
         StoreRequest::SyncAll { tag } => {
             let batch = request_file_sync(context);
+            let is_synced = context.log.borrow().file_synced.batch >= batch;
             reply_later!(tag, context = context.clone(), {
+                if is_synced {
+                    // The controller takes the reply as evidence that the disk works now.
+                    context.directory().sync_files(&SUPERBLOCK_FILES[..1]).await?;
+                }
                 wait_until_synced(&context, batch).await;
                 Result::Ok(StoreReply::Done)
             });

@@ -1,4 +1,4 @@
-//! Pings and failure detection for the replicas of one shard.
+//! Pings, probes and failure reports for the replicas of one shard.
 //!
 //! The shard drops a failed replica by itself only while that replica cannot be in the healthy
 //! set. Otherwise it keeps requiring the replica, redials it, and reports it until the volume
@@ -8,18 +8,22 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
     Continuity, DiskId, OpenedShard, Progress, Refusal, ReplicaStatistics, Request, StoreError,
+    StoreRequest,
 };
+use smallvec::SmallVec;
 
-use super::peer::{Peer, Ping, Role, Suspicion};
+use super::failure_detector::{Verdict, WaitKind, WaitStarts, Waits};
+use super::peer::{LinkState, Peer, Ping, Role, Suspicion};
+use super::replica_set::QueryOwner;
 use super::{Phase, ShardController};
 use crate::exchange::{
     AttemptStep, Failure, LinkId, OpenedSummary, PeerStatus, Report, ShardStatus,
 };
 use crate::lineage::get_rank;
 use crate::timing::{
-    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, DEAD_TIMEOUT, IDLE_EVICTION_DELAY,
-    IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT, STATUS_INTERVAL,
-    TAKEOVER_MEMBER_TIMEOUT,
+    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, DEAD_TIMEOUT, DISK_PROBE_INTERVAL,
+    IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL,
+    SLOW_TIMEOUT, STATUS_INTERVAL, TAKEOVER_MEMBER_TIMEOUT,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -87,12 +91,25 @@ impl ShardController {
         let ping = link.pending_ping.take().ok_or(Failure::InvalidResponse)?;
         let previous_ping_at = std::mem::replace(&mut link.answered_ping_at, ping.sent_at);
         peer.confirmed_round = ping.round;
-        // One more responsive member may be what an eviction needs.
+        self.repeat_reports(Some(previous_ping_at));
+        Ok(())
+    }
+
+    pub(super) fn handle_probe_reply(&mut self, link: LinkId) {
+        if let Some(link) = self.replicas.get_link_mut(link) {
+            let previous_probe_at =
+                std::mem::replace(&mut link.answered_probe_at, link.pending_probe_at.take());
+            self.repeat_reports(previous_probe_at);
+        }
+    }
+
+    /// One more responsive member may be what an eviction needs. Its previous answer was to a request
+    /// from `previous_sent_at`.
+    fn repeat_reports(&mut self, previous_sent_at: Option<Instant>) {
         let suspicions = self.replicas.peers.iter_mut().filter_map(|peer| peer.suspicion.as_mut());
-        for suspicion in suspicions.filter(|suspicion| previous_ping_at < suspicion.since) {
+        for suspicion in suspicions.filter(|suspicion| previous_sent_at < Some(suspicion.since)) {
             suspicion.reported_at = None;
         }
-        Ok(())
     }
 
     pub(super) fn fail_link(&mut self, now: Instant, index: usize, failure: Failure) {
@@ -145,26 +162,32 @@ impl ShardController {
         if suspected_at.is_some() {
             self.report_failures(now);
         }
-        let check_at = now + if is_active { ACTIVE_CHECK_INTERVAL } else { IDLE_PING_INTERVAL };
-        self.next_check_at = Some(self.next_check_at.map_or(check_at, |next| next.min(check_at)));
+        let interval = if is_active { ACTIVE_CHECK_INTERVAL } else { IDLE_PING_INTERVAL };
+        self.check_timer.schedule_check(now, interval);
     }
 
-    /// Runs at each check interval.
-    pub(super) fn check_peers(&mut self, now: Instant) {
-        self.record_shared_stalls(now);
-        let most_held = self.replicas.iter_required().map(|peer| peer.held).max();
+    /// Runs at each check interval. See [`super::CheckTimer::poll_check`] for `elapsed`.
+    pub(super) fn check_peers(&mut self, now: Instant, elapsed: Duration) {
+        self.sample_waits(now, elapsed);
         for index in (0..self.replicas.peers.len()).rev() {
-            let peer = &mut self.replicas.peers[index];
-            let lacked = most_held.filter(|held| peer.is_required() && peer.held < *held);
-            match &mut peer.link {
-                Some(link) => link.lag = link.lag.or(lacked.map(|sequence| (sequence, now))),
-                None if peer.redial_at <= now => self.replicas.dial_peer(now, index, false),
-                None => {}
+            let peer = &self.replicas.peers[index];
+            let Some(link) = &peer.link else {
+                if peer.redial_at <= now {
+                    self.replicas.dial_peer(now, index, false);
+                }
+                continue;
+            };
+            let is_open = link.is_open;
+            // A link that answers pings still serves reads, and a new one would need a sync to open.
+            let is_link_dead =
+                !is_open || link.waits.get_duration(WaitKind::Link) >= 2 * DEAD_TIMEOUT;
+            if !is_open
+                && peer.role == Role::Candidate
+                && peer.detector.get_verdict() >= Some(Verdict::LateLink)
+            {
+                self.report_step(index, AttemptStep::Late);
             }
             let peer = &self.replicas.peers[index];
-            let is_open = peer.get_open_link().is_some();
-            // A silent link is kept for a while, because this process may be the one that paused.
-            let is_link_dead = !is_open || self.is_unresponsive(now, peer, 2 * DEAD_TIMEOUT);
             match self.diagnose_peer(now, peer) {
                 Some(failure) if is_link_dead || !self.is_retained(peer) => {
                     self.fail_link(now, index, failure);
@@ -173,6 +196,9 @@ impl ShardController {
                 None if is_open => self.replicas.peers[index].suspicion = None,
                 None => {}
             }
+        }
+        if self.phase == Phase::Serving {
+            self.send_probes(now);
         }
     }
 
@@ -234,18 +260,20 @@ impl ShardController {
             || self.durability.has_pending_sync()
     }
 
-    /// The start of the longest wait for `peer` that has made no progress.
-    fn find_wait_start(&self, peer: &Peer, includes_syncs: bool) -> Option<Instant> {
-        let link = peer.link.as_ref()?;
-        let disk_waits = [
-            (!link.unheld_frames.is_empty()).then_some(link.write_progress_at),
-            (includes_syncs && link.sync_requested > peer.durable).then_some(link.sync_progress_at),
-            self.find_query_wait_start(link.id),
-        ];
-        let link_waits =
-            [(!link.is_open).then_some(link.dialed_at), link.pending_ping.map(|ping| ping.sent_at)];
+    fn find_wait_starts(&self, peer: &Peer, link: &LinkState) -> WaitStarts {
+        let link_start = match link.is_open {
+            true => link.pending_ping.map(|ping| ping.sent_at),
+            false => Some(link.dialed_at),
+        };
         // A full store holds its changes until it has space, and still serves reads.
-        disk_waits.into_iter().filter(|_| !peer.is_full).chain(link_waits).flatten().min()
+        if peer.is_full {
+            return [link_start, None, None, None];
+        }
+        let write_start = (!link.unheld_frames.is_empty()).then_some(link.write_progress_at);
+        let sync_start = (link.sync_requested > peer.durable).then_some(link.sync_progress_at);
+        let disk_starts = [write_start, sync_start, self.find_query_wait_start(link.id)];
+        let backlog_start = link.timed_write.map(|(_, sent_at)| sent_at);
+        [link_start, write_start, backlog_start, disk_starts.into_iter().flatten().min()]
     }
 
     fn find_query_wait_start(&self, link: LinkId) -> Option<Instant> {
@@ -254,46 +282,48 @@ impl ShardController {
         pending.filter_map(|query| query.expected_at).min()
     }
 
-    fn is_unresponsive(&self, now: Instant, peer: &Peer, timeout: Duration) -> bool {
-        self.find_wait_start(peer, true).is_some_and(|start| start + timeout <= now)
-    }
-
-    /// The slow syncs of the other members do not excuse one that answers no write or ping.
-    fn record_shared_stalls(&mut self, now: Instant) {
+    fn sample_waits(&mut self, now: Instant, elapsed: Duration) {
         for index in 0..self.replicas.peers.len() {
-            let is_stalled = |peer: &Peer, includes_syncs| match peer.get_open_link() {
-                Some(_) => self
-                    .find_wait_start(peer, includes_syncs)
-                    .is_some_and(|start| start + SLOW_TIMEOUT / 2 <= now),
-                None => peer
-                    .suspicion
-                    .as_ref()
-                    .is_some_and(|suspicion| suspicion.failure == Failure::Unresponsive),
-            };
-            let includes_syncs = !is_stalled(&self.replicas.peers[index], false);
-            if self.replicas.iter_members().all(|member| is_stalled(member, includes_syncs)) {
-                self.replicas.peers[index].shared_stall_at = Some(now);
+            let peer = &self.replicas.peers[index];
+            let starts = peer.link.as_ref().map(|link| self.find_wait_starts(peer, link));
+            if let (Some(link), Some(starts)) = (&mut self.replicas.peers[index].link, starts) {
+                link.waits.advance(now, elapsed, starts);
             }
+        }
+        for index in 0..self.replicas.peers.len() {
+            let peer = &self.replicas.peers[index];
+            let others = self.replicas.peers.iter().filter(|other| other.disk != peer.disk);
+            let links = others.filter_map(|other| match self.phase {
+                Phase::Suspended => other.get_open_link(),
+                _ => other.get_member_link(),
+            });
+            let other_waits: SmallVec<[_; 8]> = links.map(|link| link.waits).collect();
+            let waits = match peer.get_open_link() {
+                Some(link) => link.waits,
+                // This wait continues across redials.
+                None => {
+                    let failed_at = peer.suspicion.as_ref().map(|suspicion| suspicion.since);
+                    let start = failed_at.or(peer.link.as_ref().map(|link| link.dialed_at));
+                    Waits::for_closed_link(now - start.unwrap_or(now))
+                }
+            };
+            self.replicas.peers[index].detector.advance(elapsed, &waits, &other_waits);
         }
     }
 
+    /// The failure that the status shows. An eviction also needs the detector's verdict.
     fn diagnose_peer(&self, now: Instant, peer: &Peer) -> Option<Failure> {
-        if self.is_unresponsive(now, peer, DEAD_TIMEOUT) {
+        if peer.link.as_ref()?.waits.find_longest() >= DEAD_TIMEOUT {
             return Some(Failure::Unresponsive);
         }
         if self.phase == Phase::Reconciling && self.is_blocked_by_full_disk(now, peer) {
             return Some(Failure::Full);
         }
         let link = peer.get_open_link().filter(|_| self.phase == Phase::Serving)?;
-        let is_late =
-            |since: Option<Instant>| since.is_some_and(|since| since + SLOW_TIMEOUT <= now);
-        let has_late_ping = is_late(link.pending_ping.map(|ping| ping.sent_at));
-        let is_slow = match peer.role {
-            Role::Candidate => has_late_ping,
-            Role::Target => link.unheld_block_count > self.limits.max_target_lag_block_count,
-            _ => {
-                is_late(link.lag.map(|lag| lag.1)) || (has_late_ping && self.has_waiting_request())
-            }
+        let is_slow = match (peer.role, peer.detector.get_verdict()) {
+            (Role::Target, _) => link.unheld_block_count > self.limits.max_target_lag_block_count,
+            (Role::Candidate, verdict) => verdict.is_some(),
+            (_, verdict) => verdict.is_some() && self.has_waiting_request(),
         };
         if is_slow { Some(Failure::Slow) } else { peer.is_full.then_some(Failure::Full) }
     }
@@ -325,6 +355,9 @@ impl ShardController {
             let Some(link) = link.filter(|link| link.is_open && link.pending_ping.is_none()) else {
                 continue;
             };
+            // The answer tells a stalled disk from a stalled process.
+            let is_stalled = link.waits.get_duration(WaitKind::Write) >= ACTIVE_CHECK_INTERVAL;
+            let interval = if is_stalled { ACTIVE_CHECK_INTERVAL } else { interval };
             let is_due = link.answered_ping_at + interval <= now
                 || Some(link.answered_ping_at) < suspected_at;
             if needs_confirmation || is_due {
@@ -335,7 +368,38 @@ impl ShardController {
         }
     }
 
+    /// Asks members for a sync while another's disk is in doubt. An idle member has no wait that could
+    /// show that it shares the stall.
+    fn send_probes(&mut self, now: Instant) {
+        for index in 0..self.replicas.peers.len() {
+            let Some(link) = self.replicas.peers[index].get_member_link() else { continue };
+            let is_stalled =
+                |link: &LinkState| link.waits.get_duration(WaitKind::Disk) >= DEAD_TIMEOUT / 2;
+            let needs_probe = |other: &Peer| {
+                let since = other.suspicion.as_ref().map(|suspicion| suspicion.since);
+                let is_accused =
+                    other.detector.get_verdict().is_some_and(Verdict::needs_disk_probe);
+                (is_accused && link.answered_probe_at < since)
+                    || ((is_accused || other.get_open_link().is_some_and(is_stalled))
+                        && !is_recent(link.answered_probe_at, now, DISK_PROBE_INTERVAL))
+            };
+            let disk = self.replicas.peers[index].disk;
+            if link.pending_probe_at.is_none()
+                && self.replicas.iter_required().filter(|other| other.disk != disk).any(needs_probe)
+            {
+                let id = link.id;
+                self.replicas
+                    .send_query(now, id, QueryOwner::Probe, |tag| StoreRequest::SyncAll { tag });
+                if let Some(link) = &mut self.replicas.peers[index].link {
+                    link.pending_probe_at = Some(now);
+                }
+            }
+        }
+    }
+
     fn report_failures(&mut self, now: Instant) {
+        // A response may have ended a wait since the last check.
+        self.sample_waits(now, Duration::ZERO);
         // Another member's sync may be what an eviction needs.
         let has_changed =
             self.reported_status.sole_durable_member != self.find_sole_durable_member();
@@ -363,26 +427,18 @@ impl ShardController {
         peer: &Peer,
         suspicion: &Suspicion,
     ) -> Option<Report> {
-        // The timers start when another member has completed its requests.
-        let has_recent_shared_stall = |timeout| {
-            is_recent(peer.shared_stall_at, now, timeout)
-                && self.replicas.iter_members().count() > 1
-        };
-        let failure = match &suspicion.failure {
-            Failure::Slow | Failure::Unresponsive if has_recent_shared_stall(SLOW_TIMEOUT) => {
-                return None;
+        let (failure, needs_disk_probe) = match &suspicion.failure {
+            Failure::Slow | Failure::Unresponsive => {
+                let verdict = peer.detector.get_verdict()?;
+                let failure = if verdict.is_dead() { Failure::Unresponsive } else { Failure::Slow };
+                (failure, verdict.needs_disk_probe())
             }
-            Failure::Unresponsive if has_recent_shared_stall(DEAD_TIMEOUT) => {
-                peer.get_open_link().and(Some(Failure::Slow))?
-            }
-            failure => failure.clone(),
+            failure => (failure.clone(), false),
         };
         let delay = match failure {
             Failure::Disconnected if !self.has_waiting_request() => IDLE_EVICTION_DELAY,
             // Replicas that share a file system fill up together, and report it at different times.
             Failure::Full => SLOW_TIMEOUT,
-            // After a pause of this process, the overdue responses are already in the socket.
-            Failure::Slow | Failure::Unresponsive => ACTIVE_CHECK_INTERVAL,
             _ => Duration::ZERO,
         };
         if now < suspicion.since + delay {
@@ -399,7 +455,11 @@ impl ShardController {
                 Some(suspicion) if suspicion.failure != Failure::Full => false,
                 _ => !other.is_full || failure != Failure::Full,
             };
-            if is_usable && link.answered_ping_at >= suspicion.since {
+            // A full store completes no sync of the changes that wait for space.
+            let has_disk_progress = !needs_disk_probe
+                || other.is_full
+                || link.answered_probe_at >= Some(suspicion.since);
+            if is_usable && has_disk_progress && link.answered_ping_at >= suspicion.since {
                 responsive.push(other.disk);
             }
         }

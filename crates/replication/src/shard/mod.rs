@@ -11,6 +11,7 @@ mod comparison;
 mod confirmation;
 mod copy;
 mod durability;
+mod failure_detector;
 mod health;
 mod jobs;
 
@@ -38,6 +39,7 @@ use slotmap::KeyData;
 
 use self::confirmation::Round;
 use self::durability::Durability;
+use self::failure_detector::CheckTimer;
 use self::jobs::JobTable;
 use self::log::{LogEntry, MutationLog};
 use self::outbox::RequestKind;
@@ -125,9 +127,7 @@ pub struct ShardController {
     unsynced_cut: Option<Sequence>,
     is_stopping: bool,
     last_request_at: Option<Instant>,
-
-    next_check_at: Option<Instant>,
-
+    check_timer: CheckTimer,
     next_status_at: Option<Instant>,
     reported_status: ShardStatus,
     has_link_change: bool,
@@ -159,9 +159,7 @@ impl ShardController {
             unsynced_cut: None,
             is_stopping: false,
             last_request_at: None,
-
-            next_check_at: None,
-
+            check_timer: CheckTimer::default(),
             next_status_at: None,
             reported_status: ShardStatus::default(),
             has_link_change: false,
@@ -233,12 +231,12 @@ impl ShardController {
         self.has_input = true;
         self.reads.hedge_late_reads(now, &mut self.replicas);
         self.jobs.handle_timeout(now);
-        if self.next_check_at.take_if(|check_at| *check_at <= now).is_some() {
+        if let Some(elapsed) = self.check_timer.poll_check(now) {
             self.retain_changes(|queued| now < queued.requester.deadline);
             self.replicas.outbox.drop_expired(now);
             self.reads.drop_expired(now);
             self.durability.drop_expired(now);
-            self.check_peers(now);
+            self.check_peers(now, elapsed);
             if self.next_status_at.is_none_or(|status_at| status_at <= now) {
                 self.report_status(now);
             }
@@ -246,7 +244,7 @@ impl ShardController {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        [self.next_check_at, self.reads.poll_timeout(), self.jobs.poll_timeout()]
+        [self.check_timer.poll_timeout(), self.reads.poll_timeout(), self.jobs.poll_timeout()]
             .into_iter()
             .flatten()
             .min()
@@ -316,10 +314,18 @@ impl ShardController {
         else {
             return Ok(());
         };
-        let QueryOwner::Read(read) = query.owner else {
-            query.reply = Some(Box::new(reply));
-            self.jobs.wake();
-            return Ok(());
+        let read = match query.owner {
+            QueryOwner::Read(read) => read,
+            QueryOwner::Job(_) => {
+                query.reply = Some(Box::new(reply));
+                self.jobs.wake();
+                return Ok(());
+            }
+            QueryOwner::Probe => {
+                self.replicas.queries.remove(key);
+                self.handle_probe_reply(link);
+                return Ok(());
+            }
         };
         self.replicas.queries.remove(key);
         if let Some(link) = self.replicas.get_link_mut(link) {

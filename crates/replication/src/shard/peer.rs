@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use pipevol_protocol::{BlockIndex, DiskId, Progress, ReplicaLatencies, Sequence, ShardState};
 
 use super::confirmation::Round;
+use super::failure_detector::{FailureDetector, Waits};
 use crate::exchange::{AttemptId, Failure, LinkId};
 use crate::timing::MIN_REDIAL_INTERVAL;
 
@@ -43,8 +44,7 @@ pub(super) struct Peer {
     pub damage_count: u64,
     pub rebuild_cursor: BlockIndex,
     pub suspicion: Option<Suspicion>,
-    /// The last check at which every member had the same stall. Such a delay counts against none of them.
-    pub shared_stall_at: Option<Instant>,
+    pub detector: FailureDetector,
     pub redial_at: Instant,
     pub redial_interval: Duration,
 }
@@ -69,14 +69,17 @@ pub(super) struct LinkState {
     /// When the pending writes, and the pending sync, began or last made progress.
     pub write_progress_at: Instant,
     pub sync_progress_at: Instant,
-    /// A sequence that another member held at that instant, and that this replica still lacks.
-    pub lag: Option<(Sequence, Instant)>,
+    /// As of the last check.
+    pub waits: Waits,
     /// The sequence and the send time of the write, and of the sync, that is being timed.
     pub timed_write: Option<(Sequence, Instant)>,
     pub timed_sync: Option<(Sequence, Instant)>,
     pub pending_ping: Option<Ping>,
     /// When the latest answered ping was sent.
     pub answered_ping_at: Instant,
+    /// When the pending disk probe, and the latest answered one, were sent.
+    pub pending_probe_at: Option<Instant>,
+    pub answered_probe_at: Option<Instant>,
     pub read_count: usize,
     /// A read is overdue, and none has been answered since.
     pub has_late_read: bool,
@@ -100,11 +103,13 @@ impl LinkState {
             unheld_block_count: 0,
             write_progress_at: now,
             sync_progress_at: now,
-            lag: None,
+            waits: Waits::default(),
             timed_write: None,
             timed_sync: None,
             pending_ping: None,
             answered_ping_at: now,
+            pending_probe_at: None,
+            answered_probe_at: None,
             read_count: 0,
             has_late_read: false,
         }
@@ -129,7 +134,7 @@ impl Peer {
             damage_count: 0,
             rebuild_cursor: 0,
             suspicion: None,
-            shared_stall_at: None,
+            detector: FailureDetector::default(),
             redial_at: now,
             redial_interval: MIN_REDIAL_INTERVAL,
         }
@@ -161,7 +166,6 @@ impl Peer {
         (self.held, self.durable) = (progress.held.sequence, progress.durable.sequence);
         (self.is_full, self.used_bytes) = (progress.space.is_full, progress.space.used_bytes);
         self.damage_count = progress.damage_count;
-        link.lag.take_if(|(sequence, _)| *sequence <= self.held);
         if let Some((_, sent_at)) = link.timed_write.take_if(|(last, _)| *last <= self.held) {
             self.latencies.write.record_sample(now - sent_at);
         }

@@ -28,6 +28,8 @@ slotmap::new_key_type! {
 pub(super) enum QueryOwner {
     Read(ReadKey),
     Job(JobId),
+    /// A sync that shows that a member's disk works.
+    Probe,
 }
 
 /// A tagged request to one replica.

@@ -10,6 +10,9 @@ use super::context::VolumeContext;
 use crate::exchange::{AttemptId, AttemptStep, Command, Failure, OpenedSummary};
 use crate::timing::compute_retry_delay;
 
+/// A replica is unreachable once this many connections have failed.
+const MIN_UNREACHABLE_FAILURE_COUNT: u32 = 4;
+
 /// Each `-ing` stage ends when every shard has reported.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
@@ -45,6 +48,8 @@ pub(super) struct ReplicaTracker {
     pub attempt: Option<Attempt>,
     pub last_failure: Option<Failure>,
     pub failure_count: u32,
+    /// See [`AttemptStep::Late`]. It holds for the rest of a takeover's epoch.
+    pub is_late: bool,
     pub retry_at: Option<Instant>,
     /// Evictions that followed soon after a join.
     pub flap_count: u32,
@@ -55,6 +60,17 @@ pub(super) struct ReplicaTracker {
 }
 
 impl ReplicaTracker {
+    /// Whether nothing shows yet that a delay in opening is the replica's fault. A controller that lacks
+    /// CPU time opens its links seconds apart, and lets some handshakes time out.
+    pub fn may_open_soon(&self) -> bool {
+        !self.is_late
+            && match self.last_failure {
+                None => self.attempt.is_some(),
+                Some(Failure::Disconnected) => self.failure_count < MIN_UNREACHABLE_FAILURE_COUNT,
+                Some(_) => false,
+            }
+    }
+
     /// Whether the replica last failed because the metadata of one of its stores is damaged.
     pub fn has_damaged_store(&self) -> bool {
         matches!(self.last_failure, Some(Failure::Refused(Refusal::Store(StoreError::Damaged(_)))))
@@ -100,7 +116,7 @@ impl VolumeContext {
         }
 
         let tracker = self.get_tracker(disk);
-        (tracker.retry_at, tracker.failure_count) = (None, 0);
+        (tracker.retry_at, tracker.failure_count, tracker.is_late) = (None, 0, false);
         // A salvage waits for an answer from the new address.
         tracker.last_failure = None;
     }
@@ -132,6 +148,10 @@ impl VolumeContext {
                 attempt.stores[usize::from(shard.0)] = store;
                 known_stamps.extend(store.iter().flat_map(|store| store.known_stamps));
                 Stage::Opened
+            }
+            AttemptStep::Late => {
+                self.get_tracker(disk).is_late = true;
+                return false;
             }
             AttemptStep::Rebuilt => Stage::Rebuilt,
             AttemptStep::Promoted => Stage::Promoted,

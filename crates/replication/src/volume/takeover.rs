@@ -12,7 +12,7 @@ use pipevol_protocol::{
     StoreError, VolumeEventKind,
 };
 
-use super::attempt::Stage;
+use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
 use super::selection::{
     ObservedReplica, SelectionError, has_acknowledged_writes, is_current, is_unwritten,
@@ -78,6 +78,7 @@ impl Takeover {
         context.shard_statuses.fill(ShardStatus::default());
         for tracker in context.trackers.values_mut() {
             (tracker.attempt, tracker.last_failure, tracker.retry_at) = (None, None, None);
+            tracker.is_late = false;
         }
         self.selected_members.clear();
         self.step = Step::Acquiring { start_at };
@@ -216,7 +217,15 @@ impl Takeover {
         if is_incomplete && !context.check_deadline(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
             return;
         }
+        let may_open_soon = |replica: &ObservedReplica| {
+            replica.is_member
+                && replica.stores.is_none()
+                && context.trackers.get(&replica.disk).is_some_and(ReplicaTracker::may_open_soon)
+        };
         match selection {
+            Ok(_) if replicas.iter().any(may_open_soon) => {
+                self.step = Step::Fencing { started_at, error: None }
+            }
             Ok(_) if has_unrecorded_loss => {
                 tracing::debug!("no member proves that it has every acknowledged write");
                 context.committer.propose(now, |membership| membership.may_lack_writes = true)

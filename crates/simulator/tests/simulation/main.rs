@@ -7,6 +7,7 @@ mod data_path;
 mod fencing;
 mod full_disks;
 mod old_metadata;
+mod overload;
 mod rebuild;
 mod replication;
 mod retained_writes;

@@ -1,0 +1,178 @@
+//! Decides whether a replica is slow or dead, by comparing its delays with those of its peers.
+//!
+//! The shard samples each replica's waits at every check, so a request costs nothing here. A delay
+//! counts against a replica only while its peers are prompt, and only while this process runs on time.
+//! See journal/eviction-decision.md.
+
+use std::time::{Duration, Instant};
+
+use crate::timing::{
+    ACTIVE_CHECK_INTERVAL, BACKLOG_TIMEOUT, DEAD_TIMEOUT, PAUSE_BUDGET, SLOW_TIMEOUT,
+    TAKEOVER_MEMBER_TIMEOUT,
+};
+
+/// A peer is prompt while its own wait is below a rule's timeout divided by this.
+const PROMPTNESS_DIVISOR: u32 = 4;
+
+#[derive(Clone, Copy)]
+pub(super) enum WaitKind {
+    /// For a connection to open, or for the answer to a ping.
+    Link,
+    /// For any progress of the pending writes.
+    Write,
+    /// For one sampled write, which includes the queue in front of it.
+    Backlog,
+    /// For any progress of the pending writes or of the pending sync, or for the oldest query.
+    Disk,
+}
+
+/// When each wait began, indexed by [`WaitKind`].
+pub(super) type WaitStarts = [Option<Instant>; 4];
+
+/// In ascending order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Verdict {
+    SlowDisk,
+    SlowLink,
+    /// A takeover need not wait for it.
+    LateLink,
+    DeadDisk,
+    DeadLink,
+}
+
+impl Verdict {
+    pub fn is_dead(self) -> bool {
+        self >= Self::DeadDisk
+    }
+
+    /// Whether the members that stay must first complete a sync. Otherwise a ping is enough.
+    pub fn needs_disk_probe(self) -> bool {
+        matches!(self, Self::SlowDisk | Self::DeadDisk)
+    }
+}
+
+/// `verdict` applies after a wait of `timeout`, during all of which the peers were prompt in `peer_wait`.
+struct Rule {
+    wait: WaitKind,
+    peer_wait: WaitKind,
+    timeout: Duration,
+    verdict: Verdict,
+}
+
+const RULES: [Rule; 6] = {
+    use WaitKind::*;
+    [
+        Rule { wait: Link, peer_wait: Link, timeout: SLOW_TIMEOUT, verdict: Verdict::SlowLink },
+        Rule { wait: Write, peer_wait: Disk, timeout: SLOW_TIMEOUT, verdict: Verdict::SlowDisk },
+        Rule {
+            wait: Backlog,
+            peer_wait: Disk,
+            timeout: BACKLOG_TIMEOUT,
+            verdict: Verdict::SlowDisk,
+        },
+        Rule {
+            wait: Link,
+            peer_wait: Link,
+            timeout: TAKEOVER_MEMBER_TIMEOUT,
+            verdict: Verdict::LateLink,
+        },
+        Rule { wait: Link, peer_wait: Link, timeout: DEAD_TIMEOUT, verdict: Verdict::DeadLink },
+        Rule { wait: Disk, peer_wait: Disk, timeout: DEAD_TIMEOUT, verdict: Verdict::DeadDisk },
+    ]
+};
+
+/// The lengths of one replica's current waits, without the time for which the checks were overdue.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Waits([Duration; 4]);
+
+impl Waits {
+    pub fn for_closed_link(duration: Duration) -> Self {
+        let mut waits = Self::default();
+        waits.0[WaitKind::Link as usize] = duration;
+        waits
+    }
+
+    pub fn get_duration(&self, kind: WaitKind) -> Duration {
+        self.0[kind as usize]
+    }
+
+    pub fn find_longest(&self) -> Duration {
+        self.get_duration(WaitKind::Link).max(self.get_duration(WaitKind::Disk))
+    }
+
+    /// `elapsed` has passed since the previous call.
+    pub fn advance(&mut self, now: Instant, elapsed: Duration, starts: WaitStarts) {
+        for (wait, start) in self.0.iter_mut().zip(starts) {
+            *wait = (*wait + elapsed).min(now - start.unwrap_or(now));
+        }
+    }
+}
+
+/// The delays of one replica that its peers do not share.
+#[derive(Default)]
+pub(super) struct FailureDetector {
+    /// For each rule.
+    delays: [Duration; RULES.len()],
+    /// The time in short pauses, less the time between them.
+    pause_time: Duration,
+}
+
+impl FailureDetector {
+    /// `peers` are the waits of the connected replicas that would remain without this one.
+    pub fn advance(&mut self, elapsed: Duration, own: &Waits, peers: &[Waits]) {
+        let (mut stall_time, mut is_shared) = (Duration::ZERO, false);
+        for (rule, delay) in RULES.iter().zip(&mut self.delays) {
+            let is_prompt = |peer: &&Waits| {
+                peer.get_duration(rule.peer_wait) < rule.timeout / PROMPTNESS_DIVISOR
+            };
+            // A slow member is evicted only while two others remain.
+            let is_slow = rule.verdict <= Verdict::SlowLink;
+            let needed_count = if is_slow { peers.len().clamp(1, 2) } else { 1 };
+            if peers.iter().filter(is_prompt).count() < needed_count {
+                (*delay, is_shared) = (Duration::ZERO, true);
+            } else {
+                *delay = (*delay + elapsed).min(own.get_duration(rule.wait));
+                if rule.timeout == SLOW_TIMEOUT && *delay >= ACTIVE_CHECK_INTERVAL {
+                    stall_time = stall_time.max(elapsed.min(*delay));
+                }
+            }
+        }
+        self.pause_time = match is_shared {
+            true => Duration::ZERO,
+            false => (self.pause_time + stall_time).saturating_sub(elapsed - stall_time),
+        }
+        .min(PAUSE_BUDGET + SLOW_TIMEOUT);
+    }
+
+    pub fn get_verdict(&self) -> Option<Verdict> {
+        let expired = RULES.iter().zip(self.delays).filter(|(rule, delay)| *delay >= rule.timeout);
+        let verdict = expired.map(|(rule, _)| rule.verdict).max();
+        verdict.or((self.pause_time >= PAUSE_BUDGET).then_some(Verdict::SlowDisk))
+    }
+}
+
+/// The timer of a shard's periodic checks.
+#[derive(Default)]
+pub(super) struct CheckTimer {
+    started_at: Option<Instant>,
+    deadline: Option<Instant>,
+}
+
+impl CheckTimer {
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    /// Schedules a check within `interval`.
+    pub fn schedule_check(&mut self, now: Instant, interval: Duration) {
+        self.started_at.get_or_insert(now);
+        self.deadline = Some(self.deadline.map_or(now + interval, |at| at.min(now + interval)));
+    }
+
+    /// If a check is due, returns the time since the previous one. A longer delay of this process than
+    /// one interval is left out, because it has neither sent requests nor read responses meanwhile.
+    pub fn poll_check(&mut self, now: Instant) -> Option<Duration> {
+        let deadline = self.deadline.take_if(|deadline| *deadline <= now)?;
+        Some(now.min(deadline + ACTIVE_CHECK_INTERVAL) - self.started_at.replace(now)?)
+    }
+}

@@ -1,0 +1,156 @@
+//! Delays that must evict a member, and delays that must not.
+
+use std::time::Duration;
+
+use pipevol_checker::Request;
+use pipevol_protocol::VolumeState;
+use pipevol_replication::ShardLimits;
+
+use crate::support::*;
+
+fn set_disk_stall(simulation: &mut Simulation, node: NodeId, stalls_all_requests: bool) {
+    simulation
+        .cluster
+        .set_disk_faults(node, DiskFaults { stalls_all_requests, ..Default::default() });
+}
+
+fn get_last_latency(simulation: &Simulation) -> Duration {
+    simulation.cluster.list_completions().last().expect("a request has completed").latency
+}
+
+#[test]
+fn staggered_stall_of_every_disk_evicts_none() -> CheckResult {
+    for (delay_ms, stall_ms) in [(50, 5100), (50, 7000), (3000, 4000), (50, 12_000)] {
+        // A step of the scrub would be a pending request on every member.
+        let shard_limits = ShardLimits { scrub_interval: 1000 * SECOND, ..Default::default() };
+        let mut simulation =
+            start_used_volume(ClusterConfig { shard_limits, ..Default::default() })?;
+        simulation.execute_request(build_write(0))?.expect("the write succeeds");
+        REPLICAS[1..].iter().for_each(|node| set_disk_stall(&mut simulation, *node, true));
+        // The first replica completes this flush, and has no pending request when its stall begins.
+        simulation.submit_request(Request::Flush);
+        simulation.run_for(delay_ms * MILLISECOND)?;
+        set_disk_stall(&mut simulation, REPLICAS[0], true);
+        simulation.run_for(stall_ms * MILLISECOND)?;
+        for node in REPLICAS {
+            set_disk_stall(&mut simulation, node, false);
+            simulation.run_for(100 * MILLISECOND)?;
+        }
+        simulation.wait_for_replies()?;
+        assert_eq!(simulation.get_eviction_count(), 0, "{delay_ms} ms, then {stall_ms} ms");
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn two_hung_disks_are_evicted_beside_an_idle_member() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.execute_request(build_write(0))?.expect("the write succeeds");
+    REPLICAS[1..].iter().for_each(|node| set_disk_stall(&mut simulation, *node, true));
+    simulation.execute_request(Request::Flush)?.expect("the flush succeeds");
+    assert!(get_last_latency(&simulation) < 5500 * MILLISECOND);
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[..1]);
+    simulation.check_recovery()
+}
+
+#[test]
+fn reads_succeed_while_the_syncs_of_every_member_stall() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.execute_request(build_write(1))?.expect("the write succeeds");
+    for node in REPLICAS {
+        let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
+        simulation.cluster.set_disk_faults(node, faults);
+    }
+    simulation.submit_request(Request::Flush);
+    for second in 0..25 {
+        simulation.submit_request(build_read(0));
+        simulation.run_for(SECOND)?;
+        assert_eq!(simulation.cluster.count_outstanding_requests(), 1, "after {second} s");
+    }
+    assert_eq!(simulation.get_eviction_count(), 0);
+    simulation.check_recovery()
+}
+
+/// Pauses the first replica for `pause` in each `period`, for 10 s. Returns the eviction count.
+fn run_short_pauses(request: Request, pause: Duration, period: Duration) -> CheckResult<u64> {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let deadline = simulation.cluster.get_time() + 10 * SECOND;
+    while simulation.cluster.get_time() < deadline && simulation.get_eviction_count() == 0 {
+        simulation.cluster.pause_node(REPLICAS[0]);
+        simulation.submit_request(request);
+        simulation.run_for(pause)?;
+        simulation.cluster.start_node(REPLICAS[0]);
+        simulation.run_for(period - pause)?;
+    }
+    let eviction_count = simulation.get_eviction_count();
+    assert!(simulation.cluster.list_member_nodes(VOLUME).ends_with(&REPLICAS[1..]));
+    simulation.check_recovery()?;
+    Ok(eviction_count)
+}
+
+#[test]
+fn member_is_evicted_if_it_spends_most_of_its_time_in_short_pauses() -> CheckResult {
+    for request in [build_read(0), build_write(0)] {
+        assert_eq!(run_short_pauses(request, 250 * MILLISECOND, 260 * MILLISECOND)?, 1);
+        assert_eq!(run_short_pauses(request, 250 * MILLISECOND, SECOND)?, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn killed_member_costs_50_ms_and_paused_member_600_ms() -> CheckResult {
+    for request in [build_read(0), build_write(0), Request::Flush] {
+        for (is_killed, idle_ms) in [(true, 0), (false, 0), (false, 130), (false, 3000)] {
+            let mut simulation = start_used_volume(ClusterConfig::default())?;
+            simulation.run_for(idle_ms * MILLISECOND)?;
+            match is_killed {
+                true => simulation.cluster.kill_node(REPLICAS[0])?,
+                false => simulation.cluster.pause_node(REPLICAS[0]),
+            }
+            simulation.execute_request(request)?.expect("the request succeeds");
+            let (latency, limit_ms) =
+                (get_last_latency(&simulation), if is_killed { 50 } else { 600 });
+            assert!(latency <= limit_ms * MILLISECOND, "{request:?} took {latency:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn member_that_is_somewhat_slower_than_its_loaded_peers_is_not_evicted() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    // As on nodes whose event loops have long queues, each answers once in a round.
+    for _ in 0..20 {
+        REPLICAS.into_iter().for_each(|node| simulation.cluster.pause_node(node));
+        simulation.submit_request(build_write(0));
+        for (node, delay_ms) in REPLICAS.into_iter().zip([10, 350, 300]) {
+            simulation.run_for(delay_ms * MILLISECOND)?;
+            simulation.cluster.start_node(node);
+        }
+        simulation.wait_for_replies()?;
+    }
+    assert_eq!(simulation.get_eviction_count(), 0);
+    simulation.check_recovery()
+}
+
+#[test]
+fn takeover_by_a_starved_controller_evicts_none() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    // Its answer is the one that the controller has no time to read.
+    simulation.cluster.pause_node(REPLICAS[0]);
+    simulation.cluster.start_node(CONTROLLER);
+    for _ in 0..4 {
+        simulation.run_for(100 * MILLISECOND)?;
+        simulation.cluster.pause_node(CONTROLLER);
+        simulation.run_for(900 * MILLISECOND)?;
+        simulation.cluster.start_node(CONTROLLER);
+    }
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.wait_until(5 * SECOND, "a healthy volume", |simulation| {
+        simulation.get_state() == Some(VolumeState::Healthy)
+    })?;
+    assert_eq!(simulation.get_eviction_count(), 0);
+    simulation.check_recovery()
+}
