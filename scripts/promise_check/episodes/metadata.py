@@ -174,12 +174,18 @@ def accept_metadata_loss(context):
     cluster.start_nodes("controller-1")
     volume.write_and_flush()
     cluster.kill_nodes(*cluster.nodes)
-    cluster.wipe_disks(*context.draw_subset(cluster.controllers))
+    wiped_controllers = context.draw_subset(cluster.controllers)
+    # That reboots the host, which ends a local client.
+    is_controller_wiped = bool(wiped_controllers)
+    cluster.wipe_disks(*wiped_controllers)
     cluster.replace_metadata(backup)
     cluster.start_nodes(*(node for node in cluster.nodes if node != survivor))
     report_progress(cluster.run_logged_command("metadata", "recover", "--yes"))
-    volume.run_command("detach")
-    volume.attach_export()
+    if is_controller_wiped:
+        volume.run_command("detach")
+        volume.attach_export()
+    else:
+        volume.replace_failed_export()
     volume.accept_loss(durable_before=eviction_time)
     volume.write_and_flush(context.generator.choice((300, 3000)))
     with volume.start_workload():

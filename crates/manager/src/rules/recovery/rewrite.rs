@@ -134,6 +134,9 @@ impl Assessment<'_> {
             self.view.nodes.keys().any(|name| !self.view.warm_up.has_reported(name));
         let abandons_others = options.accepts_losses
             && (has_conflict || has_unreported_node || !missing_members.is_empty());
+        // The takeover then fails an export whose client may have seen what is given up.
+        membership.may_lack_writes |=
+            abandons_others && (has_conflict || !missing_members.is_empty());
         let mut stamps =
             BTreeSet::from_iter(self.iter_other_stamps().chain(membership.iter_epoch_ends()));
         let recorded =
