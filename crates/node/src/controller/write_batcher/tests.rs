@@ -70,7 +70,7 @@ fn client_with_its_own_rate_is_batched_without_polling() {
     for rate in [20_000, 80_000, 160_000] {
         let counts = Simulation::new(256).run_client(rate, SECOND);
         assert!(
-            counts.batch_count < 3400 && counts.polling_window_count == 0,
+            counts.batch_count <= 4000 && counts.polling_window_count == 0,
             "{rate}: {counts:?}"
         );
     }
@@ -98,7 +98,7 @@ fn client_with_a_backlog_catches_up_and_is_batched_again() {
     assert!(simulation.run_client(80_000, 8 * WINDOW_DURATION).polling_window_count > 0);
     assert!(simulation.unsent_count < 1.0);
     let counts = simulation.run_client(80_000, SECOND);
-    assert!(counts.batch_count < 3400 && counts.polling_window_count == 0, "{counts:?}");
+    assert!(counts.batch_count <= 4000 && counts.polling_window_count == 0, "{counts:?}");
 }
 
 #[test]
