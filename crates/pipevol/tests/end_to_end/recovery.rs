@@ -61,6 +61,10 @@ fn replica_of_an_abandoned_history_rejoins_with_identical_data() {
     restore_backup(&cluster);
     cluster.run_command("up --detach --only manager-1,controller-1,replica-1,replica-2,replica-3");
     recover_metadata(&cluster, "");
+    // The client has seen writes that the recovery gave up.
+    assert!(BlockClient::connect(&volume.uri).unwrap().read_at(DATA.start, 4096).is_err());
+    cluster.run_command("volume detach db");
+    cluster.run_command("volume attach db");
     write_blocks(20, Pattern(2));
 
     cluster.start_stopped_nodes();

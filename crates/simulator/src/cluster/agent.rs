@@ -8,7 +8,7 @@ use pipevol_api::{
     Assignments, AssignmentsVersion, HEARTBEAT_INTERVAL, Heartbeat, NodeReport, Registration,
     ReportEncoder,
 };
-use pipevol_protocol::{ClusterId, VolumeId};
+use pipevol_protocol::{ClusterId, PROTOCOL_VERSIONS, VolumeId};
 
 use crate::environment::{Environment, Turn};
 use crate::message::{Endpoint, Message, NodeId, Route};
@@ -102,7 +102,11 @@ impl Agent {
     }
 
     fn build_heartbeat(&mut self, report: NodeReport) -> Message {
-        let report = NodeReport { applied_version: self.applied_version, ..report };
+        let report = NodeReport {
+            applied_version: self.applied_version,
+            protocol_versions: Some(PROTOCOL_VERSIONS),
+            ..report
+        };
 
         self.heartbeat_count += 1;
         Message::Heartbeat(Box::new(Heartbeat {

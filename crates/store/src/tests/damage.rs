@@ -87,9 +87,9 @@ fn an_open_and_a_verifying_scan_each_repair_a_damaged_copy_of_metadata() {
 fn bad_sectors_in_one_copy_of_each_block_of_metadata_lose_nothing() {
     let mut flushed = open_flushed();
     let expected = flushed.scan_all();
-    for index in 0..2 {
+    for (index, superblock) in SUPERBLOCK_FILES.into_iter().enumerate() {
         let mut disk = flushed.disk.clone();
-        disk.add_bad_sector(KEY, SUPERBLOCK_FILES[index], 0);
+        disk.add_bad_sector(KEY, superblock, 0);
         for number in 0..2 {
             disk.add_bad_sector(KEY, get_manifest_files(number)[index], 0);
             disk.add_bad_sector(KEY, get_log_files(number)[index], 0);
