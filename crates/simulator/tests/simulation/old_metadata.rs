@@ -799,9 +799,7 @@ fn recovery_continues_from_a_stale_replica_and_not_from_the_abandoned_history() 
         simulation.cluster.restore_metadata(back_up_metadata(&simulation))?;
         simulation.cluster.remove_all_faults();
         recover_metadata(&mut simulation, true)?;
-        if is_below_watermark {
-            replace_revoked_export(&mut simulation)?;
-        }
+        replace_revoked_export(&mut simulation)?;
         assert!(simulation.read_block(0)? == expected, "{is_below_watermark}");
     }
     Ok(())

@@ -135,8 +135,10 @@ impl Assessment<'_> {
         let abandons_others = options.accepts_losses
             && (has_conflict || has_unreported_node || !missing_members.is_empty());
         // The takeover then fails an export whose client may have seen what is given up.
-        membership.may_lack_writes |=
-            abandons_others && (has_conflict || !missing_members.is_empty());
+        // The history of a serving controller continues.
+        membership.may_lack_writes |= abandons_others
+            && self.find_serving_node().is_none()
+            && (has_conflict || !missing_members.is_empty());
         let mut stamps =
             BTreeSet::from_iter(self.iter_other_stamps().chain(membership.iter_epoch_ends()));
         let recorded =
