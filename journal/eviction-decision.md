@@ -37,6 +37,17 @@ These options were rejected on paper, and not built:
 - `SyncAll` did no I/O on a synced store, so it proved nothing. It now syncs a superblock.
 - The first version charged a whole idle interval to a pause that was in progress at its end, and evicted a member that paused for 250 ms in each second.
 
-## Not measured
+## Results
 
-The controller restart and the short pauses were repeated only in the simulator (`overload.rs`).
+One run of each reproduction, on two shared cores.
+
+| Scenario | Before | After |
+|---|---|---|
+| 40 volumes at depth 256 | No eviction; 1,709 MiB written | No eviction; 1,599 MiB |
+| Controller restart | 228 evictions | None; still 45 s until available |
+| Short pauses | A median read of 240 ms | 1 ms. The replica rejoins and was evicted five times in 30 s, so the p90 is still 206 ms. |
+| Stalled syncs | Reads fail | The longest read took 4 ms. `status` wrongly says `unavailable`. |
+
+Four overload cases remain. A controller keeps 1.8 GiB after a sync stall, and 60 clients that read no replies take 2.6 GiB: both need one
+budget for the node. One such TCP client delayed 40 of 115 writes of another by 250 ms; one priority deadline for each connection may fix that.
+A node without free descriptors had 49 evictions at 109 volumes.

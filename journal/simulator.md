@@ -432,3 +432,13 @@ an image as damaged, but only if a block that was in flight when it was saved is
 A build that added metadata damage, data damage and cluster-wide crashes to every seed ran over 3,000 seeds with the narrowed checkers.
 One failed, on a bug in the product. The slot reserve alternated forever between two ranges of one segment, with 3.1 million allocations
 in 420 s. Maintenance waited for it, so a damaged index page was never repaired. No checker looks for such a loop of disk requests.
+
+### Seeds that remain open
+
+These replay only on the commit that found them.
+
+| Seed, commit | Report | What is known |
+|---|---|---|
+| 920010481, 4d0a274 | An undamaged disk reported damage | A bit flipped in the first superblock of an unfinished clone, before its copy was written. The checker assumes two copies. |
+| 920022905, 4d0a274 | The same | An old image was restored without a reboot, as in seed 731000003496. Not analysed further. |
+| 880000004983, 2027d41 with the checkers of 84535d3 | A timeout, with a healthy volume | A store with a damaged manifest reopens every 0.5 s. Not analysed. |
