@@ -241,3 +241,12 @@ Commit b1142c3 fixed the first, and both its episodes then passed in 7 s or less
 
 NBD over TLS and its single connection, vhost-user-blk, a full or missing `witness_dir`, read errors during the journal's scan,
 damage to the manager's database, and the scrub. The disk fault test ran neither on xfs nor in its emulated guest.
+
+## The whole check on the staging ring
+
+Two commits before 52206b1, on ext4 and beside a simulator run, 74 of 76 episodes passed, with 1,847,793 requests.
+
+| Episode, seed | Result |
+|---|---|
+| `verify_metadata_copies`, 1035 | **Open.** `verify` does not repair the journal's markers, so later damage to their other copies makes the volume unavailable. |
+| `restart_failed_export`, 1034 | **Open.** Three reads were disconnected where the episode allows no error. Not analysed. |

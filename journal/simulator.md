@@ -442,3 +442,17 @@ These replay only on the commit that found them.
 | 920010481, 4d0a274 | An undamaged disk reported damage | A bit flipped in the first superblock of an unfinished clone, before its copy was written. The checker assumes two copies. |
 | 920022905, 4d0a274 | The same | An old image was restored without a reboot, as in seed 731000003496. Not analysed further. |
 | 880000004983, 2027d41 with the checkers of 84535d3 | A timeout, with a healthy volume | A store with a damaged manifest reopens every 0.5 s. Not analysed. |
+
+A run of 136,664 seeds from 930000000, two commits before 52206b1, had ten violations.
+
+| Seed | Report | What is known |
+|---|---|---|
+| 930014605 | A stale read | Two flushed writes were lost. One member's syncs stalled just after the flush, and it wrote no marker before it lost power. Its data was damaged, and the other member was wiped. It looks like the third case without evidence, which the checker lacks. |
+| 930132852 | A stale read | No flushed write was lost. The sole member failed a write, its segment was truncated, and the controller's host rebooted. The checker may not count a failed write as it does a failed sync. |
+| 930003615 | An eviction without a fault | A sync found a file missing, after the faults had ended. |
+| 930095546 | The same | Not analysed |
+| 930019364, 930047094, 930077962 | An undamaged disk reported damage | Not analysed |
+| 930052988 | `DataLost` without a fault | Not analysed |
+| 930088391, 930101263 | The volume stays unavailable or degraded | Not analysed |
+
+Seeds 900007533 and 900027139 timed out on an earlier build, and were not analysed. The first looped for 24 million lines of trace.

@@ -45,3 +45,20 @@ The last two rows deserve more trials.
 
 The suite deleted the PID file of the node on the disk before it stopped that node. Idle replicas of both builds accumulated, and kept
 their deleted files. The first series beside release 0.2.0 ran with them.
+
+## The first series
+
+Commit 160b65c on a fast, quiet VM, with 2 GiB, in alternating trials of 6 s. The host became busy in the last two trials at 2,000 writes/s.
+
+| Case | pipevol | Release 0.2.0 | Model |
+|---|---|---|---|
+| Main job: p99 in ms; cores | 1.27, 1.35, 1.29; 3.1–3.2 | 3.34, 3.32, 3.72; 8.6–9.7 | 1.11, 0.72, 0.75; 2.0–2.2 |
+| Its flush p50, ms | 1.2 | 2.4–3.4 | 0.9–1.1 |
+| 20,000 writes/s | 0.95, 0.96, 1.08; 2.4 | 3.68, 2.96, 3.07; 2.7–2.8 | 0.50, 0.51, 0.50; 1.9–2.0 |
+| 2,000 writes/s | 0.50, 1.00, 2.55; 0.8–1.0 | 0.79, 5.06, 4.40; 1.1–1.4 | 0.48, 4.61, 3.92; 0.8–1.1 |
+| Commits/s | 1,454, 2,144, 1,889 | 1,272, 1,285, 1,450 | 549, 824, 741 |
+| Writes/s at depth 256 | 317k, 274k, 285k | 215k, 174k, 183k | 146k, 157k, 154k |
+
+Single trials followed, without the model, while the host withheld 0.05 to 0.3 cores. The main job's p99 was 3.4 ms with five shards, 3.9 on an empty
+500 GB volume, 2.6 on xfs and 6.0 through vhost-user-blk. The longest write was 20 ms with a killed replica, and 459 with a paused one.
+With 1.8 cores withheld, and room for only 1.5 times the data, an 8 GiB volume fell 9 s behind. With snapshots and 0.75 cores withheld, a 6 GiB one fell 2.6 s behind.
