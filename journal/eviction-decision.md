@@ -51,3 +51,4 @@ One run of each reproduction, on two shared cores.
 Four overload cases remain. A controller keeps 1.8 GiB after a sync stall, and 60 clients that read no replies take 2.6 GiB: both need one
 budget for the node. One such TCP client delayed 40 of 115 writes of another by 250 ms; one priority deadline for each connection may fix that.
 A node without free descriptors had 49 evictions at 109 volumes.
+`experiments/memory-budget-draft.patch` is a draft of that budget, with tests. It has never been compiled.
