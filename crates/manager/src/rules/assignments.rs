@@ -145,6 +145,7 @@ impl Manager {
                 directive,
             }
         });
+        let head_export = record.find_export(View::Head);
         VolumeSpec {
             id: record.id,
             size_bytes: record.size_bytes,
@@ -153,13 +154,9 @@ impl Manager {
             replica_count: record.replica_count,
             replicas: replicas.collect(),
             min_replica_count: record.min_replica_count,
-            head_export: record.find_export(View::Head).map(|export| export.spec.id),
-            replaced_export: record
-                .find_export(View::Head)
-                .and_then(|export| export.replaced_export),
-            has_local_client: record
-                .find_export(View::Head)
-                .is_some_and(|export| export.spec.has_local_client()),
+            head_export: head_export.map(|export| export.spec.id),
+            replaced_export: head_export.and_then(|export| export.replaced_export),
+            has_local_client: head_export.is_some_and(|export| export.spec.has_local_client()),
             description: self.volumes[&record.id].get_description(&self.options.record_key).clone(),
             intent: record.intents.front().copied(),
             salvage_count: self.volumes[&record.id].salvage_count,
