@@ -117,6 +117,9 @@ pub struct ControllerConfig {
     pub socket_group_access: bool,
     /// The default depends on the core count.
     pub event_loop_count: Option<usize>,
+    /// Bounds the unsynced writes, outstanding requests and unsent replies of all volumes. The default
+    /// is 1 GiB.
+    pub memory_budget_bytes: Option<u64>,
     /// Time between two steps of a volume's background scrub. A step reads about 1 MiB.
     pub scrub_interval_ms: Option<u64>,
     /// A file whose contents change only when every client of this node's Unix sockets has ended. The
@@ -136,6 +139,7 @@ impl ControllerConfig {
             socket_dir,
             socket_group_access: false,
             event_loop_count: None,
+            memory_budget_bytes: None,
             scrub_interval_ms: None,
             boot_id_file: None,
             health_listen: None,

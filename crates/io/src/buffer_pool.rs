@@ -126,6 +126,16 @@ pub(crate) fn free_unused_buffers() {
     });
 }
 
+/// Returns the allocator's free pages to the kernel. Other threads' allocations can wait meanwhile.
+#[allow(unsafe_code)]
+pub fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `malloc_trim` has no preconditions, and is thread-safe.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -6,7 +6,7 @@ mod event_loop;
 mod network;
 mod stage_latency;
 
-pub use buffer_pool::fill_pooled_buffer;
+pub use buffer_pool::{fill_pooled_buffer, release_free_memory};
 pub use disk::*;
 pub use event_loop::*;
 pub use network::*;

@@ -62,6 +62,15 @@ impl Transmission {
         compute_message_length::<RequestHeader>(payload_bytes, MAX_PAYLOAD_BYTES as u32)
     }
 
+    /// Returns the data length of the read or write that starts `input`, and 0 for anything else.
+    #[inline]
+    pub fn parse_payload_bytes(input: &[u8]) -> u64 {
+        let Ok((header, _)) = RequestHeader::ref_from_prefix(input) else { return 0 };
+        let length = u64::from(header.length.get());
+        let has_data = matches!(header.command.get(), CMD_READ | CMD_WRITE);
+        if has_data && length <= MAX_PAYLOAD_BYTES { length } else { 0 }
+    }
+
     /// Decodes exactly one message. The data of a write shares the buffer of `message`.
     pub fn decode_message(
         &mut self,

@@ -13,9 +13,11 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 
 use super::NodeContext;
+use super::client_memory::ClientMemory;
 use super::export::{ClientTransport, NegotiatedClient};
 use super::limiter::VolumeLimiter;
 use super::link_authorization::LinkAuthorization;
+use super::memory_budget::{MemoryAccount, MemoryShare};
 use super::nbd_task::NbdTask;
 use super::pipeline::{ClientInput, ClientSettings, Pipeline, PipelineConfig, SharedCounters};
 use super::shard_task::{ShardConfig, ShardInput, ShardTask};
@@ -51,6 +53,7 @@ pub struct DataPath {
     client_exits: JoinSet<ClientId>,
     last_client: ClientId,
     settings: ClientSettings,
+    client_memory: Arc<MemoryShare>,
     closed_client_counters: IoCounters,
 }
 
@@ -68,12 +71,15 @@ impl DataPath {
             client_exits: JoinSet::new(),
             last_client: ClientId::default(),
             settings: build_settings(assignment, None),
+            client_memory: MemoryShare::new(&context.memory_budget.clients),
             closed_client_counters: IoCounters::default(),
         };
+        let shard_memory = MemoryShare::new(&context.memory_budget.shards);
         for index in 0..assignment.spec.shard_count {
             let config = ShardConfig {
                 key: ShardKey { volume: assignment.spec.id, shard: ShardIndex(index) },
                 limits: context.shard_limits,
+                memory: MemoryAccount::new(&shard_memory),
                 connector: context.connector.clone(),
                 authorization: data_path.authorization.clone(),
                 reports: report_sender.clone(),
@@ -119,6 +125,7 @@ impl DataPath {
             settings: self.settings.clone(),
             shards: self.shards.clone(),
             counters: counters.clone(),
+            memory: ClientMemory::new(MemoryAccount::new(&self.client_memory)),
         };
         let span = tracing::Span::current();
         let spawned = match transport {

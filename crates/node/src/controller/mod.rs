@@ -8,12 +8,14 @@
 mod assignment_cache;
 mod batch_timer;
 mod circuit_breaker;
+mod client_memory;
 mod connection_set;
 mod data_path;
 mod export;
 mod limiter;
 mod link_authorization;
 mod listener;
+mod memory_budget;
 mod nbd_negotiation;
 mod nbd_prover;
 mod nbd_task;
@@ -39,6 +41,7 @@ use tokio::net::TcpListener;
 
 use self::assignment_cache::AssignmentCache;
 use self::listener::SocketDirectory;
+use self::memory_budget::{DEFAULT_BUDGET_BYTES, MemoryBudget};
 use self::supervisor::Supervisor;
 use crate::directory::lock_directory;
 use crate::health::{HealthListenError, start_health_server};
@@ -66,6 +69,7 @@ struct NodeContext {
     event_loops: Arc<EventLoopPool>,
     credential: TlsCredential,
     connector: LinkConnector,
+    memory_budget: Arc<MemoryBudget>,
     shard_limits: ShardLimits,
     socket_dir: SocketDirectory,
 }
@@ -93,6 +97,8 @@ pub async fn run_controller(
         markers: Some(cache.get_markers().list_evidence(None)),
         ..NodeReport::default()
     };
+    let memory_budget =
+        Arc::new(MemoryBudget::new(config.memory_budget_bytes.unwrap_or(DEFAULT_BUDGET_BYTES)));
     let context = NodeContext {
         agent: NodeAgent::start(node, cluster, &credential, data_dir, report)?,
         event_loops: EventLoopPool::new(config.event_loop_count).into(),
@@ -101,6 +107,7 @@ pub async fn run_controller(
             config.boot_id_file.as_deref().unwrap_or(KERNEL_BOOT_ID_FILE.as_ref()),
         ),
         credential,
+        memory_budget: memory_budget.clone(),
         shard_limits,
         socket_dir,
     };
@@ -111,6 +118,7 @@ pub async fn run_controller(
     let result = tokio::select! {
         () = shutdown => Ok(()),
         () = supervisor.follow_assignments() => Ok(()),
+        () = memory_budget.release_memory_after_bursts() => Ok(()),
         result = accept_readiness_probes(node.listen) => result,
     };
     supervisor.stop_volumes().await;

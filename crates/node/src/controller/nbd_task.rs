@@ -51,6 +51,10 @@ impl Task for NbdTask {
             self.advance_pipeline(now);
         }
         let proof_poll_time = self.pipeline.needs_open_proof().then(|| self.probe_client());
+        if self.pipeline.check_stall(now, self.socket.input.peek_bytes().len()) {
+            tracing::warn!(parent: &self.span, "closing a stalled NBD connection, because another waits for its memory");
+            return Turn::Exit;
+        }
 
         let close_deadline = self.pipeline.get_close_deadline();
         let is_closing = !self.is_receiving || close_deadline.is_some();
@@ -130,6 +134,7 @@ impl NbdTask {
         if !self.is_sending {
             self.socket.output = SendQueue::default();
         }
+        self.pipeline.get_memory().update_usage(self.socket.output.queued_bytes());
     }
 
     /// Returns when to look for the acknowledgement.
@@ -191,9 +196,13 @@ impl NbdTask {
     }
 
     fn take_message(&mut self) -> Option<Bytes> {
-        let input = &mut self.socket.input;
+        let (input, memory) = (&mut self.socket.input, self.pipeline.get_memory());
         match Transmission::parse_message_length(input.peek_bytes()) {
+            Ok(_)
+                if !memory
+                    .reserve_payload(Transmission::parse_payload_bytes(input.peek_bytes())) => {}
             Ok(length) if length <= input.peek_bytes().len() => {
+                memory.end_reservation();
                 return Some(input.take_bytes(length));
             }
             Ok(length) => input.reserve_message(length),

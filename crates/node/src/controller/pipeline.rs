@@ -12,6 +12,7 @@ use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig, S
 
 use super::batch_timer::BatchTimer;
 use super::circuit_breaker::{CircuitBreaker, Probe};
+use super::client_memory::ClientMemory;
 use super::connection_set::SocketState;
 use super::limiter::{Admission, ClientLimiter, VolumeLimiter};
 use super::shard_task::ShardInput;
@@ -62,6 +63,7 @@ pub struct PipelineConfig {
     pub settings: ClientSettings,
     pub shards: Vec<Mailbox<ShardInput>>,
     pub counters: SharedCounters,
+    pub memory: ClientMemory,
 }
 
 /// `C` is what the frontend needs to reply to a request.
@@ -162,8 +164,19 @@ impl<C> Pipeline<C> {
     pub fn has_capacity(&self, unsent_bytes: usize) -> bool {
         self.request_count < MAX_REQUEST_COUNT
             && self.reserved_bytes + (unsent_bytes as u64) < MAX_BUFFERED_BYTES
+            && self.config.memory.has_capacity(self.reserved_bytes + unsent_bytes as u64)
             && self.deferred.is_none()
             && self.close_deadline.is_none()
+    }
+
+    pub fn get_memory(&mut self) -> &mut ClientMemory {
+        self.config.memory.set_request_bytes(self.reserved_bytes);
+        &mut self.config.memory
+    }
+
+    /// See [`ClientMemory::check_stall`]. The waiting request keeps half of its I/O timeout.
+    pub fn check_stall(&mut self, now: Instant, unparsed_bytes: usize) -> bool {
+        self.config.memory.check_stall(now, unparsed_bytes, self.config.settings.io_timeout / 2)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -180,6 +193,7 @@ impl<C> Pipeline<C> {
         [self.router.poll_timeout(), retry_at, self.close_deadline, self.batcher.get_deadline()]
             .into_iter()
             .flatten()
+            .chain(self.config.memory.poll_timeout())
             .min()
     }
 

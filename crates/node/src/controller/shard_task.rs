@@ -11,6 +11,7 @@ use pipevol_replication::{
 use tokio::sync::mpsc;
 
 use super::link_authorization::LinkAuthorization;
+use super::memory_budget::MemoryAccount;
 use super::pipeline::ClientInput;
 use crate::link_timer::LinkTimer;
 
@@ -27,6 +28,7 @@ pub enum ShardInput {
 pub struct ShardConfig {
     pub key: ShardKey,
     pub limits: ShardLimits,
+    pub memory: MemoryAccount,
     pub connector: LinkConnector,
     pub authorization: LinkAuthorization,
     pub reports: mpsc::UnboundedSender<(ShardIndex, ShardReport)>,
@@ -96,9 +98,11 @@ impl Task for ShardTask {
         if self.controller.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.controller.handle_timeout(now);
         }
+        self.controller.set_memory_limit(self.config.memory.get_limit_bytes());
         while let Some(action) = self.controller.poll_action(now) {
             self.execute_action(now, action);
         }
+        self.config.memory.set_usage(self.controller.get_memory_bytes());
         // Replies leave first, so that other event loops send them during the calls below.
         self.clients.iter_mut().for_each(|client| client.mailbox.send_batch(&mut client.replies));
         let link_count = self.links.len();

@@ -102,6 +102,7 @@ fn advance_pipeline(
     pipeline: &mut Pipeline<ReplyContext>,
 ) -> Result<(), QueueError> {
     pipeline.advance(now, |reply_context, result| queue.complete_request(reply_context, result));
+    pipeline.get_memory().update_usage(0);
     queue.publish_completions()
 }
 

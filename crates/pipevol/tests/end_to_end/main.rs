@@ -19,6 +19,7 @@ mod local_cluster;
 mod managers;
 mod monitoring;
 mod nbd;
+mod overload;
 mod rebuild;
 mod recovery;
 mod replica_faults;

@@ -36,6 +36,8 @@ pub(super) struct Durability {
     acknowledged: Sequence,
     retained_block_count: u64,
     max_retained_block_count: u64,
+    /// The shard's part of the node's memory, for the retained and the uncommitted blocks.
+    memory_block_count: u64,
     /// In ascending order of sequence.
     waiters: VecDeque<Waiter>,
     sync_target: Sequence,
@@ -48,7 +50,7 @@ fn get_retention_cost(mutation: &Mutation) -> u64 {
 
 impl Durability {
     pub fn new(max_retained_block_count: u64) -> Self {
-        Self { max_retained_block_count, ..Self::default() }
+        Self { max_retained_block_count, memory_block_count: u64::MAX, ..Self::default() }
     }
 
     pub fn durable(&self) -> Position {
@@ -68,8 +70,17 @@ impl Durability {
         self.sync_target
     }
 
-    pub fn has_capacity(&self) -> bool {
+    pub fn retained_block_count(&self) -> u64 {
+        self.retained_block_count
+    }
+
+    pub fn set_memory_limit(&mut self, block_count: u64) {
+        self.memory_block_count = block_count;
+    }
+
+    pub fn has_capacity(&self, uncommitted_block_count: u64) -> bool {
         self.retained_block_count < self.max_retained_block_count
+            && self.retained_block_count + uncommitted_block_count < self.memory_block_count
     }
 
     pub fn has_pending_sync(&self) -> bool {
@@ -101,7 +112,8 @@ impl Durability {
         self.retained_block_count += get_retention_cost(&mutation);
         self.retained.push_back(mutation);
         self.acknowledged = sequence;
-        if self.retained_block_count >= self.max_retained_block_count / SYNC_THRESHOLD_DIVISOR
+        let limit = self.max_retained_block_count.min(self.memory_block_count);
+        if self.retained_block_count >= limit / SYNC_THRESHOLD_DIVISOR
             && self.sync_target <= self.released.sequence
         {
             self.require_sync(sequence);
@@ -116,7 +128,7 @@ impl Durability {
             self.retained_block_count -= get_retention_cost(&mutation);
             self.released.sequence = self.released.sequence.successor();
         }
-        if !self.has_capacity() && self.sync_target <= self.released.sequence {
+        if !self.has_capacity(0) && self.sync_target <= self.released.sequence {
             self.require_sync(Sequence(self.released.sequence.0 + self.retained.len() as u64));
         }
     }
@@ -201,9 +213,9 @@ mod tests {
     fn retention_requests_a_sync_before_it_stops_admission() {
         let mut durability = Durability::new(8);
         retain_trims(&mut durability, 1..=7);
-        assert_eq!((durability.sync_target(), durability.has_capacity()), (Sequence(2), true));
+        assert_eq!((durability.sync_target(), durability.has_capacity(0)), (Sequence(2), true));
         retain_trims(&mut durability, 8..=12);
         durability.release_mutations(Sequence(2));
-        assert_eq!((durability.sync_target(), durability.has_capacity()), (Sequence(12), false));
+        assert_eq!((durability.sync_target(), durability.has_capacity(0)), (Sequence(12), false));
     }
 }

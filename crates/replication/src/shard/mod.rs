@@ -52,6 +52,7 @@ use self::writes::PendingMerge;
 use crate::exchange::{
     ClientMessage, Failure, LinkId, ShardOperation, ShardOutput, ShardRequest, ShardStatus,
 };
+use crate::striping::BLOCK_BYTES;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ShardLimits {
@@ -241,6 +242,17 @@ impl ShardController {
                 self.report_status(now);
             }
         }
+    }
+
+    /// The bytes of the sequenced mutations that this shard keeps.
+    pub fn get_memory_bytes(&self) -> u64 {
+        (self.durability.retained_block_count() + self.log.data_block_count()) * BLOCK_BYTES
+    }
+
+    /// No change is admitted while [`Self::get_memory_bytes`] is at `limit_bytes`, which must be positive.
+    /// It takes effect with the next input.
+    pub fn set_memory_limit(&mut self, limit_bytes: u64) {
+        self.durability.set_memory_limit(limit_bytes.div_ceil(BLOCK_BYTES));
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

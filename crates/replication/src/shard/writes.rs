@@ -43,7 +43,7 @@ impl ShardController {
         let is_full = self.replicas.iter_required().any(|peer| peer.is_full);
         while self.log.entry_count() < self.limits.max_mutation_count
             && self.log.data_block_count() < self.limits.max_block_count
-            && self.durability.has_capacity()
+            && self.durability.has_capacity(self.log.data_block_count())
             && let Some(queued) =
                 self.write_fence.poll_released(now).or_else(|| self.queued_changes.pop_front())
         {

@@ -1,0 +1,95 @@
+//! Clients and replicas that would make a node exceed its resources.
+
+use pipevol_bench::{BlockClient, Command, CommandKind};
+
+use crate::harness::*;
+
+const BUDGET_OPTIONS: &str = "overrides.controller.memory_budget_bytes = 67108864";
+
+/// `name` is a field of the controller's `/proc/PID/status`.
+fn measure_memory_bytes(cluster: &TestCluster, name: &str) -> u64 {
+    let pid = cluster.get_pid("controller-1").unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let value = status.split_once(name).unwrap().1.split_whitespace().next().unwrap();
+    value.parse::<u64>().unwrap() << 10
+}
+
+#[test]
+fn clients_that_read_no_reply_stay_within_the_memory_budget() {
+    let cluster = TestCluster::start_with_options(BUDGET_OPTIONS);
+    let (export, other_volume) = (
+        cluster.create_export(ExportKind::Unix),
+        cluster.create_named_volume("other", "--size 1G"),
+    );
+    write_pattern(&export.uri, 0..12 * MIB, Pattern(1));
+    let initial_bytes = measure_memory_bytes(&cluster, "VmHWM:");
+    let mut clients = Vec::from_iter((0..24).map(|_| export.connect_client()));
+    for client in &mut clients {
+        client.0.submit_command(Command::new(CommandKind::Read, 0, 12 * MIB as u32), ());
+        client.send_requests();
+    }
+    // This read follows every admitted one through the shards.
+    BlockClient::connect(&export.uri).unwrap().read_at(0, MIB as u32).unwrap();
+    BlockClient::connect(&other_volume.uri).unwrap().read_at(0, 8 * MIB as u32).unwrap();
+    std::thread::scope(|scope| {
+        for client in &mut clients {
+            scope.spawn(|| assert!(client.wait_for_completion()));
+        }
+    });
+    let growth_bytes = measure_memory_bytes(&cluster, "VmHWM:") - initial_bytes;
+    assert!(growth_bytes < 96 * MIB, "the controller grew by {growth_bytes} bytes");
+}
+
+#[test]
+fn incomplete_large_write_is_closed_when_another_connection_needs_its_memory() {
+    let cluster = TestCluster::start_with_options(BUDGET_OPTIONS);
+    let export = cluster.create_export(ExportKind::Unix);
+    cluster.run_command("volume set unix --io-timeout 4s");
+    let (mut stalled, socket) = export.track_connection(|| export.connect_client());
+    // The socket accepts only the start of the payload, which exceeds the volume's share.
+    stalled.queue_write(0, 32 * MIB as u32, 1);
+    stalled.send_requests();
+    let mut client = BlockClient::connect(&export.uri).unwrap();
+    client.write_at(0, &[2; 4096]).unwrap();
+    client.flush().unwrap();
+    client.read_at(0, 4 * MIB as u32).unwrap();
+    export.wait_for_close(socket);
+}
+
+/// Returns the number of bytes that the volume accepts without a sync, up to 56 MiB.
+fn write_until_blocked(uri: &str) -> u64 {
+    let mut client = BlockClient::connect(uri).unwrap();
+    let (data, offsets) = (vec![1; 256 << 10], (0..56 * MIB).step_by(256 << 10));
+    (offsets.take_while(|offset| client.write_at(*offset, &data).is_ok()).count() * data.len())
+        as u64
+}
+
+#[test]
+fn unsynced_writes_of_all_volumes_stay_within_the_memory_budget_and_are_released() {
+    let options = format!("overrides.controller.memory_budget_bytes = {}", 160 * MIB);
+    let cluster = TestCluster::start_with_options(&options);
+    let volumes = ["first", "second", "third"]
+        .map(|name| cluster.create_named_volume(name, "--size 1G --shards 1"));
+    for volume in &volumes {
+        write_pattern(&volume.uri, 0..MIB, Pattern(1));
+        cluster.run_command(&format!("volume set {} --io-timeout 1s", volume.name));
+    }
+    let initial_bytes = measure_memory_bytes(&cluster, "RssAnon:");
+    cluster.set_disk_faults("--flush-stall 1h --every 1h");
+    let accepted = std::thread::scope(|scope| {
+        let uris = volumes.each_ref().map(|volume| &volume.uri);
+        uris.map(|uri| scope.spawn(|| write_until_blocked(uri)))
+            .map(|thread| thread.join().unwrap())
+    });
+    assert!(accepted.iter().sum::<u64>() <= (80 + 3 * 2) * MIB, "{accepted:?}");
+
+    cluster.set_disk_faults("--latency 1us");
+    for volume in &volumes {
+        cluster.run_command(&format!("volume set {} --io-timeout 30s", volume.name));
+        write_pattern(&volume.uri, 0..MIB, Pattern(2));
+    }
+    wait_until(
+        || measure_memory_bytes(&cluster, "RssAnon:"),
+        |used_bytes| *used_bytes < initial_bytes + 32 * MIB,
+    );
+}
