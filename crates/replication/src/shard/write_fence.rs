@@ -21,7 +21,8 @@ use crate::exchange::{Change, ClientId, OpenProof, Requester};
 use crate::striping::BLOCK_BYTES;
 
 /// A change that waits for its proof or for its merge delays the later ones that overlap it for at
-/// most this long, in case its connection is dead.
+/// most this long, in case its connection is dead. A connection whose proof is overdue by this measure
+/// delays no change.
 const PRIORITY_DURATION: Duration = Duration::from_millis(250);
 
 /// A change that has no sequence yet.
@@ -72,16 +73,14 @@ struct HeldKey {
 
 struct HeldChange {
     queued: QueuedChange,
-    /// A later proof covers the conflicts, and every change that was held before this one.
-    needs_proof_after: Instant,
-    priority_end: Instant,
+    request: ProofRequest,
     /// A later overlapping change has passed this one.
     is_overtaken: bool,
 }
 
 impl HeldChange {
     fn is_proven(&self) -> bool {
-        self.queued.proof.open_at > self.needs_proof_after
+        self.queued.proof.open_at > self.request.needs_proof_after
     }
 
     fn is_answered(&self) -> bool {
@@ -89,10 +88,20 @@ impl HeldChange {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct ProofRequest {
+    priority_end: Instant,
+    /// A later proof covers the change's conflicts, and every change that was held before it.
+    needs_proof_after: Instant,
+}
+
 #[derive(Default)]
 pub(super) struct WriteFence {
     history: WriteHistory,
     held: BTreeMap<HeldKey, HeldChange>,
+    /// The oldest one that each connection has not answered. It outlives its change, so that a timeout
+    /// does not renew the connection's priority.
+    proof_requests: BTreeMap<ClientId, ProofRequest>,
     /// No change in `held` is longer.
     max_held_bytes: u64,
     next_arrival_index: u64,
@@ -153,10 +162,26 @@ impl WriteFence {
     }
 
     pub fn handle_proof(&mut self, client: ClientId, proof: OpenProof) {
+        self.remove_answered_request(client, proof);
         for held in self.held.values_mut().filter(|held| held.queued.requester.client == client) {
             held.queued.proof = proof;
+            if !held.is_answered() {
+                let oldest = self.proof_requests.entry(client).or_insert(held.request);
+                *oldest = held.request.min(*oldest);
+            }
         }
         self.are_candidates_outdated = true;
+    }
+
+    pub fn handle_client_closed(&mut self, client: ClientId) {
+        self.proof_requests.remove(&client);
+    }
+
+    fn remove_answered_request(&mut self, client: ClientId, proof: OpenProof) {
+        let is_answered = |request: &ProofRequest| proof.open_at > request.needs_proof_after;
+        if self.proof_requests.get(&client).is_some_and(is_answered) {
+            self.proof_requests.remove(&client);
+        }
     }
 
     /// A mutation of `blocks` has been sequenced.
@@ -210,11 +235,12 @@ impl WriteFence {
         self.max_held_bytes = max_other_bytes.max(bytes.end - bytes.start);
         let key = HeldKey { first_byte: bytes.start, arrival_index: self.next_arrival_index };
         self.next_arrival_index += 1;
-        let priority_end = now + PRIORITY_DURATION;
-        self.held.insert(
-            key,
-            HeldChange { queued, needs_proof_after, priority_end, is_overtaken: false },
-        );
+        let request = ProofRequest { priority_end: now + PRIORITY_DURATION, needs_proof_after };
+        self.remove_answered_request(requester.client, queued.proof);
+        if !queued.proof.is_final {
+            self.proof_requests.entry(requester.client).or_insert(request);
+        }
+        self.held.insert(key, HeldChange { queued, request, is_overtaken: false });
         Verdict::NeedsProof(requester, needs_proof_after)
     }
 
@@ -240,7 +266,8 @@ impl WriteFence {
             }
             remaining_keys.start = HeldKey { arrival_index: key.arrival_index + 1, ..*key };
             if overlaps(&held.queued.get_byte_range(), bytes) {
-                if now < held.priority_end || held.is_answered() {
+                let oldest = self.proof_requests.get(&held.queued.requester.client);
+                if now < oldest.unwrap_or(&held.request).priority_end || held.is_answered() {
                     return false;
                 }
                 held.is_overtaken = true;

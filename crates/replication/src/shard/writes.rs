@@ -26,6 +26,7 @@ impl ShardController {
     pub fn handle_client_closed(&mut self, client: ClientId) {
         self.has_input = true;
         self.retain_changes(|queued| queued.requester.client != client);
+        self.write_fence.handle_client_closed(client);
     }
 
     pub(super) fn retain_changes(&mut self, is_kept: impl Fn(&QueuedChange) -> bool + Copy) {

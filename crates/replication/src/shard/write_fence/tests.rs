@@ -172,3 +172,22 @@ fn released_partial_write_keeps_its_priority_until_it_is_sequenced() {
     fixture.fence.handle_mutation(0..1);
     assert_eq!(fixture.admit_released(), [NEW]);
 }
+
+#[test]
+fn connection_with_an_overdue_proof_delays_no_write_until_it_answers() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.try_admit(NEW, build_trim(0..1)));
+    assert!(!fixture.try_admit(OLD, build_trim(0..1)));
+    fixture.now += PRIORITY_DURATION;
+    for has_timed_out in [false, true] {
+        fixture.fence.retain_changes(|_| !has_timed_out);
+        assert!(!fixture.try_admit(OLD, build_trim(0..1)));
+        assert!(fixture.try_admit(NEW, build_trim(0..1)));
+    }
+    fixture.prove_open(OLD);
+    assert_eq!(fixture.admit_released(), [OLD]);
+
+    assert!(fixture.try_admit(NEW, build_trim(1..2)));
+    assert!(!fixture.try_admit(OLD, build_trim(1..2)));
+    assert!(!fixture.try_admit(NEW, build_trim(1..2)));
+}
