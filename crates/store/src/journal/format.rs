@@ -45,6 +45,8 @@ pub struct FrameHeader {
     pub entries: Vec<EntryHeader>,
     /// The blocks from the start of this copy to the data.
     pub data_offset: u32,
+    /// In the staging ring, the log number of the store's committed checkpoint. Otherwise, and from release 0.3.0, it is 0.
+    pub checkpoint_log_number: u64,
 }
 
 impl FrameHeader {
@@ -53,12 +55,19 @@ impl FrameHeader {
         encode_list(Structure::JournalFrame, nonce, entries, later_copy_count)
     }
 
+    pub fn encode_staged(nonce: u64, entry: &EntryHeader, checkpoint_log_number: u64) -> Vec<u8> {
+        encode_list(Structure::JournalFrame, nonce, &[entry], (0u8, checkpoint_log_number))
+    }
+
     /// Returns `None` unless `bytes` start with an intact header.
     pub fn decode(nonce: u64, bytes: &[u8]) -> Option<Self> {
-        let (entries, later_copy_count): (_, u8) =
-            decode_list(Structure::JournalFrame, nonce, bytes)?;
-        let block_count = Structure::JournalFrame.parse_length(bytes)?.div_ceil(BLOCK_SIZE) as u32;
-        Some(Self { entries, data_offset: block_count * (1 + u32::from(later_copy_count)) })
+        let structure = Structure::JournalFrame;
+        let (entries, mut trailer) = decode_list(structure, nonce, bytes)?;
+        let later_copy_count: u8 = structure.take_added_value(&mut trailer).ok()?;
+        let checkpoint_log_number = structure.take_added_value(&mut trailer).ok()?;
+        let block_count = structure.parse_length(bytes)?.div_ceil(BLOCK_SIZE) as u32;
+        let data_offset = block_count * (1 + u32::from(later_copy_count));
+        Some(Self { entries, data_offset, checkpoint_log_number })
     }
 
     /// The entries, if this copy starts at `header_block` of `segment`.
@@ -117,7 +126,8 @@ pub fn decode_markers(
     number: u64,
     bytes: &[u8],
 ) -> Option<(Vec<DurableMarker>, Option<JournalId>)> {
-    decode_list(Structure::JournalMarkers, number, bytes)
+    let (markers, mut trailer) = decode_list(Structure::JournalMarkers, number, bytes)?;
+    Some((markers, Structure::JournalMarkers.take_added_value(&mut trailer).ok()?))
 }
 
 /// Pads each copy to whole blocks, so that no bad sector affects both.
@@ -163,13 +173,14 @@ fn encode_list(
     buffer
 }
 
-fn decode_list<T: DeserializeOwned, U: DeserializeOwned + Default>(
+/// Returns the items and the encoded trailer.
+fn decode_list<T: DeserializeOwned>(
     structure: Structure,
     nonce: u64,
     bytes: &[u8],
-) -> Option<(Vec<T>, U)> {
+) -> Option<(Vec<T>, &[u8])> {
     let prefix = nonce.to_le_bytes();
     bytes.get(HEADER_BYTES..)?.strip_prefix(&prefix)?;
     let payload = &mut structure.open_envelope(bytes).ok()?.payload.strip_prefix(&prefix)?;
-    Some((structure.take_value(payload).ok()?, structure.take_added_value(payload).ok()?))
+    Some((structure.take_value(payload).ok()?, payload))
 }

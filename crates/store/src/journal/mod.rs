@@ -259,8 +259,11 @@ impl<T> Journal<T> {
             }
         }
         buffers[0] = join_copies([1, 0].map(|count| FrameHeader::encode(segment, &headers, count)));
-        let header =
-            FrameHeader { entries: headers, data_offset: (buffers[0].len() / BLOCK_SIZE) as u32 };
+        let header = FrameHeader {
+            entries: headers,
+            data_offset: (buffers[0].len() / BLOCK_SIZE) as u32,
+            checkpoint_log_number: 0,
+        };
         let entries = header.locate_entries(segment, first_block).collect();
         self.running_frame_count += 1;
         self.jobs.start_job(

@@ -152,7 +152,7 @@ impl Log {
             .metadata_files
             .borrow_mut()
             .extend_files(get_log_files(start.number), end_offset);
-        let data = self.stage_batch(start, &record, has_log_space);
+        let data = self.stage_batch(context, start, &record, has_log_space);
         let is_staged = data.is_some();
         if !is_staged {
             // This batch may wait for space, and the acknowledged ones must not wait with it.
@@ -188,6 +188,7 @@ impl Log {
     /// An acknowledged write cannot fail with `ENOSPC`, so only a batch whose space is allocated is staged.
     fn stage_batch(
         &mut self,
+        context: &Context,
         start: LogPosition,
         record: &Bytes,
         has_log_space: bool,
@@ -196,7 +197,8 @@ impl Log {
         let (ring, store) = self.staging.as_ref().filter(|_| is_allocated)?;
         let block_count = self.open.block_count.try_into().ok()?;
         let header = EntryHeader::new(*store, start, record.clone(), block_count);
-        let staged = ring.stage_batch(header, self.open.iter_data());
+        let checkpoint_log_number = context.superblock.borrow().get_synced_log_number();
+        let staged = ring.stage_batch(header, checkpoint_log_number, self.open.iter_data());
         if staged.is_none() {
             tracing::debug!("staging ring has no space for a batch");
         }

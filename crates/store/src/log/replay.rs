@@ -68,6 +68,10 @@ impl<'a> Replay<'a> {
         reader.repairing_store = Some(context);
         if let Some(ring) = ring {
             reader.staged_entries = ring.load_entries((context.key, superblock.incarnation));
+            // An image from before a checkpoint's commit can have the whole chain, and still uses the freed slots.
+            reader
+                .staged_entries
+                .retain(|entry| entry.checkpoint_log_number <= superblock.log_number);
         }
         let position = context.contents.borrow().metadata.state.position;
         context.log.borrow_mut().resume_at(position, reader.position, superblock.log_checksum);

@@ -25,12 +25,15 @@ pub const CHUNK_BYTES: usize = 2 << 20;
 /// A batch that recovery finds in the ring.
 pub(crate) struct StagedEntry {
     pub position: LogPosition,
+    /// The batch may reuse slots that the checkpoint with this log number has freed.
+    pub checkpoint_log_number: u64,
     pub record: Bytes,
     pub data: Bytes,
 }
 
 struct Entry {
     position: LogPosition,
+    checkpoint_log_number: u64,
     record: Bytes,
     header: Region,
     data: Bytes,
@@ -52,13 +55,26 @@ struct State {
 }
 
 impl State {
-    fn add_entry(&mut self, listed: EntryHeader, header: Region, data: Region) -> Bytes {
+    fn add_entry(
+        &mut self,
+        listed: EntryHeader,
+        checkpoint_log_number: u64,
+        header: Region,
+        data: Region,
+    ) -> Bytes {
         let entries = self.stores.entry(listed.get_store()).or_default();
         let chunk_change_count = entries.back().map_or(0, |last| {
             last.chunk_change_count + usize::from(last.header.chunk_index != header.chunk_index)
         });
         let (EntryHeader { position, record, .. }, data) = (listed, Bytes::from_owner(data));
-        let entry = Entry { position, record, header, data: data.clone(), chunk_change_count };
+        let entry = Entry {
+            position,
+            checkpoint_log_number,
+            record,
+            header,
+            data: data.clone(),
+            chunk_change_count,
+        };
         entries.insert(entries.partition_point(|other| other.position <= position), entry);
         data
     }
@@ -99,10 +115,11 @@ impl StagingRing {
                 let frame = FrameHeader::decode(nonce, chunk.as_ref());
                 let header_blocks = frame.as_ref().map_or(1, |frame| frame.data_offset.max(1));
                 let Some(header) = chunk.take_blocks(header_blocks as usize) else { break };
-                if let Some(listed) = frame.and_then(|mut frame| frame.entries.pop())
+                if let Some(mut frame) = frame
+                    && let Some(listed) = frame.entries.pop()
                     && let Some(data) = chunk.take_blocks(listed.block_count.into())
                 {
-                    state.add_entry(listed, header, data);
+                    state.add_entry(listed, frame.checkpoint_log_number, header, data);
                 }
             }
         }
@@ -141,10 +158,11 @@ impl StagingRing {
     pub(crate) fn load_entries(&self, store: StoreId) -> Vec<StagedEntry> {
         let mut state = self.state.lock();
         state.remove_stores(|other| other.0 == store.0 && other != store);
-        let copy_entry = |Entry { position, record, data, .. }: &Entry| StagedEntry {
-            position: *position,
-            record: record.clone(),
-            data: data.clone(),
+        let copy_entry = |entry: &Entry| StagedEntry {
+            position: entry.position,
+            checkpoint_log_number: entry.checkpoint_log_number,
+            record: entry.record.clone(),
+            data: entry.data.clone(),
         };
         state.stores.get(&store).into_iter().flatten().map(copy_entry).collect()
     }
@@ -153,9 +171,10 @@ impl StagingRing {
     pub(crate) fn stage_batch<'a>(
         &self,
         listed: EntryHeader,
+        checkpoint_log_number: u64,
         data: impl Iterator<Item = &'a Bytes>,
     ) -> Option<Bytes> {
-        let encoded = FrameHeader::encode(self.nonce, std::slice::from_ref(&listed), 0);
+        let encoded = FrameHeader::encode_staged(self.nonce, &listed, checkpoint_log_number);
         let header_blocks = encoded.len().div_ceil(BLOCK_SIZE);
         let mut region = {
             let mut state = self.state.lock();
@@ -168,7 +187,7 @@ impl StagingRing {
         let mut destination = region.as_mut();
         data.for_each(|bytes| destination.put_slice(bytes));
         header.as_mut().put_slice(&encoded);
-        Some(self.state.lock().add_entry(listed, header, region))
+        Some(self.state.lock().add_entry(listed, checkpoint_log_number, header, region))
     }
 
     /// Frees the entries of `store` below `end`, which must be in its files.

@@ -3,7 +3,7 @@
 use pipevol_protocol::{Position, Sequence, StoreRequest};
 
 use super::driver::*;
-use crate::disk::DiskOperation;
+use crate::disk::{DiskOperation, FileKind};
 use crate::{StoreOptions, WitnessId};
 
 fn is_write(operation: &DiskOperation) -> bool {
@@ -103,5 +103,20 @@ fn bad_unflushed_block_is_damage_only_if_the_log_reaches_the_witness() {
         assert_eq!(copy.read_blocks(0..1), [get_content(0).filter(|_| !is_damage)]);
         assert_eq!(copy.read_blocks(1..2) == [get_content(9)], is_damage);
         assert_eq!(copy.store.get_progress().damage_count > 0, is_damage);
+    }
+}
+
+#[test]
+fn ring_does_not_extend_an_image_from_before_the_commit_of_a_checkpoint() {
+    let mut driver = Driver::open_staging_store();
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { file } if file.kind == FileKind::Index);
+    assert_eq!(driver.send_request(StoreRequest::Checkpoint { tag: TAG }), Ok(None));
+    let (old_image, old_state) = (driver.disk.clone(), driver.store.get_state());
+    driver.is_stalled = |_| false;
+    assert!(driver.take_reply().unwrap().is_some());
+    driver.is_stalled = is_write;
+    assert!(write_block(&mut driver, 1, 1));
+    for (disk, expected) in [(old_image, old_state), (driver.disk, driver.store.get_state())] {
+        assert_eq!(Driver::open(disk, driver.options.clone()).unwrap().store.get_state(), expected);
     }
 }
