@@ -19,6 +19,10 @@ pub fn has_log_reserve(context: &Context, end: LogPosition) -> bool {
 pub async fn extend_log_reserve(context: &Context, end: LogPosition) -> Result<()> {
     if !has_log_reserve(context, end) {
         allocate_log(context.directory(), end, &context.tuning).await?;
+        if end.number < context.log.borrow().appended.log.number {
+            // Maintenance may have removed these files since their allocation.
+            return Ok(());
+        }
         let allocated_bytes = get_reserved_bytes(end, &context.tuning);
         for file in get_log_files(end.number) {
             context.metadata_files.borrow_mut().record_allocation(file, allocated_bytes);

@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use super::driver::*;
 use crate::StoreTuning;
 use crate::disk::{DiskOperation, FileKind};
+use crate::log::record::get_log_files;
 use crate::memory_disk::MemoryDisk;
 use crate::superblock::SUPERBLOCK_FILES;
 
@@ -268,4 +269,22 @@ fn a_disk_that_another_program_fills_delays_changes_and_stops_no_read_or_open() 
     driver.wait_until_idle();
     assert_eq!(driver.read_blocks(2999..3000), [get_content(2999)]);
     assert!(!driver.store.get_progress().space.is_full);
+}
+
+#[test]
+fn allocation_that_outlasts_its_log_does_not_fail_the_next_checkpoint() {
+    let mut driver =
+        Driver::open(MemoryDisk::default(), build_options(StoreTuning::tiny(), 1 << 20)).unwrap();
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Allocate { file, .. } if *file == get_log_files(0)[0]);
+    while driver.pending.is_empty() {
+        driver.send_request(StoreRequest::SetLineage(Lineage::default())).unwrap();
+    }
+    for _ in 0..2 {
+        let reply = driver.send_request(StoreRequest::Checkpoint { tag: TAG });
+        assert_eq!(reply, Ok(Some(StoreReply::Done)));
+        // An idle store removes its previous log.
+        driver.run_for(4 * driver.options.tuning.idle_delay);
+        driver.is_stalled = |_| false;
+        driver.complete_requests();
+    }
 }
