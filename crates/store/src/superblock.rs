@@ -88,14 +88,16 @@ impl Superblock {
         has_other_files: bool,
     ) -> Result<Option<Self>> {
         let structure = Structure::Superblock;
-        let is_blank = Cell::new(true);
+        let has_blank_copy = Cell::new(false);
         let verify = |bytes: &[u8]| {
-            is_blank.update(|is_blank| is_blank && bytes.iter().all(|byte| *byte == 0));
+            has_blank_copy.update(|is_blank| is_blank || bytes.iter().all(|byte| *byte == 0));
             structure.open_envelope(bytes).map(drop)
         };
         let bytes = match directory.read_copies(SUPERBLOCK_FILES, SECTOR_BYTES, verify).await {
-            // The superblock is durable before any other file is created.
-            Err(StoreError::Damaged(_)) if !has_other_files && is_blank.get() => return Ok(None),
+            // Both copies are durable before any other file is created.
+            Err(StoreError::Damaged(_)) if !has_other_files && has_blank_copy.get() => {
+                return Ok(None);
+            }
             result => result?.0,
         };
         let payload = &mut structure.open_envelope(&bytes)?.payload;

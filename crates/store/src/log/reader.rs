@@ -8,7 +8,8 @@ use pipevol_protocol::{Checksum, StoreError};
 use super::record::{LogOperation, LogPosition, get_log_files};
 use crate::Result;
 use crate::context::Context;
-use crate::directory::{AbsentFile, Directory};
+use crate::damage::retry_read;
+use crate::directory::{AbsentFile, Directory, ReadSource};
 use crate::disk::{DiskOperation, FileId};
 use crate::envelope::{HEADER_BYTES, OpenedEnvelope, Structure};
 use crate::index::entry::Location;
@@ -135,7 +136,14 @@ impl<'a> LogReader<'a> {
             if let (Err(_), Some(context)) = (&result, self.repairing_store) {
                 let range = offset..offset + length as u64;
                 repair_bad_sectors(context, files[index], files[1 - index], range).await?;
-                result = self.directory.read_file(files[index], offset, length).await;
+                // If the other copy is damaged, one transient error would end the chain early.
+                let read_again = async || {
+                    self.directory
+                        .start_read(files[index], offset, length, ReadSource::PageCache)
+                        .await
+                };
+                result =
+                    retry_read(context, read_again().await, read_again).await?.map_or(result, Ok);
             }
             match result {
                 Ok(bytes) => (buffer.is_exhausted, buffer.bytes) = (bytes.len() < length, bytes),

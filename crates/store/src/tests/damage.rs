@@ -1,6 +1,7 @@
 //! Bit flips, truncation and deletion in the files of a store whose writes were all flushed.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use pipevol_protocol::*;
 use rand::SeedableRng;
@@ -248,4 +249,32 @@ fn an_unreadable_unflushed_block_is_a_torn_tail_only_if_the_error_persists_on_a_
         let mut driver = Driver::open(driver.disk, driver.options).unwrap();
         assert_eq!(driver.read_blocks(0..1), [get_content(expected_value)]);
     }
+}
+
+#[test]
+fn damaged_first_superblock_of_an_unfinished_creation_is_no_store() {
+    let options = build_options(StoreTuning::tiny(), 1 << 20);
+    let mut driver = Driver::new(MemoryDisk::default(), options.clone());
+    driver.is_stalled = DiskOperation::is_sync;
+    driver.complete_requests();
+    assert_eq!(driver.list_files(FileKind::Manifest), SUPERBLOCK_FILES[..1]);
+    driver.disk.flip_bit(KEY, SUPERBLOCK_FILES[0], 8 * 14);
+    assert_eq!(Driver::open(driver.disk, options).unwrap().scan_all(), Ok(Vec::new()));
+}
+
+#[test]
+fn transient_read_errors_in_the_only_intact_log_lose_no_record() {
+    static READ_COUNT: AtomicU32 = AtomicU32::new(0);
+    let mut driver = open_flushed();
+    driver.send_request(StoreRequest::Checkpoint { tag: TAG }).unwrap();
+    driver.apply_mutations([build_write(0, 1)]);
+    (0..2).for_each(|number| driver.disk.truncate_file(KEY, get_log_files(number)[0], 0));
+    let mut copy = Driver::new(driver.disk, driver.options);
+    copy.is_failing = |operation| {
+        matches!(operation, DiskOperation::Read { file, bypasses_cache: false, .. }
+            if file.kind == FileKind::Log && file.number >= 2)
+            && READ_COUNT.fetch_add(1, Ordering::Relaxed) < 3
+    };
+    copy.wait_until_idle();
+    assert_eq!(copy.store.get_state(), driver.store.get_state());
 }
