@@ -12,7 +12,7 @@ use pipevol_protocol::{
 };
 use smallvec::SmallVec;
 
-use super::failure_detector::{Verdict, WaitKind, WaitStarts, Waits};
+use super::failure_detector::{FailureDetector, Verdict, WaitKind, WaitStarts, Waits};
 use super::peer::{LinkState, Peer, Ping, Role, Suspicion};
 use super::replica_set::QueryOwner;
 use super::{Phase, ShardController};
@@ -46,6 +46,8 @@ impl ShardController {
         link.is_open = true;
         if peer.role == Role::Candidate {
             peer.opened_state = Some(state);
+            // A slow open is no pause of the member that this candidate becomes.
+            peer.detector = FailureDetector::default();
             // A store reports only changes, and a rebuild of an idle volume changes no position.
             self.record_progress(now, index, progress);
             let summary = OpenedSummary {

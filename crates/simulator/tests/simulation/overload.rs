@@ -154,3 +154,20 @@ fn takeover_by_a_starved_controller_evicts_none() -> CheckResult {
     assert_eq!(simulation.get_eviction_count(), 0);
     simulation.check_recovery()
 }
+
+#[test]
+fn slow_open_does_not_evict_the_replica_after_its_join() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.reduce_members(&REPLICAS[1..])?;
+    simulation.cluster.start_node(REPLICAS[0]);
+    set_disk_stall(&mut simulation, REPLICAS[0], true);
+    simulation.run_for(4 * SECOND)?;
+    set_disk_stall(&mut simulation, REPLICAS[0], false);
+    simulation.wait_for_members(&REPLICAS)?;
+    let deadline = simulation.cluster.get_time() + 200 * MILLISECOND;
+    while simulation.cluster.get_time() < deadline {
+        simulation.run_requests(100)?;
+    }
+    assert_eq!(simulation.get_eviction_count(), 1);
+    Ok(())
+}
