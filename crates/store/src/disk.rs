@@ -8,6 +8,7 @@ use bytes::Bytes;
 use pipevol_protocol::{VolumeId, define_counter};
 use smallvec::SmallVec;
 
+use crate::journal::request::JournalOperation;
 use crate::journal::{JournalRequest, JournalTail};
 
 define_counter! {
@@ -137,6 +138,10 @@ pub enum DiskOperation {
 impl DiskOperation {
     pub fn is_sync(&self) -> bool {
         matches!(self, Self::Sync { .. } | Self::SyncDirectory | Self::WriteDurably { .. })
+    }
+
+    pub fn is_journal_commit(&self) -> bool {
+        matches!(self, Self::Journal(request) if matches!(request.operation, JournalOperation::Commit { .. }))
     }
 }
 

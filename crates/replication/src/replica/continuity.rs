@@ -1,8 +1,9 @@
 //! Decides whether a store still holds what it has acknowledged, from positions that are kept outside
 //! its data directory.
 
-use pipevol_protocol::{Continuity, Epoch, Position};
+use pipevol_protocol::{Continuity, Epoch, Position, StoreError};
 use pipevol_store::WitnessId;
+use pipevol_store::disk::{DiskError, DiskRequest, DiskRequestId, DiskResult};
 
 /// Survives a crash of the process and a change of the data directory, but not a reboot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,11 +28,21 @@ pub(super) struct ContinuityTracker {
     continuity: Continuity,
     witness: Witness,
     recorded: Witness,
+    /// The syncs in flight, each with whether it is a commit to the journal.
+    pending_syncs: foldhash::HashMap<DiskRequestId, bool>,
+    /// Since the last recovery. The store fails only once its other syncs of that round have completed.
+    has_failed_sync: bool,
 }
 
 impl ContinuityTracker {
     pub fn new(witness: Witness) -> Self {
-        Self { continuity: Continuity::Unproven, witness, recorded: witness }
+        Self {
+            continuity: Continuity::Unproven,
+            witness,
+            recorded: witness,
+            pending_syncs: Default::default(),
+            has_failed_sync: false,
+        }
     }
 
     /// `rank` is the position through which the store has every mutation.
@@ -44,6 +55,7 @@ impl ContinuityTracker {
     }
 
     pub fn handle_recovery(&mut self, id: WitnessId, fence_epoch: Epoch, held: Position) {
+        self.has_failed_sync = false;
         let recovered = Position { epoch: fence_epoch, ..held };
         let is_outdated = std::mem::replace(&mut self.witness.id, id) != id;
         self.witness.held.take_if(|witness| is_outdated || recovered < *witness);
@@ -53,7 +65,9 @@ impl ContinuityTracker {
     }
 
     pub fn handle_confirmation(&mut self) {
-        self.continuity = Continuity::Uninterrupted;
+        if !self.has_failed_sync {
+            self.continuity = Continuity::Uninterrupted;
+        }
     }
 
     /// The store is closed without a sync, and must reach the witness again.
@@ -61,7 +75,33 @@ impl ContinuityTracker {
         self.continuity = Continuity::Unproven;
     }
 
-    pub fn handle_failure(&mut self) {
+    /// An I/O error other than a failed sync loses no more than a process crash just before it.
+    pub fn handle_failure(&mut self, error: &StoreError) {
+        match error {
+            StoreError::Io(_) => self.handle_restart(),
+            _ => self.end_continuity(),
+        }
+    }
+
+    pub fn record_disk_request(&mut self, request: &DiskRequest) {
+        let is_commit = request.operation.is_journal_commit();
+        if is_commit || request.operation.is_sync() {
+            self.pending_syncs.insert(request.id, is_commit);
+        }
+    }
+
+    pub fn handle_disk_completion(&mut self, id: DiskRequestId, result: &DiskResult) {
+        match (self.pending_syncs.remove(&id), result) {
+            // A journal without room has written nothing.
+            (Some(true), Err(DiskError::NoSpace)) | (None, _) | (_, Ok(_)) => {}
+            (Some(_), Err(_)) => {
+                self.has_failed_sync = true;
+                self.end_continuity();
+            }
+        }
+    }
+
+    fn end_continuity(&mut self) {
         (self.continuity, self.witness.held) = (Continuity::Unproven, None);
     }
 
@@ -91,7 +131,25 @@ impl ContinuityTracker {
 
 #[cfg(test)]
 mod tests {
+    use pipevol_protocol::VolumeId;
+    use pipevol_store::disk::DiskOperation;
+
     use super::*;
+
+    #[test]
+    fn failed_sync_clears_the_witness_before_the_store_fails() {
+        let (mut tracker, id) = (ContinuityTracker::new(Witness::default()), DiskRequestId(1));
+        let confirm_store = |tracker: &mut ContinuityTracker| {
+            tracker.handle_confirmation();
+            tracker.record_progress(Epoch(1), Position::default(), None);
+            tracker.get_witness().held
+        };
+        assert!(confirm_store(&mut tracker).is_some());
+        let operation = DiskOperation::SyncDirectory;
+        tracker.record_disk_request(&DiskRequest { id, volume: VolumeId(1), operation });
+        tracker.handle_disk_completion(id, &Err(DiskError::Device));
+        assert_eq!(confirm_store(&mut tracker), None);
+    }
 
     #[test]
     fn confirmed_epoch_replaces_the_witness_of_another_history() {

@@ -173,6 +173,7 @@ impl ReplicaShard {
             return self.actions.extend(self.inspector.handle_disk_completion(id, result));
         }
         self.disk_request_count -= 1;
+        self.continuity.handle_disk_completion(id, &result);
         if let Some(store) = &mut self.store {
             store.handle_disk_completion(now, id, result);
         }
@@ -247,6 +248,7 @@ impl ReplicaShard {
             }
             if let Some(request) = store.poll_disk_request(now) {
                 self.disk_request_count += 1;
+                self.continuity.record_disk_request(&request);
                 return Some(ReplicaAction::Disk(request));
             }
             match store.poll_event()? {
@@ -356,7 +358,7 @@ impl ReplicaShard {
     fn fail_store(&mut self, error: StoreError) {
         let ShardKey { volume, shard } = self.config.key;
         tracing::warn!(%volume, %shard, %error, "store failed");
-        self.continuity.handle_failure();
+        self.continuity.handle_failure(&error);
         if !self.is_recovered {
             self.actions.push_back(ReplicaAction::PublishSummary(Err(error.clone())));
         }

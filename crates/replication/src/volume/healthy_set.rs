@@ -77,7 +77,7 @@ impl VolumeController {
             Failure::Refused(Refusal::Store(error)) if is_new => {
                 let node = self.context.get_node_name(disk);
                 let message = format!(
-                    "the replica on {node} recovers as from power loss: {error}; check its disk"
+                    "the replica on {node} has failed and opens again: {error}; check its disk"
                 );
                 self.context.emit_event(VolumeEventKind::VolumeUnavailable, message);
             }
