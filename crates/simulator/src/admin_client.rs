@@ -207,6 +207,7 @@ fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
         AdminRequest::Snapshot(source, _, SnapshotAction::Clone { id, .. }) => {
             checkers.register_volume(id, checkers.observations.get_shard_count(source));
             checkers.unreadable.register_clone(source, id);
+            checkers.losses.register_clone(source, id);
         }
         _ => {}
     }

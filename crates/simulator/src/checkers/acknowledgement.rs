@@ -188,7 +188,7 @@ pub(super) fn check_stored_data(
         (checkers, claim);
     // Until the durable marker is synced, power loss makes damage look like a torn tail. A process crash
     // does not.
-    let is_damaged = losses.get_disk(disk).has_damaged_data;
+    let is_damaged = losses.may_have_damaged_store(disk, key);
     let (interruption, max_loss) = match claim.is_durable && !is_damaged {
         true => (Interruption::PowerLoss { seed: claim.id.0 }, Loss::Unflushed),
         false => (Interruption::ProcessCrash, Loss::None),
@@ -221,7 +221,9 @@ pub(super) fn check_stored_data(
         let get_content =
             |blocks: &ViewContents| blocks.get(&block).copied().unwrap_or(Some(Content::Zero));
         let stored = get_content(&blocks);
-        if is_damaged && matches!(stored, None | Some(Content::Lost)) {
+        if matches!(stored, None | Some(Content::Lost))
+            && losses.may_have_damaged_block(disk, key, block)
+        {
             continue;
         }
         // A rebuild marks a block as lost if damage has left no member with an intact copy.

@@ -104,7 +104,7 @@ pub(super) fn check_departure(
     let records = members.iter().map(|member| checkers.losses.get_disk(*member));
     if has_read_errors(checkers, disk)
         || has_lost_checked_member(checkers, (volume, disk), started_at)
-        || records.clone().all(|record| !record.has_damaged_data && !record.has_damaged_copy)
+        || records.clone().all(|record| record.damaged_at.is_none() && !record.has_damaged_copy)
         || records.clone().any(|record| record.damaged_at >= Some(started_at))
     {
         return Ok(());

@@ -11,6 +11,7 @@ use pipevol_protocol::{
 use super::inspector::{Inspector, Interruption, ViewContents};
 use super::loss_model::Loss;
 use super::observations::{Effect, LinkKey};
+use super::unreadable::iter_blocks;
 use super::{CheckResult, CheckerKind, Checkers};
 use crate::environment::Time;
 
@@ -59,10 +60,16 @@ pub(crate) fn check_members(
                     .get(view_index)
                     .and_then(|(_, blocks)| blocks.get(block))
                 {
-                    Some(None) => losses.get_disk(store.disk).has_damaged_data,
+                    Some(None) => losses.may_have_damaged_block(store.disk, key, *block),
                     Some(Some(Content::Lost)) => true,
                     _ => false,
                 };
+                let awaits_repair = |store: &StoreContents| {
+                    lacks_copy(store) && losses.may_have_damaged_block(store.disk, key, *block)
+                };
+                if comparison != Comparison::AllDisks && pair.iter().any(awaits_repair) {
+                    return true;
+                }
                 losses.get_allowances(volume).unreadable_blocks
                     && match is_quiet {
                         true => stores.iter().all(lacks_copy),
@@ -85,7 +92,9 @@ pub(crate) fn check_verify_report(
     started_at: Time,
     report: &VerifyReport,
 ) -> CheckResult {
-    if report.mismatch_count == 0 || checkers.losses.has_unreadable_disk(started_at) {
+    if report.mismatch_count <= checkers.losses.count_unwritten_blocks()
+        || checkers.losses.has_unreadable_disk(started_at)
+    {
         return Ok(());
     }
     report_violation(format!("verify found mismatches: {report:?}"))
@@ -100,8 +109,19 @@ pub(super) fn check_reported_damage(
     let disk = checkers.losses.get_disk(link.disk);
     let is_explained = match response {
         Response::Store(StoreResponse::Reply { reply: StoreReply::Blocks(runs), .. }) => {
+            let is_unwritten = |checksum| {
+                checkers
+                    .losses
+                    .iter_unwritten_blocks(link.disk, link.key)
+                    .any(|(_, other)| other == checksum)
+            };
             disk.has_damaged_data
-                || !runs.iter().any(|run| matches!(run, BlockRun::Data(data) if !data.is_intact()))
+                || iter_blocks(runs).all(|(run, index)| match run {
+                    BlockRun::Data(data) => {
+                        data.slice_block(index).is_intact() || is_unwritten(data.checksums[index])
+                    }
+                    _ => true,
+                })
         }
         Response::Refused(Refusal::Store(StoreError::Damaged(_))) => disk.has_damaged_metadata,
         _ => true,

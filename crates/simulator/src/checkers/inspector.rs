@@ -47,6 +47,12 @@ impl StoreScan {
     pub fn is_lost(&self, block: BlockIndex) -> bool {
         self.lost_ranges.iter().any(|range| range.contains(&block))
     }
+
+    fn iter_unreadable_ranges(&self) -> impl Iterator<Item = BlockRange> {
+        let entries =
+            self.entries.values().filter(|entry| entry.is_corrupt || entry.content.is_lost());
+        entries.map(|entry| entry.key.block..entry.key.block + 1).chain(self.lost_ranges.clone())
+    }
 }
 
 /// A disk, and the memory of its host that survives a process crash.
@@ -76,6 +82,26 @@ impl Inspector<'_> {
         };
         let copies = Vec::from_iter(disks.iter().filter_map(list_positions));
         (0..keys.len()).all(|index| copies.iter().any(|copy| copy[index] > base))
+    }
+
+    /// Whether the stores of `key` open on all `disks`, and one block is unreadable on each.
+    pub fn has_block_without_copy(&self, disks: &[DiskId], key: ShardKey) -> bool {
+        let scans: Vec<_> = Result::from_iter(disks.iter().map(|disk| self.scan_store(*disk, key)))
+            .unwrap_or_default();
+        scans.iter().flat_map(StoreScan::iter_unreadable_ranges).any(
+            |BlockRange { start, .. }| {
+                scans
+                    .iter()
+                    .all(|scan| scan.iter_unreadable_ranges().any(|range| range.contains(&start)))
+            },
+        )
+    }
+
+    pub fn has_damaged_metadata(&self, disk: DiskId, key: ShardKey) -> bool {
+        matches!(
+            self.recover_store(disk, key, Interruption::ProcessCrash),
+            Err(StoreError::Damaged(_))
+        )
     }
 
     pub(super) fn get_witnessed_position(&self, disk: DiskId, key: ShardKey) -> Option<Position> {

@@ -4,17 +4,19 @@
 //! after the fault. Nothing is allowed while, in every shard, some member has no fault against it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::ops::Range;
 use std::time::Duration;
 
 use pipevol_protocol::{
-    Continuity, DiskId, Membership, OpenedShard, OwnerId, Position, Request, Revision, ShardKey,
-    StoreRequest, VolumeId,
+    BlockIndex, Checksum, Continuity, DiskId, Membership, OpenedShard, OwnerId, Position, Request,
+    Revision, ShardKey, StoreRequest, VolumeId,
 };
 use pipevol_store::disk::{FileId, FileKind};
 
 use super::Invocation;
 use super::observations::{LinkKey, Observations, get_complete_position, is_serving};
+use super::unmarked_flushes::UnmarkedFlushes;
 use crate::environment::Time;
 
 /// What one shard has received, its volume controller knows after this long.
@@ -24,6 +26,9 @@ const REPORT_DELAY: Duration = Duration::from_millis(20);
 pub(crate) enum DiskFault {
     PowerLoss,
     FailedSync(ShardKey),
+    /// The store has received the error of a sync of its directory or of the journal. That drops no data, but
+    /// recovery then has no witness, and takes damage for a torn tail.
+    EndedContinuity(ShardKey),
     Wipe,
     OldImage,
     /// In one copy of a superblock, a manifest, a log, a frame header or the markers. It loses nothing.
@@ -78,6 +83,9 @@ pub(super) struct DiskRecord {
 #[derive(Clone, Copy, Default)]
 struct StoreRecord {
     sync_failed_at: Option<Time>,
+    continuity_ended_at: Option<Time>,
+    /// When the store last opened without a flush whose marker a power loss had undone.
+    flush_torn_at: Option<Time>,
     /// When the store sent the `Opened` that a controller last confirmed.
     confirmed_at: Option<Time>,
     /// When the store last proved that it had received a confirmation, which starts its witness.
@@ -109,13 +117,15 @@ pub(crate) struct Allowances {
     /// Each use of this also needs evidence for the block in question.
     pub unreadable_blocks: bool,
     /// Reads may return any earlier version: the volume was salvaged, or its only copy was rolled
-    /// back, across a reboot, to a point above the watermark while no controller was alive.
+    /// back, across a reboot, to a point above the watermark while no controller was alive. An old image
+    /// does that, and so does a torn flush: see [`UnmarkedFlushes`].
     pub old_data: bool,
 }
 
 #[derive(Default)]
 struct VolumeRecord {
     created_at: Time,
+    clone_source: Option<VolumeId>,
     allowances: Allowances,
     /// The end of the latest period in which every member of a shard lacked writes. Cleared once
     /// those are on stable storage again, or a new owner has served.
@@ -128,6 +138,8 @@ struct VolumeRecord {
 
 #[derive(Default)]
 pub(crate) struct LossModel {
+    pub unmarked_flushes: UnmarkedFlushes,
+    unwritten_blocks: BTreeMap<(DiskId, ShardKey), Vec<(BlockIndex, Checksum)>>,
     disks: BTreeMap<DiskId, DiskRecord>,
     stores: BTreeMap<(DiskId, ShardKey), StoreRecord>,
     volumes: BTreeMap<VolumeId, VolumeRecord>,
@@ -143,6 +155,10 @@ impl LossModel {
 
     pub fn record_salvage(&mut self, volume: VolumeId) {
         self.get_volume(volume).allowances.old_data = true;
+    }
+
+    pub fn register_clone(&mut self, source: VolumeId, clone: VolumeId) {
+        self.get_volume(clone).clone_source = Some(source);
     }
 
     pub fn record_clone(&mut self, source: VolumeId, clone: VolumeId) {
@@ -203,6 +219,10 @@ impl LossModel {
         self.get_disk(disk).has_damaged_data
     }
 
+    pub fn has_damaged_metadata(&self, disk: DiskId) -> bool {
+        self.get_disk(disk).has_damaged_metadata
+    }
+
     pub fn record_damaged_file(&mut self, disk: DiskId, key: ShardKey, file: FileId) {
         self.damaged_files.insert((disk, key, file));
     }
@@ -211,16 +231,53 @@ impl LossModel {
         self.damaged_files.contains(&(disk, key, file))
     }
 
-    /// Whether a fault has hit a file that may have the other copy of what `file` has.
-    pub fn has_damaged_other_copy(&self, disk: DiskId, key: ShardKey, file: FileId) -> bool {
-        let is_other_copy = |other: FileId| match file.kind {
-            FileKind::Manifest => other.number.abs_diff(file.number) == 3,
-            FileKind::Log => other.number.abs_diff(file.number) == 2,
-            FileKind::Journal => true,
-            FileKind::Index | FileKind::Segment => false,
-        };
-        self.damaged_files.iter().any(|&(other_disk, other_key, other)| {
-            (other_disk, other_key, other.kind) == (disk, key, file.kind) && is_other_copy(other)
+    /// The log of the store has a witnessed record of this version, whose data never reached the device.
+    pub(super) fn record_unwritten_block(
+        &mut self,
+        now: Time,
+        (disk, key): (DiskId, ShardKey),
+        block: BlockIndex,
+        checksum: Checksum,
+    ) {
+        self.unwritten_blocks.entry((disk, key)).or_default().push((block, checksum));
+        self.disks.entry(disk).or_default().damaged_at = Some(now);
+    }
+
+    /// A clone inherits those of its source.
+    pub(super) fn iter_unwritten_blocks(
+        &self,
+        disk: DiskId,
+        key: ShardKey,
+    ) -> impl Iterator<Item = (BlockIndex, Checksum)> {
+        let volumes = successors(Some(key.volume), |volume| self.volumes.get(volume)?.clone_source);
+        let stores = volumes.map(move |volume| (disk, ShardKey { volume, ..key }));
+        stores.filter_map(|store| self.unwritten_blocks.get(&store)).flatten().copied()
+    }
+
+    pub(super) fn count_unwritten_blocks(&self) -> u64 {
+        self.unwritten_blocks.values().map(|blocks| blocks.len() as u64).sum()
+    }
+
+    pub(super) fn may_have_damaged_store(&self, disk: DiskId, key: ShardKey) -> bool {
+        self.has_damaged_data(disk) || self.iter_unwritten_blocks(disk, key).next().is_some()
+    }
+
+    pub(super) fn may_have_damaged_block(
+        &self,
+        disk: DiskId,
+        key: ShardKey,
+        block: BlockIndex,
+    ) -> bool {
+        self.has_damaged_data(disk)
+            || self.iter_unwritten_blocks(disk, key).any(|(other, _)| other == block)
+    }
+
+    /// Whether a fault has hit a file that can have the data of the last records of the store.
+    fn may_have_damaged_tail(&self, disk: DiskId, key: ShardKey) -> bool {
+        self.damaged_files.iter().any(|&(other_disk, other_key, file)| {
+            other_disk == disk
+                && (file.kind == FileKind::Journal
+                    || (other_key, file.kind) == (key, FileKind::Segment))
         })
     }
 
@@ -239,9 +296,15 @@ impl LossModel {
         let adopted_at = volume.adoption_times.get(&disk).copied();
         // The link that confirms an adopted replica was opened before the adoption.
         let is_adopted = adopted_at.is_some() && store.confirmed_at.is_none();
-        if record.has_damaged_metadata || record.replaced_at >= confirmed_at || is_adopted {
+        if record.has_damaged_metadata
+            || record.replaced_at >= confirmed_at
+            || is_adopted
+            || store.flush_torn_at > confirmed_at
+        {
             Loss::Flushed
-        } else if record.unsynced_lost_at.max(store.sync_failed_at) >= confirmed_at {
+        } else if record.unsynced_lost_at.max(store.sync_failed_at) >= confirmed_at
+            || (store.continuity_ended_at >= confirmed_at && self.may_have_damaged_tail(disk, key))
+        {
             Loss::Unflushed
         } else {
             Loss::None
@@ -262,6 +325,7 @@ impl LossModel {
         let record = self.disks.entry(disk).or_default();
         match fault {
             DiskFault::PowerLoss => {
+                self.unmarked_flushes.record_power_loss(disk);
                 (record.unsynced_lost_at, record.rebooted_at) = (Some(now), Some(now))
             }
             DiskFault::Wipe | DiskFault::OldImage => {
@@ -291,6 +355,9 @@ impl LossModel {
             DiskFault::FailedSync(key) => {
                 self.stores.entry((disk, key)).or_default().sync_failed_at = Some(now);
             }
+            DiskFault::EndedContinuity(key) => {
+                self.stores.entry((disk, key)).or_default().continuity_ended_at = Some(now);
+            }
         }
     }
 
@@ -307,7 +374,17 @@ impl LossModel {
         let membership = observations.get_membership(link.key.volume);
         let watermark =
             membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
+        let position = opened.state.position;
+        let torn_positions = (self.unmarked_flushes.record_opened((link.disk, link.key), position))
+            .filter(|range| {
+                range.contains(&position) && self.may_have_damaged_tail(link.disk, link.key)
+            });
         let store = self.stores.entry((link.disk, link.key)).or_default();
+        if let Some(positions) = torn_positions {
+            tracing::debug!("damage has torn a flush whose marker a power loss undid");
+            store.flush_torn_at = Some(now);
+            store.destroyed_position = store.destroyed_position.max(positions.end);
+        }
         store.is_unproven =
             opened.continuity == Continuity::Unproven && store.confirmed_at.is_some();
         if Some(&rank) >= watermark && store.witnessed_at <= rebooted_at {
@@ -415,20 +492,23 @@ impl LossModel {
             (false, false, false);
         for key in observations.iter_shards(volume) {
             let is_damaged = |disk: &DiskId| {
-                self.get_disk(*disk).has_damaged_data
+                self.may_have_damaged_store(*disk, key)
                     || self.get_loss(*disk, key) > Loss::None
                     || self.get_store(*disk, key).is_unproven
             };
             let passes_watermark = |disk: &DiskId| {
                 let store = self.get_store(*disk, key);
                 let replaced_at = self.get_disk(*disk).replaced_at;
-                replaced_at.is_some()
-                    && (store.confirmed_at..store.passed_watermark_at).contains(&replaced_at)
+                let is_old_image = replaced_at.is_some()
+                    && (store.confirmed_at..store.passed_watermark_at).contains(&replaced_at);
+                is_old_image
+                    || (store.confirmed_at < store.flush_torn_at
+                        && store.flush_torn_at <= store.passed_watermark_at)
             };
             let loss = healthy_set.iter().map(|disk| self.get_loss(*disk, key)).min();
             lacks_writes |= loss > Some(Loss::None);
             lacks_intact_copy |= healthy_set.iter().all(is_damaged)
-                && healthy_set.iter().any(|disk| self.get_disk(*disk).has_damaged_data);
+                && healthy_set.iter().any(|disk| self.may_have_damaged_store(*disk, key));
             has_undetectable_image |=
                 loss == Some(Loss::Flushed) && healthy_set.iter().any(passes_watermark);
         }

@@ -17,6 +17,7 @@ mod revocation;
 mod staleness;
 #[cfg(test)]
 mod tests;
+mod unmarked_flushes;
 mod unreadable;
 
 use std::collections::BTreeMap;
@@ -25,7 +26,8 @@ use pipevol_api::{Assignments, RecoveryPlan};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
     CatalogChange, Checksum, Content, DiskId, ExportId, Membership, Mutation, Operation,
-    OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, View, VolumeId,
+    OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, StoreResponse, View,
+    VolumeId,
 };
 use rand::Rng;
 
@@ -228,6 +230,15 @@ impl Checkers {
             self.losses.record_opened(self.now, &self.observations, link, opened);
             self.revocation.record_opened(&self.observations, link, opened);
             self.update_allowances(link.key.volume, false);
+        } else if let Response::Store(StoreResponse::Progress(progress)) = response {
+            let is_sole_member = self.observations.list_members(link.key.volume) == [link.disk];
+            let store = (link.disk, link.key);
+            self.losses.unmarked_flushes.record_report(
+                self.now,
+                store,
+                progress.durable,
+                is_sole_member,
+            );
         }
     }
 
@@ -357,8 +368,9 @@ impl Checkers {
         }
     }
 
-    /// A restored image of `disk` lacks `unwritten_blocks`. If its log has their records and reaches the
-    /// host's witness, no store can tell that from damage to those blocks.
+    /// `disk` lacks `unwritten_blocks`: it is an image from before their writes, or the process ended before it
+    /// received the error of their sync. If the log has their records and reaches the host's witness, no
+    /// store can tell that from damage to those blocks.
     pub fn observe_unwritten_blocks(
         &mut self,
         inspector: &Inspector,
@@ -376,8 +388,14 @@ impl Checkers {
                 if let Content::Data(checksum) = entry.content
                     && checksums.contains(&checksum)
                 {
-                    tracing::debug!("old image has a witnessed record without its data");
-                    self.observe_fault(disk, DiskFault::DamagedData);
+                    tracing::debug!("disk has a witnessed record without its data");
+                    self.losses.record_unwritten_block(
+                        self.now,
+                        (disk, *key),
+                        entry.key.block,
+                        checksum,
+                    );
+                    self.update_allowances(key.volume, false);
                 }
             }
         }

@@ -1,5 +1,5 @@
 //! After the faults stop, every request and command finishes, and every volume becomes healthy and
-//! serves I/O. An operator intervenes only where no member has every flushed write.
+//! serves I/O. An operator intervenes only where no member has every flushed write, or an intact copy of a block.
 
 use std::time::Duration;
 
@@ -56,6 +56,7 @@ pub(crate) fn wait_with_salvage(
                     .operator
                     .queue_request(AdminRequest::Volume(volume, VolumeAction::Salvage));
             }
+            simulation.cluster.delete_retained_stores();
         }
     }
     Ok(())

@@ -7,7 +7,8 @@ use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::{OperationId, Request};
 use pipevol_manager::rules::VolumeAction;
 use pipevol_protocol::{
-    BLOCK_SIZE, DiskId, LostRange, Response, ScanEntry, Sequence, ShardIndex, ShardKey, StoreReply,
+    BLOCK_SIZE, BlockData, BlockRun, Checksum, Continuity, DiskId, LostRange, OpenedShard,
+    Position, Response, ScanEntry, Sequence, ShardIndex, ShardKey, ShardState, StoreReply,
     StoreResponse, Tag, View, VolumeId,
 };
 use pipevol_store::StoreTuning;
@@ -15,6 +16,7 @@ use pipevol_store::disk::{FileId, FileKind};
 
 use super::acknowledgement::{StorageClaim, check_stored_data};
 use super::erasure::{LostMark, check_departure, check_lost_mark};
+use super::identity::check_reported_damage;
 use super::loss_model::Loss;
 use super::progress::forget_lost_objects;
 use super::{CheckResult, CheckerKind, DiskFault, InspectedHost, Inspector, LinkKey};
@@ -265,5 +267,77 @@ fn withdrawn_salvage_excuses_a_revocation_only_in_the_next_commit() -> CheckResu
     revocation.record_salvage_count(CONTROLLER, VOLUME, 0);
     let results = [(); 2].map(|()| revocation.take_pending_salvage(VOLUME, &membership));
     assert_eq!(results, [true, false]);
+    Ok(())
+}
+
+#[test]
+fn repaired_copy_of_metadata_excuses_no_loss_unless_an_image_restores_its_damage() -> CheckResult {
+    let [first, second] = [0, 3].map(|number| FileId { kind: FileKind::Manifest, number });
+    for restores_image in [false, true] {
+        let (mut simulation, damage) = (start_volume()?, Damage::FlipBit { bit_offset: 0 });
+        simulation.cluster.damage_file(REPLICAS[0], KEY, first, damage);
+        let image = simulation.cluster.save_disk_image(REPLICAS[0]);
+        write_block(&mut simulation)?;
+        let (cluster, disk) = (&mut simulation.cluster, image.id);
+        if restores_image {
+            cluster.restore_disk(REPLICAS[0], image)?;
+        }
+        cluster.damage_file(REPLICAS[0], KEY, second, damage);
+        assert_eq!(cluster.get_checkers().losses.has_damaged_metadata(disk), restores_image);
+    }
+    Ok(())
+}
+
+#[test]
+fn unwritten_block_excuses_no_other_damage() -> CheckResult {
+    let mut simulation = start_volume()?;
+    let disk = simulation.cluster.get_disk(REPLICAS[0]).id;
+    let link = observe_scan(&mut simulation, disk, Vec::new(), Vec::new())?;
+    let checkers = simulation.cluster.get_checkers();
+    checkers.losses.record_unwritten_block(checkers.now, (disk, KEY), 0, Checksum(1));
+    for (checksum, expected) in [(1, None), (2, Some(CheckerKind::Identity))] {
+        let mut data = BlockData::new(vec![0; BLOCK_SIZE].into());
+        data.checksums[0] = Checksum(checksum);
+        let reply = StoreReply::Blocks([BlockRun::Data(data)].into());
+        let response = Response::Store(StoreResponse::Reply { tag: Tag(0), reply });
+        assert_eq!(get_failed_checker(check_reported_damage(checkers, link, &response)), expected);
+    }
+    assert_eq!(
+        [0, 1].map(|block| checkers.losses.may_have_damaged_block(disk, KEY, block)),
+        [true, false]
+    );
+    Ok(())
+}
+
+#[test]
+fn lost_flush_is_excused_only_by_damage_and_a_power_loss_before_its_marker() -> CheckResult {
+    for (delay_ms, is_damaged, lost_write_count, expected) in [
+        (0, true, 1, Loss::Flushed),
+        (11, true, 1, Loss::Unflushed),
+        (0, false, 1, Loss::Unflushed),
+        (0, true, 2, Loss::Unflushed),
+    ] {
+        let mut simulation = start_volume()?;
+        let write = Request::Write { offset: 0, length: BLOCK_SIZE as u64, is_durable: true };
+        simulation.execute_requests(VOLUME, View::Head, &[write])?;
+        simulation.run_for(Duration::from_millis(delay_ms))?;
+        simulation.cluster.cut_power(REPLICAS[0])?;
+        if is_damaged {
+            let segment = FileId { kind: FileKind::Segment, number: 0 };
+            simulation.cluster.damage_file(REPLICAS[0], KEY, segment, Damage::Delete);
+        }
+        let disk = simulation.cluster.get_disk(REPLICAS[0]).id;
+        let link = observe_scan(&mut simulation, disk, Vec::new(), Vec::new())?;
+        let checkers = simulation.cluster.get_checkers();
+        let durable = checkers.observations.get_progress(disk, KEY).durable;
+        let position =
+            Position { sequence: Sequence(durable.sequence.0 - lost_write_count), ..durable };
+        let (state, continuity) =
+            (ShardState { position, ..Default::default() }, Continuity::Unproven);
+        let (space, damage_count, known_stamps) = Default::default();
+        let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
+        checkers.observe_sent_response(link, &Response::Opened(opened.into()));
+        assert_eq!(checkers.losses.get_loss(disk, KEY), expected);
+    }
     Ok(())
 }

@@ -4,18 +4,24 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{BLOCK_SIZE, Checksum, DiskId, ShardKey};
-use pipevol_store::disk::{DiskOperation, DiskRequest, DiskRequestId, DiskResult, FileKind};
+use pipevol_store::disk::{
+    DiskError, DiskOperation, DiskRequest, DiskRequestId, DiskResult, FileId, FileKind,
+};
 use pipevol_store::journal::{JOURNAL_KEY, Journal, JournalTuning};
 use pipevol_store::memory_disk::{MemoryDisk, PendingRequest};
 use pipevol_supervision::VolumeMarkers;
 use rand::Rng;
 
 use super::Context;
+use super::damaged_copies::DamagedCopies;
 use crate::checkers::DiskFault;
 use crate::clock::START_INSTANT;
-use crate::environment::Environment;
+use crate::environment::{Environment, Time};
 use crate::message::{Machine, Message, NodeId, Route};
 use crate::random::{Random, RandomExt};
+
+/// The journal must start the write of a flush's marker within this time.
+const MAX_MARKER_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskFaults {
@@ -32,14 +38,18 @@ pub struct DiskFaults {
     pub failed_sync_index: Option<u32>,
 }
 
+/// A store, its segment and a byte offset.
+type SlotAddress = (ShardKey, FileId, u64);
+
 /// The contents of a data directory, which include the disk's id.
 #[derive(Clone)]
 pub struct DiskImage {
     pub id: DiskId,
     pub files: MemoryDisk,
     pub markers: VolumeMarkers,
-    /// In a saved image, the checksums of the blocks whose writes to a segment were in flight.
-    pub(super) unwritten_blocks: BTreeMap<ShardKey, Vec<Checksum>>,
+    pub(super) damaged_copies: DamagedCopies,
+    /// The blocks whose writes have started and not succeeded.
+    unwritten_blocks: BTreeMap<SlotAddress, Checksum>,
 }
 
 impl DiskImage {
@@ -48,9 +58,69 @@ impl DiskImage {
             id: DiskId(environment.allocate_id().into()),
             files: MemoryDisk::default(),
             markers: VolumeMarkers::default(),
+            damaged_copies: DamagedCopies::default(),
             unwritten_blocks: BTreeMap::new(),
         }
     }
+
+    pub(super) fn list_unwritten_blocks(&self) -> BTreeMap<ShardKey, Vec<Checksum>> {
+        group_by_key(self.unwritten_blocks.iter().map(|((key, ..), checksum)| (*key, *checksum)))
+    }
+
+    fn record_start(&mut self, id: u64, request: &PendingRequest) {
+        self.damaged_copies.record_start(id, request);
+        for (slot, block) in list_written_slots(request) {
+            self.unwritten_blocks.insert(slot, Checksum::compute(block));
+        }
+    }
+
+    fn record_success(&mut self, id: u64, request: &PendingRequest) {
+        self.damaged_copies.record_success(id, &request.operation);
+        for (slot, _) in list_written_slots(request) {
+            self.unwritten_blocks.remove(&slot);
+        }
+    }
+
+    /// The blocks of `file` that are only in the page cache, and that no sync will write.
+    fn list_cache_only_blocks(&self, key: ShardKey, file: FileId) -> Vec<Checksum> {
+        let (mut device, operation) = (self.files.clone(), DiskOperation::DropCache { file });
+        device
+            .execute_request(
+                key.shard,
+                DiskRequest { id: DiskRequestId(0), volume: key.volume, operation },
+            )
+            .ok();
+        let [cached, stored] =
+            [&self.files, &device].map(|files| files.read_file(key, file).unwrap_or_default());
+        let mut stored_blocks = stored.chunks(BLOCK_SIZE);
+        let blocks = cached.chunks(BLOCK_SIZE).filter(|block| stored_blocks.next() != Some(block));
+        blocks.map(Checksum::compute).collect()
+    }
+}
+
+fn list_written_slots(request: &PendingRequest) -> Vec<(SlotAddress, &[u8])> {
+    match &request.operation {
+        DiskOperation::Write { file, offset, buffers } if file.kind == FileKind::Segment => {
+            let slots = (*offset..).step_by(BLOCK_SIZE).map(|offset| (request.key, *file, offset));
+            slots.zip(buffers.iter().flat_map(|buffer| buffer.chunks(BLOCK_SIZE))).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn group_by_key(
+    blocks: impl Iterator<Item = (ShardKey, Checksum)>,
+) -> BTreeMap<ShardKey, Vec<Checksum>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    blocks.for_each(|(key, checksum)| groups.entry(key).or_default().push(checksum));
+    groups
+}
+
+fn is_marker_write(operation: &DiskOperation) -> bool {
+    matches!(
+        operation,
+        DiskOperation::WriteDurably { file: FileId { kind: FileKind::Journal, number: 0 | 1 }, .. }
+    )
 }
 
 pub(super) struct VirtualDisk {
@@ -68,6 +138,12 @@ pub(super) struct VirtualDisk {
     journal_timer: Option<(u64, Instant)>,
     /// The unanswered requests of stores that still exist.
     journal_requests: BTreeMap<u64, (ShardKey, DiskRequestId)>,
+    /// The syncs and commits whose results the stores have not received, each with the blocks that it dropped.
+    unanswered_syncs: BTreeMap<(ShardKey, DiskRequestId), Vec<Checksum>>,
+    /// The start of the last write of the journal's markers, unless it has succeeded.
+    marker_write_started_at: Option<Time>,
+    /// The start of the last one that has succeeded.
+    marked_until: Time,
 }
 
 impl VirtualDisk {
@@ -85,24 +161,43 @@ impl VirtualDisk {
             journal,
             journal_timer,
             journal_requests,
+            unanswered_syncs: BTreeMap::new(),
+            marker_write_started_at: None,
+            marked_until: Time::ZERO,
         }
     }
 
-    pub fn save_image(&self) -> DiskImage {
-        let mut image = self.image.clone();
-        for (key, request) in self.requests.values() {
-            if let DiskOperation::Write { file, buffers, .. } = &request.operation
-                && file.kind == FileKind::Segment
-            {
-                let blocks = buffers.iter().flat_map(|buffer| buffer.chunks(BLOCK_SIZE));
-                image
-                    .unwritten_blocks
-                    .entry(*key)
-                    .or_default()
-                    .extend(blocks.map(Checksum::compute));
-            }
+    /// The blocks that were dropped by failed syncs whose errors no store has received.
+    pub fn list_dropped_blocks(&self) -> BTreeMap<ShardKey, Vec<Checksum>> {
+        let blocks = self.unanswered_syncs.iter();
+        group_by_key(
+            blocks.flat_map(|((key, _), dropped)| dropped.iter().map(|checksum| (*key, *checksum))),
+        )
+    }
+
+    /// Call when the store of `key` receives `result`.
+    pub fn record_delivery(
+        &mut self,
+        context: &mut Context,
+        key: ShardKey,
+        id: DiskRequestId,
+        result: &DiskResult,
+    ) {
+        if self.unanswered_syncs.remove(&(key, id)).is_some()
+            && matches!(result, Err(DiskError::Device))
+        {
+            context.checkers.observe_fault(self.image.id, DiskFault::EndedContinuity(key));
         }
-        image
+    }
+
+    pub fn close_journal(&mut self, context: &mut Context) {
+        let marked_until = match self.marker_write_started_at.take() {
+            _ if !context.config.store_tuning.uses_journal => Time::MAX,
+            Some(_) => self.marked_until,
+            None => self.marked_until.max(context.environment.now.saturating_sub(MAX_MARKER_DELAY)),
+        };
+        context.checkers.losses.unmarked_flushes.record_process_end(self.image.id, marked_until);
+        self.journal = None;
     }
 
     pub fn recover_journal(&mut self, environment: &Environment) {
@@ -168,6 +263,13 @@ impl VirtualDisk {
         request: DiskRequest,
     ) {
         let id = environment.allocate_id();
+        if key != JOURNAL_KEY
+            && (request.operation.is_sync() || request.operation.is_journal_commit())
+        {
+            self.unanswered_syncs.insert((key, request.id), Vec::new());
+        } else if is_marker_write(&request.operation) {
+            self.marker_write_started_at = Some(environment.now);
+        }
         if let DiskOperation::Journal(operation) = request.operation {
             self.journal_requests.insert(id, (key, request.id));
             self.journal.as_mut().expect("the process is running").handle_request(
@@ -178,8 +280,9 @@ impl VirtualDisk {
             );
             return self.advance_journal(environment);
         }
-        self.requests
-            .insert(id, (key, self.image.files.start_request(key.shard, request).copy_buffers()));
+        let request = self.image.files.start_request(key.shard, request).copy_buffers();
+        self.image.record_start(id, &request);
+        self.requests.insert(id, (key, request));
         let delay = environment.random.sample_latency(self.latency + self.faults.extra_latency);
         environment.schedule_disk_completion(self.node, id, delay);
     }
@@ -202,13 +305,6 @@ impl VirtualDisk {
             {
                 (false, 1.0, Some(DiskFault::DamagedIndex))
             }
-            // With its other copy damaged, a log that fails a read ends early.
-            DiskOperation::Read { file, .. }
-                if file.kind == FileKind::Log
-                    && losses.has_damaged_other_copy(self.image.id, request.key, file) =>
-            {
-                (false, faults.read_error_probability, Some(DiskFault::DamagedMetadata))
-            }
             DiskOperation::Read { .. } => {
                 (false, faults.read_error_probability, Some(DiskFault::ReadError))
             }
@@ -229,7 +325,13 @@ impl VirtualDisk {
         if !is_failed {
             let syncs_damaged_file = matches!(request.operation, DiskOperation::Sync { file }
                 if losses.has_damaged_file(self.image.id, request.key, file));
-            let result = self.image.files.complete_request(request);
+            let result = self.image.files.complete_request(request.clone());
+            if result.is_ok() {
+                self.image.record_success(id, &request);
+                let started_at =
+                    self.marker_write_started_at.take_if(|_| is_marker_write(&request.operation));
+                self.marked_until = started_at.unwrap_or(self.marked_until);
+            }
             // The sync of a file that a fault has deleted fails too. A file that the store itself has removed,
             // or never created, excuses nothing.
             if let Some(fault) = fault.filter(|_| syncs_damaged_file && result.is_err()) {
@@ -243,7 +345,14 @@ impl VirtualDisk {
         if let Some(fault) = fault {
             context.checkers.observe_fault(self.image.id, fault);
         }
-        Some((key, request_id, self.image.files.fail_request(request, random)))
+        let result = self.image.files.fail_request(request.clone(), random);
+        if let DiskOperation::Sync { file: file @ FileId { kind: FileKind::Segment, .. } } =
+            request.operation
+        {
+            self.unanswered_syncs
+                .insert((key, request_id), self.image.list_cache_only_blocks(key, file));
+        }
+        Some((key, request_id, result))
     }
 
     pub fn set_faults(&mut self, environment: &mut Environment, faults: DiskFaults) {
@@ -264,6 +373,7 @@ impl VirtualDisk {
         is_selected: impl Fn(ShardKey) -> bool,
     ) {
         self.journal_requests.retain(|_, (key, _)| !is_selected(*key));
+        self.unanswered_syncs.retain(|(key, _), _| !is_selected(*key));
         for (_, (_, request)) in self.requests.extract_if(.., |_, (key, _)| is_selected(*key)) {
             self.image.files.interrupt_request(request, random);
         }

@@ -245,7 +245,7 @@ impl Cluster {
     pub fn damage_file(&mut self, node: NodeId, key: ShardKey, file: FileId, damage: Damage) {
         tracing::trace!("fault: {damage:?} in {file:?} of {key:?} on {node}");
         let (replica, context) = self.get_replica(node);
-        let DiskImage { id, files, .. } = &mut replica.disk.image;
+        let DiskImage { id, files, damaged_copies, .. } = &mut replica.disk.image;
         let old_bytes = files.read_file(key, file).unwrap_or_default();
         match damage {
             Damage::FlipBit { bit_offset } => files.flip_bit(key, file, bit_offset),
@@ -253,10 +253,10 @@ impl Cluster {
             Damage::Truncate { size_bytes } => files.truncate_file(key, file, size_bytes),
             Damage::Delete => files.delete_file(key, file),
         }
-        let losses = &mut context.checkers.losses;
-        let has_intact_copy = !losses.has_damaged_other_copy(*id, key, file)
+        let has_intact_copy = !damaged_copies.contains_other_copy(key, file)
             && (file.kind != FileKind::Journal || matches!(damage, Damage::FlipBit { .. }));
-        losses.record_damaged_file(*id, key, file);
+        damaged_copies.record_damage(key, file, matches!(damage, Damage::Delete));
+        context.checkers.losses.record_damaged_file(*id, key, file);
         let metadata_fault =
             if has_intact_copy { DiskFault::DamagedCopy } else { DiskFault::DamagedMetadata };
         let fault = match file.kind {
@@ -283,12 +283,12 @@ impl Cluster {
 
     /// Copies the data directory at this instant, without the writes in flight.
     pub fn save_disk_image(&self, node: NodeId) -> DiskImage {
-        self.replicas[&node].disk.save_image()
+        self.replicas[&node].disk.image.clone()
     }
 
     /// Kills the process and restores an earlier copy of its data directory.
     pub fn restore_disk(&mut self, node: NodeId, mut image: DiskImage) -> CheckResult {
-        let (id, unwritten_blocks) = (image.id, std::mem::take(&mut image.unwritten_blocks));
+        let (id, unwritten_blocks) = (image.id, image.list_unwritten_blocks());
         image.files.set_capacity_bytes(MemoryDisk::default().get_available_bytes());
         self.replace_disk(node, image)?;
         self.context.checkers.observe_fault(id, DiskFault::OldImage);
@@ -356,7 +356,18 @@ impl Cluster {
             (NodeId::Controller(_), Some(process)) => process.end_process(&mut self.context),
             (NodeId::Replica(_), _) => {
                 let (replica, context) = self.get_replica(node);
-                replica.end_process(context)
+                let (disk, dropped_blocks) =
+                    (replica.disk.image.id, replica.disk.list_dropped_blocks());
+                let routes = replica.end_process(context);
+                if state == HostState::Crashed {
+                    let inspector = build_inspector(&self.replicas, &self.context.config);
+                    self.context.checkers.observe_unwritten_blocks(
+                        &inspector,
+                        disk,
+                        &dropped_blocks,
+                    );
+                }
+                routes
             }
         };
         let environment = &mut self.context.environment;

@@ -86,7 +86,7 @@ impl ReplicaNode {
     pub fn end_process(&mut self, context: &mut Context) -> Vec<Route> {
         let Some(process) = self.process.take() else { return Vec::new() };
         self.disk.interrupt_requests(&mut context.environment.random, |_| true);
-        self.disk.journal = None;
+        self.disk.close_journal(context);
         process.links.into_values().chain([process.agent.route]).collect()
     }
 
@@ -117,6 +117,7 @@ impl ReplicaNode {
         for message in turn.messages {
             match (message, link) {
                 (Message::DiskCompletion(id, result), _) => {
+                    self.disk.record_delivery(context, key, id, &result);
                     shard.handle_disk_completion(now, id, result);
                 }
                 (_, None) => {}

@@ -89,7 +89,7 @@ fn verify_repairs_one_copy_of_metadata_before_the_other_is_damaged() -> CheckRes
 
 #[test]
 fn old_image_with_a_witnessed_record_and_without_its_data_is_repaired() -> CheckResult {
-    assert_reaches_path("old image has a witnessed record without its data", || {
+    assert_reaches_path("disk has a witnessed record without its data", || {
         for step_count in 0..20 {
             let config =
                 ClusterConfig { seed: step_count, has_staging_rings: false, ..Default::default() };
@@ -102,6 +102,44 @@ fn old_image_with_a_witnessed_record_and_without_its_data_is_repaired() -> Check
             simulation.cluster.restore_disk(REPLICAS[0], image)?;
             simulation.cluster.remove_all_faults();
             assert_eq!(simulation.read_block(0)?, expected);
+            simulation.check_recovery()?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn failed_write_does_not_make_damage_pass_for_a_torn_tail() -> CheckResult {
+    let mut simulation = start_single_copy(ClusterConfig::default())?;
+    let mut expected = Vec::new();
+    for (block, write_error_probability) in [(0, 0.0), (1, 0.0), (2, 1.0)] {
+        let faults = DiskFaults { write_error_probability, ..Default::default() };
+        simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+        simulation.execute_request(build_write(block))?.unwrap();
+        expected.push(simulation.read_block(block)?);
+        simulation.run_for(WRITEBACK_TIME)?;
+    }
+    simulation.kill_all_nodes()?;
+    assert_eq!(damage_block(&mut simulation.cluster, REPLICAS[0], FIRST_SHARD, &expected[0]), 1);
+    simulation.cluster.remove_all_faults();
+    assert!([simulation.read_block(1)?, simulation.read_block(2)?] == expected[1..]);
+    Ok(())
+}
+
+#[test]
+fn blocks_of_a_failed_sync_whose_error_a_crash_has_lost_are_repaired() -> CheckResult {
+    assert_reaches_path("disk has a witnessed record without its data", || {
+        for seed in 0..40 {
+            let config =
+                ClusterConfig { thread_latency: 500 * MICROSECOND, ..build_in_place_config(seed) };
+            let mut simulation = start_empty_volume(config, VolumeConfig::default())?;
+            simulation.execute_request(build_write(0))?.unwrap();
+            simulation.run_for(2 * WRITEBACK_TIME)?;
+            let faults = DiskFaults { sync_error_probability: 1.0, ..Default::default() };
+            simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+            simulation.submit_request(Request::Flush);
+            simulation.run_for(seed as u32 * 50 * MICROSECOND)?;
+            simulation.cluster.kill_node(REPLICAS[0])?;
             simulation.check_recovery()?;
         }
         Ok(())
