@@ -400,7 +400,7 @@ Another model read that narrowing (7788fdf), and the checker changes that follow
 | Lost marks with a checksum (49526a8) | Too wide twice. Such a mark in a read's reply needed no evidence, and a stale store with exactly the lost version could be erased. | Both are reported. `replaced_replica_restores_a_lost_block_before_its_store_is_deleted` shows that the product keeps that store. |
 | The other allowances of 7788fdf; the final check of the promises (30db284); the forced attach (e5d413c); the adapted salvage tests | Stricter, or as strict. Each adapted test asserts the error, and then the same data as before. | |
 
-Three allowances remain wider than their causes, though narrower than in release 0.2.0:
+Three allowances remained wider than their causes, and were [narrowed later](#the-last-three-wide-allowances):
 
 - The old image marks its whole disk as damaged for the rest of the run, as any other damage does.
 - Two damaged copies of metadata excuse the loss of a store even if the first was repaired before the second.
@@ -433,26 +433,50 @@ A build that added metadata damage, data damage and cluster-wide crashes to ever
 One failed, on a bug in the product. The slot reserve alternated forever between two ranges of one segment, with 3.1 million allocations
 in 420 s. Maintenance waited for it, so a damaged index page was never repaired. No checker looks for such a loop of disk requests.
 
-### Seeds that remain open
+## Fifteen open seeds
 
-These replay only on the commit that found them.
+A run of 136,664 seeds from 930000000 had ten violations, and earlier builds had left five. All but 900007533 replay on
+commit c797e57. Each fix of the product has a test, and one build with the fixes disabled failed all of them.
 
-| Seed, commit | Report | What is known |
+### Bugs in the product
+
+| Seed | Cause | Fix | Test |
+|---|---|---|---|
+| 930077962, 920022905 | An image from just before a checkpoint's commit had the whole log, so the ring extended it to the witness. The ring's entries reused slots that the checkpoint had freed. Replay wrote two versions to one slot, and a block was corrupt on a member that counted as current. | An entry names the committed checkpoint, and an older superblock ignores it. | `ring_does_not_extend_an_image_from_before_the_commit_of_a_checkpoint` |
+| 930132852 | A failed write cleared the sole member's witness. A truncated segment then passed for a torn tail, which lost an undamaged, unflushed write. The export rightly stayed, because its client's host had rebooted. | Of the I/O errors, only a failed sync ends continuity. Any other loses no more than a crash just before it. | `failed_write_does_not_make_damage_pass_for_a_torn_tail` |
+| 930003615 | A slow allocation of a log completed after the idle store had removed that log. The next checkpoint took the files for allocated, and failed in their sync. | An allocation for a replaced log is not recorded. | `allocation_that_outlasts_its_log_does_not_fail_the_next_checkpoint` |
+| 930095546 | A replica took seconds to open, which used up its budget of pauses. It joined 0.1 s later, and was evicted as slow. | The failure detector restarts when a candidate opens. | `slow_open_does_not_evict_the_replica_after_its_join` |
+| 920010481 | A bit flipped in the first superblock of an unfinished clone, before its copy was written. The repeated clone took it for an existing, damaged store. | A directory with a blank superblock and no other file is no store. | `damaged_first_superblock_of_an_unfinished_creation_is_no_store` |
+| 900007533 | On commit f8c2342, the slot reserve's [endless loop](#more-damage) | Commit 734cb52 | |
+| None | A failed sync cleared the witness only once the other syncs of its round had completed. | It does so at once. | `failed_sync_clears_the_witness_before_the_store_fails` |
+
+### Errors of the checkers
+
+| Seed | Cause | Now |
 |---|---|---|
-| 920010481, 4d0a274 | An undamaged disk reported damage | A bit flipped in the first superblock of an unfinished clone, before its copy was written. The checker assumes two copies. |
-| 920022905, 4d0a274 | The same | An old image was restored without a reboot, as in seed 731000003496. Not analysed further. |
-| 880000004983, 2027d41 with the checkers of 84535d3 | A timeout, with a healthy volume | A store with a damaged manifest reopens every 0.5 s. Not analysed. |
+| 930014605, 930088391, 900027139 | A member lost power before it had synced the marker of a flush that several had synced, and that flush's data was damaged. The others were wiped or evicted. In the first seed nothing knew better, which is the third case without evidence. In the others the watermark or the controller did, and the volume rightly waited for a salvage. | That store may lack the flush, if it opens at or above its last marked position. A marker counts as synced after 10 ms unless its write is pending or has failed, and at once for a sole member. |
+| 930019364, 930047094 | A segment's sync failed, and the process was killed before it received the error. The log reached the witness, so the dropped blocks were damage. | Exactly those blocks count as damaged. |
+| 930052988 | As seed 731000003496, but the image's data write was waiting for space, and so was not in flight. | An image lacks each write that has started and not succeeded. |
+| 930101263, 880000004983 | A store did not open, and the members had lost a block. The erasure guard keeps such a store, as documented. The first volume stayed below `--min-replicas`. | The operator deletes that store, if the disks show both conditions. Every final check then applies. |
+| None | A failed sync of a directory or the journal ends continuity, so damage can then lose unflushed writes. | That is allowed if the store received the error, and a fault has hit its segments or the journal. |
 
-A run of 136,664 seeds from 930000000, two commits before 52206b1, had ten violations.
+### Wrong guesses and rejected fixes
 
-| Seed | Report | What is known |
-|---|---|---|
-| 930014605 | A stale read | Two flushed writes were lost. One member's syncs stalled just after the flush, and it wrote no marker before it lost power. Its data was damaged, and the other member was wiped. It looks like the third case without evidence, which the checker lacks. |
-| 930132852 | A stale read | No flushed write was lost. The sole member failed a write, its segment was truncated, and the controller's host rebooted. The checker may not count a failed write as it does a failed sync. |
-| 930003615 | An eviction without a fault | A sync found a file missing, after the faults had ended. |
-| 930095546 | The same | Not analysed |
-| 930019364, 930047094, 930077962 | An undamaged disk reported damage | Not analysed |
-| 930052988 | `DataLost` without a fault | Not analysed |
-| 930088391, 930101263 | The volume stays unavailable or degraded | Not analysed |
+- Seeds 930132852 and 920010481 had been put down to the checker, and 920022905 to the cause of seed 731000003496. All three are bugs.
+- Three seeds with the same report were taken for old images. Two of them had none.
+- The late clearing of the witness was found for seed 930047094, but did not cause it: that error never reached the store.
+- The first idea for the ring was that only an evacuation frees a slot that an image still needs. Seed 930077962 had none.
+  Comparing the durable witness before the replay would not do, because a checkpoint need not raise it. An unstaged record after
+  each checkpoint would break the chain too, but makes a write wait for the device.
+- Recovery could take a dropped block from the page cache. That would pass in the simulator only, since segments use direct I/O.
+  A witness that names the syncs in flight would make damage during any such sync a torn tail, and lose undamaged writes.
 
-Seeds 900007533 and 900027139 timed out on an earlier build, and were not analysed. The first looped for 24 million lines of trace.
+### The last three wide allowances
+
+| Excused | Now |
+|---|---|
+| Any damage on a disk whose old image lacked one block | That block of that store, and of its clones. A read must return the checksum of the missing version. |
+| The loss of a store after damage to both copies of metadata, at any two times | The first must not have been overwritten and synced since. An old image brings its damage back. |
+| The same after one failed read of a log whose other copy is damaged | Nothing. Recovery repeats the read: `transient_read_errors_in_the_only_intact_log_lose_no_record`. |
+
+Damage to both copies of a log or manifest that a checkpoint has made obsolete still excuses the loss of the store.
