@@ -77,6 +77,8 @@ pub struct NodeReport {
     pub disks: Vec<DiskReport>,
     /// Replica nodes only. The length of `data_dirs`, which includes the disks that failed to open.
     pub configured_disk_count: Option<usize>,
+    /// Replica nodes only. Release 0.3.0 omits it.
+    pub store_limit: Option<StoreLimit>,
     /// Replica nodes only. One entry for each replica whose stores have been read.
     pub stores: Vec<Evidence>,
     /// Replica nodes only. `stores` lacks some replicas that existed when the process started.
@@ -89,6 +91,14 @@ pub struct NodeReport {
     pub markers: Option<Vec<Evidence>>,
     /// The agent sets this. It is empty if it has not changed since the previous report.
     pub revocations: Revocations,
+}
+
+/// The number of stores for which a node has file descriptors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StoreLimit {
+    pub max_store_count: u64,
+    /// The process's `RLIMIT_NOFILE`.
+    pub max_descriptor_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

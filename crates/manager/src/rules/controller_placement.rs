@@ -9,6 +9,14 @@ use super::Manager;
 use super::records::{NodeMode, VolumeRecord};
 
 impl Manager {
+    pub(super) fn rank_controller(&mut self, name: &str) {
+        let node = &self.nodes[name];
+        let is_eligible = node.record.role == NodeRole::Controller && node.accepts_volumes();
+        if self.placement.update_controller(name, is_eligible.then_some(node.volumes.len())) {
+            self.retry_blocked_volumes();
+        }
+    }
+
     /// An attached volume never moves by itself, because its clients are on its controller's host.
     pub(super) fn relocate_detached_volume(&mut self, now: Instant, id: VolumeId) {
         if !self.volumes[&id].record.exports.is_empty()
@@ -17,7 +25,7 @@ impl Manager {
         {
             return;
         }
-        match self.choose_controller() {
+        match self.placement.choose_controller() {
             Ok(node) => {
                 self.move_controller(now, id, node, "its node is down, draining or removed")
             }
@@ -36,7 +44,8 @@ impl Manager {
                 true => !current.accepts_volumes(),
                 false => request.force && !current.is_up(),
             };
-            let alternative = should_move.then(|| self.choose_controller().ok()).flatten();
+            let alternative =
+                should_move.then(|| self.placement.choose_controller().ok()).flatten();
             return Ok(alternative.unwrap_or_else(|| record.controller.clone()));
         };
         let node = self.find_node(name)?;

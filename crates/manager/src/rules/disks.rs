@@ -151,6 +151,7 @@ impl Manager {
         let previous = std::mem::replace(&mut disk.record, record.clone());
         self.get_node_mut(&previous.node).disks.remove(&id);
         self.get_node_mut(&record.node).disks.insert(id);
+        self.rank_disk(id);
         for volume in self.disks[&id].volumes.clone() {
             self.notify_controller(volume);
             self.queue_repair(volume);

@@ -19,6 +19,7 @@ mod rebuilds;
 mod records;
 mod recovery;
 mod repair;
+mod replica_placement;
 mod salvage;
 mod sessions;
 mod snapshots;
@@ -41,6 +42,7 @@ use pipevol_protocol::{ClusterId, DiskId, VolumeId};
 pub use self::commands::{Command, NodeAction, Operation, Outcome, SnapshotAction, VolumeAction};
 pub use self::descriptions::Page;
 use self::event_log::EventLog;
+use self::placement::Placement;
 use self::rebuilds::Rebuild;
 use self::records::Record;
 pub use self::records::{DecodeError, Records, contains_volumes, prepare_restored_records};
@@ -54,6 +56,8 @@ pub use self::write_queue::{MAX_BATCH_BYTES, MAX_BATCH_WRITES, WriteBatch, Write
 
 /// The period of the checks that depend only on time.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A refused placement is repeated this often, because a disk can gain capacity without any event.
+const PLACEMENT_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Changes within an interval share one pass of repair and rebuild admission. A pass visits every
 /// waiting rebuild, so the interval grows with their count.
 const MIN_SCHEDULING_INTERVAL: Duration = Duration::from_millis(5);
@@ -90,6 +94,7 @@ pub struct Manager {
     options: ManagerOptions,
     swept_at: Instant,
     scheduled_at: Instant,
+    placement_retried_at: Instant,
     needs_scheduling: bool,
     /// An instant, and the Unix time in milliseconds at that instant.
     wall_clock: (Instant, u64),
@@ -109,10 +114,7 @@ pub struct Manager {
 
     revocations: Revocations,
     standby_addresses: BTreeMap<String, SocketAddr>,
-    /// The disks that accept new replicas.
-    disks_by_load: BTreeSet<(placement::DiskRank, DiskId)>,
-    /// The controller nodes that accept new volumes, by volume count.
-    controllers_by_load: BTreeSet<(usize, String)>,
+    placement: Placement,
     /// The volumes whose placement must be checked again, by the size of their healthy set.
     repair_queue: BTreeSet<(usize, VolumeId)>,
     /// The volumes that wait for a disk or a controller node to become eligible.
@@ -132,6 +134,7 @@ impl Manager {
         let mut manager = Self {
             swept_at: now,
             scheduled_at: now,
+            placement_retried_at: now,
             ending_rebuilds: BTreeMap::new(),
             needs_scheduling: false,
             wall_clock: (now, options.unix_time_ms),
@@ -146,8 +149,7 @@ impl Manager {
             rebuilds: BTreeMap::new(),
             revocations: Revocations::new(),
             standby_addresses: BTreeMap::new(),
-            disks_by_load: BTreeSet::new(),
-            controllers_by_load: BTreeSet::new(),
+            placement: Placement::default(),
             repair_queue: BTreeSet::new(),
             blocked_volumes: BTreeSet::new(),
             warm_up: WarmUp::default(),
@@ -221,6 +223,10 @@ impl Manager {
             self.advance_recovery(now, true);
             self.expire_sessions(now, delay);
             self.expire_queries(now);
+            if now - self.placement_retried_at >= PLACEMENT_RETRY_INTERVAL {
+                self.placement_retried_at = now;
+                self.retry_blocked_volumes();
+            }
             if !self.is_warming_up() {
                 self.age_rebuilds();
                 self.mark_unconfigured_disks_lost(now);

@@ -130,7 +130,7 @@ impl Manager {
     fn find_drain_refusal_reason(&self, node: &Node) -> Option<String> {
         let record = self.list_last_copies(node).into_iter().find(|record| {
             let placed = record.iter_disks().filter(|disk| self.disks[disk].is_reachable());
-            let eligible = self.disks_by_load.iter().map(|(_, disk)| *disk);
+            let eligible = self.placement.iter_disks().map(|(disk, _)| disk);
             placed.chain(eligible).all(|disk| node.disks.contains(&disk))
         })?;
         Some(format!(
@@ -163,7 +163,7 @@ impl Manager {
             ));
         }
         let has_alternative =
-            self.controllers_by_load.iter().any(|(_, name)| *name != node.record.name);
+            self.placement.iter_controllers().any(|name| *name != node.record.name);
         (!node.volumes.is_empty() && !has_alternative)
             .then(|| "no other controller node can take its volumes; start or uncordon one".into())
     }

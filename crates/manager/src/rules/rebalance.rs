@@ -24,7 +24,7 @@ impl Manager {
         }
         // Half of the rebuild capacity stays free for failures.
         let limit = self.options.policy.max_rebuilds_per_node.div_ceil(2);
-        let targets = self.disks_by_load.iter().take(MAX_TARGET_DISKS).map(|(_, disk)| *disk);
+        let targets = self.placement.iter_disks().take(MAX_TARGET_DISKS).map(|(disk, _)| disk);
         for target in Vec::from_iter(targets) {
             let node = self.get_disk_node(target);
             if now - node.state_changed_at < self.get_replacement_grace() {
@@ -53,22 +53,22 @@ impl Manager {
     /// A move must leave the source at least as loaded as the target even if the volume is full,
     /// so that no later move reverses it.
     fn find_move(&self, target: DiskId) -> Option<(VolumeId, DiskId)> {
-        let target_disk = &self.disks[&target];
-        let target_load = target_disk.indexed_rank?.load;
-        for (rank, source) in self.disks_by_load.iter().rev().take(MAX_SOURCE_DISKS) {
-            let difference = rank.load.saturating_sub(target_load);
-            if difference <= rank.load / TOLERANCE_DIVISOR {
+        let target_disk = self.placement.get_disk(target);
+        let target_load = target_disk.get_load();
+        for (source, load) in self.placement.iter_disks().rev().take(MAX_SOURCE_DISKS) {
+            let difference = load.saturating_sub(target_load);
+            if difference <= load / TOLERANCE_DIVISOR {
                 break;
             }
-            let source_disk = &self.disks[source];
-            let id = source_disk.volumes.iter().find(|id| {
+            let source_disk = self.placement.get_disk(source);
+            let id = self.disks[&source].volumes.iter().find(|id| {
                 let size_bytes = self.volumes[id].record.size_bytes;
                 let max_shift = source_disk.get_max_replica_load(size_bytes)
                     + target_disk.get_max_replica_load(size_bytes);
-                max_shift <= difference && self.can_move_replica(**id, *source, target)
+                max_shift <= difference && self.can_move_replica(**id, source, target)
             });
             if let Some(id) = id {
-                return Some((*id, *source));
+                return Some((*id, source));
             }
         }
         None
@@ -79,7 +79,8 @@ impl Manager {
         let record = &volume.record;
         let peers: Vec<DiskId> = record.iter_disks().filter(|disk| *disk != source).collect();
         record.replicas.len() == usize::from(record.replica_count)
-            && self.can_place_replica(record, &peers, target)
+            && self.placement.accepts_replica(self.build_replica_request(record, &peers), target)
+            && !self.is_reuse_blocked(record, target)
             && self.is_healthy(volume)
     }
 

@@ -80,7 +80,7 @@ impl Manager {
         let mut retained = Vec::new();
         for disk in candidates {
             if retained.len() < record.replica_count.into()
-                && !self.shares_domain(record.failure_domain, &retained, disk)
+                && !self.placement.shares_domain(record.failure_domain, &retained, disk)
             {
                 retained.push(disk);
             }

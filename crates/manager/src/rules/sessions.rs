@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use pipevol_api::{
     ApiError, DiskReport, DuplicateDisk, ErrorCode, EventKind, Evidence, EvidenceKind,
     FaultSettings, Heartbeat, MAX_HEARTBEAT_EVENTS, NodeEvent, NodeIdentity, NodeReport, NodeRole,
-    Registration, VolumeReport, validate_name,
+    Registration, StoreLimit, VolumeReport, validate_name,
 };
 use pipevol_protocol::{StageReport, VolumeId, define_counter};
 
@@ -38,6 +38,7 @@ pub(super) struct Session {
     pub applied_counter: Option<u64>,
     pub allows_fault_injection: bool,
     pub lacks_staging_ring: bool,
+    pub store_limit: Option<StoreLimit>,
     /// The node reports a disk for each entry of its `data_dirs`.
     pub reports_all_disks: bool,
     /// The latest disk reports, kept while one of the disks belongs to another node.
@@ -76,6 +77,7 @@ impl Manager {
             applied_counter: None,
             allows_fault_injection: false,
             lacks_staging_ring: false,
+            store_limit: None,
             reports_all_disks: false,
             conflicting_disks: None,
             duplicate_disks: Vec::new(),
@@ -310,6 +312,7 @@ impl Manager {
         session.has_inspected_stores = !report.is_inspecting_stores;
         session.allows_fault_injection = report.allows_fault_injection;
         session.lacks_staging_ring = report.lacks_staging_ring;
+        session.store_limit = report.store_limit;
         session.reports_all_disks = report.configured_disk_count == Some(report.disks.len());
         if !std::mem::replace(&mut session.has_reported, true) {
             node.state_changed_at = now;

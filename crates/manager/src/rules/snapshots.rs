@@ -316,10 +316,11 @@ impl Manager {
             io_timeout_ms: source.io_timeout_ms,
             failure_domain: source.failure_domain,
             limits: source.limits,
-            controller: self.choose_controller()?,
+            controller: self.placement.choose_controller()?,
             clone_source: Some(source_id),
             ..VolumeRecord::default()
         };
+        self.require_clone_capacity(source, &record)?;
         self.queue_intent(
             now,
             source_id,

@@ -13,7 +13,6 @@ use pipevol_protocol::{
 
 use super::Manager;
 use super::observation::Observation;
-use super::placement::{DiskRank, DomainHashes};
 use super::queries::ActiveQuery;
 use super::records::{DiskRecord, NodeMode, NodeRecord, VolumeRecord};
 use super::sessions::Session;
@@ -35,8 +34,6 @@ pub(super) struct Node {
     /// The volumes whose controller is on this node.
     pub volumes: BTreeSet<VolumeId>,
     pub queries: BTreeMap<(VolumeId, u64), ActiveQuery>,
-    /// The node's key in `controllers_by_load`.
-    pub indexed_load: Option<usize>,
     /// As last reported in this term, also while the node is down.
     pub software_version: Option<String>,
     pub certificate_expires_at_ms: Option<u64>,
@@ -56,7 +53,6 @@ impl Node {
             disks: BTreeSet::new(),
             volumes: BTreeSet::new(),
             queries: BTreeMap::new(),
-            indexed_load: None,
             software_version: None,
             certificate_expires_at_ms: None,
             refusal: None,
@@ -98,9 +94,8 @@ pub(super) struct Disk {
     /// The count and total size of the placed replicas that are not moving away.
     pub replica_count: u64,
     pub provisioned_bytes: u64,
-    pub domains: DomainHashes,
-    /// The disk's key in `disks_by_load`.
-    pub indexed_rank: Option<DiskRank>,
+    /// One for each shard of each placed replica.
+    pub store_count: u64,
 }
 
 impl Disk {
@@ -111,8 +106,7 @@ impl Disk {
             volumes: BTreeSet::new(),
             replica_count: 0,
             provisioned_bytes: 0,
-            domains: DomainHashes::default(),
-            indexed_rank: None,
+            store_count: 0,
         }
     }
 
@@ -346,11 +340,12 @@ impl Manager {
         for replica in &record.replicas {
             let disk = self.get_disk_mut(replica.disk);
             update_set(&mut disk.volumes);
+            disk.store_count = update_sum(disk.store_count, record.shard_count.into());
             if !replica.is_moving {
                 disk.replica_count = update_sum(disk.replica_count, 1);
                 disk.provisioned_bytes = update_sum(disk.provisioned_bytes, record.size_bytes);
-                self.rank_disk(replica.disk);
             }
+            self.rank_disk(replica.disk);
         }
     }
 }

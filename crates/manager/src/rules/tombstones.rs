@@ -204,6 +204,7 @@ impl Manager {
         };
         for (id, disk) in Vec::from_iter(self.disks.extract_if(.., is_unused)) {
             self.get_node_mut(&disk.record.node).disks.remove(&id);
+            self.placement.remove_disk(id);
             self.write_queue.start_group();
             self.write_queue.delete_record(&disk.record);
         }

@@ -39,13 +39,18 @@ impl Manager {
             min_replica_count,
             io_timeout_ms: request.io_timeout_ms.unwrap_or(DEFAULT_IO_TIMEOUT_MS),
             failure_domain: request.failure_domain.unwrap_or_default(),
-            controller: self.choose_controller()?,
+            controller: self.placement.choose_controller()?,
             ..VolumeRecord::default()
         };
+        let choose_shard_count = |disks: &[DiskId]| {
+            request
+                .shard_count
+                .unwrap_or_else(|| self.choose_shard_count(&record.controller, disks))
+        };
+        // Placement needs an upper bound, which the chosen disks can lower.
+        record.shard_count = choose_shard_count(&[]);
         let disks = self.choose_disks(&record, &[], record.replica_count)?;
-        record.shard_count = request
-            .shard_count
-            .unwrap_or_else(|| self.choose_shard_count(&record.controller, &disks));
+        record.shard_count = choose_shard_count(&disks);
         record.replicas = disks.iter().copied().map(ReplicaRecord::new).collect();
         record.membership = Membership::for_new_volume(disks);
         self.write_queue.put_volume(&record);

@@ -54,6 +54,30 @@ fn refusal_names_each_constraint() {
 }
 
 #[test]
+fn replacement_waits_until_a_node_is_below_its_store_limit() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    create_volumes(&mut fleet, 1);
+    fleet.add_node("r3", NodeRole::Replica, 3);
+    let max_store_count = fleet.get_volume("v0").shard_count.into();
+    fleet.get_node_mut("r3").report.store_limit =
+        Some(StoreLimit { max_store_count, max_descriptor_count: 140 });
+    fleet.run_seconds(1);
+    fleet.create_volume("single", 1).unwrap();
+    fleet.stop_node("r0");
+    fleet.run_seconds(20);
+    assert!(
+        fleet
+            .get_volume("v0")
+            .reason
+            .unwrap()
+            .contains("1 on a node whose limit of 140 open files")
+    );
+    fleet.change_volume("single", VolumeAction::Delete).unwrap();
+    fleet.run_seconds(15);
+    fleet.assert_converged();
+}
+
+#[test]
 fn disks_of_one_host_share_a_domain_and_the_emptier_is_preferred() {
     let mut fleet = Fleet::new(1, 1, 1);
     let disk = fleet.create_disk("second");

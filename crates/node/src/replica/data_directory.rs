@@ -21,8 +21,8 @@ use pipevol_io::{Disk, DiskEngine, DiskOptions, ignore_not_found};
 use pipevol_protocol::{
     Checksum, ClusterId, DiskId, MAX_SHARD_COUNT, ShardIndex, ShardKey, VolumeId,
 };
-use rustix::process::{Resource, getrlimit};
 
+use super::descriptor_budget::get_cached_file_limit;
 use super::marker_file::MarkerFile;
 use super::staging_file::StagingFile;
 use super::witness::{WitnessDirectory, WitnessRoot};
@@ -33,8 +33,6 @@ const IDENTITY_MAGIC: [u8; 8] = *b"PVOLDISK";
 const IDENTITY_VERSION: u32 = 1;
 const VOLUMES_DIRECTORY_NAME: &str = "volumes";
 const MIN_STAGING_BYTES: u64 = 8 << 20;
-/// For all disks together. They also leave half of the process's descriptors to sockets.
-const MAX_OPEN_STORE_FILES: u64 = 1 << 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DataDirectoryError {
@@ -113,8 +111,6 @@ impl DataDirectory {
 }
 
 fn build_disk_options(config: &ReplicaConfig) -> DiskOptions {
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let max_open_files = MAX_OPEN_STORE_FILES.min(descriptor_limit / 2) as usize;
     DiskOptions {
         engine: config.disk_engine.map(|name| match name {
             DiskEngineName::Inline => DiskEngine::Inline,
@@ -123,7 +119,7 @@ fn build_disk_options(config: &ReplicaConfig) -> DiskOptions {
         }),
         uses_direct_io: config.direct_io,
         uses_journal: config.journal,
-        max_open_files: max_open_files / config.data_dirs.len(),
+        max_open_files: get_cached_file_limit(config.data_dirs.len()),
         allows_fault_injection: config.fault_injection,
     }
 }

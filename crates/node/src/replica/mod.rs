@@ -5,6 +5,7 @@
 
 mod data_directory;
 mod deletions;
+mod descriptor_budget;
 mod disk_monitor;
 mod host;
 mod link_authorization;
@@ -80,6 +81,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
         allows_fault_injection: config.fault_injection,
         lacks_staging_ring: disks.iter().any(|disk| disk.directory.staging.is_none()),
         configured_disk_count: Some(config.data_dirs.len()),
+        store_limit: Some(descriptor_budget::get_store_limit()),
         disks: disks.iter().map(|disk| disk.get_report()).collect(),
         ..NodeReport::default()
     };

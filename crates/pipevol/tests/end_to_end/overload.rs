@@ -93,3 +93,29 @@ fn unsynced_writes_of_all_volumes_stay_within_the_memory_budget_and_are_released
         |used_bytes| *used_bytes < initial_bytes + 32 * MIB,
     );
 }
+
+#[test]
+fn replica_node_refuses_volumes_before_it_exhausts_its_descriptors() {
+    let cluster = TestCluster::start();
+    cluster.stop_node("replica-1").unwrap();
+    let daemon = ChildProcess::spawn(
+        std::process::Command::new("sh")
+            .args(["-c", r#"ulimit -n 192 && exec "$@""#, "sh", EXECUTABLE, "replica", "--config"])
+            .arg(cluster.get_config_path("replica-1"))
+            .stderr(std::process::Stdio::null()),
+    );
+    wait_until(
+        || cluster.build_command("node show replica-1").expect_json(),
+        |node| node["pid"] == daemon.0.id() && node["state"] == "up",
+    );
+    let volumes =
+        ["first", "second"].map(|name| cluster.create_named_volume(name, "--size 1G --shards 4"));
+    cluster.run_command("snapshot create first@base");
+    for command in ["volume create third --size 1G", "volume clone first@base third"] {
+        cluster.build_command(command).expect_failure("limit of 192 open files (RLIMIT_NOFILE)");
+    }
+    for volume in &volumes {
+        write_pattern(&volume.uri, 0..4 * MIB, Pattern(1));
+        assert_eq!(volume.get_info().eviction_count, 0);
+    }
+}

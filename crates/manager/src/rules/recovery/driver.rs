@@ -202,7 +202,7 @@ impl Manager {
         let (unix_time_ms, term) = (self.get_unix_time_ms(now), self.options.term);
         let accepts_losses = request.is_some_and(|request| request.accepted_loss_digest.is_some());
         let options = RewriteOptions { accepts_losses, unix_time_ms, term };
-        let rewrite = assessment.build_rewrite(options, self.choose_controller().ok());
+        let rewrite = assessment.build_rewrite(options, self.placement.choose_controller().ok());
         self.write_queue.start_group();
         let mut message = match (action, rewrite) {
             (RecoveryAction::Remove, _) => {
