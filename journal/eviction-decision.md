@@ -48,7 +48,7 @@ One run of each reproduction, on two shared cores.
 | Short pauses | A median read of 240 ms | 1 ms. The replica rejoins and was evicted five times in 30 s, so the p90 is still 206 ms. |
 | Stalled syncs | Reads fail | The longest read took 4 ms. `status` wrongly says `unavailable`. |
 
-Four overload cases remain. A controller keeps 1.8 GiB after a sync stall, and 60 clients that read no replies take 2.6 GiB: both need one
+Four overload cases remained. A controller keeps 1.8 GiB after a sync stall, and 60 clients that read no replies take 2.6 GiB: both need one
 budget for the node. One such TCP client delayed 40 of 115 writes of another by 250 ms; one priority deadline for each connection may fix that.
 A node without free descriptors had 49 evictions at 109 volumes.
-`experiments/memory-budget-draft.patch` is a draft of that budget, with tests. It has never been compiled.
+[memory-budget.md](memory-budget.md) has the fixes.
