@@ -479,4 +479,8 @@ commit c797e57. Each fix of the product has a test, and one build with the fixes
 | The loss of a store after damage to both copies of metadata, at any two times | The first must not have been overwritten and synced since. An old image brings its damage back. |
 | The same after one failed read of a log whose other copy is damaged | Nothing. Recovery repeats the read: `transient_read_errors_in_the_only_intact_log_lose_no_record`. |
 
+A build that gave every seed metadata damage, I/O errors and cluster-wide crashes then passed 1,891 seeds. Eight used the new allowance for a
+torn flush, which is far too many: the three that were traced had an old image or an emptied store. It no longer applies to those, nor to damage
+from before the store's last confirmed open.
+
 Damage to both copies of a log or manifest that a checkpoint has made obsolete still excuses the loss of the store.

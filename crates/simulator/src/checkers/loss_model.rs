@@ -3,7 +3,7 @@
 //! A fault counts against a store until a controller confirms that store on a link that was opened
 //! after the fault. Nothing is allowed while, in every shard, some member has no fault against it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::iter::successors;
 use std::ops::Range;
 use std::time::Duration;
@@ -144,7 +144,7 @@ pub(crate) struct LossModel {
     stores: BTreeMap<(DiskId, ShardKey), StoreRecord>,
     volumes: BTreeMap<VolumeId, VolumeRecord>,
     opens: BTreeMap<LinkKey, OpenRecord>,
-    damaged_files: BTreeSet<(DiskId, ShardKey, FileId)>,
+    damaged_files: BTreeMap<(DiskId, ShardKey, FileId), Time>,
     proposal_times: BTreeMap<(OwnerId, Revision), Time>,
 }
 
@@ -223,12 +223,12 @@ impl LossModel {
         self.get_disk(disk).has_damaged_metadata
     }
 
-    pub fn record_damaged_file(&mut self, disk: DiskId, key: ShardKey, file: FileId) {
-        self.damaged_files.insert((disk, key, file));
+    pub fn record_damaged_file(&mut self, now: Time, disk: DiskId, key: ShardKey, file: FileId) {
+        self.damaged_files.insert((disk, key, file), now);
     }
 
     pub fn has_damaged_file(&self, disk: DiskId, key: ShardKey, file: FileId) -> bool {
-        self.damaged_files.contains(&(disk, key, file))
+        self.damaged_files.contains_key(&(disk, key, file))
     }
 
     /// The log of the store has a witnessed record of this version, whose data never reached the device.
@@ -272,10 +272,12 @@ impl LossModel {
             || self.iter_unwritten_blocks(disk, key).any(|(other, _)| other == block)
     }
 
-    /// Whether a fault has hit a file that can have the data of the last records of the store.
+    /// Whether a fault has hit a file that can have the data of the last records of the store. Its last
+    /// confirmed open has put every earlier record below the marker.
     fn may_have_damaged_tail(&self, disk: DiskId, key: ShardKey) -> bool {
-        self.damaged_files.iter().any(|&(other_disk, other_key, file)| {
+        self.damaged_files.iter().any(|(&(other_disk, other_key, file), damaged_at)| {
             other_disk == disk
+                && Some(*damaged_at) >= self.get_store(disk, key).confirmed_at
                 && (file.kind == FileKind::Journal
                     || (other_key, file.kind) == (key, FileKind::Segment))
         })
@@ -329,6 +331,7 @@ impl LossModel {
                 (record.unsynced_lost_at, record.rebooted_at) = (Some(now), Some(now))
             }
             DiskFault::Wipe | DiskFault::OldImage => {
+                self.unmarked_flushes.forget_disk(disk);
                 // An image can bring back damage that was repaired since.
                 (record.replaced_at, record.damaged_at) =
                     (Some(now), record.damaged_at.and(Some(now)));
@@ -375,9 +378,14 @@ impl LossModel {
         let watermark =
             membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
         let position = opened.state.position;
+        // An empty store, or one with a gap in its log, knows of its loss.
+        let is_undetected =
+            position > Position::default() && opened.continuity == Continuity::Unproven;
         let torn_positions = (self.unmarked_flushes.record_opened((link.disk, link.key), position))
             .filter(|range| {
-                range.contains(&position) && self.may_have_damaged_tail(link.disk, link.key)
+                is_undetected
+                    && range.contains(&position)
+                    && self.may_have_damaged_tail(link.disk, link.key)
             });
         let store = self.stores.entry((link.disk, link.key)).or_default();
         if let Some(positions) = torn_positions {

@@ -55,6 +55,10 @@ impl UnmarkedFlushes {
         self.iter_stores(disk).for_each(|reports| reports.has_lost_power = true);
     }
 
+    pub(super) fn forget_disk(&mut self, disk: DiskId) {
+        self.0.retain(|store, _| store.0 != disk);
+    }
+
     /// Returns the positions below its last report at which damage can have made the store open.
     pub(super) fn record_opened(
         &mut self,

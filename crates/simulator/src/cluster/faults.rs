@@ -256,7 +256,7 @@ impl Cluster {
         let has_intact_copy = !damaged_copies.contains_other_copy(key, file)
             && (file.kind != FileKind::Journal || matches!(damage, Damage::FlipBit { .. }));
         damaged_copies.record_damage(key, file, matches!(damage, Damage::Delete));
-        context.checkers.losses.record_damaged_file(*id, key, file);
+        context.checkers.losses.record_damaged_file(context.environment.now, *id, key, file);
         let metadata_fault =
             if has_intact_copy { DiskFault::DamagedCopy } else { DiskFault::DamagedMetadata };
         let fault = match file.kind {
