@@ -147,6 +147,8 @@ pub(crate) enum Command {
     },
     /// Only for a replica that is neither in the healthy set nor proposed for it.
     Close(DiskId),
+    /// Read all data of this opened replica. Answered by `Inspected`.
+    Inspect(DiskId),
     /// Make these opened replicas identical and durable. Answered by `Reconciled`.
     Reconcile(ReconcilePlan),
     Serve {
@@ -256,6 +258,9 @@ pub(crate) enum AttemptStep {
     Opened(Option<OpenedSummary>),
     /// Other replicas have opened long ago. Repeated while the attempt continues.
     Late,
+    Inspected {
+        is_intact: bool,
+    },
     Rebuilt,
     Promoted,
     Failed(Failure),

@@ -45,6 +45,8 @@ pub(super) enum Mode {
     Repair,
     /// As `Repair`, and include this target, whose copy is complete.
     RepairWithTarget(LinkId),
+    /// Read the stored bytes of one opened replica, and set [`ChunkResults::has_lost_data`].
+    Inspect(LinkId),
 }
 
 /// What a chunk shares with the other chunks of its traversal.
@@ -188,10 +190,14 @@ impl Chunk {
     }
 
     fn start_scan(&mut self, context: &mut Context) {
-        let Some(mut links) = context.replicas.list_member_links() else { return };
+        let links = match self.mode {
+            Mode::Inspect(link) => Some(vec![link]),
+            _ => context.replicas.list_member_links(),
+        };
+        let Some(mut links) = links else { return };
         let target = match self.mode {
             Mode::Rebuild { target, .. } | Mode::RepairWithTarget(target) => Some(target),
-            Mode::Verify | Mode::Repair => None,
+            Mode::Verify | Mode::Repair | Mode::Inspect(_) => None,
         };
         self.loss_guard = LossGuard::new(links.iter().copied().chain(target).collect());
         let (mut limit, mut verifies_data) = (context.scan_entry_count.div_ceil(8), true);
@@ -270,6 +276,12 @@ impl Chunk {
                     return State::Waiting { until };
                 }
                 correction.map(|correction| (scans.len() - 1, correction))
+            }
+            Mode::Inspect(_) => {
+                let is_damaged = |entry: &ScanEntry| entry.is_corrupt || entry.content.is_lost();
+                results.has_lost_data |=
+                    !scans[0].lost_ranges.is_empty() || scans[0].entries.iter().any(is_damaged);
+                None
             }
             _ => self.plan_repair(context, &mut results.summary, links, &scans),
         };

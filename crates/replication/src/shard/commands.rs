@@ -30,6 +30,12 @@ impl ShardController {
                 }
             }
             Command::Close(disk) => self.remove_peers(|peer| peer.disk == disk),
+            Command::Inspect(disk) => {
+                let peer = self.replicas.peers.iter().find(|peer| peer.disk == disk);
+                if let Some(link) = peer.and_then(Peer::get_open_link) {
+                    self.jobs.start_inspection(now, link.id);
+                }
+            }
             Command::Reconcile(plan) => {
                 self.start_reconciliation(now, &plan);
             }

@@ -12,7 +12,7 @@ use super::health::is_recent;
 use super::replica_set::{QueryKey, ReplicaSet};
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
-use crate::exchange::{Check, LinkId, Report};
+use crate::exchange::{AttemptStep, Check, LinkId, Report};
 
 /// Background work runs one small step at a time for this long after a client request.
 const CLIENT_ACTIVITY_PERIOD: Duration = Duration::from_millis(100);
@@ -31,6 +31,7 @@ pub(super) enum Purpose {
     /// Reads the data that a rebuild has left in place on this target.
     CheckTarget(LinkId),
     Check(Check),
+    Inspect(LinkId),
     ReadRepair,
     Scrub {
         chunk_interval: Duration,
@@ -52,7 +53,8 @@ impl Job {
     fn get_target(&self) -> Option<LinkId> {
         match self {
             Self::Traversal {
-                purpose: Purpose::Rebuild(link) | Purpose::CheckTarget(link),
+                purpose:
+                    Purpose::Rebuild(link) | Purpose::CheckTarget(link) | Purpose::Inspect(link),
                 ..
             }
             | Self::Broadcast {
@@ -114,6 +116,11 @@ impl JobTable {
             Purpose::Check(check),
             Traversal::new(now, mode, 0..BLOCK_LIMIT, chunk_interval),
         );
+    }
+
+    pub fn start_inspection(&mut self, now: Instant, link: LinkId) {
+        let traversal = Traversal::new(now, Mode::Inspect(link), 0..BLOCK_LIMIT, Duration::ZERO);
+        self.start_traversal(Purpose::Inspect(link), traversal);
     }
 
     pub fn request_urgent_scrub(&mut self) {
@@ -258,6 +265,14 @@ impl ShardController {
 
         match purpose {
             Purpose::CheckTarget(target) => return self.advance_target_check(target, traversal),
+            Purpose::Inspect(link) => {
+                let is_intact = !traversal.results.has_lost_data;
+                let has_result = is_finished || !is_intact;
+                if let Some(index) = self.replicas.find_by_link(link).filter(|_| has_result) {
+                    self.report_step(index, AttemptStep::Inspected { is_intact });
+                }
+                return has_result;
+            }
             Purpose::Scrub { .. } => self.jobs.scrub_cursor = traversal.get_cursor(),
             Purpose::UrgentScrub if is_finished && !self.jobs.needs_urgent_scrub => {
                 self.replicas

@@ -1,5 +1,6 @@
 //! Opens a replica on every shard, and follows it until it is a serving member.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
@@ -12,6 +13,7 @@ use crate::timing::compute_retry_delay;
 
 /// A replica is unreachable once this many connections have failed.
 const MIN_UNREACHABLE_FAILURE_COUNT: u32 = 4;
+const INSPECTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Each `-ing` stage ends when every shard has reported.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +26,17 @@ pub(super) enum Stage {
     Promoted,
 }
 
+/// The state of a [`Command::Inspect`].
+#[derive(Clone, Copy)]
+enum Inspection {
+    Running,
+    Intact,
+    /// A read error may be transient.
+    Damaged {
+        retry_at: Instant,
+    },
+}
+
 pub(super) struct Attempt {
     id: AttemptId,
     pub stage: Stage,
@@ -31,6 +44,8 @@ pub(super) struct Attempt {
     report_count: u16,
     /// For each shard. A store is absent until it has opened, and if it is damaged.
     pub stores: Vec<Option<OpenedSummary>>,
+    inspections: BTreeMap<ShardIndex, Inspection>,
+    pub has_failed_inspection: bool,
 }
 
 impl Attempt {
@@ -90,7 +105,7 @@ impl VolumeContext {
         &mut self,
         now: Instant,
         replica: &ReplicaSpec,
-        discards_damaged: bool,
+        discards_damaged: impl Fn(ShardIndex) -> bool,
     ) {
         let ReplicaSpec { disk, address, .. } = *replica;
         let retry_at = self.get_tracker(disk).retry_at.unwrap_or(now);
@@ -105,8 +120,31 @@ impl VolumeContext {
             stage_started_at: now,
             report_count: 0,
             stores: vec![None; self.spec.shard_count.into()],
+            inspections: BTreeMap::new(),
+            has_failed_inspection: false,
         });
-        self.broadcast_command(Command::Open { disk, address, attempt, discards_damaged });
+        for shard in self.get_striping().iter_shards() {
+            let discards_damaged = discards_damaged(shard);
+            self.send_command(shard, Command::Open { disk, address, attempt, discards_damaged });
+        }
+    }
+
+    /// Returns whether all data of the opened store of `shard` on `disk` was read intact. If not,
+    /// this starts or repeats the read.
+    pub fn inspect_store(&mut self, now: Instant, disk: DiskId, shard: ShardIndex) -> bool {
+        let Some(attempt) = &mut self.get_tracker(disk).attempt else { return false };
+        match attempt.inspections.get(&shard).copied() {
+            Some(Inspection::Intact) => return true,
+            Some(Inspection::Running) => {}
+            Some(Inspection::Damaged { retry_at }) if now < retry_at => {
+                self.check_deadline(now, retry_at);
+            }
+            _ => {
+                attempt.inspections.insert(shard, Inspection::Running);
+                self.send_command(shard, Command::Inspect(disk));
+            }
+        }
+        false
     }
 
     /// Ends the backoff and any connection attempt of a replica whose address has changed.
@@ -151,6 +189,15 @@ impl VolumeContext {
             }
             AttemptStep::Late => {
                 self.get_tracker(disk).is_late = true;
+                return false;
+            }
+            AttemptStep::Inspected { is_intact } => {
+                let inspection = match is_intact {
+                    true => Inspection::Intact,
+                    false => Inspection::Damaged { retry_at: now + INSPECTION_RETRY_DELAY },
+                };
+                attempt.inspections.insert(shard, inspection);
+                attempt.has_failed_inspection |= !is_intact;
                 return false;
             }
             AttemptStep::Rebuilt => Stage::Rebuilt,

@@ -315,7 +315,7 @@ impl VolumeController {
         let discards_damaged = tracker.attempt.is_none()
             && tracker.has_damaged_store()
             && self.erasure_guard.permits_erasure(now, &mut self.context, replica.disk, &members);
-        self.context.open_replica_if_due(now, replica, discards_damaged);
+        self.context.open_replica_if_due(now, replica, |_| discards_damaged);
     }
 
     fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {

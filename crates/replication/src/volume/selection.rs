@@ -25,6 +25,8 @@ pub(super) enum SelectionError {
     Unreached(Vec<DiskId>),
     /// In some shard, every member is empty, damaged or rolled back.
     NoCurrentMember,
+    /// These members have a store that does not open, and its shard has no other store without damage.
+    DamagedSources(Vec<DiskId>),
 }
 
 #[derive(Clone, Copy)]

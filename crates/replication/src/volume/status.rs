@@ -59,7 +59,17 @@ impl VolumeController {
             Phase::TakingOver(_) if self.context.find_unrecorded_stamp().is_some() => {
                 return Some(RECOVERY_ADVICE.to_owned());
             }
-            Phase::TakingOver(_) => true,
+            Phase::TakingOver(takeover) => match takeover.get_error() {
+                Some(SelectionError::DamagedSources(disks)) => {
+                    return Some(format!(
+                        "a store on {} does not open, and its files may have the only intact copy \
+                         of some blocks; copy that data directory, and then `pipevol volume \
+                         salvage` replaces the store, after which those blocks read EIO",
+                        self.context.join_node_names(disks)
+                    ));
+                }
+                _ => true,
+            },
             Phase::Serving => members.iter().any(|disk| self.is_member_dead(*disk)),
             Phase::Stopping { .. } | Phase::Stopped => false,
         };
@@ -92,6 +102,7 @@ impl VolumeController {
                     (ReplicaOutageKind::FlushedWritesUnreached, disks)
                 }
                 SelectionError::NoCurrentMember => (ReplicaOutageKind::NoCurrentMember, members),
+                SelectionError::DamagedSources(_) => return None,
             },
             Phase::Serving if members.iter().all(|disk| self.is_member_dead(*disk)) => {
                 (ReplicaOutageKind::FlushedWritesUnreached, members)

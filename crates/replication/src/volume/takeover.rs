@@ -38,22 +38,22 @@ pub(super) struct Takeover {
     min_export: Option<ExportId>,
     /// For each shard, the members that a reconciliation failed to copy from.
     unreadable_sources: BTreeMap<ShardIndex, Vec<DiskId>>,
-    /// The selected members, whose damaged stores are replaced by copies.
-    selected_members: BTreeSet<DiskId>,
+    /// The damaged stores of selected members, which are discarded and replaced by copies.
+    replaced_stores: BTreeSet<(DiskId, ShardIndex)>,
     /// See [`ObservedReplica::is_blocked`].
     blocked_replicas: BTreeSet<DiskId>,
 }
 
 impl Takeover {
     pub fn new(start_at: Instant, own_watermarks: Option<Vec<Position>>) -> Self {
-        let (salvage_count, min_export, unreadable_sources, selected_members) = Default::default();
+        let (salvage_count, min_export, unreadable_sources, replaced_stores) = Default::default();
         Self {
             step: Step::Acquiring { start_at },
             own_watermarks,
             salvage_count,
             min_export,
             unreadable_sources,
-            selected_members,
+            replaced_stores,
             blocked_replicas: BTreeSet::new(),
         }
     }
@@ -80,7 +80,7 @@ impl Takeover {
             (tracker.attempt, tracker.last_failure, tracker.retry_at) = (None, None, None);
             tracker.is_late = false;
         }
-        self.selected_members.clear();
+        self.replaced_stores.clear();
         self.step = Step::Acquiring { start_at };
     }
 
@@ -177,11 +177,9 @@ impl Takeover {
         let mut has_every_answer = true;
         for replica in context.spec.replicas.clone() {
             if !replica.directive.is_lost() {
-                context.open_replica_if_due(
-                    now,
-                    &replica,
-                    self.selected_members.contains(&replica.disk),
-                );
+                context.open_replica_if_due(now, &replica, |shard| {
+                    self.replaced_stores.contains(&(replica.disk, shard))
+                });
                 has_every_answer &= context.get_tracker(replica.disk).last_failure.is_some()
                     || context
                         .get_attempt(replica.disk)
@@ -291,23 +289,34 @@ impl Takeover {
                 &self.blocked_replicas,
             );
         }
-        let is_damaged = |disk: &DiskId| {
-            context.get_attempt(*disk).is_some_and(|attempt| attempt.has_damaged_store())
-        };
-        let damaged = Vec::from_iter(selected.iter().copied().filter(is_damaged));
-        self.selected_members = selected;
+        let damaged = list_damaged_stores(context);
         if damaged.is_empty() {
             return self.start_reconciliation(context);
         }
+        let disks = BTreeSet::from_iter(damaged.iter().map(|(disk, _)| *disk));
+        // A store that does not open may still have the only intact copy of a block in its files.
+        let mut shards = BTreeSet::from_iter(damaged.iter().map(|(_, shard)| *shard));
+        shards.retain(|shard| {
+            !self.is_salvage_pending(context) && !inspect_sources(now, context, *shard)
+        });
+        if !shards.is_empty() {
+            let mut attempts = selected.iter().filter_map(|disk| context.get_attempt(*disk));
+            if let Step::Fencing { error, .. } = &mut self.step {
+                *error = (attempts.any(|attempt| attempt.has_failed_inspection))
+                    .then(|| SelectionError::DamagedSources(Vec::from_iter(disks)));
+            }
+            return;
+        }
         tracing::debug!("takeover replaces the damaged stores of a member");
-        damaged.into_iter().for_each(|disk| context.cancel_attempt(disk));
+        self.replaced_stores = damaged;
+        disks.into_iter().for_each(|disk| context.cancel_attempt(disk));
         self.step = Step::Fencing { started_at: now, error: None };
         self.advance_fencing(now, context, now);
     }
 
     fn start_reconciliation(&mut self, context: &mut VolumeContext) {
         for (_, tracker) in
-            context.trackers.iter_mut().filter(|(disk, _)| !self.selected_members.contains(disk))
+            context.trackers.iter_mut().filter(|(disk, _)| !context.committer.is_member(**disk))
         {
             tracker.attempt = None;
         }
@@ -407,6 +416,32 @@ impl Takeover {
     fn is_salvage_pending(&self, context: &VolumeContext) -> bool {
         self.get_salvage_count(context) > context.committer.membership.salvage_count
     }
+}
+
+fn list_damaged_stores(context: &VolumeContext) -> BTreeSet<(DiskId, ShardIndex)> {
+    let mut damaged = BTreeSet::new();
+    for &disk in &context.committer.membership.healthy_set {
+        let stores = context.get_attempt(disk).into_iter().flat_map(|attempt| &attempt.stores);
+        let shards = context.get_striping().iter_shards().zip(stores);
+        damaged.extend(shards.filter(|(_, store)| store.is_none()).map(|(shard, _)| (disk, shard)));
+    }
+    damaged
+}
+
+/// Returns whether a member that has every flushed write of `shard` was read in full, and is intact.
+fn inspect_sources(now: Instant, context: &mut VolumeContext, shard: ShardIndex) -> bool {
+    let members = context.committer.membership.healthy_set.iter();
+    let stores = Vec::from_iter(members.filter_map(|&disk| {
+        Some((disk, context.get_attempt(disk)?.stores[usize::from(shard.0)]?))
+    }));
+    let best_rank = stores.iter().map(|(_, store)| store.rank).max();
+    let watermark = context.committer.membership.watermarks.get(usize::from(shard.0)).copied();
+    stores.into_iter().any(|(disk, store)| {
+        // An unproven store may be an old image.
+        let is_proven =
+            store.continuity >= Continuity::ProcessCrash && is_current(&store, watermark.as_ref());
+        (is_proven || Some(store.rank) == best_rank) && context.inspect_store(now, disk, shard)
+    })
 }
 
 fn observe_replicas(context: &VolumeContext, blocked: &BTreeSet<DiskId>) -> Vec<ObservedReplica> {

@@ -199,6 +199,42 @@ fn old_image_does_not_displace_members_that_are_damaged_in_another_shard() -> Ch
 }
 
 #[test]
+fn takeover_keeps_a_damaged_store_whose_source_lacks_a_block_until_a_salvage() -> CheckResult {
+    let volume = VolumeConfig { replica_count: 2, ..Default::default() };
+    let config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
+    let mut simulation = start_empty_volume(config, volume)?;
+    simulation.write_stripes(2)?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.kill_all_nodes()?;
+    truncate_files(&mut simulation, FileKind::Manifest);
+    let second_shard = ShardKey { shard: ShardIndex(1), ..FIRST_SHARD };
+    for (key, kind, number) in [
+        (second_shard, FileKind::Manifest, 0),
+        (second_shard, FileKind::Manifest, 3),
+        (FIRST_SHARD, FileKind::Segment, 0),
+    ] {
+        let damage = Damage::FlipBit { bit_offset: 8 * 14 };
+        simulation.cluster.damage_file(REPLICAS[1], key, FileId { kind, number }, damage);
+    }
+    let read_segment = |simulation: &Simulation| {
+        let file = FileId { kind: FileKind::Segment, number: 0 };
+        simulation.cluster.get_disk(REPLICAS[0]).files.read_file(FIRST_SHARD, file)
+    };
+    let expected = read_segment(&simulation);
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(60 * SECOND)?;
+    assert!(read_segment(&simulation) == expected, "the only intact copy is erased");
+    let reason = simulation.cluster.get_volume_status(VOLUME).unwrap().reason.unwrap();
+    assert!(reason.contains("only intact copy"), "{reason}");
+
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+    assert_ne!(simulation.read_block(1)?, [0; BLOCK_BYTES as usize]);
+    Ok(())
+}
+
+#[test]
 fn lost_range_of_an_unacknowledged_write_does_not_replace_zeros() -> CheckResult {
     let mut simulation = start_empty_volume(build_small_config(0), VolumeConfig::default())?;
     simulation.run_for(SECOND)?;
