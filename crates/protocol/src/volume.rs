@@ -42,6 +42,9 @@ pub struct VolumeSpec {
     /// While this exceeds [`crate::Membership::salvage_count`], a takeover accepts data loss and starts
     /// from the best replicas that it can reach.
     pub salvage_count: u64,
+    /// The replicas that a pending salvage waits for: a running node had their stores at its request.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub salvage_candidates: Vec<DiskId>,
 }
 
 /// What a manager needs, besides the membership, to create the volume's record again.

@@ -22,6 +22,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         replicas: Vec::new(),
         intent: None,
         salvage_count: 0,
+        salvage_candidates: Vec::new(),
     };
     let (name, limits, exports, queries) = Default::default();
     VolumeAssignment {

@@ -159,6 +159,7 @@ impl Manager {
             has_local_client: head_export.is_some_and(|export| export.spec.has_local_client()),
             description: self.volumes[&record.id].get_description(&self.options.record_key).clone(),
             intent: record.intents.front().copied(),
+            salvage_candidates: self.volumes[&record.id].salvage_candidates.clone(),
             salvage_count: self.volumes[&record.id].salvage_count,
         }
     }

@@ -25,7 +25,11 @@ impl Manager {
         for disk in unplaced_disks {
             self.place_replica(now, id, disk, "so that the salvage considers its old store");
         }
+        let is_candidate =
+            |disk: &DiskId| self.disks[disk].is_reachable() && self.disks[disk].reports_store(id);
+        let candidates = self.volumes[&id].record.iter_disks().filter(is_candidate).collect();
         let volume = self.get_volume_mut(id);
+        volume.salvage_candidates = candidates;
         volume.last_available_at = now;
         volume.salvage_count = volume.record.membership.salvage_count + 1;
         self.notify_controller(id);
@@ -39,6 +43,7 @@ impl Manager {
         let has_ended = volume.salvage_count <= volume.record.membership.salvage_count;
         if volume.salvage_count > 0 && (has_ended || volume.is_available()) {
             volume.salvage_count = 0;
+            volume.salvage_candidates.clear();
             self.notify_controller(id);
         }
     }

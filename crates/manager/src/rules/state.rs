@@ -136,6 +136,8 @@ pub(super) struct Volume {
     /// See [`pipevol_protocol::VolumeSpec::salvage_count`]. It is not stored, so that a salvage ends
     /// with its term, and old metadata cannot repeat one.
     pub salvage_count: u64,
+    /// See [`pipevol_protocol::VolumeSpec::salvage_candidates`].
+    pub salvage_candidates: Vec<DiskId>,
     /// Why a replica that the volume needs cannot be placed.
     pub placement_refusal: Option<String>,
     /// Why the latest attach failed.
@@ -268,6 +270,7 @@ impl Manager {
         self.index_placement(&record, true);
         let volume = Volume {
             salvage_count: 0,
+            salvage_candidates: Vec::new(),
             description: OnceCell::new(),
             record,
             observation: None,

@@ -109,6 +109,7 @@ fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
             replicas: Vec::new(),
             intent: None,
             salvage_count: 0,
+            salvage_candidates: Vec::new(),
             description: Default::default(),
             ..volume.spec
         },

@@ -27,6 +27,8 @@ pub(super) enum SelectionError {
     NoCurrentMember,
     /// These members have a store that does not open, and its shard has no other store without damage.
     DamagedSources(Vec<DiskId>),
+    /// These [`pipevol_protocol::VolumeSpec::salvage_candidates`] have not opened.
+    UnopenedCandidates(Vec<DiskId>),
 }
 
 #[derive(Clone, Copy)]

@@ -68,6 +68,13 @@ impl VolumeController {
                         self.context.join_node_names(disks)
                     ));
                 }
+                Some(SelectionError::UnopenedCandidates(disks)) => {
+                    return Some(format!(
+                        "the salvage waits for {}, which may have the newest data, and continues \
+                         when that replica opens; to give it up, stop its node and salvage again",
+                        self.describe_failures(disks)
+                    ));
+                }
                 _ => true,
             },
             Phase::Serving => members.iter().any(|disk| self.is_member_dead(*disk)),
@@ -102,7 +109,9 @@ impl VolumeController {
                     (ReplicaOutageKind::FlushedWritesUnreached, disks)
                 }
                 SelectionError::NoCurrentMember => (ReplicaOutageKind::NoCurrentMember, members),
-                SelectionError::DamagedSources(_) => return None,
+                SelectionError::DamagedSources(_) | SelectionError::UnopenedCandidates(_) => {
+                    return None;
+                }
             },
             Phase::Serving if members.iter().all(|disk| self.is_member_dead(*disk)) => {
                 (ReplicaOutageKind::FlushedWritesUnreached, members)
@@ -113,8 +122,7 @@ impl VolumeController {
     }
 
     fn describe_replica_outage(&self, ReplicaOutage { kind, disks }: &ReplicaOutage) -> String {
-        let causes =
-            Vec::from_iter(disks.iter().map(|disk| self.describe_failure(*disk))).join(", ");
+        let causes = self.describe_failures(disks);
         match kind {
             ReplicaOutageKind::UnflushedWritesUnreached => {
                 format!("flushed data is not at risk, but unflushed writes may be only on {causes}")
@@ -199,6 +207,10 @@ impl VolumeController {
                 self.describe_failure(replica.disk)
             ),
         }
+    }
+
+    fn describe_failures(&self, disks: &[DiskId]) -> String {
+        Vec::from_iter(disks.iter().map(|disk| self.describe_failure(*disk))).join(", ")
     }
 
     fn describe_failure(&self, disk: DiskId) -> String {

@@ -231,7 +231,15 @@ impl Takeover {
             Ok(healthy_set) => self.adopt_healthy_set(now, context, healthy_set),
             // A replica that is still opening may be the newest.
             Err(_) if self.is_salvage_pending(context) && has_every_answer => {
-                self.execute_salvage(now, context, &replicas)
+                let mut unopened = context.spec.salvage_candidates.clone();
+                unopened.retain(|disk| {
+                    replicas.iter().any(|replica| replica.disk == *disk && replica.stores.is_none())
+                });
+                if unopened.is_empty() {
+                    return self.execute_salvage(now, context, &replicas);
+                }
+                let error = Some(SelectionError::UnopenedCandidates(unopened));
+                self.step = Step::Fencing { started_at, error };
             }
             Err(error) => self.step = Step::Fencing { started_at, error: Some(error) },
         }

@@ -1,5 +1,7 @@
 //! Faults that hit every member must never lead to old data without an error.
 
+use std::time::Duration;
+
 use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
 use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
@@ -123,6 +125,35 @@ fn salvage_from_an_interrupted_rebuild_keeps_only_complete_snapshots() -> CheckR
 
 #[test]
 fn salvage_waits_for_a_newer_replica_that_is_still_opening() -> CheckResult {
+    // In the first case, the request can precede the node's first report.
+    for (start_delay, stall) in [(Duration::ZERO, 3 * SECOND), (SECOND, 60 * SECOND)] {
+        let (mut simulation, expected) = start_salvage_beside_stalled_replica(start_delay)?;
+        simulation.run_for(stall)?;
+        assert_eq!(simulation.cluster.count_events(VolumeEventKind::VolumeSalvaged), 0);
+        simulation.cluster.set_disk_faults(REPLICAS[1], DiskFaults::default());
+        replace_revoked_export(&mut simulation)?;
+        assert!(simulation.read_block(0)? == expected, "the salvage selected the older replica");
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn repeated_salvage_gives_up_a_stalled_replica_whose_node_was_stopped() -> CheckResult {
+    let (mut simulation, _) = start_salvage_beside_stalled_replica(SECOND)?;
+    simulation.run_for(40 * SECOND)?;
+    let reason = simulation.cluster.get_volume_status(VOLUME).unwrap().reason.unwrap();
+    assert!(reason.contains(&format!("the salvage waits for {}", REPLICAS[1])), "{reason}");
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.run_for(10 * SECOND)?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    simulation.wait_for_members(&REPLICAS[..1])
+}
+
+/// Also returns block 0 of replica 1, whose disk stalls. Replica 0 has an older version.
+fn start_salvage_beside_stalled_replica(
+    start_delay: Duration,
+) -> CheckResult<(Simulation, Vec<u8>)> {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
     simulation.reduce_members(&REPLICAS[1..])?;
     let expected = write_durable_block(&mut simulation)?;
@@ -133,12 +164,9 @@ fn salvage_waits_for_a_newer_replica_that_is_still_opening() -> CheckResult {
     let faults = DiskFaults { stalls_all_requests: true, ..Default::default() };
     simulation.cluster.set_disk_faults(REPLICAS[1], faults);
     simulation.cluster.start_node(REPLICAS[1]);
+    simulation.run_for(start_delay)?;
     simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Salvage));
-    simulation.run_for(3 * SECOND)?;
-    simulation.cluster.set_disk_faults(REPLICAS[1], DiskFaults::default());
-    replace_revoked_export(&mut simulation)?;
-    assert!(simulation.read_block(0)? == expected, "the salvage selected the older replica");
-    simulation.check_recovery()
+    Ok((simulation, expected))
 }
 
 #[test]
