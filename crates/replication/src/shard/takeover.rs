@@ -62,6 +62,12 @@ impl ShardController {
                 }
             }
         }
+        // Without the record of its completion, the volume may have created a snapshot again.
+        for &(snapshot, _) in &source.catalog.snapshots {
+            if get_rank(source) < *watermark && snapshot.0 > source.catalog.completed_intent.0 {
+                self.catalog.apply_change(CatalogChange::DeleteSnapshot(snapshot), start);
+            }
+        }
         // The source of a salvage can be older than a committed intent.
         self.catalog.completed_intent = self.catalog.completed_intent.max(*completed_intent);
         for state in &states {

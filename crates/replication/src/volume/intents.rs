@@ -8,11 +8,20 @@ use super::attempt::Stage;
 use super::{Phase, VolumeController};
 use crate::exchange::{Command, ShardStatus};
 
-pub(super) struct RunningIntent {
-    id: IntentId,
+/// What follows once the running step is durable on every shard.
+#[derive(Clone, Copy)]
+enum NextStep {
+    /// The running step deletes what an earlier attempt has left.
+    Restart,
     /// The replicas record the completion before the metadata store does. A clone is repeated instead,
     /// because a rebuild target would get that record without the clone's store.
-    needs_record: bool,
+    Record,
+    Commit,
+}
+
+pub(super) struct RunningIntent {
+    id: IntentId,
+    next_step: NextStep,
     pub sequenced_count: u16,
     pub durable_count: u16,
 }
@@ -32,11 +41,19 @@ impl VolumeController {
             }
             (Some(intent), _) if intent.durable_count == self.context.spec.shard_count => {
                 let id = intent.id;
-                if std::mem::take(&mut intent.needs_record) {
-                    intent.durable_count = 0;
-                    self.context.broadcast_command(Command::CompleteIntent(id));
-                } else if self.context.committer.is_idle() {
-                    self.propose_change(now, |membership| membership.completed_intent = id);
+                match std::mem::replace(&mut intent.next_step, NextStep::Commit) {
+                    NextStep::Restart => {
+                        self.intent = None;
+                        self.advance_intent(now);
+                    }
+                    NextStep::Record => {
+                        intent.durable_count = 0;
+                        self.context.broadcast_command(Command::CompleteIntent(id));
+                    }
+                    NextStep::Commit if self.context.committer.is_idle() => {
+                        self.propose_change(now, |membership| membership.completed_intent = id);
+                    }
+                    NextStep::Commit => {}
                 }
             }
             _ => {}
@@ -46,13 +63,11 @@ impl VolumeController {
     fn start_intent(&mut self, now: Instant, Intent { id, action }: Intent) {
         match find_refusal_reason(&self.context.shard_statuses, action) {
             None => {
-                self.intent = Some(RunningIntent {
-                    id,
-                    needs_record: !matches!(action, IntentAction::Clone { .. }),
-                    sequenced_count: 0,
-                    durable_count: 0,
-                });
-                self.context.broadcast_command(Command::ExecuteIntent(action));
+                let (command, next_step) =
+                    plan_first_step(&self.context.shard_statuses, id, action);
+                self.intent =
+                    Some(RunningIntent { id, next_step, sequenced_count: 0, durable_count: 0 });
+                self.context.broadcast_command(command);
             }
             Some(reason) if self.context.committer.is_idle() => {
                 tracing::warn!(volume = %self.context.spec.id, ?action, reason, "refused an intent");
@@ -67,6 +82,29 @@ impl VolumeController {
     pub(super) fn clear_completed_intent(&mut self) {
         self.intent
             .take_if(|intent| intent.id <= self.context.committer.membership.completed_intent);
+    }
+}
+
+/// A snapshot that every shard has is not created again: an evicted replica may have recorded its
+/// completion, and a salvage trusts that record. One that only some shards have is deleted first, so that
+/// the shards never hold the cuts of different attempts.
+fn plan_first_step(
+    statuses: &[ShardStatus],
+    id: IntentId,
+    action: IntentAction,
+) -> (Command, NextStep) {
+    match action {
+        IntentAction::ChangeCatalog(CatalogChange::CreateSnapshot(snapshot))
+            if statuses.iter().any(|status| status.snapshots.contains(&snapshot)) =>
+        {
+            if statuses.iter().all(|status| status.snapshots.contains(&snapshot)) {
+                return (Command::CompleteIntent(id), NextStep::Commit);
+            }
+            let deletion = IntentAction::ChangeCatalog(CatalogChange::DeleteSnapshot(snapshot));
+            (Command::ExecuteIntent(deletion), NextStep::Restart)
+        }
+        IntentAction::ChangeCatalog(_) => (Command::ExecuteIntent(action), NextStep::Record),
+        IntentAction::Clone { .. } => (Command::ExecuteIntent(action), NextStep::Commit),
     }
 }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
 use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
-use pipevol_protocol::{OperationError, ShardIndex, ShardKey, View, VolumeEventKind, VolumeState};
+use pipevol_protocol::{
+    OperationError, ShardIndex, ShardKey, SnapshotId, View, VolumeEventKind, VolumeState,
+};
 use pipevol_store::disk::{FileId, FileKind};
 
 use crate::support::*;
@@ -121,6 +123,49 @@ fn salvage_from_an_interrupted_rebuild_keeps_only_complete_snapshots() -> CheckR
     let membership = simulation.cluster.get_membership(VOLUME);
     assert_eq!(membership.failed_intent, membership.completed_intent);
     simulation.check_recovery()
+}
+
+#[test]
+fn salvage_never_returns_an_earlier_attempt_of_a_snapshot() -> CheckResult {
+    let mut readable_count = 0;
+    // Replica 0 runs one step of the creation ahead of the others, at each point of it.
+    for delay_us in (0..).step_by(100) {
+        let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+        write_durable_block(&mut simulation)?;
+        let previous_intent = simulation.cluster.get_membership(VOLUME).completed_intent;
+        let creation = AdminRequest::Snapshot(VOLUME, "old".into(), SnapshotAction::Create);
+        simulation.start_admin_request(creation);
+        simulation.run_for(delay_us * MICROSECOND)?;
+        if simulation.cluster.get_membership(VOLUME).completed_intent > previous_intent {
+            break;
+        }
+        REPLICAS[1..].iter().for_each(|node| simulation.cluster.pause_node(*node));
+        simulation.run_for(10 * MILLISECOND)?;
+        simulation.submit_request(build_write(0));
+        simulation.run_for(10 * MILLISECOND)?;
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.cut_power(*node))?;
+        simulation.start_nodes(&REPLICAS[1..]);
+        simulation.run_for(10 * SECOND)?;
+        simulation.wait_for_members(&REPLICAS[1..])?;
+        simulation.run_for(SECOND)?;
+        let intent = simulation.cluster.get_membership(VOLUME).completed_intent;
+        let view = View::Snapshot(SnapshotId(intent.0));
+        simulation.execute_snapshot_action("old", SnapshotAction::Attach(Default::default()))?;
+        let expected = simulation.execute_requests(VOLUME, view, &[build_read(0)])?;
+
+        simulation.cluster.set_errors_forbidden(false);
+        REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+        simulation.cluster.start_node(REPLICAS[0]);
+        simulation.run_for(5 * SECOND)?;
+        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+        let results = simulation.execute_requests(VOLUME, view, &[build_read(0)])?;
+        let is_lost = results == [Err(OperationError::DataLost)];
+        assert!(is_lost || results == expected, "the snapshot has changed at {delay_us} µs");
+        readable_count += usize::from(!is_lost);
+    }
+    assert!(readable_count > 0);
+    Ok(())
 }
 
 #[test]
