@@ -1,5 +1,5 @@
-//! Finds a bad copy of the superblock, the manifest or the log while the store is open, and so before the
-//! other copy is needed.
+//! Finds a bad copy of the superblock, the manifest, the log or the journal's markers while the store is
+//! open, and so before the other copy is needed.
 
 use std::ops::Range;
 
@@ -11,14 +11,31 @@ use crate::damage::retry_read;
 use crate::directory::ReadSource;
 use crate::disk::{FileCopies, FileId};
 use crate::envelope::{OVERHEAD_BYTES, Structure};
+use crate::journal::format::MARKER_FILE_COUNT;
+use crate::journal::request::JournalOperation;
+use crate::log::commit::start_journal_request;
 use crate::log::record::get_log_files;
 use crate::maintenance::{request_checkpoint, wait_for_checkpoint};
 use crate::manifest::get_manifest_files;
 use crate::scheduler::join_all;
 use crate::superblock::{SUPERBLOCK_FILES, Superblock};
 
-/// A checkpoint replaces all three. A concurrent write can look like damage, which costs only that.
+/// The reads run concurrently, because the controller times the scan that waits for them.
 pub async fn repair_metadata(context: &Context) {
+    let uses_journal = context.superblock.borrow().current.journal.is_some();
+    let marker_repairs =
+        Vec::from_iter((0..MARKER_FILE_COUNT).filter(|_| uses_journal).map(|number| {
+            start_journal_request(context, JournalOperation::RepairMarkers { number })
+        }));
+    repair_store_files(context).await;
+    for repair in marker_repairs {
+        // The journal logs and repeats a failed write.
+        _ = repair.await;
+    }
+}
+
+/// A checkpoint replaces all three. A concurrent write can look like damage, which costs only that.
+async fn repair_store_files(context: &Context) {
     let Superblock { manifest, log_number, durable_marker, .. } =
         context.superblock.borrow().current;
     let manifest_bytes = manifest.map_or(0, |manifest| manifest.size_bytes);
@@ -44,13 +61,10 @@ async fn has_intact_copies(
     files: FileCopies,
     length: usize,
 ) -> bool {
-    for file in files {
-        let read = context.directory().start_read(
-            file,
-            0,
-            length.next_multiple_of(BLOCK_SIZE),
-            ReadSource::Device,
-        );
+    let padded_length = length.next_multiple_of(BLOCK_SIZE);
+    let start_read =
+        |file| context.directory().start_read(file, 0, padded_length, ReadSource::Device);
+    for read in files.map(start_read) {
         let (bytes, mut offset) = (read.await.unwrap_or_default(), 0);
         while offset < length {
             let Ok(envelope) = structure.open_envelope(&bytes[offset..]) else { return false };

@@ -88,6 +88,31 @@ fn verify_repairs_one_copy_of_metadata_before_the_other_is_damaged() -> CheckRes
 }
 
 #[test]
+fn verify_and_the_scrub_repair_the_markers_of_the_journal() -> CheckResult {
+    let damage_markers = |simulation: &mut Simulation, copy_index: u64| {
+        for file in [0, 1].map(|number| FileId { kind: FileKind::Journal, number }) {
+            let damage = Damage::FlipBit { bit_offset: 8 * (copy_index * BLOCK_BYTES + 14) };
+            simulation.cluster.damage_file(REPLICAS[0], JOURNAL_KEY, file, damage);
+        }
+    };
+    for uses_scrub in [false, true] {
+        let mut simulation = start_single_copy(ClusterConfig::default())?;
+        let expected = write_durable_block(&mut simulation)?;
+        simulation.run_for(60 * SECOND)?;
+        damage_markers(&mut simulation, 0);
+        match uses_scrub {
+            true => simulation.run_for(60 * SECOND)?,
+            false => simulation.execute_command(AdminRequest::Verify(VOLUME))?,
+        }
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        damage_markers(&mut simulation, 1);
+        simulation.cluster.remove_all_faults();
+        assert!(simulation.read_block(0)? == expected, "uses_scrub: {uses_scrub}");
+    }
+    Ok(())
+}
+
+#[test]
 fn old_image_with_a_witnessed_record_and_without_its_data_is_repaired() -> CheckResult {
     assert_reaches_path("disk has a witnessed record without its data", || {
         for step_count in 0..20 {

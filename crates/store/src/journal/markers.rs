@@ -11,6 +11,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// `T` identifies a request that waits for its marker.
 pub struct MarkerSchedule<T> {
     pub next_file: u64,
+    write_count: u64,
     /// Every file gets the latest markers, so that the loss of one rolls nothing back.
     outdated_file_count: u64,
     deadline: Option<Instant>,
@@ -23,7 +24,7 @@ impl<T> MarkerSchedule<T> {
     pub fn new() -> Self {
         let (next_file, outdated_file_count, deadline, waiters, covered_waiters) =
             Default::default();
-        Self { next_file, outdated_file_count, deadline, waiters, covered_waiters }
+        Self { next_file, write_count: 0, outdated_file_count, deadline, waiters, covered_waiters }
     }
 
     pub fn record_change(&mut self, now: Instant) {
@@ -36,6 +37,11 @@ impl<T> MarkerSchedule<T> {
         self.deadline = Some(now);
     }
 
+    /// Changes with each write. It is absent while the files are being rewritten.
+    pub fn get_idle_version(&self) -> Option<u64> {
+        (self.deadline.is_none() && self.covered_waiters.is_none()).then_some(self.write_count)
+    }
+
     pub fn get_deadline(&self) -> Option<Instant> {
         self.deadline.filter(|_| self.covered_waiters.is_none())
     }
@@ -44,6 +50,7 @@ impl<T> MarkerSchedule<T> {
     pub fn poll_write(&mut self, now: Instant) -> bool {
         let is_due = self.get_deadline().is_some_and(|deadline| deadline <= now);
         if is_due {
+            self.write_count += 1;
             self.outdated_file_count = self.outdated_file_count.saturating_sub(1);
             self.deadline = (self.outdated_file_count > 0).then(|| now + WRITE_DELAY);
             self.covered_waiters = Some(std::mem::take(&mut self.waiters));

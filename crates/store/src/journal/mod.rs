@@ -21,8 +21,8 @@ use smallvec::smallvec;
 
 use self::entries::EntryTable;
 use self::format::{
-    EntryHeader, FrameHeader, FrameSize, StoreId, build_durable_write, encode_markers,
-    get_journal_file, join_copies,
+    EntryHeader, FrameHeader, FrameSize, MARKER_FILE_COUNT, StoreId, build_durable_write,
+    encode_markers, get_journal_file, join_copies,
 };
 use self::jobs::JobQueue;
 use self::markers::MarkerSchedule;
@@ -72,6 +72,7 @@ impl JournalTuning {
 enum Purpose<T> {
     WriteFrame(Frame<T>),
     WriteMarkers,
+    CheckMarkers { token: T, number: u64, version: u64 },
     CreateSegment { number: u64 },
     RemoveSegment,
     Read(T),
@@ -104,6 +105,8 @@ pub struct Journal<T> {
     segments: SegmentTable,
     entries: EntryTable,
     markers: MarkerSchedule<T>,
+    /// What was last written to each marker file, or nothing if that is unknown.
+    marker_contents: [Bytes; MARKER_FILE_COUNT as usize],
     jobs: JobQueue<Purpose<T>>,
     completions: VecDeque<(T, DiskResult)>,
     queued: VecDeque<Commit<T>>,
@@ -120,6 +123,7 @@ impl<T> Journal<T> {
             segments: SegmentTable::new(tuning, random_seed),
             entries: EntryTable::default(),
             markers: MarkerSchedule::new(),
+            marker_contents: Default::default(),
             jobs: JobQueue::new(),
             completions: VecDeque::new(),
             queued: VecDeque::new(),
@@ -147,6 +151,17 @@ impl<T> Journal<T> {
             JournalOperation::Read(extent) => {
                 return self.jobs.start_job(Purpose::Read(token), vec![extent.build_read()]);
             }
+            JournalOperation::RepairMarkers { number } => {
+                let length = self.marker_contents[number as usize].len();
+                if let Some(version) = self.markers.get_idle_version().filter(|_| length > 0) {
+                    let file = get_journal_file(number);
+                    let read =
+                        DiskOperation::Read { file, offset: 0, length, bypasses_cache: true };
+                    let purpose = Purpose::CheckMarkers { token, number, version };
+                    return self.jobs.start_job(purpose, vec![read]);
+                }
+                DiskOutput::Done
+            }
             JournalOperation::Release { end } => {
                 self.entries.release_entries(store, end);
                 DiskOutput::Done
@@ -169,6 +184,17 @@ impl<T> Journal<T> {
             Some(Purpose::WriteMarkers) => {
                 let waiters = self.markers.finish_write(now, result.is_ok());
                 self.completions.extend(waiters.into_iter().map(|token| (token, result.clone())));
+            }
+            Some(Purpose::CheckMarkers { token, number, version }) => {
+                let expected = &self.marker_contents[number as usize];
+                let is_intact = matches!(&result, Ok(DiskOutput::Data(bytes)) if bytes == expected);
+                if is_intact || self.markers.get_idle_version() != Some(version) {
+                    return self.completions.push_back((token, Ok(DiskOutput::Done)));
+                }
+                tracing::warn!(number, "a marker file of the journal is damaged, and is rewritten");
+                // A write to the other file could tear the only intact one.
+                self.markers.next_file = number;
+                self.markers.add_waiter(now, token);
             }
             Some(Purpose::CreateSegment { number }) => {
                 self.segments.finish_creation(now, number, result.is_ok());
@@ -299,12 +325,10 @@ impl<T> Journal<T> {
     }
 
     /// The markers are outside the segments, so a truncated or deleted segment cannot pass for a torn one.
-    fn build_marker_write(&self, number: u64) -> DiskOperation {
-        build_durable_write(
-            number,
-            0,
-            vec![encode_markers(number, &self.entries.list_markers(), self.id)],
-        )
+    fn build_marker_write(&mut self, number: u64) -> DiskOperation {
+        let contents = encode_markers(number, &self.entries.list_markers(), self.id);
+        self.marker_contents[number as usize] = contents.clone();
+        build_durable_write(number, 0, vec![contents])
     }
 
     fn create_segment(&mut self, number: u64) {

@@ -35,6 +35,10 @@ pub(crate) enum JournalOperation {
         marker: Option<NewMarker>,
     },
     Read(JournalExtent),
+    /// Reads marker file `number` from the device, and rewrites it if it is damaged.
+    RepairMarkers {
+        number: u64,
+    },
     /// Frees the entries below `end`, which are durable in the store's own files.
     Release {
         end: LogPosition,

@@ -70,14 +70,15 @@ impl<T> Journal<T> {
     pub fn prepare_markers(&mut self, random_seed: u64, directory: &mut impl BlockingDirectory) {
         let recovered_id = self.id;
         self.id.get_or_insert(JournalId(random_seed));
-        let numbers = (0..MARKER_FILE_COUNT)
-            .map(|count| (self.markers.next_file + count) % MARKER_FILE_COUNT);
+        let first_number = self.markers.next_file;
+        let numbers =
+            (0..MARKER_FILE_COUNT).map(|count| (first_number + count) % MARKER_FILE_COUNT);
         // The listing creates the directory.
         let mut operations = std::iter::once(DiskOperation::List)
             .chain(numbers.map(|number| self.build_marker_write(number)))
             .chain([DiskOperation::SyncDirectory]);
         if !operations.all(|operation| try_operation(directory, operation)) {
-            self.id = recovered_id;
+            (self.id, self.marker_contents) = (recovered_id, Default::default());
         }
     }
 
