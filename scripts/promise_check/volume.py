@@ -138,6 +138,9 @@ class RecordedVolume:
             "connection_count": self._generator.choice((1, 2, 4, 4, 8)),
             "queue_depth": self._generator.choice((64, 128, 256, 256)),
         }
+        # Each handshake with such an export closes the previous connection.
+        if "--single-connection" in self._attach_arguments:
+            defaults["connection_count"] = 1
         return Workload(self, Profile(**defaults | profile_fields), self._generator)
 
     def run_workload(self, request_count=1000, **profile_fields):
