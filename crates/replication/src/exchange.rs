@@ -336,6 +336,8 @@ pub(crate) struct ShardStatus {
 pub(crate) struct PeerStatus {
     pub disk: DiskId,
     pub failure: Option<Failure>,
+    /// It is unresponsive although it answers pings.
+    pub has_stalled_disk: bool,
     pub rebuild_cursor: BlockIndex,
     pub statistics: ReplicaStatistics,
 }

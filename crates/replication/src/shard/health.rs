@@ -208,6 +208,7 @@ impl ShardController {
         let peers = self.replicas.peers.iter().map(|peer| PeerStatus {
             disk: peer.disk,
             failure: peer.suspicion.as_ref().map(|suspicion| suspicion.failure.clone()),
+            has_stalled_disk: peer.has_stalled_disk(),
             rebuild_cursor: peer.rebuild_cursor,
             statistics: ReplicaStatistics {
                 used_bytes: peer.used_bytes,

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use pipevol_protocol::{BlockIndex, DiskId, Progress, ReplicaLatencies, Sequence, ShardState};
 
 use super::confirmation::Round;
-use super::failure_detector::{FailureDetector, Waits};
+use super::failure_detector::{FailureDetector, WaitKind, Waits};
 use crate::exchange::{AttemptId, Failure, LinkId};
-use crate::timing::MIN_REDIAL_INTERVAL;
+use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL};
 
 /// A replica passes through these roles in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -152,6 +152,14 @@ impl Peer {
     /// The link of a replica that may serve reads.
     pub fn get_member_link(&self) -> Option<&LinkState> {
         self.get_open_link().filter(|_| self.role == Role::Member)
+    }
+
+    pub fn has_stalled_disk(&self) -> bool {
+        // A ping to a paused process can be somewhat younger than its oldest request.
+        let answers_pings =
+            |link: &LinkState| link.waits.get_duration(WaitKind::Link) < DEAD_TIMEOUT / 2;
+        self.suspicion.as_ref().is_some_and(|suspicion| suspicion.failure == Failure::Unresponsive)
+            && self.get_open_link().is_some_and(answers_pings)
     }
 
     /// `progress` must hold only positions of the current epoch, or zero sequences.

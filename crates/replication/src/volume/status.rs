@@ -77,6 +77,13 @@ impl VolumeController {
                 }
                 _ => true,
             },
+            Phase::Serving if members.iter().all(|disk| self.is_member_dead(*disk)) => {
+                return Some(format!(
+                    "disk I/O stalls on {}, so flushes wait, and other requests may; no data is \
+                     lost. Check those disks, and erase nothing; the volume resumes by itself",
+                    self.context.join_node_names(&self.list_stalled_members())
+                ));
+            }
             Phase::Serving => members.iter().any(|disk| self.is_member_dead(*disk)),
             Phase::Stopping { .. } | Phase::Stopped => false,
         };
@@ -113,7 +120,10 @@ impl VolumeController {
                     return None;
                 }
             },
-            Phase::Serving if members.iter().all(|disk| self.is_member_dead(*disk)) => {
+            Phase::Serving
+                if members.iter().all(|disk| self.is_member_dead(*disk))
+                    && self.list_stalled_members().is_empty() =>
+            {
                 (ReplicaOutageKind::FlushedWritesUnreached, members)
             }
             _ => return None,
@@ -135,6 +145,17 @@ impl VolumeController {
                 self.context.join_node_names(disks)
             ),
         }
+    }
+
+    /// The members whose only failure is that their disk I/O makes no progress.
+    fn list_stalled_members(&self) -> Vec<DiskId> {
+        let mut members = self.context.committer.membership.healthy_set.clone();
+        members.retain(|disk| {
+            let mut peers = self.iter_peer_statuses(*disk);
+            self.is_member_dead(*disk)
+                && peers.all(|(_, peer)| peer.failure.is_none() || peer.has_stalled_disk)
+        });
+        members
     }
 
     fn is_member_dead(&self, disk: DiskId) -> bool {

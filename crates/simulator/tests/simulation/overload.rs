@@ -68,6 +68,8 @@ fn reads_succeed_while_the_syncs_of_every_member_stall() -> CheckResult {
         simulation.run_for(SECOND)?;
         assert_eq!(simulation.cluster.count_outstanding_requests(), 1, "after {second} s");
     }
+    let reason = simulation.cluster.get_volume_status(VOLUME).unwrap().reason.unwrap();
+    assert!(reason.starts_with("disk I/O stalls on") && !reason.contains("at risk"), "{reason}");
     assert_eq!(simulation.get_eviction_count(), 0);
     simulation.check_recovery()
 }
