@@ -26,8 +26,6 @@ const MAX_REPAIR_ROUND_COUNT: usize = 20;
 const MAX_LISTED_MISMATCH_COUNT: usize = 16;
 /// A version is unreadable after this many failed rounds.
 const READ_ATTEMPT_COUNT: usize = 3;
-/// A rebuild retries unreadable versions for this long before it marks them lost on the target.
-const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
 const UNREADABLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A store usually records a lost range within one checkpoint.
@@ -59,6 +57,8 @@ pub(super) struct Context<'a> {
     pub copy_version_count: usize,
     /// The copies that each chunk may have in flight, and the chunks of each traversal.
     pub concurrency: usize,
+    /// A rebuild retries unreadable versions for this long before it marks them lost on the target.
+    pub unreadable_timeout: Duration,
     /// For the chunks of the other jobs.
     pub restorations: &'a mut Vec<Restoration>,
 }
@@ -251,7 +251,7 @@ impl Chunk {
         let Some(scans) = self.delimit_scans(replies) else {
             return State::Waiting { until: context.now + UNREADABLE_RETRY_INTERVAL };
         };
-        if self.awaits_final_scans(context.now, &scans) {
+        if self.awaits_final_scans(context, &scans) {
             return State::Waiting { until: context.now + PROVISIONAL_SCAN_INTERVAL };
         }
         self.scan_count += 1;
@@ -334,11 +334,12 @@ impl Chunk {
 
     /// A provisional lost range may be a transient read error. The wait is bounded, because a store on a
     /// full disk cannot record a loss.
-    fn awaits_final_scans(&mut self, now: Instant, scans: &[Scan]) -> bool {
+    fn awaits_final_scans(&mut self, context: &Context, scans: &[Scan]) -> bool {
+        let Context { now, unreadable_timeout, .. } = *context;
         let is_provisional = scans.iter().any(|scan| scan.token.is_none());
         self.first_provisional_at =
             is_provisional.then(|| self.first_provisional_at.unwrap_or(now));
-        self.first_provisional_at.is_some_and(|since| now < since + UNREADABLE_TIMEOUT)
+        self.first_provisional_at.is_some_and(|since| now < since + unreadable_timeout)
     }
 
     fn stamp_target(&self, context: &mut Context, target: LinkId) {
@@ -434,7 +435,7 @@ impl Chunk {
     ) -> State {
         let is_timed_out = results
             .first_unreadable_at
-            .is_some_and(|since| since + UNREADABLE_TIMEOUT <= context.now);
+            .is_some_and(|since| since + context.unreadable_timeout <= context.now);
         let marks_lost = is_timed_out && self.unreadable_round_count >= READ_ATTEMPT_COUNT;
         copying.advance_transfers(context, &self.loss_guard, marks_lost);
         if !copying.marked_versions.is_empty() {

@@ -22,6 +22,9 @@ const MAX_READ_REPAIR_COUNT: usize = 4;
 /// Limits the scrub that follows a detected corruption to about 100 MiB/s.
 const URGENT_SCRUB_INTERVAL: Duration = Duration::from_millis(10);
 const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
+const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Every request waits for a takeover. The source keeps its copy, so a later repair can undo a mark.
+const TAKEOVER_UNREADABLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 define_counter! { JobId(u64); }
 
@@ -250,6 +253,10 @@ impl ShardController {
             scan_entry_count: self.limits.scan_entry_count,
             copy_version_count: self.limits.copy_version_count,
             concurrency: if has_active_client { 1 } else { IDLE_CONCURRENCY },
+            unreadable_timeout: match self.phase {
+                Phase::Serving => UNREADABLE_TIMEOUT,
+                _ => TAKEOVER_UNREADABLE_TIMEOUT,
+            },
             restorations: &mut restorations,
         };
         traversal.advance(context);

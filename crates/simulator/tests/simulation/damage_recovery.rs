@@ -52,6 +52,29 @@ fn different_damaged_unflushed_block_on_each_member_loses_no_write() -> CheckRes
 }
 
 #[test]
+fn damaged_block_that_only_the_source_has_delays_a_takeover_by_less_than_five_seconds()
+-> CheckResult {
+    let mut simulation = start_empty_volume(build_in_place_config(0), VolumeConfig::default())?;
+    let expected = write_durable_block(&mut simulation)?;
+    let images = REPLICAS.map(|node| (node, simulation.cluster.save_disk_image(node)));
+    simulation.execute_request(build_write(1))?.unwrap();
+    let bytes = simulation.read_block(1)?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.cut_all_power()?;
+    for (node, image) in images.into_iter().skip(1) {
+        simulation.cluster.restore_disk(node, image)?;
+    }
+    assert_eq!(damage_block(&mut simulation.cluster, REPLICAS[0], FIRST_SHARD, &bytes), 1);
+    simulation.cluster.remove_all_faults();
+    let started_at = simulation.cluster.get_time();
+    assert!(simulation.read_block(0)? == expected);
+    assert!(simulation.cluster.get_time() < started_at + 5 * SECOND);
+    simulation.cluster.set_errors_forbidden(false);
+    assert!(simulation.execute_request(build_read(1))?.is_err());
+    Ok(())
+}
+
+#[test]
 fn last_flush_of_a_sole_member_never_passes_for_a_torn_tail() -> CheckResult {
     let mut simulation = start_single_copy(ClusterConfig::default())?;
     // The first commit creates the journal's segment.
