@@ -65,6 +65,11 @@ impl ShardController {
             return Ok(());
         }
 
+        // This process was restored from a memory image, and has continued its epoch since that was
+        // taken. The writes in its log would replace later ones.
+        if position.epoch == self.replicas.outbox.fence.epoch && position.sequence > peer.sent {
+            return Err(Failure::Refused(Refusal::Fenced(position.epoch)));
+        }
         let resumable = self.log.committed_sequence()..=self.log.last_sequence();
         let is_current = is_complete && position.epoch == self.replicas.outbox.fence.epoch;
         // An unproven store may be an image from before another owner fenced it. Evicting it and

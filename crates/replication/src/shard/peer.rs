@@ -34,6 +34,8 @@ pub(super) struct Peer {
     pub link: Option<LinkState>,
     /// The state that a candidate opened with.
     pub opened_state: Option<ShardState>,
+    /// The last sequence that was sent on any closed link.
+    pub sent: Sequence,
     pub held: Sequence,
     pub durable: Sequence,
     pub is_full: bool,
@@ -125,6 +127,7 @@ impl Peer {
             role: Role::Candidate,
             link: None,
             opened_state: None,
+            sent: Sequence(0),
             held: Sequence(0),
             durable: Sequence(0),
             is_full: false,

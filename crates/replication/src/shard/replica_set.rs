@@ -133,6 +133,7 @@ impl ReplicaSet {
 
     pub fn close_link(&mut self, index: usize) {
         if let Some(link) = self.peers[index].link.take() {
+            self.peers[index].sent = self.peers[index].sent.max(link.sent);
             self.queries.retain(|_, query| query.link != link.id);
             self.outbox.actions.push_back(ShardAction::Close { link: link.id });
         }

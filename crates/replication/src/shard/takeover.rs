@@ -142,10 +142,10 @@ mod tests {
 
     use super::*;
     use crate::ShardAction;
-    use crate::exchange::{Command, LinkId, ShardCommand};
+    use crate::exchange::{Command, Failure, LinkId, ShardCommand};
 
-    /// Reconciles two empty members, answers every sync, and returns whether the shard finishes.
-    fn run_reconciliation(closed_link: Option<LinkId>) -> bool {
+    /// Reconciles two empty members, and answers every sync.
+    fn run_reconciliation(closed_link: Option<LinkId>) -> ShardController {
         let (now, members) = (Instant::now(), vec![DiskId(1), DiskId(2)]);
         let key = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
         let mut shard = ShardController::new(key, Default::default());
@@ -173,12 +173,30 @@ mod tests {
                 shard.handle_response(now, link, build_frame(reply));
             }
         }
-        shard.phase == Phase::Reconciled
+        shard
     }
 
     #[test]
     fn reconciliation_that_loses_a_member_does_not_finish() {
-        assert!(run_reconciliation(None));
-        assert!(!run_reconciliation(Some(LinkId(2))));
+        assert!(run_reconciliation(None).phase == Phase::Reconciled);
+        assert!(run_reconciliation(Some(LinkId(2))).phase != Phase::Reconciled);
+    }
+
+    #[test]
+    fn member_with_a_sequence_that_was_never_sent_fences_a_restored_controller() {
+        for (unsent_count, expected) in [(0, None), (1, Some(Refusal::Fenced(Epoch(0))))] {
+            let (now, mut shard) = (Instant::now(), run_reconciliation(None));
+            let mut state = shard.get_state();
+            state.position.sequence.0 += unsent_count;
+            shard.start_serving(now, 0, 1);
+            shard.handle_link_closed(now, LinkId(1));
+            // This takes the sequence under which the member has another mutation.
+            shard.sequence_mutation(Mutation::Trim(0..1).into());
+            shard.replicas.dial_peer(now, 0, false);
+            let (damage_count, space, known_stamps) = Default::default();
+            let continuity = Continuity::Uninterrupted;
+            let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
+            assert_eq!(shard.handle_opened(now, 0, opened).err(), expected.map(Failure::Refused));
+        }
     }
 }
