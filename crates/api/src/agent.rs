@@ -74,6 +74,7 @@ impl Registration {
             pid: std::process::id(),
             data_dir: data_dir.into(),
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
+            is_returning: false,
         }
     }
 }
@@ -212,7 +213,11 @@ impl Shared {
         let mut backoff = Backoff::default();
         let mut logged_cause = None;
         loop {
-            let registered = self.post_json("agent/register", &self.registration, RESPONSE_TIMEOUT);
+            let mut registration = self.registration.clone();
+            if let Some(file) = &self.permission_file {
+                registration.is_returning = !file.lock().await.get_permissions().disks.is_empty();
+            }
+            let registered = self.post_json("agent/register", &registration, RESPONSE_TIMEOUT);
             let error = match registered.await {
                 Ok(()) => {
                     tracing::info!("registered with the manager");

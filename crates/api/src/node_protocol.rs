@@ -34,6 +34,9 @@ pub struct Registration {
     pub pid: u32,
     pub data_dir: PathBuf,
     pub core_count: usize,
+    /// A manager has assigned disks to this credential before. It is not stored.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_returning: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,6 +27,9 @@ pub struct RecoveryPlan {
     pub reported_nodes: Vec<String>,
     /// The metadata does not list a node that joined after it was copied.
     pub unreported_nodes: Vec<String>,
+    /// These had joined before, and the empty metadata did not list them.
+    #[serde(default)]
+    pub unrecorded_nodes: Vec<String>,
     pub volumes: Vec<VolumeRecovery>,
     /// Identifies the losses of `volumes` and the unreported nodes, if there are any.
     pub loss_digest: Option<String>,

@@ -56,6 +56,9 @@ pub(super) struct NodeRecord {
 
     pub registration: Registration,
     pub faults: FaultSettings,
+    /// It returned to metadata without its record and without volumes, and no recovery has run since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub proves_metadata_loss: bool,
 }
 
 impl NodeRecord {

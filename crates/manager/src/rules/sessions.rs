@@ -255,9 +255,10 @@ impl Manager {
         &mut self,
         now: Instant,
         identity: &NodeIdentity,
-        registration: Registration,
+        mut registration: Registration,
     ) {
         let name = &identity.name;
+        let is_returning = std::mem::take(&mut registration.is_returning);
         let mut record = NodeRecord {
             name: name.clone(),
             role: identity.role,
@@ -266,6 +267,10 @@ impl Manager {
 
             registration,
             faults: FaultSettings::default(),
+            proves_metadata_loss: match self.nodes.get(name) {
+                Some(node) => node.record.proves_metadata_loss,
+                None => is_returning && self.volumes.is_empty(),
+            },
         };
         let is_new = !self.nodes.contains_key(name);
         let node = self.nodes.entry(name.clone()).or_insert_with(|| Node::new(record.clone(), now));

@@ -160,6 +160,22 @@ fn reused_name_goes_to_no_volume_without_evidence_of_their_order() {
 }
 
 #[test]
+fn returning_node_without_stores_blocks_creation_in_empty_metadata_until_a_recovery() {
+    let mut fleet = create_fleet();
+    fleet.add_node("c1", NodeRole::Controller, 0);
+    ["c0", "r0", "r1", "r2"].iter().for_each(|node| fleet.stop_node(node));
+    fleet.get_node_mut("r3").registration.is_returning = true;
+    fleet.replace_metadata(Records::new());
+    fleet.get_node_mut("r3").registration.is_returning = false;
+    fleet.restart_manager();
+    fleet.run_seconds(5);
+    assert_refused(fleet.create_volume("db", 1), FailedPrecondition, "record of node r3");
+    assert_refused(fleet.manager.validate_backup(fleet.now), FailedPrecondition, "recovery mode");
+    fleet.recover_metadata();
+    fleet.create_volume("logs", 1).unwrap();
+}
+
+#[test]
 fn volume_that_a_recovery_skips_blocks_backups_and_only_its_own_name() {
     let mut fleet = create_fleet();
     ["c0", "r0"].iter().for_each(|node| fleet.stop_node(node));

@@ -101,7 +101,7 @@ async fn recover_metadata(
     let plan =
         show_progress("Collecting the nodes' reports".into(), client.get_recovery_plan(&query))
             .await?;
-    if arguments.dry_run || plan.volumes.is_empty() {
+    if arguments.dry_run || (plan.volumes.is_empty() && plan.unrecorded_nodes.is_empty()) {
         return context.print_result(&plan, |plan| print!("{}", format_plan(plan)));
     }
     eprint!("{}", format_plan(&plan));
@@ -134,7 +134,13 @@ async fn recover_metadata(
 
 fn format_plan(plan: &RecoveryPlan) -> String {
     if plan.volumes.is_empty() {
-        return "No volume needs recovery\n".into();
+        return match plan.unrecorded_nodes.is_empty() {
+            true => "No volume needs recovery\n".into(),
+            false => format!(
+                "The metadata was lost, and the reported nodes have no volume: {}\n",
+                plan.reported_nodes.join(", ")
+            ),
+        };
     }
     let join_names =
         |names: &[String]| format_optional((!names.is_empty()).then(|| names.join(", ")));

@@ -36,6 +36,7 @@ impl Agent {
         Self {
             route: Route { connection: incarnation, from, to: Endpoint::MANAGER },
             registration: Registration {
+                is_returning: false,
                 cluster_id: ClusterId::default(),
                 incarnation,
                 host: node.to_string(),

@@ -52,6 +52,10 @@ impl Manager {
         }
         let names = self.recovery.resolve_names(self.get_view(), preferred_node.as_deref());
         self.recovery.deferred_volumes.clear();
+        for name in &plan.unrecorded_nodes {
+            self.write_queue.start_group();
+            self.update_node(name, |record| record.proves_metadata_loss = false);
+        }
         for volume in &plan.volumes {
             if volume.action == RecoveryAction::Wait
                 || (volume.loss.is_some() && accepted_loss_digest.is_none())

@@ -16,7 +16,7 @@ impl Manager {
             self.require_reports(now)?;
         }
         match self.recovery.records.len() {
-            0 => Ok(()),
+            0 => self.require_recorded_nodes("back up incomplete metadata"),
             volume_count => Err(ErrorCode::FailedPrecondition.with_message(format!(
                 "cannot back up old or incomplete metadata (volumes in recovery mode: {volume_count}); \
                  keep the earlier backups, {RECOVERY_ADVICE}"
@@ -42,7 +42,7 @@ impl Manager {
             })
         };
         if !self.recovery.records.keys().any(blocks_creation) {
-            return Ok(());
+            return self.require_recorded_nodes(&format!("create volume {name}"));
         }
         Err(ErrorCode::FailedPrecondition.with_message(format!(
             "cannot create volume {name} in recovery mode, because a volume that the metadata lacks \
@@ -87,6 +87,15 @@ impl Manager {
             )));
         }
         Ok(())
+    }
+
+    /// The nodes that have the volumes may all be down.
+    fn require_recorded_nodes(&self, action: &str) -> Result<(), ApiError> {
+        let Some(name) = self.get_view().iter_unrecorded_nodes().next() else { return Ok(()) };
+        Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "cannot {action} in recovery mode: the metadata had lost the record of node {name}, \
+             and may lack volumes; {RECOVERY_ADVICE}"
+        )))
     }
 
     fn has_unrecorded_volumes(&self) -> bool {

@@ -41,6 +41,10 @@ impl<'a> ClusterView<'a> {
     fn find_record(self, id: VolumeId) -> Option<&'a VolumeRecord> {
         Some(&self.volumes.get(&id)?.record)
     }
+
+    fn iter_unrecorded_nodes(self) -> impl Iterator<Item = &'a String> {
+        self.nodes.iter().filter(|(_, node)| node.record.proves_metadata_loss).map(|(name, _)| name)
+    }
 }
 
 #[derive(Default)]

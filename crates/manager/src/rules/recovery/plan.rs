@@ -39,7 +39,8 @@ impl Recovery {
         );
         let loss_digest = (!losses.is_empty())
             .then(|| format!("{:016x}", Checksum::compute(losses.as_bytes()).0));
-        RecoveryPlan { reported_nodes, unreported_nodes, volumes, loss_digest }
+        let unrecorded_nodes = view.iter_unrecorded_nodes().cloned().collect();
+        RecoveryPlan { reported_nodes, unreported_nodes, unrecorded_nodes, volumes, loss_digest }
     }
 
     pub fn is_serving(&self, view: ClusterView, id: VolumeId) -> bool {
