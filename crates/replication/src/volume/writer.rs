@@ -7,7 +7,7 @@
 
 use std::time::Instant;
 
-use pipevol_protocol::{BootId, Epoch, Writer};
+use pipevol_protocol::{BootId, Epoch, MAX_HISTORY_LENGTH, Writer};
 
 use super::VolumeController;
 use super::context::VolumeContext;
@@ -29,8 +29,13 @@ impl VolumeContext {
 
     /// Whether a client of the head's export may still rely on writes that an earlier owner had not synced.
     pub fn may_have_unsynced_client(&self) -> bool {
-        self.host.synced_epoch != Some(self.committer.membership.get_served_stamp().epoch)
-            && self.may_have_surviving_client()
+        let membership = &self.committer.membership;
+        let served_epoch = membership.get_served_stamp().epoch;
+        // A recovery that may give up writes, synced ones included, clears the history.
+        let is_continued = membership.history.len() == MAX_HISTORY_LENGTH
+            || membership.iter_epoch_ends().any(|end| end.epoch == served_epoch);
+        let is_synced = is_continued && self.host.synced_epoch == Some(served_epoch);
+        !is_synced && self.may_have_surviving_client()
     }
 
     /// Whether the writer's client may use the head's export. It can follow a forced attach to a new export,

@@ -920,3 +920,23 @@ fn metadata_from_any_earlier_time_is_recovered_without_a_loss() -> CheckResult {
     }
     Ok(())
 }
+
+#[test]
+fn recovery_that_gives_up_writes_fails_the_export_of_a_cleanly_stopped_controller() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let expected = write_durable_block(&mut simulation)?;
+    let backup = back_up_metadata(&simulation);
+    simulation.reduce_members(&REPLICAS[2..])?;
+    write_durable_block(&mut simulation)?;
+    simulation.cluster.kill_node(NodeId::Manager)?;
+    simulation.cluster.restart_node(CONTROLLER)?;
+    simulation.run_for(10 * SECOND)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager]);
+    recover_metadata(&mut simulation, true)?;
+    simulation.cluster.start_node(CONTROLLER);
+    replace_revoked_export(&mut simulation)?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
