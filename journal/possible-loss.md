@@ -38,3 +38,13 @@ clean stop, since flushed writes are lost as well. The runbook detaches first, s
 
 An attach takes one more commit, and so does a takeover after a reboot. An idle remote client loses its export in a power
 failure although it had nothing unflushed; avoiding that needs a commit before the first write after each idle period.
+
+## Second reading of the adapted tests
+
+A model that wrote none of them read the tests that expect a failed export after a salvage or a lossy recovery (f8c2342 to 2b75dcb).
+Each still checks the same data afterwards. `replica_of_an_abandoned_history_rejoins_with_identical_data` accepted any error,
+a timeout included, and now requires `EIO` and the reason.
+
+No test combined a lossy recovery with a clean stop. The record of that stop exempted the export, although the recovery had given up
+the member that synced, so the client read old data without an error. The exemption now needs the stop's epoch in the volume's
+history, which such a recovery clears.

@@ -160,7 +160,7 @@ The first three were found on a debug build, before these runs.
 | A delayed `Open` of an earlier epoch displaced an unanswered later one (seed 121328665525). The simulator reported it as missing replies. | Current metadata was marked as old | Fixed in 9d212d6 |
 | The delayed registration of a dead process marked its successor's new disk as lost (seeds 121328684509 and 121328703475) | A needless eviction | Fixed in 9422ddd |
 | Another program filled every disk, and evidently took the released reserve too (1 episode) | Reads stalled | Not changed. A separate test that refills the disks stalled reads in 9 of 11 runs, and all 11 had intact data once space was free. |
-| A new leader waits 2 s for the nodes, but a request to a paused leader takes 3 s to time out (1 episode) | `volume clone` failed with "no controller node is up" | **Open** at 9422ddd |
+| A new leader waits 2 s for the nodes, but a request to a paused leader takes 3 s to time out (1 episode) | `volume clone` failed with "no controller node is up" | Fixed later: a new leader waits 4 s. `clone_waits_for_a_controller_node_that_is_slow_to_find_a_new_leader` tests it. |
 
 ### Mistakes of the check
 
@@ -217,7 +217,7 @@ client that survives its host's reboot reads old data, and damage to both copies
 
 ### Findings
 
-Commit b1142c3 fixed the first, and both its episodes then passed in 7 s or less. Five others passed once on that build. The third is **open**.
+Commit b1142c3 fixed the first, and both its episodes then passed in 7 s or less. Five others passed once on that build. The second is [fixed](rebuild.md#an-unreadable-block-in-a-takeover), and the third is seed 1035 below.
 
 | Finding | Evidence |
 |---|---|
@@ -248,5 +248,9 @@ Two commits before 52206b1, on ext4 and beside a simulator run, 74 of 76 episode
 
 | Episode, seed | Result |
 |---|---|
-| `verify_metadata_copies`, 1035 | **Open.** `verify` does not repair the journal's markers, so later damage to their other copies makes the volume unavailable. |
-| `restart_failed_export`, 1034 | **Open.** Three reads were disconnected where the episode allows no error. Not analysed. |
+| `verify_metadata_copies`, 1035 | Fixed. `verify` did not repair the journal's markers, so later damage to their other copies made the volume unavailable. |
+| `restart_failed_export`, 1034 | The check's mistake, which the seed reproduces. Its final workload opened several connections to a `--single-connection` export, and each handshake closed the previous one, as documented. About 1,000 requests ended so; the report prints three. Such an export now gets one connection, and no outcome is newly permitted. |
+
+The journal now compares each marker file with what it last wrote there. My first version read them before the store's own metadata.
+That made the first scan of a scrub so long on a starved node that `member_that_is_somewhat_slower_than_its_loaded_peers_is_not_evicted`
+failed. The reads now run concurrently.

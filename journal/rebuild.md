@@ -56,8 +56,24 @@ The cost is time at reduced redundancy: the check reads about 100 MiB/s per shar
 a block, the store is kept, and the volume stays degraded until that block is written again or the replica is replaced. Renaming the
 directory would let the rebuild start at once, but needs twice the space, and a rule for deleting the old one.
 
-A takeover still replaces the damaged store of a member that it needs for another shard. A check there would keep the
-volume unavailable for a full read.
+A takeover also replaced the damaged store of a member that it needs for another shard, without a check.
+
+| Option | Result |
+|---|---|
+| Use that member only as a source, and then evict it | Needs a healthy set for each shard, and fails if every replica has a damaged store. |
+| Rename the directory | As above, and a replica of release 0.3.0 would still erase it. |
+| Read one current source of that shard first | Chosen. The volume is unavailable for that read, which the copy that follows repeats anyway. |
+
+If no single source is intact, the volume waits for a salvage, which accepts the erasure. The check does not combine two sources
+with different bad blocks.
+
+## An unreadable block in a takeover
+
+A takeover retried an unreadable version of its source for 30 s, which is also the I/O timeout. After a power loss on every
+member, two intact replicas that lack that version cannot prove that it was never flushed. I first meant to drop the source
+in favour of two others. With two old images, that serves old data although a current copy exists, so the block is still marked
+as lost. A takeover now waits 2 s for that. The source keeps its copy, and the mark has its checksum, so a repair
+undoes the mark after a longer transient error.
 
 ## A lost version that the target has
 

@@ -34,3 +34,17 @@ until `metadata recover` has run, even with `--skip-losses`, and afterwards only
 A manager with empty metadata cannot tell a new cluster from a lost one before a node reports a volume. Waiting
 4 s would delay the first volume of every new cluster, so a creation in that window succeeds. The later plan
 then lists the older volume's name as a loss. A backup does wait.
+
+## Empty metadata, and only empty nodes
+
+That window stayed open for as long as the nodes with the volumes were down.
+
+| Evidence of a loss | Result |
+|---|---|
+| The credential's serial is older than the metadata | Depends on clocks, and `pipevol up` issues credentials before a manager runs. |
+| The metadata has no join of that node | `pipevol up` joins none. |
+| The node's stored permissions name a disk | Chosen. Only a manager with the node's record assigns one, and release 0.3.0 already writes that file. |
+
+Such a node says so when it registers. If the metadata has neither its record nor a volume, the new record is marked until
+`metadata recover` runs. Every volume needs a replica node, so only newly joined nodes, with every earlier one down, still
+get a volume of the same name. Nothing distinguishes them from a new cluster. A node of release 0.3.0 gives no evidence.

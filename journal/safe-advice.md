@@ -40,3 +40,9 @@ an unreachable replica now has no grace. A reachable one keeps it, because a reb
 start would otherwise be replaced again and again.
 
 Each test in `end_to_end/advice.rs` fails with the binary of 0.2.0.
+
+## A stall of every disk
+
+After 5 s, members whose syncs stall count as unresponsive, and the reason said that flushed data was at risk. If a member
+still answers pings, it now names the stall. The state stays `unavailable`, as it does below `--min-replicas`: flushes fail at
+the I/O timeout, and a disk that hangs entirely serves no read either.

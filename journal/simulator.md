@@ -390,7 +390,8 @@ torn tail passed the first 2,000 seeds. A missing revocation cannot fail a seed,
 
 ### Second reading
 
-Another model read that narrowing (7788fdf), and the checker changes that followed it. Its own narrowing has had no further reader.
+Another model read that narrowing (7788fdf), and the checker changes that followed it. A third model read its narrowing (84535d3): each change
+adds a condition to an allowance or a case to a violation, so none accepts a run that failed before.
 
 | Change | Verdict | Now |
 |---|---|---|

@@ -68,3 +68,9 @@ Meanwhile `fallocate` waits in `xfs_ilock`, direct writes in `xfs_vn_update_time
 `xfs_ilock_for_iomap`. I read this as a sync that holds a segment's inode lock while it forces the log,
 with an exclusive waiter that blocks the readers behind it. This is not fixed. A store would have to
 avoid syncing a file while it is extending or writing it, which I have not tried.
+
+## Second reading of the small commits
+
+A model that did not write 2027d41 found it as strict as before. The mixed load keeps its operations, sizes and checks, and
+the new load runs both with and without skipped syncs. One gap remains: the negative tests use the `threads` engine, so
+nothing shows that the test would notice a missing `RWF_DSYNC` under io_uring.
