@@ -6,6 +6,7 @@ use std::ops::Range;
 use pipevol::block_on;
 use pipevol_bench::BlockClient;
 use pipevol_protocol::{ReplicaState, VolumeState};
+use rustix::io::Errno;
 
 use crate::harness::*;
 
@@ -62,7 +63,9 @@ fn replica_of_an_abandoned_history_rejoins_with_identical_data() {
     cluster.run_command("up --detach --only manager-1,controller-1,replica-1,replica-2,replica-3");
     recover_metadata(&cluster, "");
     // The client has seen writes that the recovery gave up.
-    assert!(BlockClient::connect(&volume.uri).unwrap().read_at(DATA.start, 4096).is_err());
+    assert_errno(read_block(&volume.uri, DATA.start), Errno::IO);
+    let get_reason = || volume.get_info().reason.unwrap_or_default();
+    wait_until(get_reason, |reason| reason.contains("fails every request"));
     cluster.run_command("volume detach db");
     cluster.run_command("volume attach db");
     write_blocks(20, Pattern(2));
