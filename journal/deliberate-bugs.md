@@ -80,3 +80,4 @@ With the disk journal, random seeds caught all twenty, in 5 minutes on a busy 32
 | `erase-on-trust` | 297 | Erasure |
 
 `accept-earlier-ping` and `evict-sole-durable-member` are rare, so an unrelated change can move either beyond the limit.
+That later happened to the first, so it now names the test `answer_to_an_earlier_ping_confirms_no_read`.

@@ -485,3 +485,15 @@ torn flush, which is far too many: the three that were traced had an old image o
 from before the store's last confirmed open.
 
 Damage to both copies of a log or manifest that a checkpoint has made obsolete still excuses the loss of the store.
+
+## Seeds from 940000000
+
+Commit bd1948d had three violations in the first 189,000. All were errors of the checkers.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 940135102, 940173375 | A takeover's last commit was stored, but its controller never served. A recovery then gave up a history, and that controller revoked the export. The checker took it for the owner that had kept the writes. | An owner is new after a commit by another, or by a recovery. |
+| 940126175 | A fault deleted a segment, and with it the space that the store had allocated ahead. A later write was staged for such a slot and flushed to the journal. Then every disk filled up, so the store could not open, and the takeover needed it. | The operator frees space on a disk with a pending write to such a slot. Every volume must then answer reads. |
+
+The first guess for the last was a wrong record of the allocated range. The store could compare that record with each listing of its directory.
+That was rejected: it leaves a window, and a listing that races an allocation would make writes wait for the device.

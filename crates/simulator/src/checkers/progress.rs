@@ -228,6 +228,14 @@ pub(crate) fn check_reads_from_full_disks(
         simulation.cluster.start_node(*node);
     }
     simulation.run_for(SALVAGE_DELAY)?;
+    // A store opens only once its acknowledged writes are in their slots, whose space it had allocated.
+    for node in simulation.cluster.list_replica_nodes() {
+        if simulation.cluster.get_disk(node).has_pending_write_to_deallocated_slot() {
+            tracing::debug!("operator frees space for a write whose slot a fault has deallocated");
+            simulation.cluster.limit_free_space(node, None);
+            simulation.run_for(SALVAGE_DELAY)?;
+        }
+    }
     for volume in simulation.list_volumes() {
         if simulation.read_regions(volume, View::Head)?.contains(&Err(OperationError::TimedOut)) {
             return report_stall(simulation, "reads from full disks");

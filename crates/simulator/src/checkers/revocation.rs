@@ -92,9 +92,10 @@ impl RevocationChecker {
         membership: &Membership,
     ) -> CheckResult<bool> {
         let served_epoch = previous.get_served_stamp().epoch;
-        let mut commits = observations.list_commits(volume).iter();
-        let is_new_owner = !commits
-            .any(|(_, commit)| (commit.epoch, commit.owner) == (served_epoch, membership.owner));
+        // A controller commits after another owner, or a recovery, only if it has never served.
+        let commits = observations.list_commits(volume).iter().rev();
+        let mut own_commits = commits.take_while(|(_, commit)| commit.owner == membership.owner);
+        let is_new_owner = !own_commits.any(|(_, commit)| commit.epoch == served_epoch);
         let is_proven = |disk: &DiskId| {
             let mut keys = observations.iter_shards(volume);
             keys.all(|key| self.proven_stores.get(&(*disk, key, membership.epoch)) == Some(&true))

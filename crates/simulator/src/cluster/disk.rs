@@ -1,6 +1,6 @@
 //! A virtual disk: latency, stalls and I/O errors in front of a [`MemoryDisk`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{BLOCK_SIZE, Checksum, DiskId, ShardKey};
@@ -48,6 +48,8 @@ pub struct DiskImage {
     pub files: MemoryDisk,
     pub markers: VolumeMarkers,
     pub(super) damaged_copies: DamagedCopies,
+    /// The slots whose host space a truncation or deletion has taken, until their next write.
+    pub(super) deallocated_slots: BTreeSet<SlotAddress>,
     /// The blocks whose writes have started and not succeeded.
     unwritten_blocks: BTreeMap<SlotAddress, Checksum>,
 }
@@ -59,12 +61,17 @@ impl DiskImage {
             files: MemoryDisk::default(),
             markers: VolumeMarkers::default(),
             damaged_copies: DamagedCopies::default(),
+            deallocated_slots: BTreeSet::new(),
             unwritten_blocks: BTreeMap::new(),
         }
     }
 
     pub(super) fn list_unwritten_blocks(&self) -> BTreeMap<ShardKey, Vec<Checksum>> {
         group_by_key(self.unwritten_blocks.iter().map(|((key, ..), checksum)| (*key, *checksum)))
+    }
+
+    pub(crate) fn has_pending_write_to_deallocated_slot(&self) -> bool {
+        self.unwritten_blocks.keys().any(|slot| self.deallocated_slots.contains(slot))
     }
 
     fn record_start(&mut self, id: u64, request: &PendingRequest) {
@@ -78,6 +85,7 @@ impl DiskImage {
         self.damaged_copies.record_success(id, &request.operation);
         for (slot, _) in list_written_slots(request) {
             self.unwritten_blocks.remove(&slot);
+            self.deallocated_slots.remove(&slot);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::{Records, contains_volumes, prepare_restored_records};
-use pipevol_protocol::ShardKey;
+use pipevol_protocol::{BLOCK_SIZE, ShardKey};
 use pipevol_store::disk::{FileId, FileKind};
 use pipevol_store::memory_disk::MemoryDisk;
 
@@ -245,7 +245,8 @@ impl Cluster {
     pub fn damage_file(&mut self, node: NodeId, key: ShardKey, file: FileId, damage: Damage) {
         tracing::trace!("fault: {damage:?} in {file:?} of {key:?} on {node}");
         let (replica, context) = self.get_replica(node);
-        let DiskImage { id, files, damaged_copies, .. } = &mut replica.disk.image;
+        let DiskImage { id, files, damaged_copies, deallocated_slots, .. } =
+            &mut replica.disk.image;
         let old_bytes = files.read_file(key, file).unwrap_or_default();
         match damage {
             Damage::FlipBit { bit_offset } => files.flip_bit(key, file, bit_offset),
@@ -263,6 +264,9 @@ impl Cluster {
             FileKind::Segment => {
                 let new_bytes = files.read_file(key, file).unwrap_or_default();
                 context.checkers.unreadable.record_segment_damage(*id, &old_bytes, &new_bytes);
+                let offsets = new_bytes.len().next_multiple_of(BLOCK_SIZE)..old_bytes.len();
+                deallocated_slots
+                    .extend(offsets.step_by(BLOCK_SIZE).map(|offset| (key, file, offset as u64)));
                 DiskFault::DamagedData
             }
             FileKind::Index => DiskFault::DamagedIndex,

@@ -54,3 +54,27 @@ fn controller_that_was_frozen_with_its_clock_answers_no_read_and_no_flush() -> C
     assert_eq!(simulation.cluster.count_outstanding_requests(), 2);
     simulation.check_recovery()
 }
+
+#[test]
+fn answer_to_an_earlier_ping_confirms_no_read() -> CheckResult {
+    let config = ClusterConfig { replica_node_count: 2, ..Default::default() };
+    let mut simulation =
+        start_empty_volume(config, VolumeConfig { replica_count: 2, ..Default::default() })?;
+    let old_client = simulation.get_client();
+    // The cut holds the answer to an idle ping until after the takeover.
+    simulation.cluster.cut_one_way(REPLICAS[1], CONTROLLER);
+    simulation.run_for(3 * SECOND)?;
+    let side = [CONTROLLER, REPLICAS[0]];
+    side.into_iter().for_each(|node| simulation.cluster.freeze_node(node));
+    simulation.cluster.partition_network(&side);
+    simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?;
+    write_durable_block(&mut simulation)?;
+    let completion_count = simulation.cluster.list_completions().len();
+    simulation.cluster.submit_request(&old_client, build_read(0));
+    simulation.start_nodes(&side);
+    simulation.run_for(10 * MILLISECOND)?;
+    simulation.cluster.remove_cuts(&[(REPLICAS[1], CONTROLLER)]);
+    simulation.run_for(SECOND)?;
+    assert_eq!(simulation.cluster.list_completions().len(), completion_count);
+    simulation.check_recovery()
+}
