@@ -97,6 +97,20 @@ tests:
           - {labels: '{alertname="PipevolDiskSpaceLow", path="/low"}', value: 1}
           - {labels: '{alertname="PipevolDiskMissing", path="/missing"}', value: 1}
 
+  - name: a failed disk and a healthy one
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'pipevol_disk_capacity_bytes{path="/healthy"}', values: 100x2}
+      - {series: 'pipevol_disk_faulty{path="/healthy"}', values: 0x2}
+      - {series: 'pipevol_disk_capacity_bytes{path="/failed"}', values: 100x2}
+      - {series: 'pipevol_disk_faulty{path="/failed"}', values: 1x2}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="PipevolDiskFaulty", path="/failed"}', value: 1}
+
   - name: one new error fires and later resolves, and an old error or a counter reset does not fire
     interval: 1m
     input_series:

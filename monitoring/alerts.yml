@@ -54,11 +54,20 @@ groups:
           summary: "Node {{ $labels.node }} runs without its disk at {{ $labels.path }}."
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#disk-loss
 
+      # A disk without capacity has the alert above.
+      - alert: PipevolDiskFaulty
+        expr: max by (node, path) (pipevol_disk_faulty and pipevol_disk_capacity_bytes > 0) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.path }} on {{ $labels.node }} is failed, read-only or unmounted."
+          runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#disk-loss
+
       - alert: PipevolDiskErrors
         expr: sum(increase(pipevol_events_total{kind="disk_error"}[15m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "A disk reported an error. `pipevol events` names it."
+          summary: "A disk reported an error or low space. `pipevol events` names it."
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#disk-loss
 
       - alert: PipevolDiskSpaceLow

@@ -192,6 +192,29 @@ impl Client {
         self.send_empty(Method::DELETE, &format_node_path(node, "")?).await
     }
 
+    /// Returns once the node serves the disk. For a disk that it already serves, this ends a drain.
+    pub async fn add_disk(&self, node: &str, disk: &DiskPath) -> Result<DiskInfo, ApiError> {
+        self.send_json(Method::POST, &format_node_path(node, "/disks")?, disk).await
+    }
+
+    /// Starts a drain. Follow it with [`Self::get_disk_drain_progress`].
+    pub async fn drain_disk(&self, node: &str, disk: &DiskPath) -> Result<DrainProgress, ApiError> {
+        self.send_json(Method::POST, &format_node_path(node, "/disks/drain")?, disk).await
+    }
+
+    pub async fn get_disk_drain_progress(
+        &self,
+        node: &str,
+        disk: &DiskPath,
+    ) -> Result<DrainProgress, ApiError> {
+        let path = format_node_path(node, "/disks/drain")?;
+        Ok(self.send_request(Method::GET, &path, |request| request.query(disk)).await?.body)
+    }
+
+    pub async fn remove_disk(&self, node: &str, disk: &DiskPath) -> Result<(), ApiError> {
+        self.send_json(Method::POST, &format_node_path(node, "/disks/remove")?, disk).await
+    }
+
     /// Orders the deletion of the stores in [`DiskInfo::orphans`].
     pub async fn delete_orphans(&self, node: &str) -> Result<(), ApiError> {
         self.send_empty(Method::DELETE, &format_node_path(node, "/orphans")?).await

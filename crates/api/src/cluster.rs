@@ -5,9 +5,11 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use pipevol_protocol::{ClusterId, DiskId, VolumeEventKind, VolumeId};
+use pipevol_protocol::{ClusterId, DiskId, VolumeEventKind};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+
+use crate::DiskInfo;
 
 pub const MAX_PAGE_LENGTH: usize = 1000;
 /// A response header. It is present when a list continues, and holds the next [`PageQuery::after`].
@@ -110,22 +112,8 @@ impl fmt::Display for DuplicateDisk {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct DiskInfo {
-    pub id: DiskId,
-    pub path: PathBuf,
-    pub capacity_bytes: u64,
-    pub available_bytes: u64,
-    /// The sum of the sizes of the volumes that are placed on the disk.
-    pub provisioned_bytes: u64,
-    pub replica_count: usize,
-    /// Stores on the disk that the metadata does not account for. They are kept until an operator
-    /// deletes them, because the metadata may be older than they are.
-    pub orphans: Vec<VolumeId>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DrainProgress {
-    /// The volumes that still use the node or have data on it. The drain is complete at 0.
+    /// The volumes that still use the node or disk, or have data on it. The drain is complete at 0.
     pub remaining_count: usize,
     /// Why some volume cannot move now, and what to do.
     pub blocked_reason: Option<String>,

@@ -78,8 +78,14 @@ pub struct NodeReport {
     pub lacks_staging_ring: bool,
     /// Replica nodes only.
     pub disks: Vec<DiskReport>,
-    /// Replica nodes only. The length of `data_dirs`, which includes the disks that failed to open.
+    /// Replica nodes only. It includes the disks that failed to open.
     pub configured_disk_count: Option<usize>,
+    /// Replica nodes only. The path and the error of each disk that failed to open.
+    pub unopened_disks: Vec<(PathBuf, String)>,
+    /// The node follows [`Assignments::disk_additions`] and [`Assignments::removed_disks`]. Release 0.3.0 does not.
+    pub supports_disk_changes: bool,
+    /// The error of each failed addition, for as long as the assignments list it.
+    pub failed_disk_additions: Vec<(DiskAddition, String)>,
     /// Replica nodes only. Release 0.3.0 omits it.
     pub store_limit: Option<StoreLimit>,
     /// Replica nodes only. One entry for each replica whose stores have been read.
@@ -104,7 +110,7 @@ pub struct StoreLimit {
     pub max_descriptor_count: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
     pub id: DiskId,
     /// A new id at a known path means that the disk was wiped.
@@ -113,6 +119,33 @@ pub struct DiskReport {
     pub available_bytes: u64,
     /// The volumes that have a directory on the disk.
     pub volumes: BTreeSet<VolumeId>,
+    /// Stores refuse writes while `available_bytes` is below this.
+    #[serde(default)]
+    pub full_reserve_bytes: u64,
+    /// `available_bytes` is then 0.
+    #[serde(default)]
+    pub lacks_inodes: bool,
+    /// While this is present, the other fields may be from before the fault.
+    pub fault: Option<DiskFault>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskFault {
+    #[error("its file system is read-only")]
+    ReadOnly,
+    #[error("its directory was unmounted, moved or deleted")]
+    Missing,
+    #[error("{cause}")]
+    Failed { cause: String },
+}
+
+/// An order to open a disk, and to open it again at each start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskAddition {
+    pub path: PathBuf,
+    /// Distinguishes the attempts for one path.
+    pub version: AssignmentsVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,6 +210,10 @@ pub struct Assignments {
     /// For a replica node: the stores to close and delete. An order is listed for as long as the
     /// node reports that store.
     pub deletions: Vec<ReplicaDeletion>,
+    /// For a replica node. An addition is listed until the node reports the disk.
+    pub disk_additions: Vec<DiskAddition>,
+    /// For a replica node: the disks to close, and not to open at the next start.
+    pub removed_disks: Vec<(DiskId, PathBuf)>,
     /// For a replica node.
     pub faults: FaultSettings,
 }

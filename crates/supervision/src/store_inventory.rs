@@ -22,10 +22,12 @@ impl StoreInventory {
     /// `stores` are those that exist when the process starts.
     pub fn new(stores: impl IntoIterator<Item = (DiskId, ShardKey)>) -> Self {
         let mut inventory = Self::default();
-        for (disk, ShardKey { volume, shard }) in stores {
-            inventory.replicas.entry((disk, volume)).or_default().uninspected_shards.insert(shard);
-        }
+        stores.into_iter().for_each(|(disk, key)| inventory.add_uninspected_store(disk, key));
         inventory
+    }
+
+    pub fn add_uninspected_store(&mut self, disk: DiskId, key: ShardKey) {
+        self.replicas.entry((disk, key.volume)).or_default().uninspected_shards.insert(key.shard);
     }
 
     /// The caller must inspect each.
@@ -47,6 +49,10 @@ impl StoreInventory {
 
     pub fn remove_replica(&mut self, disk: DiskId, volume: VolumeId) {
         self.replicas.remove(&(disk, volume));
+    }
+
+    pub fn remove_disk(&mut self, disk: DiskId) {
+        self.replicas.retain(|(id, _), _| *id != disk);
     }
 
     /// Returns whether this completes `report`, for which a manager may be waiting.

@@ -4,7 +4,7 @@
 //! the second-chance algorithm.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use super::file::OpenFile;
@@ -24,12 +24,16 @@ impl CachedFile {
 
 pub(super) struct FileCache {
     files: Mutex<VecDeque<CachedFile>>,
-    max_file_count: usize,
+    max_file_count: AtomicUsize,
 }
 
 impl FileCache {
     pub fn new(max_file_count: usize) -> Self {
-        Self { files: Mutex::default(), max_file_count }
+        Self { files: Mutex::default(), max_file_count: max_file_count.into() }
+    }
+
+    pub fn set_max_file_count(&self, file_count: usize) {
+        self.max_file_count.store(file_count, Ordering::Relaxed);
     }
 
     /// Exceeds the limit only by files that are in use or dirty. Once a dirty file is closed, the
@@ -39,7 +43,7 @@ impl FileCache {
         let mut evicted = Vec::new();
         let mut files = lock_mutex(&self.files);
         for _ in 0..2 * files.len() {
-            let is_full = files.len() >= self.max_file_count;
+            let is_full = files.len() >= self.max_file_count.load(Ordering::Relaxed);
             let Some(candidate) = files.pop_front_if(|_| is_full) else { break };
             let file = lock_mutex(&candidate.0).take_if(|file| {
                 let was_referenced = file.is_referenced.swap(false, Ordering::Relaxed);

@@ -8,11 +8,13 @@ mod fair_queue;
 mod faults;
 mod file;
 mod file_cache;
+mod health;
 mod journal_task;
 mod probe;
 mod queue;
 mod request_timer;
 mod ring;
+mod stop_signal;
 mod store_files;
 mod transfer;
 mod workers;
@@ -21,6 +23,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -37,6 +40,7 @@ pub use self::queue::DiskQueue;
 use self::queue::PendingRequest;
 pub use self::request_timer::DiskRecorders;
 use self::ring::{RingTask, RingTransfer};
+use self::stop_signal::StopSignal;
 use self::store_files::{StoreFiles, list_store_directory};
 use self::workers::Workers;
 use crate::event_loop::{Context, Mailbox};
@@ -79,9 +83,11 @@ pub struct Disk {
     /// Moves to its task when that starts.
     journal: Mutex<Option<Journal<PendingRequest>>>,
     tasks: Mutex<Option<DiskTasks>>,
+    ring_stop_signal: Arc<StopSignal>,
+    has_recent_error: AtomicBool,
 }
 
-/// They start with the disk's first queue, and end with their event loop.
+/// They start with the disk's first queue, and end with [`Disk::stop_tasks`] or their event loop.
 #[derive(Clone, Default)]
 struct DiskTasks {
     ring: Option<Mailbox<RingTransfer>>,
@@ -104,6 +110,8 @@ impl Disk {
             uses_journal: options.uses_journal.unwrap_or(!is_memory_file_system(directory)?),
             journal: Mutex::default(),
             tasks: Mutex::default(),
+            ring_stop_signal: Arc::default(),
+            has_recent_error: AtomicBool::default(),
             recorders: DiskRecorders::default(),
             directory: directory.into(),
             locked_directory,
@@ -149,9 +157,28 @@ impl Disk {
             Ok(JournalTask {
                 journal: lock_mutex(&self.journal).take().expect("the tasks start once"),
                 queue,
+                is_stopped: false,
             })
         })?);
         Ok(started.insert(tasks).clone())
+    }
+
+    /// Ends the disk's own tasks, so that dropping it closes every file. Its queues must have ended, and
+    /// it gets no new one.
+    pub async fn stop_tasks(&self) {
+        let DiskTasks { ring, journal } = lock_mutex(&self.tasks).clone().unwrap_or_default();
+        if let Some(journal) = journal {
+            journal.send(JournalMessage::Stop);
+            journal.wait_closed().await;
+        }
+        if let Some(ring) = ring {
+            self.ring_stop_signal.request_stop();
+            ring.wait_closed().await;
+        }
+    }
+
+    pub fn set_max_open_files(&self, file_count: usize) {
+        self.file_cache.set_max_file_count(file_count);
     }
 
     fn notify_journal(&self, message: JournalMessage) {

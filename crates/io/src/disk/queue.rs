@@ -117,7 +117,8 @@ impl DiskQueue {
 
     pub fn drain_completions(&mut self) -> impl Iterator<Item = (DiskRequestId, DiskResult)> {
         std::mem::swap(&mut self.drained, &mut lock_mutex(&self.shared.completions));
-        for (id, _) in &self.drained {
+        for (id, result) in &self.drained {
+            self.shared.files.disk.record_result(result);
             self.timer.record_completion(*id, &self.shared.files.disk.recorders);
         }
         self.drained.drain(..)

@@ -56,6 +56,15 @@ impl Manager {
                 revocations: self.revocations.clone(),
             },
             deletions: self.list_deletions(node),
+            disk_additions: node
+                .session
+                .iter()
+                .flat_map(|session| session.disk_additions.clone())
+                .collect(),
+            removed_disks: self
+                .iter_removed_disks(node)
+                .map(|disk| (disk.id, disk.path.clone()))
+                .collect(),
             faults: node.record.faults,
         }))
     }

@@ -1,11 +1,12 @@
 //! The requests of administrators that change the cluster.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    ApiError, AttachRequest, Attachment, CreateVolumeRequest, DrainProgress, ErrorCode, Event,
-    EventKind, FaultSettings, NodeInfo, REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan,
+    ApiError, AttachRequest, Attachment, CreateVolumeRequest, DiskInfo, DrainProgress, ErrorCode,
+    Event, EventKind, FaultSettings, NodeInfo, REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan,
     SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
 };
 use pipevol_protocol::VolumeId;
@@ -48,6 +49,11 @@ pub enum Operation {
         node: String,
         action: NodeAction,
     },
+    Disk {
+        node: String,
+        path: PathBuf,
+        action: DiskAction,
+    },
     RecoverMetadata(RecoverRequest),
 }
 
@@ -88,6 +94,14 @@ pub enum NodeAction {
     SetFaults(FaultSettings),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DiskAction {
+    Add,
+    Drain,
+    Remove,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(untagged)]
 pub enum Outcome {
@@ -96,6 +110,7 @@ pub enum Outcome {
     Attachment(Attachment),
     Snapshot(SnapshotInfo),
     Node(NodeInfo),
+    Disk(DiskInfo),
     Drain(DrainProgress),
     Recovery(RecoveryPlan),
 }
@@ -115,6 +130,9 @@ impl fmt::Display for Operation {
                 (format!("snapshot {volume}@{snapshot}"), serde_json::json!(action))
             }
             Self::Node { node, action } => (format!("node {node}"), serde_json::json!(action)),
+            Self::Disk { node, path, action } => {
+                (format!("disk {path:?} on node {node}"), serde_json::json!(action))
+            }
             Self::RecoverMetadata(request) => {
                 ("metadata".into(), serde_json::json!({ "recover": request }))
             }
@@ -158,7 +176,9 @@ impl Manager {
             Operation::Volume { volume, .. } | Operation::Snapshot { volume, .. } => {
                 (Some(volume.clone()), None)
             }
-            Operation::Node { node, .. } => (None, Some(node.clone())),
+            Operation::Node { node, .. } | Operation::Disk { node, .. } => {
+                (None, Some(node.clone()))
+            }
             Operation::RecoverMetadata(_) => (None, None),
         };
         let event = Event {
@@ -184,6 +204,7 @@ impl Manager {
                 self.get_snapshot_outcome(now, volume, snapshot, action)
             }
             Operation::Node { node, action } => self.get_node_outcome(node, action),
+            Operation::Disk { node, path, action } => self.get_disk_outcome(node, path, *action),
             Operation::RecoverMetadata(_) => {
                 self.get_recovery_plan(now, None).map(Outcome::Recovery)
             }
@@ -208,6 +229,7 @@ impl Manager {
                 self.execute_snapshot_action(now, id, snapshot, action)
             }
             Operation::Node { node, action } => self.execute_node_action(now, node, action),
+            Operation::Disk { node, path, action } => self.execute_disk_action(node, path, *action),
             Operation::RecoverMetadata(request) => self.recover_metadata(now, request),
         }
     }

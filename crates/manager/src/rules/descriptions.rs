@@ -6,7 +6,7 @@ use std::ops::Bound;
 use std::time::Instant;
 
 use pipevol_api::{
-    ApiError, ClusterStatus, DiskInfo, Event, EventKind, EventQuery, MAX_PAGE_LENGTH, NodeInfo,
+    ApiError, ClusterStatus, Event, EventKind, EventQuery, MAX_PAGE_LENGTH, NodeInfo,
     NodeReplicaStatistics, NodeRole, NodeState, PageQuery, ReplicaInfo, VolumeInfo,
     VolumeStatistics,
 };
@@ -14,7 +14,7 @@ use pipevol_protocol::{DiskId, ReplicaState, View, VolumeState};
 
 use super::Manager;
 use super::records::NodeMode;
-use super::state::{Disk, Node, Volume};
+use super::state::{Node, Volume};
 
 #[derive(Clone, Debug)]
 pub struct Page<T> {
@@ -115,7 +115,7 @@ impl Manager {
         }
         for disk in self.disks.values() {
             status.provisioned_bytes += disk.provisioned_bytes;
-            if let Some(report) = &disk.report {
+            if let Some(report) = disk.report.as_ref().filter(|_| disk.is_usable()) {
                 status.capacity_bytes = status.capacity_bytes.saturating_add(report.capacity_bytes);
                 status.available_bytes =
                     status.available_bytes.saturating_add(report.available_bytes);
@@ -193,10 +193,14 @@ impl Manager {
         let mut reasons = vec![status.reason.clone().unwrap_or_else(|| {
             format!("fewer than {} replicas are healthy", record.replica_count)
         })];
-        for id in record.iter_disks().filter(|disk| self.is_rebuild_deferred(record.id, *disk)) {
+        for id in record.iter_disks() {
             let disk = &self.disks[&id];
             let node = &disk.record.node;
-            if let Some(refusal) = self.find_active_refusal(&self.nodes[node]) {
+            if disk.fault.is_some() && !disk.record.is_lost {
+                reasons.push(disk.describe_health());
+            } else if !self.is_rebuild_deferred(record.id, id) {
+                continue;
+            } else if let Some(refusal) = self.find_active_refusal(&self.nodes[node]) {
                 reasons.push(refusal.into());
             } else if !disk.is_reachable() && !disk.record.is_lost {
                 reasons.push(format!("node {node} is down or lacks its disk, so check that node"));
@@ -307,18 +311,6 @@ impl Manager {
                 .filter(|disk| !disk.record.is_lost)
                 .map(|disk| self.describe_disk(disk))
                 .collect(),
-        }
-    }
-
-    fn describe_disk(&self, disk: &Disk) -> DiskInfo {
-        DiskInfo {
-            id: disk.record.id,
-            path: disk.record.path.clone(),
-            capacity_bytes: disk.report.as_ref().map_or(0, |report| report.capacity_bytes),
-            available_bytes: disk.report.as_ref().map_or(0, |report| report.available_bytes),
-            provisioned_bytes: disk.provisioned_bytes,
-            replica_count: disk.volumes.len(),
-            orphans: self.list_orphans(disk),
         }
     }
 }

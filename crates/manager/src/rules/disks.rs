@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use pipevol_api::{DiskReport, DuplicateDisk, EventKind};
+use pipevol_api::{DiskAddition, DiskReport, DuplicateDisk, EventKind};
 use pipevol_protocol::DiskId;
 
 use super::Manager;
@@ -29,8 +29,30 @@ impl Manager {
                 self.set_disk_report(report.id, Some(report));
             }
         }
+        self.nodes[name].disks.clone().into_iter().for_each(|id| self.update_disk_health(now, id));
         if self.list_deletions(&self.nodes[name]) != earlier_deletions {
             self.notify_node(name);
+        }
+    }
+
+    /// Ends the additions and removals that `reports` reflect, and drops the reports of removed disks.
+    pub(super) fn track_disk_changes(&mut self, name: &str, reports: &mut Vec<DiskReport>) {
+        let Some(session) = &mut self.get_node_mut(name).session else { return };
+        let is_added =
+            |addition: &mut DiskAddition| reports.iter().any(|report| report.path == addition.path);
+        if session.disk_additions.extract_if(.., is_added).count() > 0 {
+            self.notify_node(name);
+        }
+        for record in Vec::from_iter(self.iter_removed_disks(&self.nodes[name]).cloned()) {
+            let is_open = reports
+                .extract_if(.., |report| report.id == record.id && report.path == record.path)
+                .count()
+                > 0;
+            if !is_open && self.nodes[name].find_open_error(&record.path).is_none() {
+                self.write_queue.start_group();
+                self.store_disk(DiskRecord { retirement: None, ..record });
+                self.notify_node(name);
+            }
         }
     }
 
@@ -108,9 +130,16 @@ impl Manager {
 
     fn locate_disk(&mut self, now: Instant, name: &str, report: &DiskReport) {
         let (id, path) = (report.id, &report.path);
-        let record = DiskRecord { id, node: name.into(), path: path.clone(), is_lost: false };
+        let record = DiskRecord {
+            id,
+            node: name.into(),
+            path: path.clone(),
+            is_lost: false,
+            retirement: None,
+        };
         let previous = self.disks.get(&id).map(|disk| &disk.record);
-        if previous == Some(&record) {
+        if previous.is_some_and(|known| known.node == name && known.path == *path && !known.is_lost)
+        {
             return;
         }
         let was_lost = previous.map(|previous| previous.is_lost);
@@ -144,7 +173,7 @@ impl Manager {
         }
     }
 
-    fn store_disk(&mut self, record: DiskRecord) {
+    pub(super) fn store_disk(&mut self, record: DiskRecord) {
         let id = record.id;
         self.write_queue.put_record(&record);
         let disk = self.disks.entry(id).or_insert_with(|| Disk::new(record.clone()));
@@ -158,7 +187,7 @@ impl Manager {
         }
     }
 
-    fn set_disk_report(&mut self, id: DiskId, report: Option<DiskReport>) {
+    pub(super) fn set_disk_report(&mut self, id: DiskId, report: Option<DiskReport>) {
         let disk = self.get_disk_mut(id);
         let was_reachable = disk.is_reachable();
         disk.report = report;

@@ -5,6 +5,8 @@ mod attachment;
 mod commands;
 mod controller_placement;
 mod descriptions;
+mod disk_commands;
+mod disk_states;
 mod disks;
 mod event_log;
 mod joins;
@@ -39,7 +41,9 @@ use std::time::{Duration, Instant};
 use pipevol_api::{Event, EventKind, ManagerPolicy, RecordKey, Revocations};
 use pipevol_protocol::{ClusterId, DiskId, VolumeId};
 
-pub use self::commands::{Command, NodeAction, Operation, Outcome, SnapshotAction, VolumeAction};
+pub use self::commands::{
+    Command, DiskAction, NodeAction, Operation, Outcome, SnapshotAction, VolumeAction,
+};
 pub use self::descriptions::Page;
 use self::event_log::EventLog;
 use self::placement::Placement;

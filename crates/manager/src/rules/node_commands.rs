@@ -1,8 +1,10 @@
 //! Cordons, drains and removes nodes, and sets their faults.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use pipevol_api::{ApiError, DrainProgress, ErrorCode, FaultSettings, NodeRole};
+use pipevol_protocol::{DiskId, VolumeId};
 
 use super::records::{DeletionCause, NodeMode, VolumeRecord};
 use super::state::Node;
@@ -20,14 +22,17 @@ impl Manager {
         }
         let volumes = self.list_node_volumes(node);
         let blocked_reason = self.find_controller_refusal_reason(node).or_else(|| {
-            volumes.difference(&node.volumes).map(|id| &self.volumes[id]).find_map(|volume| {
-                let unavailability = self.require_available(self.swept_at, volume).err();
-                let unavailability =
-                    unavailability.filter(|error| error.code != ErrorCode::Pending);
-                volume.placement_refusal.clone().or(unavailability.map(|error| error.message))
-            })
+            volumes.difference(&node.volumes).find_map(|id| self.find_move_obstacle(*id))
         });
         Ok(DrainProgress { remaining_count: self.count_remaining_volumes(node), blocked_reason })
+    }
+
+    /// Why the volume's replicas cannot move now.
+    pub(super) fn find_move_obstacle(&self, id: VolumeId) -> Option<String> {
+        let volume = &self.volumes[&id];
+        let unavailability = self.require_available(self.swept_at, volume).err();
+        let unavailability = unavailability.filter(|error| error.code != ErrorCode::Pending);
+        volume.placement_refusal.clone().or(unavailability.map(|error| error.message))
     }
 
     pub(super) fn execute_node_action(
@@ -108,19 +113,20 @@ impl Manager {
         }
     }
 
-    /// The volumes that have a member on `node`, and no reachable member or copy of it elsewhere.
-    fn list_last_copies(&self, node: &Node) -> Vec<&VolumeRecord> {
+    /// The volumes that have a member on `disks`, and no usable member or copy of it elsewhere.
+    pub(super) fn list_last_copies(&self, disks: &BTreeSet<DiskId>) -> Vec<&VolumeRecord> {
         let is_last_copy = |record: &&VolumeRecord| {
             let members = record.membership.healthy_set.iter().map(|disk| &self.disks[disk]);
             let (local, remote): (Vec<_>, Vec<_>) =
-                members.partition(|disk| disk.record.node == node.record.name);
+                members.partition(|disk| disks.contains(&disk.record.id));
             local
                 .iter()
                 .any(|disk| !disk.record.is_lost && self.find_duplicate_holder(disk).is_none())
-                && !remote.iter().any(|disk| disk.is_reachable())
+                && !remote.iter().any(|disk| disk.is_usable())
         };
-        self.list_node_volumes(node)
+        disks
             .iter()
+            .flat_map(|id| &self.disks[id].volumes)
             .map(|id| &self.volumes[id].record)
             .filter(is_last_copy)
             .collect()
@@ -128,7 +134,7 @@ impl Manager {
 
     /// A drain copies a last replica elsewhere, so it is refused only if nothing can take the copy.
     fn find_drain_refusal_reason(&self, node: &Node) -> Option<String> {
-        let record = self.list_last_copies(node).into_iter().find(|record| {
+        let record = self.list_last_copies(&node.disks).into_iter().find(|record| {
             let placed = record.iter_disks().filter(|disk| self.disks[disk].is_reachable());
             let eligible = self.placement.iter_disks().map(|(disk, _)| disk);
             placed.chain(eligible).all(|disk| node.disks.contains(&disk))
@@ -148,7 +154,7 @@ impl Manager {
             Some(format!(
                 "it holds the last healthy replica of volume {}; start and drain the node, or wait until \
                  another replica is healthy. If its data is gone for good, see `pipevol volume show`",
-                self.list_last_copies(node).first()?.name
+                self.list_last_copies(&node.disks).first()?.name
             ))
         })
     }

@@ -155,7 +155,7 @@ impl Manager {
     }
 
     fn can_rebuild(&self, id: VolumeId, disk: DiskId) -> bool {
-        self.disks.get(&disk).is_some_and(Disk::is_reachable)
+        self.disks.get(&disk).is_some_and(Disk::is_usable)
             && self.volumes.get(&id).is_some_and(|volume| {
                 volume.is_available() && !self.list_surplus_replicas(&volume.record).contains(&disk)
             })

@@ -79,8 +79,28 @@ pub(super) struct DiskRecord {
     pub id: DiskId,
     pub node: String,
     pub path: PathBuf,
-    /// Its path was found empty or its node was removed. Cleared if the disk is reported again.
+    /// Its path was found empty, or it or its node was removed. Cleared if the disk is reported again.
     pub is_lost: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retirement: Option<DiskRetirement>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum DiskRetirement {
+    Draining,
+    /// The disk is lost, and its node's reports of it are ignored. This ends once the node runs without it.
+    Removing,
+}
+
+impl DiskRecord {
+    pub fn is_draining(&self) -> bool {
+        self.retirement == Some(DiskRetirement::Draining)
+    }
+
+    pub fn is_removing(&self) -> bool {
+        self.retirement == Some(DiskRetirement::Removing)
+    }
 }
 
 /// The only thing that allows a store to be deleted.

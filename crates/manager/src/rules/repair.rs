@@ -68,8 +68,11 @@ impl Manager {
 
     pub(super) fn select_retained_disks(&self, record: &VolumeRecord) -> Vec<DiskId> {
         let is_viable = |replica: &&ReplicaRecord| {
+            let disk = &self.disks[&replica.disk];
             !replica.is_moving
-                && !self.disks[&replica.disk].record.is_lost
+                && !disk.record.is_lost
+                && !disk.record.is_draining()
+                && disk.fault.is_none()
                 && self.get_disk_node(replica.disk).record.mode != NodeMode::Draining
                 && !self.has_exceeded_grace_period(record.id, replica.disk)
         };

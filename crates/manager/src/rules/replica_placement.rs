@@ -33,10 +33,12 @@ impl Manager {
     fn build_candidate(&self, node: &Node, disk: &Disk, node_stores: StoreUsage) -> Candidate {
         let (labels, report) = (&node.record.registration, disk.report.as_ref());
         let available_bytes = report.map_or(0, |report| report.available_bytes);
-        let required_bytes = self.options.policy.min_available_bytes;
-        let exclusion = if !disk.is_reachable() {
+        let required_bytes = disk.get_full_threshold_bytes(&self.options.policy);
+        let exclusion = if disk.fault.is_some() {
+            Some(Exclusion::Faulty)
+        } else if !disk.is_reachable() {
             Some(Exclusion::Down)
-        } else if !node.accepts_volumes() {
+        } else if !node.accepts_volumes() || disk.record.is_draining() {
             Some(Exclusion::Cordoned)
         } else {
             (available_bytes < required_bytes).then_some(Exclusion::LowSpace { required_bytes })

@@ -2,12 +2,13 @@
 //! own size, and it causes a write only when it carries an event or changes a record.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    ApiError, DiskReport, DuplicateDisk, ErrorCode, EventKind, Evidence, EvidenceKind,
-    FaultSettings, Heartbeat, MAX_HEARTBEAT_EVENTS, NodeEvent, NodeIdentity, NodeReport, NodeRole,
-    Registration, StoreLimit, VolumeReport, validate_name,
+    ApiError, DiskAddition, DiskFault, DiskReport, DuplicateDisk, ErrorCode, EventKind, Evidence,
+    EvidenceKind, FaultSettings, Heartbeat, MAX_HEARTBEAT_EVENTS, NodeEvent, NodeIdentity,
+    NodeReport, NodeRole, Registration, StoreLimit, VolumeReport, validate_name,
 };
 use pipevol_protocol::{StageReport, VolumeId, define_counter};
 
@@ -16,11 +17,11 @@ use super::observation::Observation;
 use super::records::{NodeMode, NodeRecord};
 use super::state::Node;
 
-const MAX_DISKS_PER_NODE: usize = 64;
+pub(super) const MAX_DISKS_PER_NODE: usize = 64;
 const MAX_EVIDENCE_COUNT: usize = 1 << 17;
 const MAX_STAGE_COUNT: usize = 1 << 17;
 const MAX_REPLACED_INCARNATIONS: usize = 8;
-const MAX_PATH_LENGTH: usize = 4096;
+pub(super) const MAX_PATH_LENGTH: usize = 4096;
 const MAX_EVENT_MESSAGE_LENGTH: usize = 1024;
 
 define_counter! {
@@ -44,7 +45,19 @@ pub(super) struct Session {
     /// The latest disk reports, kept while one of the disks belongs to another node.
     pub conflicting_disks: Option<Vec<DiskReport>>,
     pub duplicate_disks: Vec<DuplicateDisk>,
+    unopened_disks: Vec<(PathBuf, String)>,
+    pub supports_disk_changes: bool,
+    pub disk_additions: Vec<DiskAddition>,
+    pub failed_disk_additions: Vec<(DiskAddition, String)>,
     pub stages: Vec<StageReport>,
+}
+
+impl Node {
+    /// Why the node could not open the disk at `path`.
+    pub fn find_open_error(&self, path: &Path) -> Option<&str> {
+        let mut disks = self.session.as_ref()?.unopened_disks.iter();
+        disks.find(|(unopened, _)| unopened == path).map(|(_, error)| error.as_str())
+    }
 }
 
 impl Manager {
@@ -81,6 +94,10 @@ impl Manager {
             reports_all_disks: false,
             conflicting_disks: None,
             duplicate_disks: Vec::new(),
+            unopened_disks: Vec::new(),
+            supports_disk_changes: false,
+            disk_additions: Vec::new(),
+            failed_disk_additions: Vec::new(),
             stages: Vec::new(),
         });
         Ok(())
@@ -307,6 +324,7 @@ impl Manager {
 
     fn apply_report(&mut self, now: Instant, identity: &NodeIdentity, mut report: NodeReport) {
         let name = &identity.name;
+        sanitize_disk_errors(&mut report);
         let applied = report.applied_version;
         let applied_counter = (applied.term == self.options.term).then_some(applied.counter);
         let node = self.get_node_mut(name);
@@ -318,6 +336,9 @@ impl Manager {
         session.allows_fault_injection = report.allows_fault_injection;
         session.lacks_staging_ring = report.lacks_staging_ring;
         session.store_limit = report.store_limit;
+        session.unopened_disks = report.unopened_disks;
+        session.supports_disk_changes = report.supports_disk_changes;
+        session.failed_disk_additions = report.failed_disk_additions;
         session.reports_all_disks = report.configured_disk_count == Some(report.disks.len());
         if !std::mem::replace(&mut session.has_reported, true) {
             node.state_changed_at = now;
@@ -332,6 +353,7 @@ impl Manager {
                 self.apply_volume_reports(now, name, report.volumes);
             }
             NodeRole::Replica => {
+                self.track_disk_changes(name, &mut report.disks);
                 self.apply_disk_reports(now, name, report.disks);
                 self.apply_evidence(now, name, report.stores, report.markers);
             }
@@ -411,11 +433,26 @@ impl Manager {
         for mut event in events.into_iter().skip(recorded_count as usize) {
             // The other kinds state the decisions of managers and administrators.
             if matches!(event.kind, EventKind::Volume(_) | EventKind::DiskError) {
-                event.message.truncate(event.message.floor_char_boundary(MAX_EVENT_MESSAGE_LENGTH));
-                let message = event.message.replace(char::is_control, " ");
+                sanitize_message(&mut event.message);
                 self.write_queue.start_group();
-                self.record_event(now, event.kind, event.volume, Some(name), message);
+                self.record_event(now, event.kind, event.volume, Some(name), event.message);
             }
+        }
+    }
+}
+
+/// A node's text reaches the metadata store and operators' terminals.
+fn sanitize_message(message: &mut String) {
+    message.truncate(message.floor_char_boundary(MAX_EVENT_MESSAGE_LENGTH));
+    *message = message.replace(char::is_control, " ");
+}
+
+fn sanitize_disk_errors(report: &mut NodeReport) {
+    report.unopened_disks.iter_mut().for_each(|(_, error)| sanitize_message(error));
+    report.failed_disk_additions.iter_mut().for_each(|(_, error)| sanitize_message(error));
+    for disk in &mut report.disks {
+        if let Some(DiskFault::Failed { cause }) = &mut disk.fault {
+            sanitize_message(cause);
         }
     }
 }

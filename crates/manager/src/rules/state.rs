@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use pipevol_api::{
-    ApiError, DiskReport, DuplicateDisk, ErrorCode, NodeRole, RecordKey, VolumeReport,
+    ApiError, DiskFault, DiskReport, DiskState, DuplicateDisk, ErrorCode, NodeRole, RecordKey,
+    VolumeReport,
 };
 use pipevol_protocol::{
     DiskId, Membership, ReplicaStatus, VolumeDescription, VolumeId, VolumeState, VolumeStatus,
@@ -89,6 +90,10 @@ pub(super) struct Disk {
     pub record: DiskRecord,
     /// Present while the disk's node is up and reports the disk.
     pub report: Option<DiskReport>,
+    /// Also present if the node could not open the disk.
+    pub fault: Option<DiskFault>,
+    /// What the node's latest report means. It is never one of the states of a drain, or `Down`.
+    pub health: DiskState,
     /// The volumes that are placed on the disk.
     pub volumes: BTreeSet<VolumeId>,
     /// The count and total size of the placed replicas that are not moving away.
@@ -103,6 +108,8 @@ impl Disk {
         Self {
             record,
             report: None,
+            fault: None,
+            health: DiskState::Healthy,
             volumes: BTreeSet::new(),
             replica_count: 0,
             provisioned_bytes: 0,
@@ -112,6 +119,10 @@ impl Disk {
 
     pub fn is_reachable(&self) -> bool {
         self.report.is_some()
+    }
+
+    pub fn is_usable(&self) -> bool {
+        self.is_reachable() && self.fault.is_none()
     }
 
     pub fn iter_unplaced_stores(&self) -> impl Iterator<Item = VolumeId> {

@@ -110,10 +110,19 @@ impl Manager {
 
     /// The volumes that use `node`, or that still have a store there awaiting deletion.
     pub(super) fn count_remaining_volumes(&self, node: &Node) -> usize {
-        let tombstones =
-            node.disks.iter().flat_map(|disk| self.tombstones.range(get_disk_range(*disk)));
-        let undeleted = tombstones.filter(|((disk, id), _)| self.disks[disk].reports_store(*id));
-        self.list_node_volumes(node).len() + undeleted.count()
+        let undeleted = node.disks.iter().map(|id| self.count_undeleted_stores(&self.disks[id]));
+        self.list_node_volumes(node).len() + undeleted.sum::<usize>()
+    }
+
+    /// The same for one disk.
+    pub(super) fn count_remaining_replicas(&self, disk: &Disk) -> usize {
+        disk.volumes.len() + self.count_undeleted_stores(disk)
+    }
+
+    /// A faulty disk deletes nothing, so no drain waits for its stores.
+    fn count_undeleted_stores(&self, disk: &Disk) -> usize {
+        let tombstones = self.tombstones.range(get_disk_range(disk.record.id));
+        tombstones.filter(|((_, id), _)| disk.is_usable() && disk.reports_store(*id)).count()
     }
 
     /// The stores on `disk` that are not placed, and await neither deletion nor a recovery.
@@ -199,6 +208,7 @@ impl Manager {
     fn forget_unused_disks(&mut self) {
         let is_unused = |id: &DiskId, disk: &mut Disk| {
             disk.record.is_lost
+                && (!disk.record.is_removing() || self.nodes[&disk.record.node].record.is_removed())
                 && disk.volumes.is_empty()
                 && self.tombstones.range(get_disk_range(*id)).next().is_none()
         };

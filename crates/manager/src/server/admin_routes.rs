@@ -16,7 +16,8 @@ use super::openapi::DocumentedRouter;
 use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
 use crate::leader_record::{FORMAT_VERSION, LEADER_KEY};
 use crate::rules::{
-    Command, Manager, NodeAction, Operation, Outcome, Page, SnapshotAction, VolumeAction,
+    Command, DiskAction, Manager, NodeAction, Operation, Outcome, Page, SnapshotAction,
+    VolumeAction,
 };
 use crate::store::verify_records;
 
@@ -48,6 +49,7 @@ pub fn build_router() -> Router<Arc<Server>> {
     add_volume_routes(&mut router);
     add_snapshot_routes(&mut router);
     add_node_routes(&mut router);
+    add_disk_routes(&mut router);
     router.into_router()
 }
 
@@ -168,7 +170,27 @@ fn add_node_routes(router: &mut DocumentedRouter) {
     });
 }
 
+fn add_disk_routes(router: &mut DocumentedRouter) {
+    let route = |method: &str, suffix: &str| format!("{method} /v1/nodes/{{node}}/disks{suffix}");
+    router.add_command::<_, DiskInfo>("addDisk", &route("POST", ""), |names, disk| {
+        names.with_disk_action(disk, DiskAction::Add)
+    });
+    router.add_read("getDiskDrainProgress", &route("GET", "/drain"), |read: Read<DiskPath>| {
+        read.rules.get_disk_drain_progress(&read.names.node, &read.input.path)
+    });
+    router.add_command::<_, DrainProgress>("drainDisk", &route("POST", "/drain"), |names, disk| {
+        names.with_disk_action(disk, DiskAction::Drain)
+    });
+    router.add_command::<_, ()>("removeDisk", &route("POST", "/remove"), |names, disk| {
+        names.with_disk_action(disk, DiskAction::Remove)
+    });
+}
+
 impl PathNames {
+    fn with_disk_action(self, DiskPath { path }: DiskPath, action: DiskAction) -> Operation {
+        Operation::Disk { node: self.node, path, action }
+    }
+
     fn with_volume_action(self, action: VolumeAction) -> Operation {
         Operation::Volume { volume: self.volume, action }
     }

@@ -132,6 +132,8 @@ mod tables {
             |node| node.volume_count as u64),
     ];
     pub const DISK: &[Metric<DiskInfo>] = &[
+        ("disk_faulty", "Whether the disk is failed, read-only or missing", Gauge,
+            |disk| disk.state.is_faulty().into()),
         ("disk_capacity_bytes", "Size of the disk", Gauge, |disk| disk.capacity_bytes),
         ("disk_available_bytes", "Free space", Gauge, |disk| disk.available_bytes),
         ("disk_provisioned_bytes", "Total size of the placed replicas", Gauge,

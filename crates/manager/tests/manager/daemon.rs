@@ -100,7 +100,7 @@ impl Deployment {
             path: "data".into(),
             capacity_bytes: 1 << 30,
             available_bytes: 1 << 30,
-            volumes: Default::default(),
+            ..DiskReport::default()
         };
         let node = NodeConfig::new(role.as_str(), reserve_addresses(1)[0]);
         let report = NodeReport { disks: vec![disk], ..Default::default() };

@@ -1,6 +1,7 @@
 //! Tests of the rules with simulated nodes, and of the daemon on both metadata stores.
 
 mod daemon;
+mod disks;
 mod etcd_cluster;
 mod fleet;
 mod metadata_damage;

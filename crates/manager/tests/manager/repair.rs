@@ -7,14 +7,14 @@ use pipevol_protocol::*;
 
 use crate::fleet::{DISK_BYTES, Fleet, assert_refused};
 
-fn create_volumes(fleet: &mut Fleet, volume_count: usize) {
+pub fn create_volumes(fleet: &mut Fleet, volume_count: usize) {
     for index in 0..volume_count {
         fleet.create_volume(&format!("v{index}"), 3).unwrap();
     }
 }
 
 /// Runs the fleet, and asserts at each step that every volume is healthy.
-fn run_without_degradation(fleet: &mut Fleet, step_count: usize) {
+pub fn run_without_degradation(fleet: &mut Fleet, step_count: usize) {
     for _ in 0..step_count {
         fleet.run_step();
         let counts = fleet.manager.get_status().volumes;
@@ -29,7 +29,7 @@ fn build_update(replica_count: u8) -> VolumeAction {
     })
 }
 
-fn count_events(fleet: &Fleet, kind: EventKind) -> usize {
+pub fn count_events(fleet: &Fleet, kind: EventKind) -> usize {
     fleet
         .manager
         .list_events(&EventQuery::default())

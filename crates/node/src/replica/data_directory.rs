@@ -11,6 +11,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -51,6 +52,12 @@ pub enum DataDirectoryError {
          the directory until every volume is healthy, because it may hold the only current copies"
     )]
     IdentityLost,
+    #[error("its parent directory does not exist; check the path and the mount")]
+    ParentMissing,
+    #[error("it holds other files; use an empty directory")]
+    NotEmpty,
+    #[error("it is inside the data directory {0:?}")]
+    Nested(PathBuf),
 }
 
 impl DataDirectoryError {
@@ -67,7 +74,8 @@ pub(super) struct DataDirectory {
     /// Without it, writes are acknowledged from the device.
     pub staging: Option<StagingFile>,
     pub markers: MarkerFile,
-    _locks: [File; 2],
+    locked_directory: File,
+    _witness_lock: File,
 }
 
 impl DataDirectory {
@@ -92,7 +100,39 @@ impl DataDirectory {
         let staging = StagingFile::open(&witnesses.path, id, config.staging_bytes.max(MIN_STAGING_BYTES))
             .inspect_err(|error| tracing::warn!(path = ?witnesses.path, %error, "cannot create the staging ring"))
             .ok();
-        Ok(Self { id, path, disk, witnesses, staging, markers, _locks: [lock, witness_lock] })
+        Ok(Self {
+            id,
+            path,
+            disk,
+            witnesses,
+            staging,
+            markers,
+            locked_directory: lock,
+            _witness_lock: witness_lock,
+        })
+    }
+
+    /// Accepts a data directory, an empty directory, and a new one whose parent exists.
+    pub fn validate_added_path(path: &Path) -> Result<(), DataDirectoryError> {
+        let Some(entries) = ignore_not_found(fs::read_dir(path))? else {
+            return path
+                .parent()
+                .is_some_and(Path::is_dir)
+                .then_some(())
+                .ok_or(DataDirectoryError::ParentMissing);
+        };
+        let has_identity = IDENTITY_FILE_NAMES.iter().any(|name| path.join(name).exists());
+        let is_empty = entries.flatten().all(|entry| entry.file_name() == "lost+found");
+        (has_identity || is_empty).then_some(()).ok_or(DataDirectoryError::NotEmpty)
+    }
+
+    /// Gives `NotFound` if `path` no longer leads to the directory that was opened. Blocks.
+    pub fn check_presence(&self) -> io::Result<()> {
+        let (opened, current) = (self.locked_directory.metadata()?, fs::metadata(&self.path)?);
+        if (opened.dev(), opened.ino()) != (current.dev(), current.ino()) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        fs::metadata(self.path.join(VOLUMES_DIRECTORY_NAME)).map(drop)
     }
 
     /// Blocks. An unreadable directory counts as empty, since its stores would not open.

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use pipevol_api::{DiskReport, EventKind, NodeAgent, NodeEvent, NodeReport};
-use pipevol_io::is_memory_file_system;
+use pipevol_api::{DiskFault, DiskReport, EventKind, NodeAgent, NodeEvent, NodeReport};
+use pipevol_io::{is_memory_file_system, lock_mutex};
 use pipevol_protocol::VolumeId;
 use pipevol_replication::DirectoryLocks;
 use pipevol_store::StoreTuning;
@@ -23,6 +23,8 @@ const SPACE_TOLERANCE_DIVISOR: u64 = 16;
 const MIN_SPACE_TOLERANCE_BYTES: u64 = 256 << 10;
 /// Stores borrow no space while less than this fraction of the disk is free.
 const UNLENT_CAPACITY_DIVISOR: u64 = 5;
+/// With fewer free inodes the disk is full. Checkpoints and trims use the remaining ones.
+const MIN_FREE_INODE_COUNT: u64 = 128;
 
 pub(super) struct DiskMonitor {
     pub directory: DataDirectory,
@@ -35,6 +37,8 @@ pub(super) struct DiskMonitor {
     measurement_requested: Notify,
     /// Locked during a measurement, so that an older one never replaces a newer one.
     report: Mutex<DiskReport>,
+    /// Apart from `report`, because a measurement of a faulty disk may never end.
+    fault: Mutex<Option<DiskFault>>,
 }
 
 impl DiskMonitor {
@@ -52,12 +56,31 @@ impl DiskMonitor {
             write_budget_bytes: (get_tolerance_bytes(report.available_bytes) as i64).into(),
             measurement_requested: Notify::new(),
             report: report.into(),
+            fault: Mutex::default(),
         })
     }
 
     /// Blocks during a measurement.
     pub fn get_report(&self) -> DiskReport {
         self.report.lock().expect("a measurement panicked").clone()
+    }
+
+    pub fn get_fault(&self) -> Option<DiskFault> {
+        lock_mutex(&self.fault).clone()
+    }
+
+    pub fn set_fault(&self, agent: &NodeAgent, fault: Option<DiskFault>) {
+        let DataDirectory { id, path, .. } = &self.directory;
+        match &fault {
+            Some(fault) => tracing::error!(disk = %id, ?path, %fault, "a disk is unusable"),
+            None => tracing::info!(disk = %id, ?path, "a disk has recovered"),
+        }
+        lock_mutex(&self.fault).clone_from(&fault);
+        agent.update_report(|report| {
+            if let Some(entry) = report.disks.iter_mut().find(|entry| entry.id == *id) {
+                entry.fault = fault;
+            }
+        });
     }
 
     pub fn get_available_bytes(&self) -> u64 {
@@ -83,7 +106,10 @@ impl DiskMonitor {
             let _ = tokio::time::timeout(IDLE_MEASUREMENT_INTERVAL, requested).await;
             let (monitor, reporter, started_at) = (self.clone(), agent.clone(), Instant::now());
             let result = run_blocking(move || monitor.refresh_report(&reporter)).await;
-            if let (Err(error), false) = (&result, has_failed) {
+            // The health checks report a missing directory.
+            if let (Err(error), false) = (&result, has_failed)
+                && error.kind() != io::ErrorKind::NotFound
+            {
                 self.report_error(&agent, None, &format!("cannot read its usage: {error}"));
             }
             has_failed = result.is_err();
@@ -103,7 +129,9 @@ impl DiskMonitor {
         let previous = std::mem::replace(&mut *report, measured);
         let update = |node: &mut NodeReport| {
             let entries = node.disks.iter_mut().filter(|entry| entry.id == report.id);
-            entries.for_each(|entry| entry.clone_from(&report));
+            entries.for_each(|entry| {
+                *entry = DiskReport { fault: entry.fault.take(), ..report.clone() }
+            });
         };
         if previous.volumes == report.volumes {
             agent.update_report_lazily(update);
@@ -125,6 +153,7 @@ fn get_tolerance_bytes(available_bytes: u64) -> u64 {
 }
 
 fn measure_disk(directory: &DataDirectory, limit_bytes: Option<u64>) -> io::Result<DiskReport> {
+    directory.check_presence()?;
     let statistics = rustix::fs::statvfs(&directory.path)?;
     // The blocks that the file system reserves for other users are not capacity.
     let used_block_count = statistics.f_blocks.saturating_sub(statistics.f_bfree);
@@ -137,11 +166,16 @@ fn measure_disk(directory: &DataDirectory, limit_bytes: Option<u64>) -> io::Resu
         capacity_bytes = capacity_bytes.min(limit_bytes);
         available_bytes = available_bytes.min(unused_bytes);
     }
+    // A file system without an inode limit reports a total of 0.
+    let lacks_inodes = statistics.f_favail < MIN_FREE_INODE_COUNT.min(statistics.f_files / 8);
     Ok(DiskReport {
         id: directory.id,
         path: directory.path.clone(),
         capacity_bytes,
-        available_bytes,
+        available_bytes: if lacks_inodes { 0 } else { available_bytes },
         volumes: directory.disk.list_volumes()?,
+        full_reserve_bytes: StoreTuning::default().full_reserve_bytes,
+        lacks_inodes,
+        fault: None,
     })
 }

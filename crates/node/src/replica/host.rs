@@ -19,14 +19,15 @@ use tokio::task::JoinSet;
 
 use super::ReplicaError;
 use super::deletions::RunningDeletions;
-use super::disk_monitor::DiskMonitor;
+use super::disk_opener::OpenedDisk;
+use super::disk_set::{DiskChange, DiskSet};
 use super::link_authorization::authorize_link;
 use super::shard_task::{ShardMessage, ShardTask, SummarySender};
 use super::witness::WitnessFile;
 
 pub(super) struct ReplicaHost {
     event_loops: EventLoopPool,
-    disks: BTreeMap<DiskId, Arc<DiskMonitor>>,
+    disks: DiskSet,
     shards: BTreeMap<(DiskId, ShardKey), ShardHandle>,
     index_cache: IndexCache,
     agent: NodeAgent,
@@ -47,15 +48,15 @@ struct ShardHandle {
 impl ReplicaHost {
     pub fn new(
         config: &ReplicaConfig,
-        disks: Vec<Arc<DiskMonitor>>,
+        disks: DiskSet,
         agent: NodeAgent,
         credential: TlsCredential,
         inventory: StoreInventory,
     ) -> Self {
         let (summary_sender, summaries) = mpsc::unbounded_channel();
-        let mut host = Self {
+        Self {
             event_loops: EventLoopPool::new(config.event_loop_count),
-            disks: disks.into_iter().map(|monitor| (monitor.directory.id, monitor)).collect(),
+            disks,
             shards: BTreeMap::new(),
             index_cache: IndexCache::new(config.index_cache_bytes as _),
             assignments: agent.get_assignments(),
@@ -65,23 +66,32 @@ impl ReplicaHost {
             inventory,
             summary_sender,
             summaries,
-        };
-        for (disk, key) in host.inventory.list_uninspected_stores() {
-            if !host.send_to_shard(disk, key, ShardMessage::Inspect) {
-                let _ = host.summary_sender.send((disk, key, None));
+        }
+    }
+
+    /// The node's report and the inventory must already list the disk and its stores.
+    pub fn serve_disk(&mut self, OpenedDisk { monitor, stores, .. }: OpenedDisk) {
+        let disk = monitor.directory.id;
+        let scope = StageScope { disk: Some(disk), ..StageScope::default() };
+        monitor
+            .directory
+            .disk
+            .recorders
+            .register_stages(self.event_loops.get_stage_registry(), scope);
+        self.disks.insert_disk(monitor);
+        for key in stores {
+            if !self.send_to_shard(disk, key, ShardMessage::Inspect) {
+                let _ = self.summary_sender.send((disk, key, None));
             }
         }
-        host
     }
 
     /// Reports until the result is dropped.
     pub fn start_stage_reporter(&self) -> JoinSet<Infallible> {
-        let registry = self.event_loops.get_stage_registry();
-        for (id, monitor) in &self.disks {
-            let scope = StageScope { disk: Some(*id), ..StageScope::default() };
-            monitor.directory.disk.recorders.register_stages(registry, scope);
-        }
-        crate::stage_reporter::start_stage_reporter(registry, &self.agent)
+        crate::stage_reporter::start_stage_reporter(
+            self.event_loops.get_stage_registry(),
+            &self.agent,
+        )
     }
 
     pub fn route_link(&mut self, link: AcceptedLink) {
@@ -96,7 +106,7 @@ impl ReplicaHost {
                 return Link::refuse_stream(stream, build_refusal(Refusal::InvalidRequest(cause)));
             }
         };
-        if !self.disks.contains_key(&disk) {
+        if self.disks.find_disk(disk).is_none() {
             return Link::refuse_stream(stream, build_refusal(Refusal::UnknownDisk));
         }
         if self.assignments.permits_replica(disk, key.volume)
@@ -121,7 +131,7 @@ impl ReplicaHost {
         if self.shards.get(&(disk, key)).is_some_and(|handle| !handle.activity.is_closed()) {
             return Ok(&self.shards[&(disk, key)]);
         }
-        let monitor = self.disks[&disk].clone();
+        let monitor = self.disks.find_disk(disk).ok_or(io::ErrorKind::NotFound)?.clone();
         let witness = monitor.directory.witnesses.open_witness(key)?;
         let config = ReplicaShardConfig {
             key,
@@ -151,6 +161,12 @@ impl ReplicaHost {
             .iter()
             .filter(|((disk, _), _)| !assignments.permissions.disks.contains(disk));
         forbidden.for_each(|(_, handle)| handle.mailbox.send(ShardMessage::CloseLinks));
+        for (disk, path) in &assignments.removed_disks {
+            let shards = self.shards.extract_if(.., |(id, _), _| id == disk);
+            let shutdown = stop_tasks(shards.map(|(_, handle)| handle).collect());
+            self.disks.start_removal(*disk, path.clone(), shutdown);
+        }
+        self.disks.start_additions(&assignments.disk_additions);
         self.assignments = assignments;
         self.start_deletions();
         self.report_applied_version();
@@ -166,7 +182,7 @@ impl ReplicaHost {
             }),
             error_rate: settings.io_error_rate,
         };
-        let disks = self.disks.values().map(|monitor| &monitor.directory.disk);
+        let disks = self.disks.iter_disks().map(|monitor| &monitor.directory.disk);
         if disks.filter(|disk| disk.set_faults(faults)).count() > 0 {
             tracing::info!(?faults, "changed the injected disk faults");
             self.refresh_shards();
@@ -176,8 +192,8 @@ impl ReplicaHost {
     /// Starts each deletion that is ordered and not running.
     pub fn start_deletions(&mut self) {
         for deletion @ &ReplicaDeletion { disk, volume, .. } in &self.assignments.deletions {
-            let Some(monitor) = self.disks.get(&disk).cloned() else { continue };
-            if self.running_deletions.contains(disk, volume) {
+            let Some(monitor) = self.disks.find_disk(disk).cloned() else { continue };
+            if self.running_deletions.contains(disk, volume) || monitor.get_fault().is_some() {
                 continue;
             }
             let shards =
@@ -192,17 +208,20 @@ impl ReplicaHost {
         }
     }
 
-    /// Reports the next summaries of stores, or the end of a deletion. Cancel safe.
+    /// Reports the next summaries of stores, or the end of a deletion or a disk change. Cancel safe.
     pub async fn report_next_change(&mut self) {
         let (summary, deletion) = tokio::select! {
             summary = self.summaries.recv() => (summary, None),
             replica = self.running_deletions.join_next() => (None, Some(replica)),
+            change = self.disks.join_next_change() => return self.finish_disk_change(change),
         };
         // The last summaries of a deleted replica must not restore its entry.
         for (disk, key, summary) in
             summary.into_iter().chain(std::iter::from_fn(|| self.summaries.try_recv().ok()))
         {
-            self.inventory.handle_summary(disk, key, summary);
+            if self.disks.find_disk(disk).is_some() {
+                self.inventory.handle_summary(disk, key, summary);
+            }
         }
         if let Some((disk, volume)) = deletion.flatten() {
             self.inventory.remove_replica(disk, volume);
@@ -216,6 +235,29 @@ impl ReplicaHost {
         }
     }
 
+    /// One report has both the change and its effect on the inventory.
+    fn finish_disk_change(&mut self, change: DiskChange) {
+        match &change {
+            DiskChange::Added(OpenedDisk { monitor, stores, .. }) => {
+                stores.iter().for_each(|key| {
+                    self.inventory.add_uninspected_store(monitor.directory.id, *key)
+                });
+            }
+            DiskChange::Refused(..) => {}
+            DiskChange::Removed(id, _) => self.inventory.remove_disk(*id),
+        }
+        self.agent.update_report(|report| {
+            report.lacks_staging_ring =
+                self.disks.iter_disks().any(|disk| disk.directory.staging.is_none());
+            change.apply_to_report(report);
+            self.inventory.fill_report(report);
+        });
+        if let DiskChange::Added(disk) = change {
+            self.serve_disk(disk);
+            self.set_faults(self.assignments.faults);
+        }
+    }
+
     fn report_applied_version(&self) {
         if self.running_deletions.is_empty() {
             self.agent.update_report(|report| report.applied_version = self.assignments.version);
@@ -223,6 +265,7 @@ impl ReplicaHost {
     }
 
     pub async fn stop_shards(mut self, timeout: Duration) -> Result<(), ReplicaError> {
+        self.disks.stop_monitoring().await;
         self.set_faults(FaultSettings::default());
         let stopped = async {
             stop_tasks(std::mem::take(&mut self.shards).into_values().collect()).await;

@@ -6,7 +6,11 @@
 mod data_directory;
 mod deletions;
 mod descriptor_budget;
+mod disk_health;
 mod disk_monitor;
+mod disk_opener;
+mod disk_paths;
+mod disk_set;
 mod host;
 mod link_authorization;
 mod marker_file;
@@ -18,7 +22,6 @@ mod witness;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use pipevol_api::{
@@ -27,13 +30,11 @@ use pipevol_api::{
 };
 use pipevol_io::LinkListener;
 use pipevol_supervision::StoreInventory;
-use tokio::sync::Notify;
-use tokio::task::JoinSet;
 
-use self::data_directory::{DataDirectory, DataDirectoryError};
-use self::disk_monitor::DiskMonitor;
+use self::data_directory::DataDirectoryError;
+use self::disk_opener::{DiskOpener, InitialDisks};
+use self::disk_set::DiskSet;
 use self::host::ReplicaHost;
-use self::witness::WitnessRoot;
 use crate::health::{HealthListenError, start_health_server};
 
 const DELETION_RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -47,6 +48,10 @@ pub enum ReplicaError {
     NoDataDirectory,
     #[error("cannot use data directory {path}: {cause}")]
     DataDirectory { path: PathBuf, cause: DataDirectoryError },
+    #[error(
+        "cannot use {path}, which lists the added and removed disks: {cause}; list every disk in data_dirs, and delete the file"
+    )]
+    DiskList { path: PathBuf, cause: io::Error },
     #[error("cannot use witness directory {path}: {cause}; set witness_dir to another directory")]
     WitnessDirectory { path: PathBuf, cause: io::Error },
     #[error("cannot listen on {address}: {cause}")]
@@ -60,35 +65,25 @@ pub enum ReplicaError {
 /// Serves until `shutdown` completes, then syncs and closes every store.
 pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result<(), ReplicaError> {
     config.node.validate()?;
-    let (disks, disk_errors) = open_disks(&config)?;
+    let data_dir = config.data_dirs.first().ok_or(ReplicaError::NoDataDirectory)?;
+    let opener = DiskOpener::new(&config)?;
+    let disks = opener.open_listed_disks()?;
     let address = config.node.listen;
     let credential = TlsCredential::load(&config.cluster.credential_file)?;
     let tls = credential.build_server_config(allow_role(NodeRole::Controller));
     let mut listener = LinkListener::bind(address, tls, config.cluster.encrypt_loopback)
         .map_err(|cause| ReplicaError::Listen { address, cause })?;
-    let inventory = StoreInventory::new(disks.iter().flat_map(|disk| {
-        let keys = disk
-            .get_report()
-            .volumes
-            .into_iter()
-            .flat_map(|volume| disk.directory.list_stores(volume));
-        keys.map(|key| (disk.directory.id, key))
-    }));
-    let mut report = NodeReport {
-        markers: Some(
-            disks.iter().flat_map(|disk| disk.directory.markers.list_evidence()).collect(),
-        ),
-        allows_fault_injection: config.fault_injection,
-        lacks_staging_ring: disks.iter().any(|disk| disk.directory.staging.is_none()),
-        configured_disk_count: Some(config.data_dirs.len()),
-        store_limit: Some(descriptor_budget::get_store_limit()),
-        disks: disks.iter().map(|disk| disk.get_report()).collect(),
-        ..NodeReport::default()
-    };
+    let inventory = StoreInventory::new(
+        disks
+            .opened
+            .iter()
+            .flat_map(|disk| disk.stores.iter().map(|key| (disk.monitor.directory.id, *key))),
+    );
+    let mut report = build_initial_report(&config, &disks);
     inventory.fill_report(&mut report);
-    let agent =
-        NodeAgent::start(&config.node, &config.cluster, &credential, &config.data_dirs[0], report)?;
-    for error in disk_errors {
+    let agent = NodeAgent::start(&config.node, &config.cluster, &credential, data_dir, report)?;
+    for (path, cause) in disks.unopened {
+        let error = ReplicaError::DataDirectory { path, cause };
         tracing::error!(%error, "continuing without a disk");
         let message = format!("{error}; the node continues without this disk");
         agent.push_event(NodeEvent { kind: EventKind::DiskError, volume: None, message });
@@ -96,13 +91,11 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
     let _health_server = start_health_server(config.health_listen, &agent).await?;
     tracing::info!(%address, "replica node is listening");
 
-    let space_measured = Arc::new(Notify::new());
-    let mut monitors = JoinSet::new();
-    for disk in &disks {
-        monitors.spawn(disk.clone().run_measurements(agent.clone(), space_measured.clone()));
-    }
+    let disk_set = DiskSet::new(opener, agent.clone());
+    let space_measured = disk_set.space_measured.clone();
     let mut assignments = agent.subscribe_assignments();
-    let mut host = ReplicaHost::new(&config, disks, agent, credential, inventory);
+    let mut host = ReplicaHost::new(&config, disk_set, agent, credential, inventory);
+    disks.opened.into_iter().for_each(|disk| host.serve_disk(disk));
     let _stage_reporter = host.start_stage_reporter();
     let mut retry_timer = tokio::time::interval(DELETION_RETRY_INTERVAL);
     let mut shutdown = std::pin::pin!(shutdown);
@@ -120,33 +113,22 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
         }
     }
     drop(listener);
-    monitors.shutdown().await;
     host.stop_shards(SHUTDOWN_TIMEOUT).await
 }
 
-/// A failed disk does not keep the node's other disks from serving. A misconfigured one does.
-fn open_disks(
-    config: &ReplicaConfig,
-) -> Result<(Vec<Arc<DiskMonitor>>, Vec<ReplicaError>), ReplicaError> {
-    let path = config.witness_dir.clone().unwrap_or_else(WitnessRoot::get_default_path);
-    let witness_root =
-        WitnessRoot::open(&path).map_err(|cause| ReplicaError::WitnessDirectory { path, cause })?;
-    let (mut disks, mut errors) = (Vec::new(), Vec::new());
-    for path in &config.data_dirs {
-        let directory = DataDirectory::open(path, config, &witness_root);
-        let add_path = |cause| ReplicaError::DataDirectory { path: path.clone(), cause };
-        match directory
-            .and_then(|directory| Ok(DiskMonitor::new(directory, config.capacity_bytes)?))
-        {
-            Ok(disk) => disks.push(Arc::new(disk)),
-            Err(cause) if cause.is_disk_failure() => errors.push(add_path(cause)),
-            Err(cause) => return Err(add_path(cause)),
-        }
-    }
-    if disks.is_empty() {
-        return Err(errors.pop().unwrap_or(ReplicaError::NoDataDirectory));
-    }
-    Ok((disks, errors))
+fn build_initial_report(config: &ReplicaConfig, disks: &InitialDisks) -> NodeReport {
+    let errors = disks.unopened.iter().map(|(path, error)| (path.clone(), error.to_string()));
+    let mut report = NodeReport {
+        markers: Some(Vec::new()),
+        allows_fault_injection: config.fault_injection,
+        configured_disk_count: Some(disks.opened.len() + disks.unopened.len()),
+        unopened_disks: errors.collect(),
+        supports_disk_changes: true,
+        store_limit: Some(descriptor_budget::get_store_limit()),
+        ..NodeReport::default()
+    };
+    disks.opened.iter().for_each(|disk| disk.add_to_report(&mut report));
+    report
 }
 
 /// Runs blocking file system calls off the async threads.

@@ -3,6 +3,8 @@
 mod bench;
 mod context;
 mod daemon;
+mod disk;
+mod drain;
 mod events;
 mod fault;
 mod local_cluster;
@@ -62,6 +64,8 @@ enum Command {
     #[command(subcommand)]
     Node(node::Command),
     #[command(subcommand)]
+    Disk(disk::Command),
+    #[command(subcommand)]
     Fault(fault::Command),
     #[command(subcommand)]
     Metadata(metadata::Command),
@@ -101,6 +105,7 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
         Command::Snapshot(command) => context.run_with_client(snapshot::run, command),
         Command::Node(node::Command::Join(arguments)) => setup::run_join(*arguments, &context),
         Command::Node(node::Command::Admin(command)) => context.run_with_client(node::run, command),
+        Command::Disk(command) => context.run_with_client(disk::run, command),
         Command::Fault(command) => context.run_with_client(fault::run, command),
         Command::Metadata(command) => metadata::run(command, &context),
         Command::Manager(arguments) => daemon::run(NodeRole::Manager, arguments),

@@ -1,18 +1,13 @@
 //! `pipevol node`.
 
-use std::time::Duration;
-
-use anyhow::{Result, bail};
+use anyhow::Result;
 use pipevol::units::format_size;
-use pipevol_api::{Client, DiskInfo, NodeInfo, get_variant_name};
+use pipevol_api::{Client, NodeInfo, get_variant_name};
 
 use super::Context;
-use crate::terminal::{
-    Confirmation, Table, format_count, format_optional, format_time, report_progress, show_bar,
-    start_spinner,
-};
-
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+use super::disk::print_disks;
+use super::drain::wait_for_drain;
+use crate::terminal::{Confirmation, Table, format_count, format_optional, format_time};
 
 /// Add, list, drain and remove nodes
 #[derive(clap::Subcommand)]
@@ -92,7 +87,12 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
         AdminCommand::Drain { node, no_wait: true } => {
             context.print_change(&client.drain_node(&node).await?, &format!("Draining {node}"))
         }
-        AdminCommand::Drain { node, no_wait: false } => drain_node(&node, client, context).await,
+        AdminCommand::Drain { node, no_wait: false } => {
+            client.drain_node(&node).await?;
+            let get_progress = async || client.get_drain_progress(&node).await;
+            wait_for_drain(&node, &format!("pipevol node uncordon {node}"), get_progress, context)
+                .await
+        }
         AdminCommand::Remove { node, confirmation } => {
             let NodeInfo { role, volume_count, .. } = client.get_node(&node).await?;
             confirmation.confirm(&format!(
@@ -114,28 +114,6 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
             context.print_message(&format!("Ordered the deletion of {orphans} on {node}"))
         }
     }
-}
-
-async fn drain_node(node: &str, client: &Client, context: &Context) -> Result<()> {
-    let spinner = start_spinner(format!("Draining {node}"));
-    let mut progress = client.drain_node(node).await?;
-    let mut total_count = 0;
-    while progress.remaining_count > 0 {
-        if let Some(reason) = progress.blocked_reason {
-            bail!(
-                "the drain of {node} is blocked: {reason}\nIt continues by itself once that is \
-                 resolved; `pipevol node uncordon {node}` ends it."
-            );
-        }
-        total_count = progress.remaining_count.max(total_count);
-        show_bar(&spinner, total_count - progress.remaining_count, total_count);
-        let remaining = format_count(progress.remaining_count, "volume");
-        report_progress(&spinner, format!("Draining {node}: {remaining} left"));
-        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
-        progress = client.get_drain_progress(node).await?;
-    }
-    drop(spinner);
-    context.print_change(&progress, &format!("Drained {node}"))
 }
 
 fn print_nodes(nodes: &[NodeInfo]) {
@@ -178,19 +156,4 @@ fn print_node(node: &NodeInfo) {
         println!();
         print_disks(&node.disks);
     }
-}
-
-fn print_disks(disks: &[DiskInfo]) {
-    let mut table = Table::new(&["DISK", "CAPACITY", "FREE", "PROVISIONED", "REPLICAS", "ORPHANS"]);
-    for disk in disks {
-        table.add_row([
-            disk.path.display().to_string(),
-            format_size(disk.capacity_bytes),
-            format_size(disk.available_bytes),
-            format_size(disk.provisioned_bytes),
-            disk.replica_count.to_string(),
-            disk.orphans.len().to_string(),
-        ]);
-    }
-    table.print();
 }

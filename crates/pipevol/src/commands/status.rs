@@ -51,6 +51,10 @@ async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[S
     let warning = status.metadata_warning.clone();
     problems.extend(warning.map(|warning| ["metadata".into(), "growing".into(), warning]));
     problems.extend(down_nodes.into_iter().filter_map(find_node_problem));
+    problems.extend(nodes.iter().flat_map(|node| &node.disks).filter_map(|disk| {
+        let subject = format!("disk {} {}", disk.node, disk.path.display());
+        Some([subject, get_variant_name(&disk.state), disk.reason.clone()?])
+    }));
     if status.volumes.degraded + status.volumes.unavailable > 0 {
         let mut volumes = client.list_volumes().await?;
         volumes.retain(|volume| volume.state != VolumeState::Healthy);
@@ -72,8 +76,6 @@ fn find_node_problem(node: &NodeInfo) -> Option<[String; 3]> {
         format!("no heartbeat; check its process on host {host}")
     } else if let Some(duplicate) = node.duplicate_disks.first() {
         duplicate.to_string()
-    } else if let Some(disk) = disks.iter().find(|disk| disk.capacity_bytes == 0) {
-        format!("it runs without its disk {:?}; check the mount and its log", disk.path)
     } else if *state == NodeState::Draining {
         format!("its drain is unfinished; `pipevol node drain {name}` shows the progress")
     } else if disks.iter().any(|disk| !disk.orphans.is_empty()) {

@@ -11,6 +11,7 @@ mod compatibility;
 mod daemons;
 mod damage;
 mod deployment;
+mod disks;
 mod fleet;
 mod harness;
 mod integrity;

@@ -120,22 +120,6 @@ fn replica_whose_obsolete_data_fills_its_disk_is_rebuilt() {
     assert_pattern(&volume.uri, LOAD_BYTES..8 * MIB, Pattern(1));
 }
 
-/// Runs the current test again as the root of new user and mount namespaces, and calls `run_test` there.
-fn run_in_mount_namespace(run_test: impl FnOnce()) {
-    const MARKER_VARIABLE: &str = "PIPEVOL_TEST_NAMESPACE";
-    if std::env::var_os(MARKER_VARIABLE).is_some() {
-        return run_test();
-    }
-    let mut command = std::process::Command::new("unshare");
-    command.args(["--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap());
-    command.args(["--exact", std::thread::current().name().unwrap()]).env(MARKER_VARIABLE, "1");
-    let output = command.output().unwrap();
-    assert_contains(
-        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()),
-        "ok. 1 passed",
-    );
-}
-
 #[test]
 fn disks_that_another_program_fills_stay_readable_across_restarts() {
     run_in_mount_namespace(|| {

@@ -288,6 +288,7 @@ fn build_report(
         capacity_bytes: files.get_used_bytes() + files.get_available_bytes(),
         available_bytes: files.get_available_bytes(),
         volumes: files.list_directories().into_iter().map(|key| key.volume).collect(),
+        ..DiskReport::default()
     };
     let mut report = NodeReport {
         disks: vec![disk],

@@ -42,6 +42,7 @@ impl DomainHashes {
 pub enum Exclusion {
     SharedDomain,
     Down,
+    Faulty,
     Cordoned,
     LowSpace { required_bytes: u64 },
     StoreLimit(StoreLimit),
@@ -60,6 +61,7 @@ impl Exclusion {
                 )
             }
             Self::Down => "down".into(),
+            Self::Faulty => "failed, read-only or missing".into(),
             Self::Cordoned => "cordoned or draining".into(),
             Self::LowSpace { required_bytes } => {
                 format!("with under {required_bytes} bytes of free space")

@@ -130,7 +130,7 @@ impl Fleet {
             path: path.into(),
             capacity_bytes: DISK_BYTES,
             available_bytes: DISK_BYTES,
-            volumes: BTreeSet::new(),
+            ..DiskReport::default()
         }
     }
 

@@ -97,3 +97,19 @@ impl Drop for ChildProcess {
         self.0.kill().and_then(|()| self.0.wait()).unwrap();
     }
 }
+
+/// Runs the current test again as the root of new user and mount namespaces, and calls `run_test` there.
+pub fn run_in_mount_namespace(run_test: impl FnOnce()) {
+    const MARKER_VARIABLE: &str = "PIPEVOL_TEST_NAMESPACE";
+    if std::env::var_os(MARKER_VARIABLE).is_some() {
+        return run_test();
+    }
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap());
+    command.args(["--exact", std::thread::current().name().unwrap()]).env(MARKER_VARIABLE, "1");
+    let output = command.output().unwrap();
+    assert_contains(
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()),
+        "ok. 1 passed",
+    );
+}

@@ -1,0 +1,181 @@
+//! Adds, drains and removes the disks of a running node.
+
+use std::path::{Component, Path};
+
+use pipevol_api::{ApiError, AssignmentsVersion, DiskAddition, DrainProgress, ErrorCode, NodeRole};
+
+use super::records::{DiskRecord, DiskRetirement};
+use super::sessions::{MAX_DISKS_PER_NODE, MAX_PATH_LENGTH};
+use super::state::{Disk, Node};
+use super::{DiskAction, Manager, Outcome};
+
+impl Manager {
+    pub fn get_disk_drain_progress(
+        &self,
+        node: &str,
+        path: &Path,
+    ) -> Result<DrainProgress, ApiError> {
+        let disk = self.find_disk(node, path)?;
+        if !disk.record.is_draining() {
+            let message = format!(
+                "disk {path:?} is not draining; run {}",
+                disk.record.format_command("drain")
+            );
+            return Err(ErrorCode::FailedPrecondition.with_message(message));
+        }
+        Ok(DrainProgress {
+            remaining_count: self.count_remaining_replicas(disk),
+            blocked_reason: disk.volumes.iter().find_map(|id| self.find_move_obstacle(*id)),
+        })
+    }
+
+    pub(super) fn execute_disk_action(
+        &mut self,
+        node: &str,
+        path: &Path,
+        action: DiskAction,
+    ) -> Result<(), ApiError> {
+        let disk = match (self.find_disk(node, path), action) {
+            (Ok(disk), DiskAction::Add) if disk.is_reachable() => disk,
+            (_, DiskAction::Add) => return self.order_disk_addition(node, path),
+            (disk, _) => disk?,
+        };
+        let create_refusal = |message| Err(ErrorCode::FailedPrecondition.with_message(message));
+        let retirement = match action {
+            DiskAction::Add if !disk.is_usable() => return create_refusal(disk.describe_health()),
+            DiskAction::Add => None,
+            DiskAction::Drain => Some(DiskRetirement::Draining),
+            DiskAction::Remove => {
+                if let Some(volume) = self.list_last_copies(&[disk.record.id].into()).first() {
+                    return create_refusal(format!(
+                        "cannot remove disk {path:?}: it holds the last healthy replica of volume {}; run {}, or wait \
+                         until another replica is healthy. If its data is gone for good, see `pipevol volume show`",
+                        volume.name,
+                        disk.record.format_command("drain")
+                    ));
+                }
+                Some(DiskRetirement::Removing)
+            }
+        };
+        let record =
+            DiskRecord { retirement, is_lost: action == DiskAction::Remove, ..disk.record.clone() };
+        if record.is_lost {
+            self.set_disk_report(record.id, None);
+            self.notify_node(node);
+        }
+        self.store_disk(record);
+        Ok(())
+    }
+
+    pub(super) fn get_disk_outcome(
+        &self,
+        name: &str,
+        path: &Path,
+        action: DiskAction,
+    ) -> Result<Outcome, ApiError> {
+        match action {
+            DiskAction::Add => match self.find_disk(name, path) {
+                Ok(disk) if disk.is_reachable() => Ok(Outcome::Disk(self.describe_disk(disk))),
+                _ => Err(explain_unfinished_addition(self.find_node(name)?, path)),
+            },
+            DiskAction::Drain => self.get_disk_drain_progress(name, path).map(Outcome::Drain),
+            DiskAction::Remove => {
+                self.require_closed(self.find_node(name)?, path).map(|()| Outcome::Done)
+            }
+        }
+    }
+
+    /// The removed disks that `node` may still have open.
+    pub(super) fn iter_removed_disks(&self, node: &Node) -> impl Iterator<Item = &DiskRecord> {
+        node.disks.iter().map(|id| &self.disks[id].record).filter(|record| record.is_removing())
+    }
+
+    fn find_disk(&self, node: &str, path: &Path) -> Result<&Disk, ApiError> {
+        let disks = self.find_node(node)?.disks.iter().map(|id| &self.disks[id]);
+        let matching = disks.filter(|disk| disk.record.path == path && !disk.record.is_lost);
+        matching.max_by_key(|disk| disk.is_reachable()).ok_or_else(|| {
+            ErrorCode::NotFound.with_message(format!(
+                "node {node} has no disk at {path:?}; see `pipevol disk list`"
+            ))
+        })
+    }
+
+    /// Gives [`ErrorCode::Pending`] while `node` closes a removed disk at `path`.
+    fn require_closed(&self, node: &Node, path: &Path) -> Result<(), ApiError> {
+        if node.session.as_ref().is_some_and(|session| session.supports_disk_changes)
+            && self.iter_removed_disks(node).any(|record| record.path == path)
+        {
+            let message = format!("node {} has not closed disk {path:?} yet", node.record.name);
+            return Err(ErrorCode::Pending.with_message(message));
+        }
+        Ok(())
+    }
+
+    /// The order is not stored. The node records a disk that it has added.
+    fn order_disk_addition(&mut self, name: &str, path: &Path) -> Result<(), ApiError> {
+        let node = self.find_node(name)?;
+        validate_disk_path(path)?;
+        self.require_closed(node, path)?;
+        let disk_count = node.disks.iter().filter(|id| !self.disks[id].record.is_lost).count();
+        if let Some(reason) = find_addition_refusal_reason(node, disk_count) {
+            return Err(ErrorCode::FailedPrecondition
+                .with_message(format!("cannot add a disk to node {name}: {reason}")));
+        }
+        let version =
+            AssignmentsVersion { term: self.options.term, counter: self.notify_node(name) };
+        let session = self.get_node_mut(name).session.as_mut().expect("the node is up");
+        session.disk_additions.retain(|addition| {
+            session.failed_disk_additions.iter().all(|(failed, _)| failed != addition)
+        });
+        if session.disk_additions.iter().all(|addition| addition.path != path) {
+            session.disk_additions.push(DiskAddition { path: path.into(), version });
+        }
+        Ok(())
+    }
+}
+
+fn validate_disk_path(path: &Path) -> Result<(), ApiError> {
+    let has_parent_component = path.components().any(|component| component == Component::ParentDir);
+    if path.is_absolute() && !has_parent_component && path.as_os_str().len() <= MAX_PATH_LENGTH {
+        return Ok(());
+    }
+    Err(ErrorCode::InvalidArgument.with_message(format!(
+        "a disk's path must be absolute, contain no \"..\", and have at most {MAX_PATH_LENGTH} bytes"
+    )))
+}
+
+fn find_addition_refusal_reason(node: &Node, disk_count: usize) -> Option<String> {
+    match node.session.as_ref().filter(|_| node.is_up()) {
+        _ if node.record.role != NodeRole::Replica => Some("only replica nodes have disks".into()),
+        None => Some("it is down; start it first".into()),
+        Some(session) if !session.supports_disk_changes => {
+            Some("its version is too old; upgrade it, or edit its data_dirs and restart it".into())
+        }
+        Some(session) => (disk_count + session.disk_additions.len() >= MAX_DISKS_PER_NODE)
+            .then(|| format!("a node can have at most {MAX_DISKS_PER_NODE} disks")),
+    }
+}
+
+fn explain_unfinished_addition(node: &Node, path: &Path) -> ApiError {
+    let name = &node.record.name;
+    let addition = node
+        .session
+        .iter()
+        .flat_map(|session| &session.disk_additions)
+        .find(|addition| addition.path == path);
+    let mut failures = node.session.iter().flat_map(|session| &session.failed_disk_additions);
+    let message = if let Some(duplicate) =
+        node.list_duplicate_disks().iter().find(|disk| disk.path == path)
+    {
+        format!("node {name}: {duplicate}")
+    } else if let Some((_, error)) = failures.find(|(failed, _)| Some(failed) == addition) {
+        format!("node {name} cannot use {path:?}: {error}")
+    } else if addition.is_some() {
+        return ErrorCode::Pending.with_message(format!("node {name} has not opened {path:?} yet"));
+    } else {
+        format!(
+            "node {name} lost its connection to the manager before it opened {path:?}; repeat the request"
+        )
+    };
+    ErrorCode::FailedPrecondition.with_message(message)
+}

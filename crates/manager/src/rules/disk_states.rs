@@ -1,0 +1,141 @@
+//! Derives each disk's state from its node's reports, announces changes, and describes the disk.
+
+use std::time::Instant;
+
+use pipevol_api::{DiskFault, DiskInfo, DiskState, EventKind, ManagerPolicy, get_variant_name};
+use pipevol_protocol::DiskId;
+
+use super::Manager;
+use super::records::DiskRecord;
+use super::state::Disk;
+
+/// A state of low space ends only with this fraction more than its threshold, which bounds the events.
+const HYSTERESIS_DIVISOR: u64 = 8;
+
+impl Disk {
+    /// With less free space the disk is full.
+    pub fn get_full_threshold_bytes(&self, policy: &ManagerPolicy) -> u64 {
+        self.report
+            .as_ref()
+            .map_or(0, |report| report.full_reserve_bytes)
+            .max(policy.min_available_bytes)
+    }
+
+    fn assess_health(&self, policy: &ManagerPolicy) -> DiskState {
+        let report = match (&self.fault, &self.report) {
+            (Some(DiskFault::ReadOnly), _) => return DiskState::ReadOnly,
+            (Some(DiskFault::Failed { .. }), _) => return DiskState::Failed,
+            (Some(DiskFault::Missing), _) | (None, None) => return DiskState::Missing,
+            (None, Some(report)) => report,
+        };
+        let is_in_state = |state, threshold_bytes: u64| {
+            let margin_bytes =
+                if self.health == state { threshold_bytes / HYSTERESIS_DIVISOR } else { 0 };
+            report.available_bytes < threshold_bytes.saturating_add(margin_bytes)
+        };
+        if report.lacks_inodes
+            || is_in_state(DiskState::Full, self.get_full_threshold_bytes(policy))
+        {
+            DiskState::Full
+        } else {
+            DiskState::Healthy
+        }
+    }
+
+    /// The cause of `health`, and what to do.
+    fn explain_health(&self) -> Option<String> {
+        let Some(report) = self.report.as_ref().filter(|_| self.fault.is_none()) else {
+            let cause =
+                self.fault.as_ref().map_or("its node runs without it".into(), ToString::to_string);
+            let command = self.record.format_command("remove");
+            return Some(format!("{cause}; check the device and its mount, or run {command}"));
+        };
+        let advice = "delete snapshots or volumes, or add a disk";
+        match self.health {
+            DiskState::Healthy => None,
+            _ if report.lacks_inodes => {
+                Some("it has too few free inodes; delete other files on its file system".into())
+            }
+            _ => Some(format!("it has {} MiB free; {advice}", report.available_bytes >> 20)),
+        }
+    }
+
+    /// A sentence that names the disk, its health and the remedy.
+    pub fn describe_health(&self) -> String {
+        let (DiskRecord { node, path, .. }, state) =
+            (&self.record, get_variant_name(&self.health).replace('_', "-"));
+        let reason = self.explain_health().map(|reason| format!(": {reason}"));
+        format!("disk {path:?} on node {node} is {state}{}", reason.unwrap_or_default())
+    }
+}
+
+impl DiskRecord {
+    pub fn format_command(&self, verb: &str) -> String {
+        format!("`pipevol disk {verb} {} {}`", self.node, self.path.display())
+    }
+}
+
+impl Manager {
+    pub(super) fn update_disk_health(&mut self, now: Instant, id: DiskId) {
+        let (disk, node) = (&self.disks[&id], self.get_disk_node(id));
+        let fault = match &disk.report {
+            Some(report) => report.fault.clone(),
+            None => node.find_open_error(&disk.record.path).map(|error| DiskFault::Failed {
+                cause: format!("its node cannot open it: {error}"),
+            }),
+        };
+        let is_observed = node.is_up() && !disk.record.is_lost;
+        // During an exchange of disks, the event about the duplicate has the right advice.
+        let is_displaced =
+            node.list_duplicate_disks().iter().any(|other| other.path == disk.record.path);
+        if disk.fault != fault {
+            self.get_disk_mut(id).fault = fault;
+            self.rank_disk(id);
+            self.disks[&id]
+                .volumes
+                .clone()
+                .into_iter()
+                .for_each(|volume| self.queue_repair(volume));
+        }
+        let health = self.disks[&id].assess_health(&self.options.policy);
+        let disk = self.get_disk_mut(id);
+        if is_observed && std::mem::replace(&mut disk.health, health) != health && !is_displaced {
+            let kind = if health == DiskState::Healthy {
+                EventKind::DiskReturned
+            } else {
+                EventKind::DiskError
+            };
+            let (node, message) = (disk.record.node.clone(), disk.describe_health());
+            self.write_queue.start_group();
+            self.record_event(now, kind, None, Some(&node), message);
+        }
+    }
+
+    pub(super) fn describe_disk(&self, disk: &Disk) -> DiskInfo {
+        let record = &disk.record;
+        let (state, reason) = if !self.nodes[&record.node].is_up() {
+            (DiskState::Down, None)
+        } else if disk.health.is_faulty() || !record.is_draining() {
+            (disk.health, disk.explain_health())
+        } else if self.count_remaining_replicas(disk) > 0 {
+            (
+                DiskState::Draining,
+                Some(format!("{} shows the progress", record.format_command("drain"))),
+            )
+        } else {
+            (DiskState::Drained, None)
+        };
+        DiskInfo {
+            id: record.id,
+            node: record.node.clone(),
+            path: record.path.clone(),
+            state,
+            reason,
+            capacity_bytes: disk.report.as_ref().map_or(0, |report| report.capacity_bytes),
+            available_bytes: disk.report.as_ref().map_or(0, |report| report.available_bytes),
+            provisioned_bytes: disk.provisioned_bytes,
+            replica_count: disk.volumes.len(),
+            orphans: self.list_orphans(disk),
+        }
+    }
+}

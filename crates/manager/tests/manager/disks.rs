@@ -1,0 +1,101 @@
+//! The states of disks, and their drain and removal.
+
+use pipevol_api::ErrorCode::*;
+use pipevol_api::*;
+use pipevol_manager::rules::*;
+
+use crate::fleet::{Fleet, assert_refused};
+use crate::repair::{count_events, create_volumes, run_without_degradation};
+
+fn change_disk(fleet: &mut Fleet, node: &str, action: DiskAction) -> Result<Outcome, ApiError> {
+    fleet.execute_operation(Operation::Disk { node: node.into(), path: "data".into(), action })
+}
+
+pub fn get_disk(fleet: &Fleet, node: &str) -> DiskInfo {
+    fleet.manager.get_node(node).unwrap().disks.remove(0)
+}
+
+#[test]
+fn every_replica_of_a_faulty_disk_gets_a_replacement_at_once() {
+    for (fault, expected_state) in [
+        (DiskFault::Failed { cause: "EIO".into() }, DiskState::Failed),
+        (DiskFault::ReadOnly, DiskState::ReadOnly),
+        (DiskFault::Missing, DiskState::Missing),
+    ] {
+        let mut fleet = Fleet::new(1, 4, 4);
+        create_volumes(&mut fleet, 31);
+        fleet.get_node_mut("r0").report.disks[0].fault = Some(fault);
+        fleet.run_step();
+        let disk = get_disk(&fleet, "r0");
+        assert!(disk.replica_count >= 23 && disk.state == expected_state, "{disk:?}");
+        assert_eq!(count_events(&fleet, EventKind::ReplicaPlaced), disk.replica_count);
+        assert_refused(fleet.create_volume("new", 4), PlacementRefused, "1 failed, read-only");
+
+        fleet.run_seconds(40);
+        fleet.assert_converged();
+        assert_eq!(get_disk(&fleet, "r0").replica_count, 0);
+        assert_eq!(count_events(&fleet, EventKind::DiskError), 1);
+    }
+}
+
+#[test]
+fn disk_that_does_not_open_is_failed_and_is_not_declared_lost() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    fleet.create_volume("db", 1).unwrap();
+    fleet.stop_node("r0");
+    let report = &mut fleet.get_node_mut("r0").report;
+    let disk = report.disks.remove(0);
+    report.unopened_disks.push((disk.path.clone(), "EIO".into()));
+    fleet.start_node("r0");
+    fleet.run_seconds(2);
+    assert_eq!(get_disk(&fleet, "r0").state, DiskState::Failed);
+    assert!(!fleet.nodes["c0"].assignments.volumes[0].spec.replicas[0].directive.is_lost());
+    assert_refused(
+        change_disk(&mut fleet, "r0", DiskAction::Remove),
+        FailedPrecondition,
+        "last healthy replica",
+    );
+}
+
+#[test]
+fn disk_drain_waits_for_a_target_and_survives_a_manager_restart() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    create_volumes(&mut fleet, 3);
+    for (action, expected_state) in [
+        (DiskAction::Drain, DiskState::Draining),
+        (DiskAction::Add, DiskState::Healthy),
+        (DiskAction::Drain, DiskState::Draining),
+    ] {
+        change_disk(&mut fleet, "r0", action).unwrap();
+        assert_eq!(get_disk(&fleet, "r0").state, expected_state);
+    }
+    fleet.restart_manager();
+    fleet.run_seconds(5);
+    let progress = fleet.manager.get_disk_drain_progress("r0", "data".as_ref()).unwrap();
+    assert!(progress.remaining_count == 3 && progress.blocked_reason.is_some());
+
+    fleet.add_node("r3", NodeRole::Replica, 0);
+    run_without_degradation(&mut fleet, 40);
+    assert_eq!(get_disk(&fleet, "r0").state, DiskState::Drained);
+}
+
+#[test]
+fn disk_that_was_removed_while_its_node_was_down_stays_out_of_service() {
+    let mut fleet = Fleet::new(1, 4, 4);
+    create_volumes(&mut fleet, 4);
+    fleet.stop_node("r0");
+    change_disk(&mut fleet, "r0", DiskAction::Remove).unwrap();
+    fleet.restart_manager();
+    fleet.start_node("r0");
+    fleet.run_seconds(20);
+    fleet.assert_converged();
+    let assignments = &fleet.nodes["r0"].assignments;
+    assert!(assignments.permissions.disks.is_empty() && assignments.deletions.is_empty());
+    assert_eq!(assignments.removed_disks.len(), 1);
+
+    let new_disk = fleet.create_disk("data");
+    fleet.swap_disk("r0", new_disk);
+    fleet.run_seconds(2);
+    assert_eq!(fleet.nodes["r0"].assignments.removed_disks, []);
+    assert_eq!(get_disk(&fleet, "r0").state, DiskState::Healthy);
+}

@@ -1,0 +1,86 @@
+//! Detects that a disk is missing, read-only or failed, and that it has recovered.
+//!
+//! A failed request may concern one block, so it only causes a probe of the whole disk.
+//! See journal/disk-states.md.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pipevol_api::{DiskFault, NodeAgent};
+use rustix::fs::StatVfsMountFlags;
+use rustix::io::Errno;
+
+use super::data_directory::DataDirectory;
+use super::disk_monitor::DiskMonitor;
+use super::run_blocking;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between checks while they contradict the reported state.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(200);
+/// The state changes after this many consecutive checks that contradict it.
+const CONFIRMATION_COUNT: u32 = 5;
+/// A probe costs a sync, so a disk without errors gets one only this often.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(60);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) async fn run_health_checks(monitor: Arc<DiskMonitor>, agent: NodeAgent) {
+    let (mut probed_at, mut contradiction_count) = (Instant::now(), 0);
+    loop {
+        let is_confirming = contradiction_count > 0;
+        tokio::time::sleep(if is_confirming { CONFIRMATION_INTERVAL } else { CHECK_INTERVAL })
+            .await;
+        let needs_probe = monitor.directory.disk.take_recent_error()
+            || is_confirming
+            || monitor.get_fault().is_some()
+            || probed_at.elapsed() >= IDLE_PROBE_INTERVAL;
+        if needs_probe {
+            probed_at = Instant::now();
+        }
+        let fault = check_with_timeout(&monitor, &agent, needs_probe)
+            .await
+            .err()
+            .and_then(convert_to_fault);
+        contradiction_count =
+            if fault == monitor.get_fault() { 0 } else { contradiction_count + 1 };
+        if contradiction_count == CONFIRMATION_COUNT {
+            contradiction_count = 0;
+            monitor.set_fault(&agent, fault);
+        }
+    }
+}
+
+/// Reports a fault at the timeout, and continues to wait, so that a hung disk blocks only one thread.
+async fn check_with_timeout(
+    monitor: &Arc<DiskMonitor>,
+    agent: &NodeAgent,
+    needs_probe: bool,
+) -> io::Result<()> {
+    let disk = monitor.clone();
+    let mut check = std::pin::pin!(run_blocking(move || check_disk(&disk.directory, needs_probe)));
+    if let Ok(result) = tokio::time::timeout(RESPONSE_TIMEOUT, &mut check).await {
+        return result;
+    }
+    let cause = format!("it has not responded for {RESPONSE_TIMEOUT:?}");
+    monitor.set_fault(agent, Some(DiskFault::Failed { cause }));
+    check.await
+}
+
+fn check_disk(directory: &DataDirectory, needs_probe: bool) -> io::Result<()> {
+    directory.check_presence()?;
+    if rustix::fs::statvfs(&directory.path)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
+        return Err(Errno::ROFS.into());
+    }
+    if needs_probe { directory.disk.write_probe_file() } else { Ok(()) }
+}
+
+/// Lack of space, descriptors or memory is no fault of the disk.
+fn convert_to_fault(error: io::Error) -> Option<DiskFault> {
+    match error.kind() {
+        ErrorKind::NotFound => Some(DiskFault::Missing),
+        ErrorKind::ReadOnlyFilesystem => Some(DiskFault::ReadOnly),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::OutOfMemory => None,
+        _ if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => None,
+        _ => Some(DiskFault::Failed { cause: format!("it returns errors: {error}") }),
+    }
+}

@@ -1,0 +1,168 @@
+//! The disks that the node serves. It follows the manager's orders to add and remove them.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use pipevol_api::{DiskAddition, NodeAgent, NodeReport};
+use pipevol_protocol::DiskId;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+
+use super::data_directory::DataDirectoryError;
+use super::descriptor_budget::get_cached_file_limit;
+use super::disk_health::run_health_checks;
+use super::disk_monitor::DiskMonitor;
+use super::disk_opener::{DiskOpener, OpenedDisk};
+use super::{SHUTDOWN_TIMEOUT, run_blocking};
+
+pub(super) struct DiskSet {
+    /// Notified after each measurement of any disk.
+    pub space_measured: Arc<Notify>,
+    opener: Arc<DiskOpener>,
+    agent: NodeAgent,
+    disks: BTreeMap<DiskId, ServedDisk>,
+    /// The listed additions. Each has been started.
+    additions: Vec<DiskAddition>,
+    changes: JoinSet<DiskChange>,
+    closing_disks: Vec<DiskId>,
+}
+
+struct ServedDisk {
+    monitor: Arc<DiskMonitor>,
+    /// The measurements and the health checks.
+    tasks: JoinSet<()>,
+}
+
+pub(super) enum DiskChange {
+    Added(OpenedDisk),
+    Refused(DiskAddition, DataDirectoryError),
+    Removed(DiskId, PathBuf),
+}
+
+impl DiskSet {
+    pub fn new(opener: DiskOpener, agent: NodeAgent) -> Self {
+        Self {
+            space_measured: Arc::default(),
+            opener: opener.into(),
+            agent,
+            disks: BTreeMap::new(),
+            additions: Vec::new(),
+            changes: JoinSet::new(),
+            closing_disks: Vec::new(),
+        }
+    }
+
+    pub fn find_disk(&self, id: DiskId) -> Option<&Arc<DiskMonitor>> {
+        self.disks.get(&id).map(|disk| &disk.monitor)
+    }
+
+    pub fn iter_disks(&self) -> impl Iterator<Item = &Arc<DiskMonitor>> {
+        self.disks.values().map(|disk| &disk.monitor)
+    }
+
+    pub fn insert_disk(&mut self, monitor: Arc<DiskMonitor>) {
+        let mut tasks = JoinSet::new();
+        tasks.spawn(
+            monitor.clone().run_measurements(self.agent.clone(), self.space_measured.clone()),
+        );
+        tasks.spawn(run_health_checks(monitor.clone(), self.agent.clone()));
+        self.disks.insert(monitor.directory.id, ServedDisk { monitor, tasks });
+        let file_count = get_cached_file_limit(self.disks.len());
+        self.iter_disks().for_each(|monitor| monitor.directory.disk.set_max_open_files(file_count));
+    }
+
+    pub async fn stop_monitoring(&mut self) {
+        for disk in self.disks.values_mut() {
+            disk.tasks.shutdown().await;
+        }
+    }
+
+    pub fn start_additions(&mut self, additions: &[DiskAddition]) {
+        let started = std::mem::replace(&mut self.additions, additions.to_vec());
+        self.agent.update_report_lazily(|report| {
+            report.failed_disk_additions.retain(|(addition, _)| additions.contains(addition));
+        });
+        for addition in additions.iter().filter(|addition| !started.contains(addition)) {
+            let (opener, addition) = (self.opener.clone(), addition.clone());
+            self.changes.spawn_blocking(move || match opener.add_disk(&addition.path) {
+                Ok(disk) => DiskChange::Added(disk),
+                Err(error) => DiskChange::Refused(addition, error),
+            });
+        }
+    }
+
+    /// Closes the disk once `shutdown` has ended its shard tasks. A disk that is not open only leaves the list.
+    pub fn start_removal(
+        &mut self,
+        id: DiskId,
+        path: PathBuf,
+        shutdown: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let disk = self.disks.remove(&id);
+        if self.closing_disks.contains(&id)
+            || self.iter_disks().any(|other| other.directory.path == path)
+        {
+            return;
+        }
+        self.closing_disks.push(id);
+        let opener = self.opener.clone();
+        self.changes.spawn(async move {
+            let removed_path = path.clone();
+            if let Err(error) = run_blocking(move || opener.remove_path(&removed_path)).await {
+                tracing::error!(?path, %error, "the removed disk will be opened again at the next start");
+            }
+            if tokio::time::timeout(SHUTDOWN_TIMEOUT, tokio::spawn(close_disk(disk, shutdown))).await.is_err() {
+                tracing::warn!(?path, "the removed disk stays open until it responds");
+            }
+            DiskChange::Removed(id, path)
+        });
+    }
+
+    /// Never completes while no change is running. Cancel safe.
+    pub async fn join_next_change(&mut self) -> DiskChange {
+        let Some(change) = self.changes.join_next().await else {
+            return std::future::pending().await;
+        };
+        let change = change.expect("a disk change panicked");
+        match &change {
+            DiskChange::Added(_) => {}
+            DiskChange::Refused(DiskAddition { path, .. }, error) => {
+                tracing::warn!(?path, %error, "cannot add a disk")
+            }
+            DiskChange::Removed(id, path) => {
+                tracing::info!(disk = %id, ?path, "removed a disk");
+                self.closing_disks.retain(|closing| closing != id);
+            }
+        }
+        change
+    }
+}
+
+impl DiskChange {
+    pub fn apply_to_report(&self, report: &mut NodeReport) {
+        match self {
+            Self::Added(disk) => {
+                report.unopened_disks.retain(|(path, _)| *path != disk.monitor.directory.path);
+                disk.add_to_report(report);
+            }
+            Self::Refused(addition, error) => {
+                report.failed_disk_additions.push((addition.clone(), error.to_string()))
+            }
+            Self::Removed(id, removed_path) => {
+                report.unopened_disks.retain(|(path, _)| path != removed_path);
+                report.disks.retain(|disk| disk.id != *id);
+                report.markers.get_or_insert_default().retain(|marker| marker.disk != Some(*id));
+            }
+        }
+        report.configured_disk_count = Some(report.disks.len() + report.unopened_disks.len());
+    }
+}
+
+async fn close_disk(disk: Option<ServedDisk>, shutdown: impl Future<Output = ()>) {
+    shutdown.await;
+    if let Some(mut disk) = disk {
+        disk.tasks.shutdown().await;
+        disk.monitor.directory.disk.stop_tasks().await;
+    }
+}
