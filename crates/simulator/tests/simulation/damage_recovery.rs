@@ -127,7 +127,8 @@ fn verify_and_the_scrub_repair_the_markers_of_the_journal() -> CheckResult {
             true => simulation.run_for(60 * SECOND)?,
             false => simulation.execute_command(AdminRequest::Verify(VOLUME))?,
         }
-        simulation.cluster.kill_node(REPLICAS[0])?;
+        // After a process crash, the witness would replace the markers.
+        simulation.cluster.cut_power(REPLICAS[0])?;
         damage_markers(&mut simulation, 1);
         simulation.cluster.remove_all_faults();
         assert!(simulation.read_block(0)? == expected, "uses_scrub: {uses_scrub}");
