@@ -292,7 +292,15 @@ pub struct ManagerPolicy {
     pub max_rebuilds_per_node: usize,
     /// A disk with less free space receives no new replica.
     pub min_available_bytes: u64,
-    /// Whether replicas move from the most loaded nodes to the least loaded ones.
+    /// A disk with a smaller share of free space is `filling`. No optional move takes a disk below it.
+    pub space_warning_percent: u8,
+    /// Replicas move off a disk with a smaller share of free space.
+    pub space_move_percent: u8,
+    /// Only the repair of a degraded volume may take a disk below this share of free space.
+    pub min_free_percent: u8,
+    /// Limits the total size of a disk's replicas, relative to its capacity. A repair may exceed it.
+    pub max_provisioned_percent: Option<u32>,
+    /// Whether replicas move from filling and loaded disks to the least loaded ones.
     pub rebalancing: bool,
     /// A node renews its certificate at each start, and after each tenth of this time.
     pub certificate_lifetime_ms: u64,
@@ -311,6 +319,15 @@ impl ManagerPolicy {
                 return Err(ErrorCode::InvalidArgument.with_message(message));
             }
         }
+        // Otherwise a move could make its target the source of the next one.
+        let lower_percent = self.min_free_percent.max(self.space_move_percent);
+        if !(lower_percent..100).contains(&self.space_warning_percent) {
+            return Err(ErrorCode::InvalidArgument.with_message(format!(
+                "policy.space_warning_percent must be below 100, and at least space_move_percent and \
+                 min_free_percent, not {}",
+                self.space_warning_percent
+            )));
+        }
         Ok(())
     }
 }
@@ -322,6 +339,10 @@ impl Default for ManagerPolicy {
             replacement_grace_ms: 60_000,
             max_rebuilds_per_node: 4,
             min_available_bytes: 16 << 20,
+            space_warning_percent: 15,
+            space_move_percent: 10,
+            min_free_percent: 5,
+            max_provisioned_percent: None,
             rebalancing: true,
             certificate_lifetime_ms: 90 * 86_400_000,
         }

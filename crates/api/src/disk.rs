@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub enum DiskState {
     #[default]
     Healthy,
+    /// Its free space is below `policy.space_warning_percent`.
+    Filling,
     /// It has too few free bytes or inodes for writes.
     Full,
     Draining,
@@ -43,6 +45,9 @@ pub struct DiskInfo {
     pub reason: Option<String>,
     pub capacity_bytes: u64,
     pub available_bytes: u64,
+    /// The part of `available_bytes` that unfinished rebuilds need.
+    #[serde(default)]
+    pub reserved_bytes: u64,
     /// The sum of the sizes of the volumes that are placed on the disk.
     pub provisioned_bytes: u64,
     pub replica_count: usize,

@@ -204,6 +204,11 @@ impl Manager {
                 reasons.push(refusal.into());
             } else if !disk.is_reachable() && !disk.record.is_lost {
                 reasons.push(format!("node {node} is down or lacks its disk, so check that node"));
+            } else if self.lacks_rebuild_space(record.id, id) {
+                reasons.push(format!(
+                    "the rebuild on node {node} waits for free space at {:?}",
+                    disk.record.path
+                ));
             } else if disk.is_reachable() && volume.is_available() {
                 reasons.push(format!("the rebuild on node {node} is queued, and starts by itself"));
             }

@@ -6,6 +6,7 @@ use pipevol_api::{DiskFault, DiskInfo, DiskState, EventKind, ManagerPolicy, get_
 use pipevol_protocol::DiskId;
 
 use super::Manager;
+use super::placement::SpaceLimits;
 use super::records::DiskRecord;
 use super::state::Disk;
 
@@ -13,14 +14,6 @@ use super::state::Disk;
 const HYSTERESIS_DIVISOR: u64 = 8;
 
 impl Disk {
-    /// With less free space the disk is full.
-    pub fn get_full_threshold_bytes(&self, policy: &ManagerPolicy) -> u64 {
-        self.report
-            .as_ref()
-            .map_or(0, |report| report.full_reserve_bytes)
-            .max(policy.min_available_bytes)
-    }
-
     fn assess_health(&self, policy: &ManagerPolicy) -> DiskState {
         let report = match (&self.fault, &self.report) {
             (Some(DiskFault::ReadOnly), _) => return DiskState::ReadOnly,
@@ -33,10 +26,11 @@ impl Disk {
                 if self.health == state { threshold_bytes / HYSTERESIS_DIVISOR } else { 0 };
             report.available_bytes < threshold_bytes.saturating_add(margin_bytes)
         };
-        if report.lacks_inodes
-            || is_in_state(DiskState::Full, self.get_full_threshold_bytes(policy))
-        {
+        let limits = SpaceLimits::new(policy, Some(report));
+        if report.lacks_inodes || is_in_state(DiskState::Full, limits.full_bytes) {
             DiskState::Full
+        } else if is_in_state(DiskState::Filling, limits.warning_bytes) {
+            DiskState::Filling
         } else {
             DiskState::Healthy
         }
@@ -56,7 +50,11 @@ impl Disk {
             _ if report.lacks_inodes => {
                 Some("it has too few free inodes; delete other files on its file system".into())
             }
-            _ => Some(format!("it has {} MiB free; {advice}", report.available_bytes >> 20)),
+            _ => Some(format!(
+                "it has {} of {} MiB free; {advice}",
+                report.available_bytes >> 20,
+                report.capacity_bytes >> 20
+            )),
         }
     }
 
@@ -133,6 +131,7 @@ impl Manager {
             reason,
             capacity_bytes: disk.report.as_ref().map_or(0, |report| report.capacity_bytes),
             available_bytes: disk.report.as_ref().map_or(0, |report| report.available_bytes),
+            reserved_bytes: disk.get_reserved_bytes(),
             provisioned_bytes: disk.provisioned_bytes,
             replica_count: disk.volumes.len(),
             orphans: self.list_orphans(disk),

@@ -22,6 +22,7 @@ mod records;
 mod recovery;
 mod repair;
 mod replica_placement;
+mod reservations;
 mod salvage;
 mod sessions;
 mod snapshots;
@@ -232,9 +233,11 @@ impl Manager {
                 self.retry_blocked_volumes();
             }
             if !self.is_warming_up() {
+                self.update_reservations();
                 self.age_rebuilds();
                 self.mark_unconfigured_disks_lost(now);
                 self.sweep_tombstones(now);
+                self.relieve_filling_disks(now);
                 self.rebalance_replicas(now);
             }
         }
@@ -266,6 +269,7 @@ impl Manager {
 
     fn end_warm_up_if_due(&mut self, now: Instant) {
         if self.warm_up.poll_end() {
+            self.update_reservations();
             self.advance_recovery(now, true);
             Vec::from_iter(self.volumes.keys().copied())
                 .into_iter()

@@ -2,6 +2,7 @@
 //! first few candidates.
 
 mod candidate;
+mod space_limits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,6 +10,7 @@ use pipevol_api::{ApiError, ErrorCode, FailureDomain, StoreLimit, get_variant_na
 use pipevol_protocol::DiskId;
 
 pub(super) use self::candidate::{Candidate, DiskRank, DomainHashes, Exclusion};
+pub(super) use self::space_limits::SpaceLimits;
 use super::records::VolumeRecord;
 
 #[derive(Default)]
@@ -27,6 +29,20 @@ pub(super) struct ReplicaRequest<'a> {
     pub record: &'a VolumeRecord,
     /// The new replica must be in another failure domain than each of these.
     pub peers: &'a [DiskId],
+    /// The space that the replica's data takes.
+    pub data_bytes: u64,
+    pub urgency: Urgency,
+}
+
+/// Decides how much of a disk a placement may fill.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    /// A move that the manager has chosen.
+    Optional,
+    /// A new volume or clone, a higher replica count, or a drain.
+    Requested,
+    /// The volume has too few copies.
+    Repair,
 }
 
 /// The stores of the replicas that are placed on one node.
@@ -88,15 +104,18 @@ impl Placement {
         })
     }
 
-    /// The least loaded disk that satisfies `request`.
+    /// The least loaded disk that satisfies `request`. Disks that stay above the space warning come first.
     pub fn choose_disk(
         &self,
         request: ReplicaRequest,
         is_reuse_blocked: impl Fn(DiskId) -> bool,
     ) -> Result<DiskId, ApiError> {
-        let mut candidates = self.iter_disks().map(|(id, _)| id);
-        let disk =
-            candidates.find(|id| self.accepts_replica(request, *id) && !is_reuse_blocked(*id));
+        let find_disk = |request| {
+            let mut candidates = self.iter_disks().map(|(id, _)| id);
+            candidates.find(|id| self.accepts_replica(request, *id) && !is_reuse_blocked(*id))
+        };
+        let disk = find_disk(ReplicaRequest { urgency: Urgency::Optional, ..request })
+            .or_else(|| find_disk(request));
         disk.ok_or_else(|| self.explain_refusal(request))
     }
 

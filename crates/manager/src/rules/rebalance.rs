@@ -1,11 +1,14 @@
-//! Moves replicas from the most loaded disks to the least loaded ones.
+//! Moves replicas from filling disks and the most loaded ones to the least loaded ones.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Instant;
 
 use pipevol_protocol::{DiskId, VolumeId};
 
 use super::Manager;
+use super::placement::{ReplicaRequest, Urgency};
+use super::state::Disk;
 
 /// How many disks at each end of the load order one sweep considers.
 const MAX_TARGET_DISKS: usize = 64;
@@ -14,6 +17,59 @@ const MAX_SOURCE_DISKS: usize = 16;
 const TOLERANCE_DIVISOR: u64 = 10;
 
 impl Manager {
+    /// Moves the largest replica that fits elsewhere off each disk that needs space.
+    pub(super) fn relieve_filling_disks(&mut self, now: Instant) {
+        let sources = self
+            .disks
+            .values()
+            .filter(|disk| self.options.policy.rebalancing && self.needs_space(disk));
+        let sources = Vec::from_iter(sources.map(|disk| disk.record.id));
+        if sources.is_empty() {
+            return;
+        }
+        let mut targets = Vec::from_iter(self.placement.iter_disks().filter_map(|(id, _)| {
+            Some((self.placement.get_disk(id).get_spare_bytes(Urgency::Optional)?, id))
+        }));
+        targets.sort_unstable_by_key(|target| Reverse(*target));
+        targets.truncate(MAX_TARGET_DISKS);
+        for source in sources {
+            let volumes = self.disks[&source].volumes.iter();
+            let mut volumes = Vec::from_iter(volumes.map(|id| (self.volumes[id].data_bytes, *id)));
+            volumes.sort_unstable();
+            let choice = volumes.into_iter().rev().find_map(|(data_bytes, id)| {
+                let mut fitting = targets
+                    .iter()
+                    .take_while(|(spare_bytes, _)| (1..=*spare_bytes).contains(&data_bytes));
+                Some((
+                    id,
+                    fitting.position(|(_, target)| self.can_move_replica(id, source, *target))?,
+                ))
+            });
+            if let Some((id, target_index)) = choice {
+                self.start_move(
+                    now,
+                    id,
+                    source,
+                    targets.remove(target_index).1,
+                    "to free space on",
+                );
+            }
+        }
+    }
+
+    /// A move can free less than its size, as with a clone, so each must end before the next is chosen.
+    fn needs_space(&self, disk: &Disk) -> bool {
+        let is_leaving = |id: &VolumeId| {
+            let mut replicas = self.volumes[id].record.replicas.iter();
+            replicas.any(|replica| replica.disk == disk.record.id && replica.is_moving)
+        };
+        let candidate = self.placement.get_disk(disk.record.id);
+        disk.is_usable()
+            && candidate.available_bytes < candidate.limits.move_bytes
+            && !disk.volumes.iter().any(is_leaving)
+            && self.count_undeleted_stores(disk) == 0
+    }
+
     pub(super) fn rebalance_replicas(&mut self, now: Instant) {
         if !self.options.policy.rebalancing || self.is_repair_under_way() {
             return;
@@ -35,7 +91,7 @@ impl Manager {
                 && let Some((id, source)) = self.find_move(target)
             {
                 *rebuild_count += 1;
-                self.start_move(now, id, source, target);
+                self.start_move(now, id, source, target, "to reduce the load of");
             }
         }
     }
@@ -78,13 +134,26 @@ impl Manager {
         let volume = &self.volumes[&id];
         let record = &volume.record;
         let peers: Vec<DiskId> = record.iter_disks().filter(|disk| *disk != source).collect();
+        let request = ReplicaRequest {
+            record,
+            peers: &peers,
+            data_bytes: volume.data_bytes,
+            urgency: Urgency::Optional,
+        };
         record.replicas.len() == usize::from(record.replica_count)
-            && self.placement.accepts_replica(self.build_replica_request(record, &peers), target)
+            && self.placement.accepts_replica(request, target)
             && !self.is_reuse_blocked(record, target)
             && self.is_healthy(volume)
     }
 
-    fn start_move(&mut self, now: Instant, id: VolumeId, source: DiskId, target: DiskId) {
+    fn start_move(
+        &mut self,
+        now: Instant,
+        id: VolumeId,
+        source: DiskId,
+        target: DiskId,
+        purpose: &str,
+    ) {
         self.write_queue.start_group();
         self.reconfigure_volume(now, id, |record| {
             record
@@ -92,7 +161,7 @@ impl Manager {
                 .iter_mut()
                 .for_each(|replica| replica.is_moving = replica.disk == source);
         });
-        let purpose = format!("to reduce the load of node {}", self.disks[&source].record.node);
+        let purpose = format!("{purpose} node {}", self.disks[&source].record.node);
         self.place_replica(now, id, target, &purpose);
     }
 }

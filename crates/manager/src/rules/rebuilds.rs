@@ -1,6 +1,6 @@
 //! Admits rebuilds under per-node limits, and times the grace period of stale replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{DiskId, ReplicaState, VolumeId};
@@ -96,6 +96,9 @@ impl Manager {
     /// outage of the whole cluster, or of the manager's own network, therefore replaces nothing.
     pub(super) fn age_rebuilds(&mut self) {
         let (grace, now) = (self.get_replacement_grace(), self.swept_at);
+        let keys = self.rebuilds.keys().copied();
+        let oversized =
+            BTreeSet::from_iter(keys.filter(|(id, disk)| self.lacks_rebuild_space(*id, *disk)));
         let mut expired_volumes = Vec::new();
         for ((id, disk), rebuild) in &mut self.rebuilds {
             let volume = &self.volumes[id];
@@ -103,7 +106,8 @@ impl Manager {
             let is_stalled = rebuild.is_admitted
                 && now - rebuild.active_at >= SWEEP_INTERVAL
                 && !volume.is_rebuilding(*disk);
-            let is_failing = is_stalled || !self.disks[disk].is_reachable();
+            let is_failing =
+                is_stalled || !self.disks[disk].is_reachable() || oversized.contains(&(*id, *disk));
             if is_failing && volume.is_available() && rebuild.failed_duration <= grace {
                 rebuild.failed_duration += SWEEP_INTERVAL;
                 expired_volumes.extend((rebuild.failed_duration > grace).then_some(*id));
@@ -160,6 +164,7 @@ impl Manager {
                 volume.is_available() && !self.list_surplus_replicas(&volume.record).contains(&disk)
             })
             && !self.recovery.is_recovering(id)
+            && !self.lacks_rebuild_space(id, disk)
     }
 
     /// The rebuilds that may run, each with its new `active_at`. Those that are under way

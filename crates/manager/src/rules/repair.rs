@@ -10,6 +10,7 @@ use pipevol_api::{ApiError, EventKind};
 use pipevol_protocol::{DiskId, ReplicaDirective, VolumeId};
 
 use super::Manager;
+use super::placement::Urgency;
 use super::records::{DeletionCause, NodeMode, ReplicaRecord, VolumeRecord};
 
 /// Bounds the time for which one pass delays commits and heartbeats.
@@ -121,9 +122,14 @@ impl Manager {
     }
 
     fn place_missing_replicas(&mut self, now: Instant, id: VolumeId) -> Result<(), ApiError> {
-        let mut retained = self.select_retained_disks(&self.volumes[&id].record);
+        let record = &self.volumes[&id].record;
+        let members =
+            record.membership.healthy_set.iter().filter(|disk| self.disks[disk].is_usable());
+        let is_degraded = members.count() < record.replica_count.into();
+        let urgency = if is_degraded { Urgency::Repair } else { Urgency::Requested };
+        let mut retained = self.select_retained_disks(record);
         while retained.len() < self.volumes[&id].record.replica_count.into() {
-            let disk = self.choose_disk(&self.volumes[&id].record, &retained)?;
+            let disk = self.choose_disk(&self.volumes[&id].record, &retained, urgency)?;
             self.place_replica(now, id, disk, "to reach its replica count");
             retained.push(disk);
         }
@@ -141,6 +147,7 @@ impl Manager {
         self.reconfigure_volume(now, id, |record| {
             record.replicas.push(ReplicaRecord::new(disk));
         });
+        self.reserve_space(id, disk);
         let node = self.disks[&disk].record.node.clone();
         let name = &self.volumes[&id].record.name;
         let message = format!("placed a replica of volume {name} on node {node} {purpose}");

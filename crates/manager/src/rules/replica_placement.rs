@@ -4,13 +4,17 @@ use pipevol_api::{ApiError, ErrorCode};
 use pipevol_protocol::DiskId;
 
 use super::Manager;
-use super::placement::{Candidate, DomainHashes, Exclusion, ReplicaRequest, StoreUsage};
+use super::placement::{
+    Candidate, DomainHashes, Exclusion, ReplicaRequest, SpaceLimits, StoreUsage, Urgency,
+};
 use super::records::VolumeRecord;
 use super::state::{Disk, Node};
 
 const CORES_PER_SHARD: usize = 4;
 /// Each further shard adds messages to a batch and syncs to a flush. See `journal/pacing.md`.
 const MAX_DEFAULT_SHARD_COUNT: usize = 2;
+/// A clone shares the blocks of its source, and needs about this fraction of their size for its index.
+const CLONE_INDEX_DIVISOR: u64 = 128;
 
 impl Manager {
     /// Also updates the other disks of the node, which share its store limit.
@@ -33,7 +37,8 @@ impl Manager {
     fn build_candidate(&self, node: &Node, disk: &Disk, node_stores: StoreUsage) -> Candidate {
         let (labels, report) = (&node.record.registration, disk.report.as_ref());
         let available_bytes = report.map_or(0, |report| report.available_bytes);
-        let required_bytes = disk.get_full_threshold_bytes(&self.options.policy);
+        let limits = SpaceLimits::new(&self.options.policy, report);
+        let required_bytes = limits.full_bytes;
         let exclusion = if disk.fault.is_some() {
             Some(Exclusion::Faulty)
         } else if !disk.is_reachable() {
@@ -48,7 +53,8 @@ impl Manager {
             is_lost: disk.record.is_lost,
             exclusion,
             capacity_bytes: report.map_or(0, |report| report.capacity_bytes),
-            available_bytes,
+            available_bytes: available_bytes.saturating_sub(disk.get_reserved_bytes()),
+            limits,
             replica_count: disk.replica_count,
             provisioned_bytes: disk.provisioned_bytes,
             node_stores,
@@ -64,7 +70,7 @@ impl Manager {
     ) -> Result<Vec<DiskId>, ApiError> {
         let mut disks = retained.to_vec();
         while disks.len() < replica_count.into() {
-            disks.push(self.choose_disk(record, &disks)?);
+            disks.push(self.choose_disk(record, &disks, Urgency::Requested)?);
         }
         Ok(disks.split_off(retained.len()))
     }
@@ -73,17 +79,11 @@ impl Manager {
         &self,
         record: &VolumeRecord,
         peers: &[DiskId],
+        urgency: Urgency,
     ) -> Result<DiskId, ApiError> {
-        let request = self.build_replica_request(record, peers);
+        let data_bytes = self.volumes.get(&record.id).map_or(0, |volume| volume.data_bytes);
+        let request = ReplicaRequest { record, peers, data_bytes, urgency };
         self.placement.choose_disk(request, |disk| self.is_reuse_blocked(record, disk))
-    }
-
-    pub(super) fn build_replica_request<'a>(
-        &self,
-        record: &'a VolumeRecord,
-        peers: &'a [DiskId],
-    ) -> ReplicaRequest<'a> {
-        ReplicaRequest { record, peers }
     }
 
     /// A clone starts on the members of its source, because it shares their files.
@@ -92,8 +92,10 @@ impl Manager {
         source: &VolumeRecord,
         clone: &VolumeRecord,
     ) -> Result<(), ApiError> {
-        let request = self.build_replica_request(clone, &[]);
-        for id in &source.membership.healthy_set {
+        let data_bytes = self.volumes[&source.id].data_bytes / CLONE_INDEX_DIVISOR;
+        let request =
+            ReplicaRequest { record: clone, peers: &[], data_bytes, urgency: Urgency::Requested };
+        for id in source.membership.healthy_set.iter().filter(|id| self.disks[id].is_reachable()) {
             if let Some(shortage) = self.placement.get_disk(*id).find_shortage(request) {
                 let disk = &self.disks[id].record;
                 return Err(ErrorCode::PlacementRefused.with_message(format!(
@@ -106,6 +108,24 @@ impl Manager {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn require_resize_capacity(
+        &self,
+        record: &VolumeRecord,
+        added_bytes: u64,
+    ) -> Result<(), ApiError> {
+        let is_exceeded = |id: &DiskId| {
+            added_bytes > 0
+                && self.disks[id].is_reachable()
+                && !self.placement.get_disk(*id).allows_growth(added_bytes)
+        };
+        let Some(id) = record.iter_disks().find(is_exceeded) else { return Ok(()) };
+        let disk = &self.disks[&id].record;
+        Err(ErrorCode::PlacementRefused.with_message(format!(
+            "cannot resize volume {}: disk {:?} on node {} would exceed policy.max_provisioned_percent",
+            record.name, disk.path, disk.node
+        )))
     }
 
     pub(super) fn choose_shard_count(&self, controller: &str, disks: &[DiskId]) -> u16 {

@@ -394,6 +394,7 @@ impl Manager {
             let is_first_report = previous.is_none() && reports.contains_key(&id);
             volume.observation =
                 reports.remove(&id).map(|report| Observation::new(now, previous, report));
+            volume.update_data_bytes();
             if is_first_report {
                 volume.last_available_at = now;
             }

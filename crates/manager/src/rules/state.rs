@@ -101,6 +101,8 @@ pub(super) struct Disk {
     pub provisioned_bytes: u64,
     /// One for each shard of each placed replica.
     pub store_count: u64,
+    /// The bytes that each unfinished rebuild has yet to copy to the disk.
+    pub reservations: BTreeMap<VolumeId, u64>,
 }
 
 impl Disk {
@@ -114,6 +116,7 @@ impl Disk {
             replica_count: 0,
             provisioned_bytes: 0,
             store_count: 0,
+            reservations: BTreeMap::new(),
         }
     }
 
@@ -140,6 +143,8 @@ pub(super) struct Volume {
     description: OnceCell<VolumeDescription>,
     /// From the current session of the volume's controller node.
     pub observation: Option<Observation>,
+    /// The space that a new replica needs. It is 0 until a member has reported in this term.
+    pub data_bytes: u64,
     /// When the volume was last available, or last got a new chance to become so.
     pub last_available_at: Instant,
     /// The controller node's assignments counter at the volume's latest change.
@@ -285,6 +290,7 @@ impl Manager {
             description: OnceCell::new(),
             record,
             observation: None,
+            data_bytes: 0,
             last_available_at: now,
             assignments_counter: 0,
             placement_refusal: None,

@@ -120,7 +120,7 @@ impl Manager {
     }
 
     /// A faulty disk deletes nothing, so no drain waits for its stores.
-    fn count_undeleted_stores(&self, disk: &Disk) -> usize {
+    pub(super) fn count_undeleted_stores(&self, disk: &Disk) -> usize {
         let tombstones = self.tombstones.range(get_disk_range(disk.record.id));
         tombstones.filter(|((_, id), _)| disk.is_usable() && disk.reports_store(*id)).count()
     }

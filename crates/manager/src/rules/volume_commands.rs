@@ -160,6 +160,7 @@ impl Manager {
         let replica_count = request.replica_count.unwrap_or(record.replica_count);
         let min_replica_count = request.min_replica_count.unwrap_or(record.min_replica_count);
         validate_min_replica_count(min_replica_count, replica_count)?;
+        self.require_resize_capacity(record, size_bytes - record.size_bytes)?;
         if replica_count > record.replica_count {
             let proposed = VolumeRecord { replica_count, ..record.clone() };
             self.choose_disks(&proposed, &self.select_retained_disks(&proposed), replica_count)?;

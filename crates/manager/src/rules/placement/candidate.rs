@@ -3,7 +3,7 @@
 use pipevol_api::{FailureDomain, StoreLimit, get_variant_name};
 use pipevol_protocol::{Checksum, DiskId};
 
-use super::{ReplicaRequest, StoreUsage, VolumeRecord};
+use super::{ReplicaRequest, SpaceLimits, StoreUsage, Urgency, VolumeRecord};
 
 /// The load of a disk that is full, or fully provisioned, or holds `FULL_REPLICA_COUNT` replicas.
 /// A disk's load is the sum of these three parts.
@@ -39,12 +39,14 @@ impl DomainHashes {
 
 /// Why a disk cannot take a replica.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Exclusion {
+pub(in crate::rules) enum Exclusion {
     SharedDomain,
     Down,
     Faulty,
     Cordoned,
     LowSpace { required_bytes: u64 },
+    InsufficientSpace { data_bytes: u64, urgency: Urgency },
+    Overcommitted,
     StoreLimit(StoreLimit),
     Placed,
     Deleting,
@@ -52,7 +54,7 @@ pub enum Exclusion {
 
 impl Exclusion {
     /// Completes a phrase such as "2 disks".
-    pub(in crate::rules) fn describe_cause(self, record: &VolumeRecord) -> String {
+    pub fn describe_cause(self, record: &VolumeRecord) -> String {
         match self {
             Self::SharedDomain => {
                 format!(
@@ -66,6 +68,14 @@ impl Exclusion {
             Self::LowSpace { required_bytes } => {
                 format!("with under {required_bytes} bytes of free space")
             }
+            Self::InsufficientSpace { data_bytes, urgency: Urgency::Repair } => {
+                format!("without unreserved space for {} MiB of data", data_bytes.div_ceil(1 << 20))
+            }
+            Self::InsufficientSpace { data_bytes, .. } => format!(
+                "whose unreserved space would be below policy.min_free_percent after {} MiB of data",
+                data_bytes.div_ceil(1 << 20)
+            ),
+            Self::Overcommitted => "that would exceed policy.max_provisioned_percent".into(),
             Self::StoreLimit(StoreLimit { max_store_count, max_descriptor_count }) => format!(
                 "on a node whose limit of {max_descriptor_count} open files (RLIMIT_NOFILE) allows only \
                  {max_store_count} shards"
@@ -82,7 +92,9 @@ pub(in crate::rules) struct Candidate {
     /// Present if the disk takes no replica of any volume.
     pub exclusion: Option<Exclusion>,
     pub capacity_bytes: u64,
+    /// The free space that no rebuild has reserved.
     pub available_bytes: u64,
+    pub limits: SpaceLimits,
     /// The count and total size of the placed replicas that are not moving away.
     pub replica_count: u64,
     pub provisioned_bytes: u64,
@@ -100,11 +112,28 @@ impl Candidate {
         self.convert_to_load(2 * size_bytes, 1)
     }
 
+    /// The most data that a placement may add. Absent if the disk is already below the floor of `urgency`.
+    pub fn get_spare_bytes(&self, urgency: Urgency) -> Option<u64> {
+        self.available_bytes.checked_sub(self.limits.get_floor_bytes(urgency))
+    }
+
     /// The resource of which the disk or its node has too little for `request`.
     pub fn find_shortage(&self, request: ReplicaRequest) -> Option<Exclusion> {
-        let store_count = self.node_stores.store_count + u64::from(request.record.shard_count);
+        let ReplicaRequest { record, data_bytes, urgency, .. } = request;
+        if self.get_spare_bytes(urgency).is_none_or(|spare_bytes| spare_bytes < data_bytes) {
+            return Some(Exclusion::InsufficientSpace { data_bytes, urgency });
+        }
+        if !self.limits.allows_provisioning(self.provisioned_bytes + record.size_bytes, urgency) {
+            return Some(Exclusion::Overcommitted);
+        }
+        let store_count = self.node_stores.store_count + u64::from(record.shard_count);
         let limit = self.node_stores.limit.filter(|limit| store_count > limit.max_store_count);
         limit.map(Exclusion::StoreLimit)
+    }
+
+    /// Whether a replica on the disk may be resized by `added_bytes`.
+    pub fn allows_growth(&self, added_bytes: u64) -> bool {
+        self.limits.allows_provisioning(self.provisioned_bytes + added_bytes, Urgency::Requested)
     }
 
     pub(super) fn compute_rank(&self, id: DiskId) -> Option<DiskRank> {

@@ -210,12 +210,16 @@ impl Fleet {
                     )
             };
             let is_erasable = volume.spec.replicas.iter().any(is_retiring);
+            let data_bytes = self.data_bytes.get(&volume.spec.id).filter(|_| is_healthy(&disk));
             ReplicaStatus {
                 disk,
                 state,
                 rebuild_percent: None,
                 is_erasable,
-                statistics: Default::default(),
+                statistics: ReplicaStatistics {
+                    used_bytes: data_bytes.copied().unwrap_or(0),
+                    ..Default::default()
+                },
             }
         });
         let state = match replica_count {

@@ -41,6 +41,8 @@ pub struct Fleet {
     active_controllers: BTreeSet<String>,
     /// Whether nodes keep and report record copies, which is slow in a large fleet.
     pub has_record_copies: bool,
+    /// The usage that each member of a volume reports.
+    pub data_bytes: BTreeMap<VolumeId, u64>,
     /// What each store holds.
     pub record_copies: BTreeMap<(DiskId, VolumeId), Arc<RecordCopy>>,
 }
@@ -80,6 +82,7 @@ impl Fleet {
             running_disks: BTreeMap::new(),
             active_controllers: BTreeSet::new(),
             has_record_copies: true,
+            data_bytes: BTreeMap::new(),
             record_copies: BTreeMap::new(),
         };
         (0..controller_count)
@@ -273,6 +276,11 @@ impl Fleet {
 
     pub fn get_volume(&self, name: &str) -> VolumeInfo {
         self.manager.get_volume(name).unwrap()
+    }
+
+    pub fn set_data_bytes(&mut self, volume: &str, data_bytes: u64) {
+        self.data_bytes.insert(self.get_volume(volume).id, data_bytes);
+        self.activate_controllers();
     }
 
     pub fn list_replica_nodes(&self, volume: &str) -> Vec<String> {

@@ -1,0 +1,43 @@
+//! The policy's space thresholds for one disk.
+
+use pipevol_api::{DiskReport, ManagerPolicy};
+
+use super::Urgency;
+
+/// All but the last are amounts of free space.
+#[derive(Clone, Copy)]
+pub(in crate::rules) struct SpaceLimits {
+    pub warning_bytes: u64,
+    pub move_bytes: u64,
+    min_free_bytes: u64,
+    pub full_bytes: u64,
+    max_provisioned_bytes: u64,
+}
+
+impl SpaceLimits {
+    pub fn new(policy: &ManagerPolicy, report: Option<&DiskReport>) -> Self {
+        let (capacity_bytes, reserve_bytes) =
+            report.map_or((0, 0), |report| (report.capacity_bytes, report.full_reserve_bytes));
+        let convert_percent = |percent: u32| (capacity_bytes / 100).saturating_mul(percent.into());
+        let full_bytes = reserve_bytes.max(policy.min_available_bytes);
+        let [warning_bytes, move_bytes, min_free_bytes] =
+            [policy.space_warning_percent, policy.space_move_percent, policy.min_free_percent]
+                .map(|percent| convert_percent(percent.into()).max(full_bytes));
+        let max_provisioned_bytes =
+            policy.max_provisioned_percent.map_or(u64::MAX, convert_percent);
+        Self { warning_bytes, move_bytes, min_free_bytes, full_bytes, max_provisioned_bytes }
+    }
+
+    /// The free space that must remain after a placement.
+    pub(super) fn get_floor_bytes(&self, urgency: Urgency) -> u64 {
+        match urgency {
+            Urgency::Optional => self.warning_bytes,
+            Urgency::Requested => self.min_free_bytes,
+            Urgency::Repair => self.full_bytes,
+        }
+    }
+
+    pub(super) fn allows_provisioning(&self, provisioned_bytes: u64, urgency: Urgency) -> bool {
+        urgency == Urgency::Repair || provisioned_bytes <= self.max_provisioned_bytes
+    }
+}
