@@ -174,7 +174,17 @@ impl Client {
         self.send_empty(Method::POST, &format_node_path(node, "/cordon")?).await
     }
 
-    /// Also ends a drain.
+    /// Replaces any earlier maintenance period of the node.
+    pub async fn start_maintenance(
+        &self,
+        node: &str,
+        duration_ms: u64,
+    ) -> Result<NodeInfo, ApiError> {
+        let path = format_node_path(node, "/maintenance")?;
+        self.send_json(Method::POST, &path, &MaintenanceRequest { duration_ms }).await
+    }
+
+    /// Also ends a drain and a maintenance period.
     pub async fn uncordon_node(&self, node: &str) -> Result<NodeInfo, ApiError> {
         self.send_empty(Method::POST, &format_node_path(node, "/uncordon")?).await
     }

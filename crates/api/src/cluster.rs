@@ -83,6 +83,8 @@ pub struct NodeInfo {
     pub lacks_staging_ring: bool,
     /// Unix time. Also absent for a manager, which issues its own certificate.
     pub certificate_expires_at_ms: Option<u64>,
+    /// Unix time. Present during a maintenance period, in which a running node counts as cordoned.
+    pub maintenance_ends_at_ms: Option<u64>,
     /// The volumes that have their controller or a replica on this node.
     pub volume_count: usize,
     pub disks: Vec<DiskInfo>,
@@ -117,6 +119,12 @@ pub struct DrainProgress {
     pub remaining_count: usize,
     /// Why some volume cannot move now, and what to do.
     pub blocked_reason: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MaintenanceRequest {
+    pub duration_ms: u64,
 }
 
 /// The default injects no fault.

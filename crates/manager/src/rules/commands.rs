@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{
     ApiError, AttachRequest, Attachment, CreateVolumeRequest, DiskInfo, DrainProgress, ErrorCode,
-    Event, EventKind, FaultSettings, NodeInfo, REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan,
-    SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
+    Event, EventKind, FaultSettings, MaintenanceRequest, NodeInfo, REQUEST_ID_HEADER,
+    RecoverRequest, RecoveryPlan, SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
 };
 use pipevol_protocol::VolumeId;
 use serde::Serialize;
@@ -88,6 +88,7 @@ pub enum SnapshotAction {
 pub enum NodeAction {
     Cordon,
     Uncordon,
+    StartMaintenance(MaintenanceRequest),
     Drain,
     Remove,
     DeleteOrphans,

@@ -292,6 +292,7 @@ impl Manager {
             NodeMode::Cordoned => NodeState::Cordoned,
             NodeMode::Draining if self.count_remaining_volumes(node) == 0 => NodeState::Drained,
             NodeMode::Draining => NodeState::Draining,
+            NodeMode::Active if node.record.is_in_maintenance() => NodeState::Cordoned,
             NodeMode::Active | NodeMode::Removed => NodeState::Up,
         };
         NodeInfo {
@@ -310,6 +311,7 @@ impl Manager {
                 .is_some_and(|session| session.lacks_staging_ring),
             refusal: node.refusal.as_ref().map(|refusal| refusal.error.message.clone()),
             certificate_expires_at_ms: node.certificate_expires_at_ms,
+            maintenance_ends_at_ms: node.record.maintenance_ends_at_ms,
             volume_count,
             duplicate_disks: node.list_duplicate_disks().to_vec(),
             disks: disks

@@ -10,6 +10,7 @@ mod disk_states;
 mod disks;
 mod event_log;
 mod joins;
+mod maintenance;
 mod migration;
 mod node_commands;
 mod observation;
@@ -228,6 +229,7 @@ impl Manager {
             self.advance_recovery(now, true);
             self.expire_sessions(now, delay);
             self.expire_queries(now);
+            self.expire_maintenance_periods(now);
             if now - self.placement_retried_at >= PLACEMENT_RETRY_INTERVAL {
                 self.placement_retried_at = now;
                 self.retry_blocked_volumes();

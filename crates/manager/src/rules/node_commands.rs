@@ -49,7 +49,10 @@ impl Manager {
                 validate_faults(faults)?;
                 ("set the faults of", find_fault_refusal_reason(node, faults).map(String::from))
             }
-            NodeAction::Cordon | NodeAction::Uncordon | NodeAction::DeleteOrphans => ("", None),
+            NodeAction::Cordon
+            | NodeAction::Uncordon
+            | NodeAction::StartMaintenance(_)
+            | NodeAction::DeleteOrphans => ("", None),
         };
         if let Some(reason) = reason {
             return Err(ErrorCode::FailedPrecondition
@@ -58,7 +61,13 @@ impl Manager {
         match action {
             NodeAction::Cordon if node.record.mode == NodeMode::Draining => {}
             NodeAction::Cordon => self.set_node_mode(name, NodeMode::Cordoned),
-            NodeAction::Uncordon => self.set_node_mode(name, NodeMode::Active),
+            NodeAction::Uncordon => {
+                self.set_maintenance_end(name, None);
+                self.set_node_mode(name, NodeMode::Active);
+            }
+            NodeAction::StartMaintenance(request) => {
+                self.start_maintenance(now, name, request.duration_ms)?
+            }
             NodeAction::Drain => self.set_node_mode(name, NodeMode::Draining),
             NodeAction::Remove => self.remove_node(now, name),
             NodeAction::DeleteOrphans => self.delete_orphans(now, name),
@@ -76,7 +85,9 @@ impl Manager {
         action: &NodeAction,
     ) -> Result<Outcome, ApiError> {
         match action {
-            NodeAction::Cordon | NodeAction::Uncordon => self.get_node(name).map(Outcome::Node),
+            NodeAction::Cordon | NodeAction::Uncordon | NodeAction::StartMaintenance(_) => {
+                self.get_node(name).map(Outcome::Node)
+            }
             NodeAction::Drain => self.get_drain_progress(name).map(Outcome::Drain),
             NodeAction::Remove => Ok(Outcome::Done),
             NodeAction::DeleteOrphans | NodeAction::SetFaults(_) => {

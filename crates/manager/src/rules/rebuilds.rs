@@ -1,6 +1,6 @@
 //! Admits rebuilds under per-node limits, and times the grace period of stale replicas.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{DiskId, ReplicaState, VolumeId};
@@ -44,12 +44,6 @@ impl<'a> RebuildLoad<'a> {
 }
 
 impl Volume {
-    /// While writes wait for another member, an unreachable replica has no grace period.
-    fn limit_grace(&self, disk: &Disk, grace: Duration) -> Duration {
-        let is_urgent = self.record.is_below_min_replicas() && !disk.is_reachable();
-        if is_urgent { Duration::ZERO } else { grace }
-    }
-
     fn is_rebuilding(&self, disk: DiskId) -> bool {
         self.get_replica_status(disk).is_some_and(|status| status.state == ReplicaState::Rebuilding)
     }
@@ -80,10 +74,20 @@ impl Manager {
 
     pub(super) fn has_exceeded_grace_period(&self, id: VolumeId, disk: DiskId) -> bool {
         let rebuild = self.rebuilds.get(&(id, disk));
-        rebuild.is_some_and(|rebuild| {
-            rebuild.failed_duration
-                > self.volumes[&id].limit_grace(&self.disks[&disk], self.get_replacement_grace())
-        })
+        rebuild.is_some_and(|rebuild| rebuild.failed_duration > self.select_grace_period(id, disk))
+    }
+
+    /// An unreachable replica has none while writes wait for another member. A volume waits for the whole
+    /// of a node's maintenance if two copies remain, and otherwise not at all.
+    fn select_grace_period(&self, id: VolumeId, disk: DiskId) -> Duration {
+        let record = &self.volumes[&id].record;
+        match self.get_disk_node(disk).record.is_in_maintenance() {
+            _ if self.disks[&disk].is_reachable() => self.get_replacement_grace(),
+            _ if record.is_below_min_replicas() => Duration::ZERO,
+            true if self.count_copies(record) >= 2 => Duration::MAX,
+            true => Duration::ZERO,
+            false => self.get_replacement_grace(),
+        }
     }
 
     pub(super) fn restart_grace_period(&mut self, id: VolumeId, disk: DiskId) {
@@ -95,25 +99,22 @@ impl Manager {
     /// Time counts only while the volume is available, because a replacement needs a source. An
     /// outage of the whole cluster, or of the manager's own network, therefore replaces nothing.
     pub(super) fn age_rebuilds(&mut self) {
-        let (grace, now) = (self.get_replacement_grace(), self.swept_at);
-        let keys = self.rebuilds.keys().copied();
-        let oversized =
-            BTreeSet::from_iter(keys.filter(|(id, disk)| self.lacks_rebuild_space(*id, *disk)));
-        let mut expired_volumes = Vec::new();
-        for ((id, disk), rebuild) in &mut self.rebuilds {
-            let volume = &self.volumes[id];
-            let grace = volume.limit_grace(&self.disks[disk], grace);
+        let failing = self.rebuilds.iter().filter(|&(&(id, disk), rebuild)| {
+            let volume = &self.volumes[&id];
             let is_stalled = rebuild.is_admitted
-                && now - rebuild.active_at >= SWEEP_INTERVAL
-                && !volume.is_rebuilding(*disk);
-            let is_failing =
-                is_stalled || !self.disks[disk].is_reachable() || oversized.contains(&(*id, *disk));
-            if is_failing && volume.is_available() && rebuild.failed_duration <= grace {
-                rebuild.failed_duration += SWEEP_INTERVAL;
-                expired_volumes.extend((rebuild.failed_duration > grace).then_some(*id));
+                && self.swept_at - rebuild.active_at >= SWEEP_INTERVAL
+                && !volume.is_rebuilding(disk);
+            (is_stalled || !self.disks[&disk].is_reachable() || self.lacks_rebuild_space(id, disk))
+                && volume.is_available()
+                && !self.has_exceeded_grace_period(id, disk)
+        });
+        for key @ (id, disk) in Vec::from_iter(failing.map(|(key, _)| *key)) {
+            self.rebuilds.get_mut(&key).expect("a failing rebuild exists").failed_duration +=
+                SWEEP_INTERVAL;
+            if self.has_exceeded_grace_period(id, disk) {
+                self.queue_repair(id);
             }
         }
-        expired_volumes.into_iter().for_each(|id| self.queue_repair(id));
     }
 
     pub(super) fn admit_rebuilds(&mut self, now: Instant) {

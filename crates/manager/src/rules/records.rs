@@ -59,9 +59,16 @@ pub(super) struct NodeRecord {
     /// It returned to metadata without its record and without volumes, and no recovery has run since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub proves_metadata_loss: bool,
+    /// Unix time. The leader removes it once it has passed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub maintenance_ends_at_ms: Option<u64>,
 }
 
 impl NodeRecord {
+    pub fn is_in_maintenance(&self) -> bool {
+        self.maintenance_ends_at_ms.is_some()
+    }
+
     pub fn is_removed(&self) -> bool {
         self.mode == NodeMode::Removed
     }

@@ -288,6 +288,7 @@ impl Manager {
                 Some(node) => node.record.proves_metadata_loss,
                 None => is_returning && self.volumes.is_empty(),
             },
+            maintenance_ends_at_ms: None,
         };
         let is_new = !self.nodes.contains_key(name);
         let node = self.nodes.entry(name.clone()).or_insert_with(|| Node::new(record.clone(), now));
@@ -295,6 +296,7 @@ impl Manager {
 
         if !node.record.is_removed() {
             record.mode = node.record.mode;
+            record.maintenance_ends_at_ms = node.record.maintenance_ends_at_ms;
         }
         if node.record.registration.incarnation == record.registration.incarnation {
             record.faults = node.record.faults;

@@ -73,7 +73,7 @@ impl Node {
     }
 
     pub fn accepts_volumes(&self) -> bool {
-        self.is_up() && self.record.mode == NodeMode::Active
+        self.is_up() && self.record.mode == NodeMode::Active && !self.record.is_in_maintenance()
     }
 
     /// Whether the assignments with `counter`, or later ones, are in effect on the node.

@@ -159,6 +159,11 @@ fn add_node_routes(router: &mut DocumentedRouter) {
         &route("POST", "/drain"),
         |names, _| names.with_node_action(NodeAction::Drain),
     );
+    router.add_command::<_, NodeInfo>(
+        "startMaintenance",
+        &route("POST", "/maintenance"),
+        |names, request| names.with_node_action(NodeAction::StartMaintenance(request)),
+    );
     router.add_command::<NoInput, ()>("removeNode", &route("DELETE", ""), |names, _| {
         names.with_node_action(NodeAction::Remove)
     });

@@ -5,6 +5,7 @@ mod daemon;
 mod disks;
 mod etcd_cluster;
 mod fleet;
+mod maintenance;
 mod metadata_damage;
 mod metadata_store;
 mod random_faults;

@@ -3,10 +3,12 @@
 use anyhow::Result;
 use pipevol::units::format_size;
 use pipevol_api::{Client, NodeInfo, get_variant_name};
+use pipevol_protocol::ReplicaState;
 
 use super::Context;
 use super::disk::print_disks;
 use super::drain::wait_for_drain;
+use super::value_parsers::parse_milliseconds;
 use crate::terminal::{Confirmation, Table, format_count, format_optional, format_time};
 
 /// Add, list, drain and remove nodes
@@ -37,9 +39,20 @@ pub enum AdminCommand {
     /// Place nothing new on a node
     #[command(after_help = "Example:\n  pipevol node cordon replica-4")]
     Cordon { node: String },
-    /// Allow placement on a node again, and end its drain
+    /// Allow placement on a node again, and end its drain or maintenance
     #[command(after_help = "Example:\n  pipevol node uncordon replica-4")]
     Uncordon { node: String },
+    /// Let a node be down for a time without its replicas being copied elsewhere
+    #[command(after_help = "\
+Example, around a reboot:
+  pipevol node maintenance replica-4 --duration 1h
+  pipevol node uncordon replica-4")]
+    Maintenance {
+        node: String,
+        /// The time after which the maintenance ends by itself
+        #[arg(long = "duration", value_name = "DURATION", default_value = "30m", value_parser = parse_milliseconds)]
+        duration_ms: u64,
+    },
     /// Move everything off a node; each new replica is healthy before the old one is dropped
     #[command(after_help = "Example:\n  pipevol node drain replica-4")]
     Drain {
@@ -84,6 +97,12 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
         AdminCommand::Uncordon { node } => {
             context.print_change(&client.uncordon_node(&node).await?, &format!("Uncordoned {node}"))
         }
+        AdminCommand::Maintenance { node, duration_ms } => {
+            let info = client.start_maintenance(&node, duration_ms).await?;
+            warn_of_dependent_volumes(&node, client).await?;
+            let end_time = format_optional(info.maintenance_ends_at_ms.map(format_time));
+            context.print_change(&info, &format!("{node} is in maintenance until {end_time}"))
+        }
         AdminCommand::Drain { node, no_wait: true } => {
             context.print_change(&client.drain_node(&node).await?, &format!("Draining {node}"))
         }
@@ -114,6 +133,19 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
             context.print_message(&format!("Ordered the deletion of {orphans} on {node}"))
         }
     }
+}
+
+async fn warn_of_dependent_volumes(node: &str, client: &Client) -> Result<()> {
+    for volume in client.list_volumes().await? {
+        let members =
+            volume.replicas.iter().filter(|replica| replica.state == ReplicaState::Healthy);
+        let (local, remote): (Vec<_>, Vec<_>) = members.partition(|replica| replica.node == node);
+        let is_attached = volume.controller == node && volume.uri.is_some();
+        if is_attached || (!local.is_empty() && remote.len() < volume.min_replica_count.into()) {
+            eprintln!("warning: volume {} will be unavailable while {node} is down", volume.name);
+        }
+    }
+    Ok(())
 }
 
 fn print_nodes(nodes: &[NodeInfo]) {

@@ -8,7 +8,7 @@ use pipevol_api::{
 use pipevol_protocol::VolumeState;
 
 use super::Context;
-use crate::terminal::{Table, format_count, format_optional};
+use crate::terminal::{Table, format_count, format_optional, format_time};
 
 const MAX_PROBLEM_COUNT: usize = 20;
 
@@ -72,6 +72,8 @@ fn find_node_problem(node: &NodeInfo) -> Option<[String; 3]> {
     let NodeInfo { name, state, host, disks, .. } = node;
     let reason = if let Some(refusal) = &node.refusal {
         refusal.clone()
+    } else if let Some(end_time) = node.maintenance_ends_at_ms.map(format_time) {
+        format!("in maintenance until {end_time}; `pipevol node uncordon {name}` ends that")
     } else if *state == NodeState::Down {
         format!("no heartbeat; check its process on host {host}")
     } else if let Some(duplicate) = node.duplicate_disks.first() {

@@ -226,3 +226,15 @@ fn injected_faults_delay_only_their_operations() {
     write_pattern(&volume.uri, 0..MIB, Pattern(2));
     assert_pattern(&volume.uri, 0..MIB, Pattern(2));
 }
+
+#[test]
+fn maintenance_warns_of_a_last_copy_and_lasts_until_uncordon() {
+    let cluster = TestCluster::start_with_options("replica_count = 1");
+    cluster.run_command("volume create db --size 1G --replicas 1");
+    cluster.build_command("node maintenance replica-1 --duration 200h").expect_failure("7 days");
+    let output = cluster.build_command("node maintenance replica-1").output().unwrap();
+    assert_contains(String::from_utf8_lossy(&output.stderr), "volume db will be unavailable");
+    assert_contains(cluster.run_command("status"), "in maintenance until");
+    let node = cluster.build_command("node uncordon replica-1").expect_json();
+    assert!(node["state"] == "up" && node["maintenance_ends_at_ms"].is_null(), "{node}");
+}
