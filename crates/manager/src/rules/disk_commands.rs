@@ -60,6 +60,11 @@ impl Manager {
         let record =
             DiskRecord { retirement, is_lost: action == DiskAction::Remove, ..disk.record.clone() };
         if record.is_lost {
+            // The next heartbeat without a report would apply these again.
+            let session = self.get_node_mut(node).session.as_mut();
+            if let Some(reports) = session.and_then(|session| session.conflicting_disks.as_mut()) {
+                reports.retain(|report| report.id != record.id);
+            }
             self.set_disk_report(record.id, None);
             self.notify_node(node);
         }

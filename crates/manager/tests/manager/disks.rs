@@ -99,3 +99,20 @@ fn disk_that_was_removed_while_its_node_was_down_stays_out_of_service() {
     assert_eq!(fleet.nodes["r0"].assignments.removed_disks, []);
     assert_eq!(get_disk(&fleet, "r0").state, DiskState::Healthy);
 }
+
+#[test]
+fn removed_disk_stays_out_of_service_while_its_node_has_a_copy_of_another() {
+    let mut fleet = Fleet::new(1, 2, 2);
+    let copy = DiskReport { path: "copy".into(), ..fleet.nodes["r1"].report.disks[0].clone() };
+    fleet.get_node_mut("r0").report.disks.push(copy);
+    fleet.run_seconds(1);
+    change_disk(&mut fleet, "r0", DiskAction::Remove).unwrap();
+    let node = &fleet.nodes["r0"];
+    let heartbeat = Heartbeat {
+        incarnation: node.registration.incarnation,
+        sequence: u64::MAX,
+        ..Default::default()
+    };
+    fleet.manager.handle_heartbeat(fleet.now, &node.identity, heartbeat).unwrap();
+    assert_eq!(fleet.manager.get_node("r0").unwrap().disks, []);
+}
