@@ -23,7 +23,10 @@ impl ShardController {
         let committed = self.log.committed_sequence();
         let is_blocked = |peer: &Peer| {
             let link = peer.get_open_link().filter(|_| peer.is_full && peer.held == committed);
-            link.is_some_and(|link| link.write_progress_at + BLOCKED_WRITE_TIMEOUT <= now)
+            // The delay of its eviction starts with the suspicion, however long the write has waited.
+            link.zip(peer.suspicion.as_ref()).is_some_and(|(link, suspicion)| {
+                link.write_progress_at.max(suspicion.since) + BLOCKED_WRITE_TIMEOUT <= now
+            })
         };
         let mut mutations = self.log.iter_after(committed);
         let mut queued = self.queued_changes.iter().map(|queued| &queued.change);

@@ -86,3 +86,20 @@ fn no_copy_is_retired_while_the_checkpoint_waits_for_space() -> CheckResult {
     assert!(simulation.read_block(0)? == expected);
     Ok(())
 }
+
+#[test]
+fn member_that_fills_up_after_a_stall_is_evicted_before_any_write_fails() -> CheckResult {
+    let volume = VolumeConfig { size_bytes: 8 * STRIPE_BYTES, ..Default::default() };
+    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    let faults = DiskFaults { stalls_all_requests: true, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    [build_write(100), TRIM].into_iter().for_each(|request| simulation.submit_request(request));
+    // Each period is too short for an eviction.
+    for (delay_ms, available_bytes) in [(300, Some(0)), (200, None), (350, Some(0))] {
+        simulation.run_for(delay_ms * MILLISECOND)?;
+        simulation.cluster.limit_free_space(REPLICAS[0], available_bytes);
+    }
+    simulation.wait_for_replies()?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    Ok(())
+}
