@@ -42,6 +42,8 @@ pub(super) struct Takeover {
     replaced_stores: BTreeSet<(DiskId, ShardIndex)>,
     /// See [`ObservedReplica::is_blocked`].
     blocked_replicas: BTreeSet<DiskId>,
+    /// [`Membership::may_lack_writes`] was set in this epoch, so no member has been confirmed since.
+    has_proposed_loss: bool,
 }
 
 impl Takeover {
@@ -55,6 +57,7 @@ impl Takeover {
             unreadable_sources,
             replaced_stores,
             blocked_replicas: BTreeSet::new(),
+            has_proposed_loss: false,
         }
     }
 
@@ -81,6 +84,7 @@ impl Takeover {
             tracker.is_late = false;
         }
         self.replaced_stores.clear();
+        self.has_proposed_loss = false;
         self.step = Step::Acquiring { start_at };
     }
 
@@ -205,11 +209,11 @@ impl Takeover {
             (observe_replicas(context, &self.blocked_replicas), context.spec.shard_count.into());
         let Membership { watermarks, writer, may_lack_writes, .. } = &context.committer.membership;
         let selection = select_healthy_set(&replicas, watermarks, shard_count, self.has_served());
-        let has_unrecorded_loss = writer.is_some()
-            && !may_lack_writes
-            && selection.as_ref().is_ok_and(|selected| {
-                !has_acknowledged_writes(&replicas, selected, watermarks, self.has_served())
-            });
+        let is_proven = selection.as_ref().is_ok_and(|selected| {
+            has_acknowledged_writes(&replicas, selected, watermarks, self.has_served())
+        });
+        let has_unrecorded_loss = writer.is_some() && !may_lack_writes && !is_proven;
+        let has_refuted_loss = self.has_proposed_loss && *may_lack_writes && is_proven;
         let is_incomplete = selection.is_err()
             || replicas.iter().any(|replica| replica.is_member && replica.stores.is_none());
         if is_incomplete && !context.check_deadline(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
@@ -226,7 +230,12 @@ impl Takeover {
             }
             Ok(_) if has_unrecorded_loss => {
                 tracing::debug!("no member proves that it has every acknowledged write");
+                self.has_proposed_loss = true;
                 context.committer.propose(now, |membership| membership.may_lack_writes = true)
+            }
+            Ok(_) if has_refuted_loss => {
+                tracing::debug!("late member proves that it has every acknowledged write");
+                context.committer.propose(now, |membership| membership.may_lack_writes = false)
             }
             Ok(healthy_set) => self.adopt_healthy_set(now, context, healthy_set),
             // A replica that is still opening may be the newest.

@@ -2,14 +2,14 @@
 //! no longer keeps, or by a new owner after a takeover in which no member proved its continuity, or by
 //! a salvage. From then on, none of its requests succeeds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_protocol::{
     Continuity, DiskId, Epoch, ExportId, Membership, OpenedShard, OperationError, OperationResult,
     ShardKey, View, VolumeId,
 };
 
-use super::observations::{LinkKey, Observations, get_complete_position};
+use super::observations::{LinkKey, Observations, get_complete_position, is_serving};
 use super::{CheckResult, CheckerKind, Invocation};
 use crate::cluster::ClientInfo;
 use crate::message::NodeId;
@@ -20,6 +20,8 @@ pub(super) struct RevocationChecker {
     active_exports: BTreeMap<VolumeId, ExportId>,
     /// Whether each open of a store in an epoch proved its continuity, at or above its watermark.
     proven_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
+    /// The stores for which at least one open did.
+    once_proven_stores: BTreeSet<(DiskId, ShardKey, Epoch)>,
     salvages: BTreeMap<VolumeId, AssignedSalvages>,
 }
 
@@ -81,6 +83,7 @@ impl RevocationChecker {
         let is_proven = opened.continuity >= Continuity::ProcessCrash
             && Some(&get_complete_position(&opened.state)) >= watermark;
         *self.proven_stores.entry((link.disk, link.key, link.epoch)).or_insert(true) &= is_proven;
+        self.once_proven_stores.extend(is_proven.then_some((link.disk, link.key, link.epoch)));
     }
 
     /// Returns whether `membership` may revoke an export for writes that an earlier owner kept.
@@ -103,7 +106,7 @@ impl RevocationChecker {
         let has_unjustified_flag = match (previous.may_lack_writes, membership.may_lack_writes) {
             (false, true) => membership.healthy_set.iter().all(is_proven),
             // One proven member suffices, but only the last commit shows whether the takeover could use it.
-            (true, false) => {
+            (true, false) if is_serving(membership) => {
                 let mut commits = observations.list_commits(volume).iter().rev().skip(1);
                 commits.find(|(_, commit)| !commit.may_lack_writes).is_some_and(|(_, unflagged)| {
                     let is_kept = |disk: &&DiskId| unflagged.healthy_set.contains(disk);
@@ -113,6 +116,21 @@ impl RevocationChecker {
             }
             _ => false,
         };
+        let has_proof = |key| {
+            membership
+                .healthy_set
+                .iter()
+                .any(|disk| self.once_proven_stores.contains(&(*disk, key, membership.epoch)))
+        };
+        let is_withdrawal = previous.may_lack_writes
+            && !membership.may_lack_writes
+            && previous.epoch == membership.epoch
+            && !is_serving(membership);
+        if is_withdrawal && is_new_owner && !observations.iter_shards(volume).all(has_proof) {
+            let message =
+                format!("{membership:?} withdraws a possible loss without a proven member");
+            return CheckerKind::Revocation.report_violation(message);
+        }
         if has_unjustified_flag && is_new_owner {
             let message = format!("{membership:?} reports a possible loss despite a proven member");
             return CheckerKind::Revocation.report_violation(message);

@@ -40,3 +40,27 @@ fn member_whose_store_does_not_open_is_given_up_only_for_two_others() -> CheckRe
     assert_eq!(simulation.read_block(0)?, expected);
     simulation.check_recovery()
 }
+
+#[test]
+fn proven_member_that_opens_during_the_commit_of_a_possible_loss_keeps_the_export() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    [CONTROLLER, REPLICAS[0]]
+        .into_iter()
+        .try_for_each(|node| simulation.cluster.kill_node(node))?;
+    REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.cut_power(*node))?;
+    let faults = DiskFaults { read_error_probability: 1.0, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    simulation.start_nodes(&simulation.cluster.list_nodes());
+    simulation.run_for(SECOND)?;
+    simulation
+        .cluster
+        .set_commit_faults(CommitFaults { lost_reply_probability: 1.0, ..Default::default() });
+    simulation.wait_until(10 * SECOND, "a possible loss", |simulation| {
+        simulation.cluster.get_membership(VOLUME).may_lack_writes
+    })?;
+    simulation.cluster.set_disk_faults(REPLICAS[0], DiskFaults::default());
+    simulation.run_for(SECOND)?;
+    simulation.cluster.remove_all_faults();
+    simulation.read_block(0)?;
+    simulation.check_recovery()
+}
