@@ -497,3 +497,15 @@ Commit bd1948d had three violations in the first 189,000. All were errors of the
 
 The first guess for the last was a wrong record of the allocated range. The store could compare that record with each listing of its directory.
 That was rejected: it leaves a window, and a listing that races an allocation would make writes wait for the device.
+
+The next 300,000 seeds, from 941000000 on the same commit, had nine.
+
+| Seed | Wrong | Cause | Change |
+|---|---|---|---|
+| 941057851, 941125233, 941238967, 941256962 | Product | A takeover proposed `may_lack_writes` while a member had a disk error or counted as lost. That member then opened with its continuity, and the flag stayed, which fails the export of a surviving client. | The takeover withdraws a flag of its own epoch before it confirms a member. A withdrawal without a proven member is a new violation. |
+| 941193378 | Product | One of three members stalled and then filled up. The timeout of a blocked write ran from the stall, so it expired before the eviction, and the write got `ENOSPC`. | It runs from the suspicion, as the eviction's delay does. |
+| 941112895, 941148313 | Operator | A salvage failed the export between two attempts to attach, and only the first looked for that error. | Each does. |
+| 941094877 | Checker | A store stayed open across the deletion of a segment, rejoined, and failed in that file's sync. | That sync excuses the eviction. |
+| 941142532 | Checker | As seed 940126175, but a truncation took the log's reserve. | The same, until that log is allocated again. |
+
+Seed 941193378 also shows that a stalled member which alternates between full and not full, more often than every 400 ms, is not evicted meanwhile. That is not fixed.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pipevol_api::{AttachRequest, UpdateVolumeRequest};
+use pipevol_api::{ApiError, AttachRequest, UpdateVolumeRequest};
 use pipevol_checker::Request;
 use pipevol_manager::rules::{SnapshotAction, VolumeAction};
 use pipevol_protocol::{OperationResult, View, VolumeId};
@@ -226,13 +226,11 @@ impl Simulation {
     /// Attaches `volume`, after a detach if the manager refuses that for a revoked export.
     pub fn restore_export(&mut self, volume: VolumeId) -> CheckResult {
         let attach = AdminRequest::for_attach(volume, None);
-        match self.execute_admin_request(attach.clone())? {
-            Ok(_) => return Ok(()),
-            Err(error) if error.message.contains("fails every request") => {
-                self.retry_admin_request(AdminRequest::Volume(volume, VolumeAction::Detach))?
-            }
-            Err(_) => {}
+        let is_revoked = |error: &ApiError| error.message.contains("fails every request");
+        if self.retry_until_final_result(attach.clone(), is_revoked)?.is_ok() {
+            return Ok(());
         }
+        self.retry_admin_request(AdminRequest::Volume(volume, VolumeAction::Detach))?;
         self.retry_admin_request(attach)
     }
 
@@ -273,8 +271,19 @@ impl Simulation {
 
     /// The manager may refuse `request` while its reports are out of date.
     pub(crate) fn retry_admin_request(&mut self, request: AdminRequest) -> CheckResult {
+        self.retry_until_final_result(request, |_| false).map(drop)
+    }
+
+    fn retry_until_final_result(
+        &mut self,
+        request: AdminRequest,
+        is_final: fn(&ApiError) -> bool,
+    ) -> CheckResult<Result<(), ApiError>> {
         let mut retry_count = 0;
         while let Err(error) = self.execute_admin_request(request.clone())? {
+            if is_final(&error) {
+                return Ok(Err(error));
+            }
             retry_count += 1;
             if retry_count > 10 {
                 return progress::report_stall(self, &format!("{request:?} ({error})"));
@@ -282,7 +291,7 @@ impl Simulation {
             self.run_for(Duration::from_millis(500))?;
             progress::wait_until_healthy(self)?;
         }
-        Ok(())
+        Ok(Ok(()))
     }
 
     /// A verification that finds damage starts its repair.

@@ -215,6 +215,10 @@ impl LossModel {
         opens.any(|(_, open)| open.is_confirmed && times.contains(&open.sent_at))
     }
 
+    pub(super) fn has_failed_sync(&self, disk: DiskId, key: ShardKey, times: Range<Time>) -> bool {
+        self.get_store(disk, key).sync_failed_at.is_some_and(|time| times.contains(&time))
+    }
+
     pub fn has_damaged_data(&self, disk: DiskId) -> bool {
         self.get_disk(disk).has_damaged_data
     }

@@ -158,7 +158,11 @@ pub(crate) fn check_stable_members(
                 let removed_at = metadata.member_removal_times.get(&(volume, **disk));
                 let is_given_up = new.epoch != old.epoch
                     && removed_at.is_some_and(|at| (faults_ended_at..*time).contains(at));
+                // A store that stayed open finds a deleted segment only in its next sync.
+                let has_synced_deleted_file = (observations.iter_shards(volume))
+                    .any(|key| losses.has_failed_sync(**disk, key, faults_ended_at..*time));
                 new.eviction_count > old.eviction_count
+                    && !has_synced_deleted_file
                     && !is_given_up
                     && old.healthy_set.contains(disk)
                     && !new.healthy_set.contains(disk)
@@ -228,10 +232,10 @@ pub(crate) fn check_reads_from_full_disks(
         simulation.cluster.start_node(*node);
     }
     simulation.run_for(SALVAGE_DELAY)?;
-    // A store opens only once its acknowledged writes are in their slots, whose space it had allocated.
+    // A store opens only once its acknowledged writes and a new record are in its files, whose space it had allocated.
     for node in simulation.cluster.list_replica_nodes() {
-        if simulation.cluster.get_disk(node).has_pending_write_to_deallocated_slot() {
-            tracing::debug!("operator frees space for a write whose slot a fault has deallocated");
+        if simulation.cluster.get_disk(node).has_pending_write_to_deallocated_space() {
+            tracing::debug!("operator frees space for a write whose space a fault has deallocated");
             simulation.cluster.limit_free_space(node, None);
             simulation.run_for(SALVAGE_DELAY)?;
         }

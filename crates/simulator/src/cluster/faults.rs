@@ -245,7 +245,7 @@ impl Cluster {
     pub fn damage_file(&mut self, node: NodeId, key: ShardKey, file: FileId, damage: Damage) {
         tracing::trace!("fault: {damage:?} in {file:?} of {key:?} on {node}");
         let (replica, context) = self.get_replica(node);
-        let DiskImage { id, files, damaged_copies, deallocated_slots, .. } =
+        let DiskImage { id, files, damaged_copies, deallocated_slots, deallocated_logs, .. } =
             &mut replica.disk.image;
         let old_bytes = files.read_file(key, file).unwrap_or_default();
         match damage {
@@ -253,6 +253,10 @@ impl Cluster {
             Damage::FlipDeviceBit { bit_offset } => files.flip_device_bit(key, file, bit_offset),
             Damage::Truncate { size_bytes } => files.truncate_file(key, file, size_bytes),
             Damage::Delete => files.delete_file(key, file),
+        }
+        if file.kind == FileKind::Log && matches!(damage, Damage::Truncate { .. } | Damage::Delete)
+        {
+            deallocated_logs.insert((key, file), false);
         }
         let has_intact_copy = !damaged_copies.contains_other_copy(key, file)
             && (file.kind != FileKind::Journal || matches!(damage, Damage::FlipBit { .. }));
