@@ -31,5 +31,19 @@ can be the only one with that record, and the others then repeat the creation.
 Two interrupted attempts could each reach different shards, and look like one cut. So a snapshot that only some shards have
 is deleted durably before the next attempt.
 
-By reading, one sequence remains: a salvage during the creation makes the volume create the snapshot again, and a second salvage
-selects a replica that the first gave up, and that had recorded the first attempt as complete.
+### The review
+
+The first test passed without the fix, for two reasons. Its controller survived and sent its log again, so no takeover repeated
+the creation. That controller also started a rebuild of the returning replica, with no member reachable. This marked the replica's
+newest snapshot as incomplete, so the salvage deleted it anyway. The test now restarts the controller at both points.
+
+Two salvages in a row still changed a snapshot. The first created the pending snapshot again, and the second selected a replica
+that had recorded the first attempt as complete. A salvage now commits a pending creation as failed before it reconciles, so no id
+gets a second attempt. The reconciliation deletes what that creation left. The manager could instead repeat it under a new id,
+but the result would be a snapshot of salvaged data, which nobody requested.
+
+| Disabled alone | Test that fails, and its delay |
+|---|---|
+| The deletion of a snapshot without a record | `salvage_never_returns_an_earlier_attempt_of_a_snapshot`, 0 µs |
+| The completion of a snapshot that every shard has | The same, 400 µs |
+| The failure of a pending creation | `second_salvage_never_returns_an_earlier_attempt_of_a_snapshot`, 1,100 µs |

@@ -207,6 +207,7 @@ pub(crate) struct ReconcilePlan {
     /// Only a salvage starts below this position.
     pub watermark: Position,
     pub completed_intent: IntentId,
+    pub failed_intent: IntentId,
 }
 
 /// From a shard to its [`crate::VolumeController`].

@@ -181,6 +181,11 @@ impl Simulation {
         self.administrator.queue_request(request);
     }
 
+    /// Does not wait for the result, or for the administrator's unfinished requests.
+    pub fn start_salvage(&mut self, volume: VolumeId) {
+        self.operator.queue_request(AdminRequest::Volume(volume, VolumeAction::Salvage));
+    }
+
     pub fn execute_admin_request(&mut self, request: AdminRequest) -> CheckResult<AdminResult> {
         self.start_admin_request(request);
         progress::wait_with_salvage(self, "a command", |simulation| {

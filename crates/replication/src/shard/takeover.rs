@@ -27,7 +27,8 @@ impl ShardController {
     }
 
     pub(super) fn start_reconciliation(&mut self, now: Instant, plan: &ReconcilePlan) {
-        let ReconcilePlan { members, excluded_sources, watermark, completed_intent } = plan;
+        let ReconcilePlan { members, excluded_sources, watermark, completed_intent, failed_intent } =
+            plan;
         self.remove_peers(|peer| !members.contains(&peer.disk));
         let has_dropped_writes = std::mem::take(&mut self.has_dropped_writes);
         let peers = self.replicas.peers.iter();
@@ -62,9 +63,11 @@ impl ShardController {
                 }
             }
         }
-        // Without the record of its completion, the volume may have created a snapshot again.
         for &(snapshot, _) in &source.catalog.snapshots {
-            if get_rank(source) < *watermark && snapshot.0 > source.catalog.completed_intent.0 {
+            // Without the record of its completion, the volume may have created a snapshot again.
+            let may_be_superseded =
+                get_rank(source) < *watermark && snapshot.0 > source.catalog.completed_intent.0;
+            if may_be_superseded || snapshot.0 == failed_intent.0 {
                 self.catalog.apply_change(CatalogChange::DeleteSnapshot(snapshot), start);
             }
         }

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Checksum, Continuity, DiskId, ExportId, Fence, Membership, Position, Refusal, ShardIndex,
-    StoreError, VolumeEventKind,
+    CatalogChange, Checksum, Continuity, DiskId, ExportId, Fence, Intent, IntentAction, Membership,
+    Position, Refusal, ShardIndex, StoreError, VolumeEventKind,
 };
 
 use super::attempt::{ReplicaTracker, Stage};
@@ -279,6 +279,17 @@ impl Takeover {
                     .committer
                     .propose(now, |membership| membership.min_export = export.successor());
             }
+            // A replica that this salvage gives up may have recorded the creation as complete, and a
+            // later salvage can select it. Another attempt would give the snapshot other contents.
+            if let Some(Intent { id, action }) = context.spec.intent
+                && id > context.committer.membership.completed_intent
+                && matches!(action, IntentAction::ChangeCatalog(CatalogChange::CreateSnapshot(_)))
+            {
+                tracing::debug!("salvage cancels an unfinished snapshot");
+                return context.committer.propose(now, |membership| {
+                    (membership.completed_intent, membership.failed_intent) = (id, id);
+                });
+            }
             return self.adopt_healthy_set(now, context, salvage_set);
         }
         let message = "the salvage failed, because no reachable replica has data; start every \
@@ -351,6 +362,7 @@ impl Takeover {
                     .copied()
                     .unwrap_or_default(),
                 completed_intent: membership.completed_intent,
+                failed_intent: membership.failed_intent,
             };
             context.send_command(shard, Command::Reconcile(plan));
         }

@@ -128,44 +128,108 @@ fn salvage_from_an_interrupted_rebuild_keeps_only_complete_snapshots() -> CheckR
 #[test]
 fn salvage_never_returns_an_earlier_attempt_of_a_snapshot() -> CheckResult {
     let mut readable_count = 0;
-    // Replica 0 runs one step of the creation ahead of the others, at each point of it.
-    for delay_us in (0..).step_by(100) {
-        let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
-        write_durable_block(&mut simulation)?;
-        let previous_intent = simulation.cluster.get_membership(VOLUME).completed_intent;
-        let creation = AdminRequest::Snapshot(VOLUME, "old".into(), SnapshotAction::Create);
-        simulation.start_admin_request(creation);
-        simulation.run_for(delay_us * MICROSECOND)?;
-        if simulation.cluster.get_membership(VOLUME).completed_intent > previous_intent {
-            break;
+    // Replica 0 runs one step of the creation ahead of the others, at each point of it. A second attempt
+    // would lack a write that only replica 0 received, or include one that followed the first attempt.
+    for is_write_acknowledged in [false, true] {
+        for delay_us in (0..).step_by(100) {
+            let mut simulation =
+                start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+            if !start_pending_snapshot(&mut simulation, delay_us * MICROSECOND)? {
+                break;
+            }
+            if is_write_acknowledged {
+                simulation.execute_request(build_write(0))?.expect("the write succeeds");
+            }
+            let cuts = [(CONTROLLER, REPLICAS[1]), (CONTROLLER, REPLICAS[2])];
+            cuts.iter().for_each(|(from, to)| simulation.cluster.cut_one_way(*from, *to));
+            simulation.submit_request(build_write(0));
+            simulation.run_for(10 * MILLISECOND)?;
+            simulation.cluster.kill_node(REPLICAS[0])?;
+            simulation.cluster.kill_node(CONTROLLER)?;
+            simulation.run_for(10 * MILLISECOND)?;
+            simulation.cluster.discard_held_traffic();
+            simulation.cluster.remove_cuts(&cuts);
+            simulation.cluster.start_node(CONTROLLER);
+            simulation.wait_for_members(&REPLICAS[1..])?;
+            simulation
+                .execute_snapshot_action("old", SnapshotAction::Attach(Default::default()))?;
+            readable_count +=
+                usize::from(check_snapshot_across_salvage(&mut simulation, delay_us)?);
         }
-        REPLICAS[1..].iter().for_each(|node| simulation.cluster.pause_node(*node));
-        simulation.run_for(10 * MILLISECOND)?;
-        simulation.submit_request(build_write(0));
-        simulation.run_for(10 * MILLISECOND)?;
-        simulation.cluster.kill_node(REPLICAS[0])?;
-        REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.cut_power(*node))?;
-        simulation.start_nodes(&REPLICAS[1..]);
-        simulation.run_for(10 * SECOND)?;
-        simulation.wait_for_members(&REPLICAS[1..])?;
-        simulation.run_for(SECOND)?;
-        let intent = simulation.cluster.get_membership(VOLUME).completed_intent;
-        let view = View::Snapshot(SnapshotId(intent.0));
-        simulation.execute_snapshot_action("old", SnapshotAction::Attach(Default::default()))?;
-        let expected = simulation.execute_requests(VOLUME, view, &[build_read(0)])?;
-
-        simulation.cluster.set_errors_forbidden(false);
-        REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
-        simulation.cluster.start_node(REPLICAS[0]);
-        simulation.run_for(5 * SECOND)?;
-        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
-        let results = simulation.execute_requests(VOLUME, view, &[build_read(0)])?;
-        let is_lost = results == [Err(OperationError::DataLost)];
-        assert!(is_lost || results == expected, "the snapshot has changed at {delay_us} µs");
-        readable_count += usize::from(!is_lost);
     }
     assert!(readable_count > 0);
     Ok(())
+}
+
+#[test]
+fn second_salvage_never_returns_an_earlier_attempt_of_a_snapshot() -> CheckResult {
+    for delay_us in (0..).step_by(100) {
+        let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+        write_durable_block(&mut simulation)?;
+        simulation.reduce_members(&REPLICAS[..1])?;
+        if !start_pending_snapshot(&mut simulation, delay_us * MICROSECOND)? {
+            break;
+        }
+        simulation.cluster.set_errors_forbidden(false);
+        let previous_intent = simulation.cluster.get_membership(VOLUME).completed_intent;
+        simulation.cluster.kill_node(CONTROLLER)?;
+        simulation.run_for(10 * MILLISECOND)?;
+        if simulation.cluster.get_membership(VOLUME).completed_intent > previous_intent {
+            // The commit was in flight.
+            break;
+        }
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        salvage_from_replica(&mut simulation, REPLICAS[1])?;
+        simulation.run_for(SECOND)?;
+        let attach = SnapshotAction::Attach(Default::default());
+        if simulation
+            .execute_admin_request(AdminRequest::Snapshot(VOLUME, "old".into(), attach))?
+            .is_err()
+        {
+            assert_eq!(simulation.cluster.get_volume_status(VOLUME).unwrap().snapshots, []);
+            create_attached_snapshot(&mut simulation, "old")?;
+        }
+        check_snapshot_across_salvage(&mut simulation, delay_us)?;
+    }
+    Ok(())
+}
+
+/// Writes block 0 and requests the snapshot "old". Returns whether that is unfinished after `delay`.
+fn start_pending_snapshot(simulation: &mut Simulation, delay: Duration) -> CheckResult<bool> {
+    write_durable_block(simulation)?;
+    let previous_intent = simulation.cluster.get_membership(VOLUME).completed_intent;
+    let creation = AdminRequest::Snapshot(VOLUME, "old".into(), SnapshotAction::Create);
+    simulation.start_admin_request(creation);
+    simulation.run_for(delay)?;
+    Ok(simulation.cluster.get_membership(VOLUME).completed_intent == previous_intent)
+}
+
+fn salvage_from_replica(simulation: &mut Simulation, node: NodeId) -> CheckResult {
+    // A controller that has served would start a rebuild, which marks the newest snapshot as incomplete.
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.start_nodes(&[CONTROLLER, node]);
+    simulation.run_for(5 * SECOND)?;
+    simulation.start_salvage(VOLUME);
+    simulation.wait_until(30 * SECOND, "the salvage", |simulation| {
+        simulation.cluster.list_member_nodes(VOLUME) == [node]
+            && simulation.get_state() == Some(VolumeState::Degraded)
+    })
+}
+
+/// Asserts that a salvage from replica 0 does not change the latest snapshot, which is attached. Returns
+/// whether it is still readable.
+fn check_snapshot_across_salvage(simulation: &mut Simulation, delay_us: u32) -> CheckResult<bool> {
+    let intent = simulation.cluster.get_membership(VOLUME).completed_intent;
+    let view = View::Snapshot(SnapshotId(intent.0));
+    let expected = simulation.execute_requests(VOLUME, view, &[build_read(0)])?;
+    assert!(expected[0].is_ok());
+    simulation.cluster.set_errors_forbidden(false);
+    REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+    salvage_from_replica(simulation, REPLICAS[0])?;
+    let results = simulation.execute_requests(VOLUME, view, &[build_read(0)])?;
+    let is_lost = results == [Err(OperationError::DataLost)];
+    assert!(is_lost || results == expected, "the snapshot has changed at {delay_us} µs");
+    Ok(!is_lost)
 }
 
 #[test]
