@@ -33,6 +33,7 @@ impl Replica {
             key,
             tuning: StoreTuning::tiny(),
             cache: IndexCache::new(1 << 20),
+            maintenance_budget: Default::default(),
             directory_locks: directory_locks.clone(),
             random_seed: 0,
             witness: Default::default(),

@@ -197,6 +197,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             key: KEY,
             tuning,
             cache,
+            maintenance_budget: Default::default(),
             discards_damaged: false,
             random_seed: 1,
             staging_ring: None,

@@ -45,6 +45,7 @@ mod validation;
 
 pub use cache::IndexCache;
 pub use inspection::{Inspection, InspectionStep};
+pub use pacing::MaintenanceBudget;
 pub use store::{Store, StoreEvent, StoreOptions};
 pub use superblock::WitnessId;
 pub use tuning::StoreTuning;

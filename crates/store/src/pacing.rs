@@ -1,27 +1,60 @@
-//! Spreads maintenance over time while clients are active.
+//! Spreads maintenance over time while a disk's clients are active.
 //!
-//! The replicas of a shard reach each checkpoint at the same write. Run at full speed, those
-//! checkpoints occupy three cores for several milliseconds, which sets the tail latency.
+//! The replicas of a shard reach each checkpoint at the same write, and so can the stores of a disk. Run at
+//! full speed, those checkpoints occupy the event loops for several milliseconds, which sets the tail latency.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 use crate::context::Context;
 use crate::maintenance::{MemtableLevel, get_memtable_level};
 
-/// Maintenance gets a slice after this many written blocks or this long, whichever comes first.
+/// A store gets a slice after this many written blocks in any case, so that maintenance keeps up.
 const BLOCKS_PER_SLICE: u64 = 128;
-const MAX_PAUSE: Duration = Duration::from_millis(1);
+/// Otherwise, this is the least time between two slices of a store, and of a disk.
+const STORE_SLICE_INTERVAL: Duration = Duration::from_millis(1);
+const DISK_SLICE_INTERVAL: Duration = Duration::from_micros(250);
+/// Maintenance runs at full speed on a disk that has had no client request for this long.
+const IDLE_DELAY: Duration = Duration::from_millis(1);
 
-#[derive(Default)]
+/// Shared by the stores of one disk.
+#[derive(Clone, Debug, Default)]
+pub struct MaintenanceBudget(Arc<Mutex<BudgetState>>);
+
+#[derive(Debug, Default)]
+struct BudgetState {
+    idle_at: Option<Instant>,
+    next_slice_at: Option<Instant>,
+}
+
+impl MaintenanceBudget {
+    pub(crate) fn record_client_request(&self, now: Instant) {
+        self.0.lock().idle_at = Some(now + IDLE_DELAY);
+    }
+
+    /// Returns the time of the next slice of a store that runs one now.
+    fn reserve_slice(&self, now: Instant) -> Instant {
+        let state = &mut *self.0.lock();
+        let is_active = state.idle_at > Some(now);
+        let free_at = state.next_slice_at.filter(|_| is_active).unwrap_or(now);
+        let slice_at = free_at.max(now + STORE_SLICE_INTERVAL);
+        state.next_slice_at = Some(slice_at + DISK_SLICE_INTERVAL);
+        slice_at
+    }
+}
+
 pub struct Pacer {
-    last_request_at: Option<Instant>,
-    /// The time of the last slice, and the store's written block count at that time.
-    last_slice: Option<(Instant, u64)>,
+    pub budget: MaintenanceBudget,
+    reserved_at: Instant,
+    /// The store's written block count at its last slice.
+    slice_block_count: u64,
 }
 
 impl Pacer {
-    pub fn record_client_request(&mut self, now: Instant) {
-        self.last_request_at = Some(now);
+    pub fn new(now: Instant, budget: MaintenanceBudget) -> Self {
+        Self { budget, reserved_at: now, slice_block_count: 0 }
     }
 
     pub fn get_slice_time(&self, now: Instant, context: &Context) -> Option<Instant> {
@@ -29,21 +62,33 @@ impl Pacer {
             return None;
         }
         let block_count = context.log.borrow().appended.block_count;
-        Some(match (self.last_slice, self.last_request_at) {
-            (Some((slice_at, slice_block_count)), Some(request_at))
-                if block_count < slice_block_count + BLOCKS_PER_SLICE
-                    && get_memtable_level(context) == MemtableLevel::Normal =>
-            {
-                slice_at.min(request_at) + MAX_PAUSE
-            }
-            _ => now,
-        })
+        let may_wait = block_count < self.slice_block_count + BLOCKS_PER_SLICE
+            && get_memtable_level(context) == MemtableLevel::Normal;
+        let idle_at = self.budget.0.lock().idle_at.filter(|_| may_wait);
+        Some(idle_at.map_or(now, |idle_at| idle_at.min(self.reserved_at)))
     }
 
     pub fn handle_timeout(&mut self, now: Instant, context: &Context) {
         if self.get_slice_time(now, context).is_some_and(|slice_at| slice_at <= now) {
-            self.last_slice = Some((now, context.log.borrow().appended.block_count));
+            if self.reserved_at <= now {
+                self.reserved_at = self.budget.reserve_slice(now);
+            }
+            self.slice_block_count = context.log.borrow().appended.block_count;
             context.scheduler.resume_paced_task();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slices_of_a_disk_are_spaced_only_while_a_client_is_active() {
+        let (budget, now) = (MaintenanceBudget::default(), Instant::now());
+        let reserve_slices = || [(); 2].map(|()| (budget.reserve_slice(now) - now).as_micros());
+        assert_eq!(reserve_slices(), [1000, 1000]);
+        budget.record_client_request(now);
+        assert_eq!(reserve_slices(), [1250, 1500]);
     }
 }

@@ -19,7 +19,7 @@ use crate::log::reserve::{extend_log_reserve, has_log_reserve};
 use crate::log::sync::sync_written_batches;
 use crate::maintenance::{needs_round, run_round};
 use crate::manifest::StoreMetadata;
-use crate::pacing::Pacer;
+use crate::pacing::{MaintenanceBudget, Pacer};
 use crate::recovery::open_store;
 use crate::space::reserve::{extend_slot_reserve, poll_reserve_check};
 use crate::space::slots::prefetch_segment;
@@ -35,6 +35,7 @@ pub struct StoreOptions {
     pub key: ShardKey,
     pub tuning: StoreTuning,
     pub cache: IndexCache,
+    pub maintenance_budget: MaintenanceBudget,
     /// Replace the store with an empty one if its metadata is damaged.
     pub discards_damaged: bool,
     /// Makes the log of a new store differ from that of any other.
@@ -108,7 +109,7 @@ impl Store {
             admission: Admission::default(),
             accepted: StoreMetadata::default(),
             timers: Timers::default(),
-            pacer: Pacer::default(),
+            pacer: Pacer::new(now, options.maintenance_budget.clone()),
             events: VecDeque::new(),
             reported_progress: None,
             last_input_at: now,
@@ -123,7 +124,7 @@ impl Store {
     /// Valid only after `Opened`. Mutations must come in sequence order, without gaps.
     pub fn handle_request(&mut self, now: Instant, request: StoreRequest) {
         if matches!(request, StoreRequest::Mutate { .. } | StoreRequest::Read { .. }) {
-            self.pacer.record_client_request(now);
+            self.pacer.budget.record_client_request(now);
         }
         let result = match self.phase {
             Phase::Open if matches!(request, StoreRequest::Discard) => {

@@ -9,7 +9,7 @@ use pipevol_api::{DiskFault, DiskReport, EventKind, NodeAgent, NodeEvent, NodeRe
 use pipevol_io::{is_memory_file_system, lock_mutex};
 use pipevol_protocol::VolumeId;
 use pipevol_replication::DirectoryLocks;
-use pipevol_store::StoreTuning;
+use pipevol_store::{MaintenanceBudget, StoreTuning};
 use tokio::sync::Notify;
 
 use super::data_directory::DataDirectory;
@@ -29,6 +29,7 @@ const MIN_FREE_INODE_COUNT: u64 = 128;
 pub(super) struct DiskMonitor {
     pub directory: DataDirectory,
     pub directory_locks: DirectoryLocks,
+    pub maintenance_budget: MaintenanceBudget,
     pub store_tuning: StoreTuning,
     capacity_limit_bytes: Option<u64>,
     available_bytes: AtomicU64,
@@ -50,6 +51,7 @@ impl DiskMonitor {
         Ok(Self {
             store_tuning,
             directory,
+            maintenance_budget: MaintenanceBudget::default(),
             directory_locks: DirectoryLocks::default(),
             capacity_limit_bytes,
             available_bytes: report.available_bytes.into(),

@@ -138,6 +138,7 @@ impl ReplicaHost {
             tuning: monitor.store_tuning.clone(),
             staging_ring: monitor.directory.staging.as_ref().map(|staging| staging.ring.clone()),
             cache: self.index_cache.clone(),
+            maintenance_budget: monitor.maintenance_budget.clone(),
             directory_locks: monitor.directory_locks.clone(),
             random_seed: rand::random(),
             witness: witness.as_ref().map(WitnessFile::load_witness).unwrap_or_default(),

@@ -14,7 +14,7 @@ use pipevol_protocol::{
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
 use pipevol_store::staging::StagingRing;
-use pipevol_store::{IndexCache, Store, StoreEvent, StoreTuning};
+use pipevol_store::{IndexCache, MaintenanceBudget, Store, StoreEvent, StoreTuning};
 
 use self::continuity::ContinuityTracker;
 pub use self::continuity::Witness;
@@ -33,6 +33,7 @@ pub struct ReplicaShardConfig {
     pub tuning: StoreTuning,
     pub cache: IndexCache,
     pub staging_ring: Option<StagingRing>,
+    pub maintenance_budget: MaintenanceBudget,
     pub directory_locks: DirectoryLocks,
     pub random_seed: u64,
     /// The last value of [`ReplicaAction::RecordWitness`], unless the host has rebooted since.

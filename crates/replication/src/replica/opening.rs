@@ -83,6 +83,7 @@ impl ReplicaShard {
             cache: self.config.cache.clone(),
             discards_damaged,
             random_seed: self.config.random_seed,
+            maintenance_budget: self.config.maintenance_budget.clone(),
             staging_ring: self.config.staging_ring.clone(),
             witness: self.continuity.get_witness().get_held(),
         };

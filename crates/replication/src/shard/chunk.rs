@@ -54,6 +54,8 @@ pub(super) struct Context<'a> {
     pub replicas: &'a mut ReplicaSet,
     pub catalog: &'a Catalog,
     pub scan_entry_count: u32,
+    /// Divides the length of each scan that reads data, and the time between two of them.
+    pub scan_divisor: u32,
     pub copy_version_count: usize,
     /// The copies that each chunk may have in flight, and the chunks of each traversal.
     pub concurrency: usize,
@@ -200,7 +202,8 @@ impl Chunk {
             Mode::Verify | Mode::Repair | Mode::Inspect(_) => None,
         };
         self.loss_guard = LossGuard::new(links.iter().copied().chain(target).collect());
-        let (mut limit, mut verifies_data) = (context.scan_entry_count.div_ceil(8), true);
+        let (mut limit, mut verifies_data) =
+            (context.scan_entry_count.div_ceil(8 * context.scan_divisor), true);
         if let Mode::Rebuild { .. } = self.mode {
             links.truncate(if self.scans_all_members { links.len() } else { 1 });
             (limit, verifies_data) = (context.scan_entry_count, false);

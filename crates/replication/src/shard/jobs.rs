@@ -17,6 +17,8 @@ use crate::exchange::{AttemptStep, Check, LinkId, Report};
 /// Background work runs one small step at a time for this long after a client request.
 const CLIENT_ACTIVITY_PERIOD: Duration = Duration::from_millis(100);
 const IDLE_CONCURRENCY: usize = 3;
+/// Beside a client, the scrub keeps its rate with scans that are this many times shorter.
+const ACTIVE_SCRUB_DIVISOR: u32 = 8;
 /// Further damage is left to the scrub that the first repair starts.
 const MAX_READ_REPAIR_COUNT: usize = 4;
 /// Limits the scrub that follows a detected corruption to about 100 MiB/s.
@@ -251,6 +253,10 @@ impl ShardController {
             replicas: &mut self.replicas,
             catalog: &self.catalog,
             scan_entry_count: self.limits.scan_entry_count,
+            scan_divisor: match purpose {
+                Purpose::Scrub { .. } if has_active_client => ACTIVE_SCRUB_DIVISOR,
+                _ => 1,
+            },
             copy_version_count: self.limits.copy_version_count,
             concurrency: if has_active_client { 1 } else { IDLE_CONCURRENCY },
             unreadable_timeout: match self.phase {

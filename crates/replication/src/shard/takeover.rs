@@ -2,7 +2,9 @@
 
 use std::time::Instant;
 
-use pipevol_protocol::{BLOCK_LIMIT, BlockIndex, CatalogChange, Mutation, Request, Sequence};
+use pipevol_protocol::{
+    BLOCK_LIMIT, BlockIndex, CatalogChange, Mutation, Request, Sequence, ShardKey,
+};
 
 use super::broadcast::Broadcast;
 use super::jobs::JobTable;
@@ -135,7 +137,15 @@ impl ShardController {
         if self.replicas.iter_members().any(|peer| peer.damage_count > 0) {
             self.jobs.request_urgent_scrub();
         }
-        self.jobs.start_scrub(now, scrub_start, self.limits.scrub_interval * shard_count.into());
+        // The volumes of a node often start together, and their scans must not reach a disk together.
+        let (ShardKey { volume, shard }, interval) =
+            (self.replicas.key, self.limits.scrub_interval);
+        let phase = f64::from(shard.0) + f64::from(volume.0 as u16) / f64::from(u16::MAX);
+        self.jobs.start_scrub(
+            now + interval.mul_f64(phase),
+            scrub_start,
+            interval * shard_count.into(),
+        );
     }
 }
 

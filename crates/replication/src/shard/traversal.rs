@@ -102,7 +102,7 @@ impl Traversal {
             let mut chunk = Chunk::new(context.now, self.mode, ranges);
             chunk.advance(context, &mut self.results);
             self.chunks.push(chunk);
-            self.next_chunk_at = context.now + self.chunk_interval;
+            self.next_chunk_at = context.now + self.chunk_interval / context.scan_divisor;
         }
         let cursor = self.get_cursor();
         if let Some(listing) = &mut self.listing {

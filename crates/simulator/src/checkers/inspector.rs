@@ -154,6 +154,7 @@ impl Inspector<'_> {
             key,
             tuning,
             cache,
+            maintenance_budget: Default::default(),
             discards_damaged: false,
             random_seed: 0,
             staging_ring,

@@ -8,8 +8,8 @@ use pipevol_protocol::{DiskId, Frame, Refusal, Request, Response, ShardKey};
 use pipevol_replication::{
     DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
 };
-use pipevol_store::IndexCache;
 use pipevol_store::staging::StagingRing;
+use pipevol_store::{IndexCache, MaintenanceBudget};
 use pipevol_supervision::StoreInventory;
 use rand::Rng;
 
@@ -37,6 +37,7 @@ pub(super) struct ReplicaProcess {
     agent: Agent,
 
     cache: IndexCache,
+    maintenance_budget: MaintenanceBudget,
     directory_locks: DirectoryLocks,
     shards: BTreeMap<ShardKey, ReplicaShard>,
     /// The route to the controller of each link.
@@ -64,6 +65,7 @@ impl ReplicaNode {
             agent: Agent::start(&mut context.environment, self.node, self.address),
 
             cache: IndexCache::new(context.config.index_cache_bytes),
+            maintenance_budget: MaintenanceBudget::default(),
             directory_locks: DirectoryLocks::default(),
             shards: BTreeMap::new(),
             links: BTreeMap::new(),
@@ -172,6 +174,7 @@ impl ReplicaNode {
                 tuning: context.config.store_tuning.clone(),
                 cache: process.cache.clone(),
                 staging_ring: self.staging_rings.get(&self.disk.image.id).cloned(),
+                maintenance_budget: process.maintenance_budget.clone(),
                 directory_locks: process.directory_locks.clone(),
                 random_seed: context.environment.random.random(),
                 witness: self

@@ -42,6 +42,7 @@ pub fn build_options(tuning: StoreTuning, budget_bytes: u64) -> StoreOptions {
         key: KEY,
         tuning,
         cache,
+        maintenance_budget: Default::default(),
         discards_damaged: false,
         random_seed: 7,
         staging_ring: None,
