@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use bytes::{Bytes, BytesMut};
 use pipevol_protocol::BLOCK_SIZE;
@@ -20,7 +20,7 @@ use crate::{MAX_IO_SLICES, lock_mutex};
 
 /// A direct file grows to the next power of two, and above this size by this step.
 const MAX_GROWTH_BYTES: u64 = 4 << 20;
-/// tmpfs allocates page by page, under a lock for which an inline write would block its event loop.
+/// tmpfs allocates page by page, under a lock for which writes wait.
 const MAX_LOCKED_BYTES: u64 = 256 << 10;
 
 pub(super) struct OpenFile {
@@ -28,6 +28,8 @@ pub(super) struct OpenFile {
     is_direct: bool,
     /// A lower bound of the length of a direct file.
     known_length: AtomicU64,
+    /// The running allocations and hole punches.
+    space_change_count: AtomicUsize,
     /// A write has completed since the last sync started.
     is_dirty: AtomicBool,
     /// Locked during a sync. The kernel reports a writeback error to only one of the syncs on a
@@ -47,6 +49,7 @@ impl OpenFile {
             known_length: AtomicU64::new(if is_direct { file.metadata()?.len() } else { 0 }),
             file,
             is_direct,
+            space_change_count: 0.into(),
             is_dirty: false.into(),
             has_sync_failed: false.into(),
             is_referenced: true.into(),
@@ -126,23 +129,36 @@ impl OpenFile {
         Ok(())
     }
 
-    pub fn allocate_range(&self, offset: u64, length: u64, keeps_size: bool) -> io::Result<()> {
-        let flags = if keeps_size { FallocateFlags::KEEP_SIZE } else { FallocateFlags::empty() };
+    /// Whether a write would probably wait for the inode's lock.
+    pub fn is_changing_space(&self) -> bool {
+        self.space_change_count.load(Ordering::Relaxed) > 0
+    }
+
+    fn change_space(&self, flags: FallocateFlags, offset: u64, length: u64) -> Result<(), Errno> {
         let (end, step) =
             (offset + length, if self.is_direct { length.max(1) } else { MAX_LOCKED_BYTES });
-        for start in (offset..end).step_by(step as usize) {
-            match retry_on_intr(|| fallocate(&self.file, flags, start, step.min(end - start))) {
-                Err(Errno::OPNOTSUPP) => return Ok(()),
-                result => result?,
-            }
+        self.space_change_count.fetch_add(1, Ordering::Relaxed);
+        let result = (offset..end).step_by(step as usize).try_for_each(|start| {
+            retry_on_intr(|| fallocate(&self.file, flags, start, step.min(end - start)))
+        });
+        self.space_change_count.fetch_sub(1, Ordering::Relaxed);
+        result
+    }
+
+    pub fn allocate_range(&self, offset: u64, length: u64, keeps_size: bool) -> io::Result<()> {
+        let flags = if keeps_size { FallocateFlags::KEEP_SIZE } else { FallocateFlags::empty() };
+        match self.change_space(flags, offset, length) {
+            Err(Errno::OPNOTSUPP) => return Ok(()),
+            result => result?,
         }
-        self.known_length.fetch_max(if keeps_size { 0 } else { end }, Ordering::Relaxed);
+        self.known_length
+            .fetch_max(if keeps_size { 0 } else { offset + length }, Ordering::Relaxed);
         Ok(())
     }
 
     pub fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Ok(retry_on_intr(|| fallocate(&self.file, flags, offset, length))?)
+        Ok(self.change_space(flags, offset, length)?)
     }
 
     pub fn drop_cache(&self) -> io::Result<()> {

@@ -16,13 +16,11 @@ pub(super) enum JournalMessage {
     RemoveVolume(VolumeId),
     /// The injected faults have changed.
     Refresh,
-    Stop,
 }
 
 pub(super) struct JournalTask {
     pub journal: Journal<PendingRequest>,
     pub queue: DiskQueue,
-    pub is_stopped: bool,
 }
 
 impl Task for JournalTask {
@@ -35,14 +33,10 @@ impl Task for JournalTask {
             }
             JournalMessage::RemoveVolume(volume) => self.journal.remove_volume(volume),
             JournalMessage::Refresh => {}
-            JournalMessage::Stop => self.is_stopped = true,
         }
     }
 
     fn run_turn(&mut self) -> Turn {
-        if self.is_stopped {
-            return Turn::Exit;
-        }
         let now = Instant::now();
         self.queue.handle_timeout(now);
         for (id, result) in self.queue.drain_completions() {

@@ -14,7 +14,6 @@ mod probe;
 mod queue;
 mod request_timer;
 mod ring;
-mod stop_signal;
 mod store_files;
 mod transfer;
 mod workers;
@@ -40,10 +39,9 @@ pub use self::queue::DiskQueue;
 use self::queue::PendingRequest;
 pub use self::request_timer::DiskRecorders;
 use self::ring::{RingTask, RingTransfer};
-use self::stop_signal::StopSignal;
 use self::store_files::{StoreFiles, list_store_directory};
 use self::workers::Workers;
-use crate::event_loop::{Context, Mailbox};
+use crate::event_loop::{Context, DedicatedLoop, Mailbox};
 use crate::lock_mutex;
 
 /// How reads and writes reach the kernel.
@@ -83,13 +81,14 @@ pub struct Disk {
     /// Moves to its task when that starts.
     journal: Mutex<Option<Journal<PendingRequest>>>,
     tasks: Mutex<Option<DiskTasks>>,
-    ring_stop_signal: Arc<StopSignal>,
     has_recent_error: AtomicBool,
 }
 
-/// They start with the disk's first queue, and end with [`Disk::stop_tasks`] or their event loop.
-#[derive(Clone, Default)]
+/// They start with the disk's first queue, and end with [`Disk::stop_tasks`] or the event loops.
+#[derive(Clone)]
 struct DiskTasks {
+    /// An io_uring submission can wait for a file system lock or run a device flush, so no store shares this loop.
+    event_loop: DedicatedLoop,
     ring: Option<Mailbox<RingTransfer>>,
     /// Absent in the journal's own queue.
     journal: Option<Mailbox<JournalMessage>>,
@@ -110,7 +109,6 @@ impl Disk {
             uses_journal: options.uses_journal.unwrap_or(!is_memory_file_system(directory)?),
             journal: Mutex::default(),
             tasks: Mutex::default(),
-            ring_stop_signal: Arc::default(),
             has_recent_error: AtomicBool::default(),
             recorders: DiskRecorders::default(),
             directory: directory.into(),
@@ -142,12 +140,13 @@ impl Disk {
         if let Some(tasks) = &*started {
             return Ok(tasks.clone());
         }
-        let (index, mut tasks) = (context.select_pinned_loop(), DiskTasks::default());
+        let event_loop = context.create_dedicated_loop()?;
+        let mut tasks = DiskTasks { event_loop: event_loop.clone(), ring: None, journal: None };
         if self.engine == DiskEngine::IoUring {
-            let ring = context.spawn_pinned(index, |context| RingTask::new(context, self));
+            let ring = event_loop.spawn_task(|context| RingTask::new(context, self));
             tasks.ring = ring.inspect_err(|error| tracing::warn!(%error, "cannot create an io_uring, so this disk uses worker threads")).ok();
         }
-        tasks.journal = Some(context.spawn_pinned(index, |context| {
+        tasks.journal = Some(event_loop.spawn_task(|context| {
             let queue = DiskQueue::for_files(
                 context,
                 StoreFiles::new(self.clone(), None),
@@ -157,7 +156,6 @@ impl Disk {
             Ok(JournalTask {
                 journal: lock_mutex(&self.journal).take().expect("the tasks start once"),
                 queue,
-                is_stopped: false,
             })
         })?);
         Ok(started.insert(tasks).clone())
@@ -166,13 +164,12 @@ impl Disk {
     /// Ends the disk's own tasks, so that dropping it closes every file. Its queues must have ended, and
     /// it gets no new one.
     pub async fn stop_tasks(&self) {
-        let DiskTasks { ring, journal } = lock_mutex(&self.tasks).clone().unwrap_or_default();
-        if let Some(journal) = journal {
-            journal.send(JournalMessage::Stop);
+        let Some(tasks) = lock_mutex(&self.tasks).clone() else { return };
+        tasks.event_loop.stop();
+        if let Some(journal) = tasks.journal {
             journal.wait_closed().await;
         }
-        if let Some(ring) = ring {
-            self.ring_stop_signal.request_stop();
+        if let Some(ring) = tasks.ring {
             ring.wait_closed().await;
         }
     }

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use pipevol_protocol::{ShardKey, VolumeId};
 use pipevol_store::disk::{
-    DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult,
+    DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileKind,
 };
 use rustix::io::Errno;
 
@@ -31,7 +31,8 @@ pub struct DiskQueue {
     tasks: DiskTasks,
     /// The transfers of this turn.
     ring_batch: Vec<RingTransfer>,
-
+    /// For the data writes among them, which a store needs only together.
+    group_waker: Option<Arc<GroupWaker>>,
     /// Requests that an injected fault holds, with their submission times. The second queue has the syncs.
     held: [VecDeque<(Instant, DiskRequest)>; 2],
     drained: Vec<(DiskRequestId, DiskResult)>,
@@ -51,6 +52,16 @@ pub(super) struct PendingRequest {
     id: DiskRequestId,
     pub volume: VolumeId,
     is_completed: bool,
+    group_waker: Option<Arc<GroupWaker>>,
+}
+
+/// Wakes the task once, after the last request that shares it.
+struct GroupWaker(Waker);
+
+impl Drop for GroupWaker {
+    fn drop(&mut self) {
+        self.0.wake_by_ref();
+    }
 }
 
 impl DiskQueue {
@@ -86,7 +97,7 @@ impl DiskQueue {
             engine,
             tasks,
             ring_batch: Vec::new(),
-
+            group_waker: None,
             held: Default::default(),
             drained: Vec::new(),
             timer: RequestTimer::default(),
@@ -105,7 +116,13 @@ impl DiskQueue {
         self.handle_timeout(now);
     }
 
+    /// Extends [`Context::allow_polling`] to the disk's event loop.
+    pub fn allow_polling(&self) {
+        self.tasks.event_loop.allow_polling();
+    }
+
     pub fn finish_turn(&mut self) {
+        self.group_waker = None;
         if let Some(ring) = &self.tasks.ring {
             ring.send_batch(&mut self.ring_batch);
         }
@@ -226,7 +243,13 @@ impl DiskQueue {
     }
 
     fn create_pending_request(&self, id: DiskRequestId, volume: VolumeId) -> PendingRequest {
-        PendingRequest { shared: self.shared.clone(), id, volume, is_completed: false }
+        PendingRequest {
+            shared: self.shared.clone(),
+            id,
+            volume,
+            is_completed: false,
+            group_waker: None,
+        }
     }
 
     fn start_transfer(&mut self, id: DiskRequestId, volume: VolumeId, mut transfer: Transfer) {
@@ -236,18 +259,26 @@ impl DiskQueue {
         if is_direct || self.engine == DiskEngine::IoUring {
             transfer.make_contiguous(is_direct);
         }
-        if self.engine == DiskEngine::Inline {
+        let file = files.find_open_file(volume, transfer.file);
+        let would_block =
+            transfer.is_write() && file.as_ref().is_some_and(|file| file.is_changing_space());
+        if self.engine == DiskEngine::Inline && !would_block {
             return self.shared.push_completion(id, files.execute_transfer(volume, transfer));
         }
-        let request = self.create_pending_request(id, volume);
+        let mut request = self.create_pending_request(id, volume);
         let end = transfer.offset + transfer.length as u64;
         // Opening and preallocating block, so a worker does them along with the transfer. The kernel reports
         // a failed writeback of buffered data to only one sync, so those must not run concurrently.
         if self.engine == DiskEngine::IoUring
             && (is_direct || !transfer.is_durable)
-            && let Some(file) = files.find_open_file(volume, transfer.file)
+            && let Some(file) = file
             && !(transfer.is_write() && file.needs_preallocation(end))
         {
+            if transfer.is_write() && transfer.file.kind == FileKind::Segment {
+                let create_waker = || Arc::new(GroupWaker(self.shared.waker.clone()));
+                request.group_waker =
+                    Some(self.group_waker.get_or_insert_with(create_waker).clone());
+            }
             return self.ring_batch.push(RingTransfer { request, file, transfer });
         }
         request.transfer_on_worker(transfer);
@@ -284,7 +315,9 @@ impl PendingRequest {
     pub fn deliver_result(&mut self, result: DiskResult) {
         self.is_completed = true;
         lock_mutex(&self.shared.completions).push((self.id, result));
-        self.shared.waker.wake_by_ref();
+        if self.group_waker.is_none() {
+            self.shared.waker.wake_by_ref();
+        }
     }
 
     fn wait_while_stalled(&self, is_sync: bool) {

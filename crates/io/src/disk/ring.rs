@@ -22,7 +22,6 @@ use super::Disk;
 use super::fair_queue::FairQueue;
 use super::file::OpenFile;
 use super::queue::PendingRequest;
-use super::stop_signal::StopSignal;
 use super::transfer::{Memory, Transfer};
 use crate::{Context, Registration, Task, Turn};
 
@@ -129,16 +128,13 @@ pub(super) struct RingTask {
     cost_in_flight: usize,
     last_volume: Option<VolumeId>,
     shared_until: Instant,
-    stop_signal: Arc<StopSignal>,
 }
 
 impl RingTask {
     pub fn new(context: &Context, disk: &Disk) -> io::Result<Self> {
         let uring = create_io_uring()?;
         uring.submitter().register_files(&[disk.locked_directory.as_raw_fd()])?;
-        disk.ring_stop_signal.register_waker(context.get_waker());
         Ok(Self {
-            stop_signal: disk.ring_stop_signal.clone(),
             uring: context.register_source(Uring(uring), Interest::READABLE)?,
             journal_transfers: VecDeque::new(),
             other_transfers: FairQueue::new(),
@@ -211,8 +207,6 @@ impl Task for RingTask {
             Turn::Wait(Some(Instant::now() + SUBMIT_RETRY_DELAY))
         } else if has_waiting && self.in_flight.len() < MAX_IN_FLIGHT {
             Turn::Yield
-        } else if self.in_flight.is_empty() && self.stop_signal.is_requested() {
-            Turn::Exit
         } else {
             Turn::Wait(None)
         }

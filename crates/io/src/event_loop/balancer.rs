@@ -1,8 +1,8 @@
 //! Decides which event loop runs each task.
 //!
 //! Tasks share the first loop that has capacity, so a request seldom has to wake a thread. A busy
-//! loop keeps its heaviest task and sheds the others, so a busy volume gets several cores. Volumes
-//! share a loop only at a low load, where none waits for another. See `journal/task-migration.md`.
+//! loop keeps its heaviest task and sheds the others, so a busy volume gets several cores. The tasks of a
+//! light volume move together, and share their loop with other light volumes. See `journal/task-migration.md`.
 
 use std::cmp::Reverse;
 
@@ -23,8 +23,12 @@ struct Limits {
     shedding_load: Load,
 }
 
-const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 700, shedding_load: 850 };
-const SHARED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300 };
+const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 550, shedding_load: 700 };
+const LIGHT_VOLUMES_LIMITS: Limits = Limits { packing_load: 450, shedding_load: 700 };
+/// A busy volume has long turns, for which any other volume would wait.
+const MIXED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300 };
+/// A volume is light up to this load, summed over all loops.
+const MAX_LIGHT_LOAD: Load = 300;
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
 const NEGLIGIBLE_LOAD: Load = 40;
 /// A task moves between two busy loops only if the load beside it falls by this much.
@@ -37,142 +41,210 @@ pub(super) struct TaskLoad {
     pub load: Load,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
+struct VolumeLoad {
+    volume: VolumeId,
+    load: Load,
+}
+
+#[derive(Clone, Default)]
 pub(super) struct LoopLoad {
     pub total_load: Load,
-    /// The volume with the highest load.
-    main_volume: Option<VolumeId>,
-    /// The load of all volumes but `main_volume`.
-    other_load: Load,
-    /// The part of `other_load` from tasks whose own load is negligible.
-    light_load: Load,
+    volumes: Vec<VolumeLoad>,
 }
 
 impl LoopLoad {
-    /// `total_load` includes the pinned tasks, which `tasks` omits.
-    pub fn new(total_load: Load, tasks: &[TaskLoad]) -> Self {
-        let mut volume_loads = HashMap::<_, Load>::default();
-        tasks.iter().for_each(|task| *volume_loads.entry(task.volume).or_default() += task.load);
-        let main_volume = volume_loads.keys().copied().max_by_key(|volume| volume_loads[volume]);
-        let other_tasks = tasks.iter().filter(|task| Some(task.volume) != main_volume);
-        let other_loads = other_tasks.map(|task| task.load);
-        let light_load = other_loads.clone().filter(|load| *load <= NEGLIGIBLE_LOAD).sum();
-        Self { total_load, main_volume, other_load: other_loads.sum(), light_load }
+    pub const BLOCKED: Self = Self { total_load: FULL_LOAD, volumes: Vec::new() };
+
+    pub fn new(tasks: &[TaskLoad]) -> Self {
+        let mut sum = Self::default();
+        tasks
+            .iter()
+            .for_each(|&TaskLoad { volume, load, .. }| sum.add_load(VolumeLoad { volume, load }));
+        sum
     }
 
     pub fn is_shared(&self) -> bool {
-        self.other_load > NEGLIGIBLE_LOAD
+        has_several_loads(self.volumes.iter().map(|entry| entry.load))
     }
 
-    fn get_limits(&self, volume: VolumeId) -> Limits {
-        let is_main = self.main_volume == Some(volume);
-        let foreign_load = if is_main { self.other_load } else { self.total_load };
-        if foreign_load <= NEGLIGIBLE_LOAD { ONE_VOLUME_LIMITS } else { SHARED_LIMITS }
+    fn find_load(&self, volume: VolumeId) -> Option<Load> {
+        self.volumes.iter().find(|entry| entry.volume == volume).map(|entry| entry.load)
     }
 
-    fn has_capacity(&self, task: TaskLoad) -> bool {
-        self.total_load + task.load <= self.get_limits(task.volume).packing_load
+    fn add_load(&mut self, added: VolumeLoad) {
+        self.total_load += added.load;
+        match self.volumes.iter_mut().find(|entry| entry.volume == added.volume) {
+            Some(entry) => entry.load += added.load,
+            None => self.volumes.push(added),
+        }
     }
 
-    fn add_task(&mut self, task: TaskLoad) {
-        if self.main_volume != Some(task.volume) {
-            if task.load > self.total_load {
-                (self.main_volume, self.other_load) = (Some(task.volume), self.total_load);
+    fn subtract_load(&mut self, removed: VolumeLoad) {
+        self.total_load = self.total_load.saturating_sub(removed.load);
+        for entry in self.volumes.iter_mut().filter(|entry| entry.volume == removed.volume) {
+            entry.load = entry.load.saturating_sub(removed.load);
+        }
+    }
+}
+
+/// Whether the loads other than the highest are not negligible.
+fn has_several_loads(loads: impl Iterator<Item = Load> + Clone) -> bool {
+    loads.clone().sum::<Load>() - loads.max().unwrap_or(0) > NEGLIGIBLE_LOAD
+}
+
+/// The loads of all loops of a pool, at one time.
+pub(super) struct Balancer {
+    pub loops: Vec<LoopLoad>,
+    /// The sum over all loops.
+    volume_loads: HashMap<VolumeId, Load>,
+}
+
+impl Balancer {
+    pub fn new(loops: Vec<LoopLoad>) -> Self {
+        let mut volume_loads = HashMap::default();
+        for entry in loops.iter().flat_map(|load| &load.volumes) {
+            *volume_loads.entry(entry.volume).or_default() += entry.load;
+        }
+        Self { loops, volume_loads }
+    }
+
+    fn is_light(&self, volume: VolumeId) -> bool {
+        self.volume_loads.get(&volume).is_none_or(|load| *load <= MAX_LIGHT_LOAD)
+    }
+
+    pub fn has_light_volumes(&self) -> bool {
+        let light = self.volume_loads.iter().filter(|(volume, _)| self.is_light(**volume));
+        has_several_loads(light.map(|(_, load)| *load))
+    }
+
+    fn get_limits(&self, index: usize, volume: VolumeId) -> Limits {
+        let load = &self.loops[index];
+        let mut active = load.volumes.iter().filter(|entry| entry.load > NEGLIGIBLE_LOAD);
+        let own_load = load.find_load(volume).unwrap_or(0);
+        let foreign_load = load.total_load.saturating_sub(own_load);
+        if self.is_light(volume) && active.all(|entry| self.is_light(entry.volume)) {
+            LIGHT_VOLUMES_LIMITS
+        } else if foreign_load <= NEGLIGIBLE_LOAD {
+            ONE_VOLUME_LIMITS
+        } else {
+            MIXED_LIMITS
+        }
+    }
+
+    fn has_capacity(&self, index: usize, added: VolumeLoad) -> bool {
+        self.loops[index].total_load + added.load
+            <= self.get_limits(index, added.volume).packing_load
+    }
+
+    /// The first loop with capacity for `added`, or else the least loaded one.
+    fn select_destination(&self, added: VolumeLoad) -> usize {
+        let mut indexes = 0..self.loops.len();
+        let least_loaded = indexes.clone().min_by_key(|index| self.loops[*index].total_load);
+        let index = indexes.find(|index| self.has_capacity(*index, added)).or(least_loaded);
+        index.expect("a pool has at least one loop")
+    }
+
+    /// The loop for a new task of `volume`.
+    pub fn select_loop(&self, volume: VolumeId) -> LoopIndex {
+        LoopIndex(self.select_destination(VolumeLoad { volume, load: 0 }))
+    }
+
+    /// The tasks of a light volume move together. The heaviest group is first.
+    fn group_tasks(&self, mut tasks: Vec<TaskLoad>) -> Vec<(VolumeLoad, Vec<TaskId>)> {
+        tasks.sort_unstable_by_key(|task| (task.volume, task.id));
+        let is_grouped =
+            |a: &TaskLoad, b: &TaskLoad| a.volume == b.volume && self.is_light(a.volume);
+        let mut groups = Vec::from_iter(tasks.chunk_by(is_grouped).map(|tasks| {
+            let (volume, load) = (tasks[0].volume, tasks.iter().map(|task| task.load).sum());
+            (VolumeLoad { volume, load }, tasks.iter().map(|task| task.id).collect())
+        }));
+        groups.sort_by_key(|(group, _)| Reverse(group.load));
+        groups
+    }
+
+    /// Returns those `tasks` of loop `source` that leave it, and applies their moves to `loops`.
+    /// `allows_packing` also moves tasks from a loop that is not busy.
+    pub fn plan_moves(
+        &mut self,
+        LoopIndex(source): LoopIndex,
+        tasks: Vec<TaskLoad>,
+        allows_packing: bool,
+    ) -> Vec<(TaskId, LoopIndex)> {
+        let mut moves = Vec::new();
+        for (rank, (group, ids)) in self.group_tasks(tasks).into_iter().enumerate() {
+            let source_load = self.loops[source].total_load;
+            let shedding_load = self.get_limits(source, group.volume).shedding_load;
+            let destination = if source_load > shedding_load {
+                let index = self.select_destination(group);
+                let remaining_load = source_load.saturating_sub(group.load);
+                let min_load =
+                    self.loops[index].total_load + MIN_LOAD_REDUCTION.min(remaining_load / 2);
+                (rank > 0 && remaining_load > min_load
+                    || shedding_load == 0 && self.has_capacity(index, group))
+                .then_some(index)
+            } else if allows_packing {
+                self.find_sibling_loop(source, group.volume)
+                    .or_else(|| (0..source).find(|index| self.has_capacity(*index, group)))
             } else {
-                self.other_load += task.load;
+                None
+            };
+            if let Some(index) = destination {
+                self.loops[source].subtract_load(group);
+                self.loops[index].add_load(group);
+                moves.extend(ids.into_iter().map(|id| (id, LoopIndex(index))));
             }
         }
-        self.total_load += task.load;
+        moves
     }
 
-    fn remove_task(&mut self, task: TaskLoad) {
-        self.total_load = self.total_load.saturating_sub(task.load);
-        if self.main_volume != Some(task.volume) {
-            self.other_load = self.other_load.saturating_sub(task.load);
-        }
+    /// A loop before `source` that has other tasks of `volume` and keeps them, if the volume is light.
+    fn find_sibling_loop(&self, source: usize, volume: VolumeId) -> Option<usize> {
+        (0..source).filter(|_| self.is_light(volume)).find(|index| {
+            let load = &self.loops[*index];
+            load.find_load(volume).is_some()
+                && load.total_load <= self.get_limits(*index, volume).shedding_load
+        })
     }
-}
-
-/// Whether light volumes share these loops. Busy volumes have light tasks in some windows too, but
-/// those are a small part of their load.
-pub(super) fn has_light_volumes(loops: &[LoopLoad]) -> bool {
-    let light_load: Load = loops.iter().map(|load| load.light_load).sum();
-    let other_load: Load = loops.iter().map(|load| load.other_load).sum();
-    light_load > NEGLIGIBLE_LOAD.max(other_load / 3)
-}
-
-/// The first loop with capacity for `task`, or else the least loaded one.
-pub(super) fn select_loop(loops: &[LoopLoad], task: TaskLoad) -> LoopIndex {
-    let least_loaded = || (0..loops.len()).min_by_key(|index| loops[*index].total_load);
-    let index = loops.iter().position(|load| load.has_capacity(task)).or_else(least_loaded);
-    LoopIndex(index.expect("a pool has at least one loop"))
-}
-
-/// Returns those `tasks` of loop `source` that leave it, and applies their moves to `loops`.
-/// `allows_packing` also moves tasks from a loop that is not busy.
-pub(super) fn plan_moves(
-    LoopIndex(source): LoopIndex,
-    mut tasks: Vec<TaskLoad>,
-    loops: &mut [LoopLoad],
-    allows_packing: bool,
-) -> Vec<(TaskId, LoopIndex)> {
-    tasks.sort_unstable_by_key(|task| (Reverse(task.load), task.id));
-    let mut moves = Vec::new();
-    for (rank, task) in tasks.into_iter().enumerate() {
-        let source_load = loops[source].total_load;
-        let destination = if source_load > loops[source].get_limits(task.volume).shedding_load {
-            let LoopIndex(index) = select_loop(loops, task);
-            let remaining_load = source_load.saturating_sub(task.load);
-            let min_load = loops[index].total_load + MIN_LOAD_REDUCTION.min(remaining_load / 2);
-            (rank > 0 && remaining_load > min_load).then_some(index)
-        } else {
-            loops[..source].iter().position(|load| allows_packing && load.has_capacity(task))
-        };
-        if let Some(index) = destination {
-            loops[source].remove_task(task);
-            loops[index].add_task(task);
-            moves.push((task.id, LoopIndex(index)));
-        }
-    }
-    moves
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// `loops` lists the volume and load of each task. Returns the index within loop `source`, and
-    /// the destination, of each task that moves.
-    fn list_moves(source: usize, loops: &[&[(u8, Load)]]) -> Vec<(usize, usize)> {
-        let list_tasks = |index: usize| -> Vec<_> {
-            let build_task = |(id, &(volume, load)): (_, &(u8, _))| TaskLoad {
-                id: TaskId(id),
-                volume: VolumeId(volume.into()),
-                load,
-            };
-            loops[index].iter().enumerate().map(build_task).collect()
+    /// Each pair is the volume and the load of a task.
+    fn build_tasks(pairs: &[(u8, Load)]) -> Vec<TaskLoad> {
+        let build_task = |(id, &(volume, load)): (_, &(u8, _))| TaskLoad {
+            id: TaskId(id),
+            volume: VolumeId(volume.into()),
+            load,
         };
-        let sum_tasks =
-            |tasks: Vec<TaskLoad>| LoopLoad::new(tasks.iter().map(|task| task.load).sum(), &tasks);
-        let mut loads: Vec<_> = (0..loops.len()).map(list_tasks).map(sum_tasks).collect();
-        let moves = plan_moves(LoopIndex(source), list_tasks(source), &mut loads, true);
+        pairs.iter().enumerate().map(build_task).collect()
+    }
+
+    fn build_balancer(loops: &[&[(u8, Load)]]) -> Balancer {
+        Balancer::new(loops.iter().map(|pairs| LoopLoad::new(&build_tasks(pairs))).collect())
+    }
+
+    /// Returns the index within loop `source`, and the destination, of each task that moves.
+    fn list_moves(source: usize, loops: &[&[(u8, Load)]]) -> Vec<(usize, usize)> {
+        let moves =
+            build_balancer(loops).plan_moves(LoopIndex(source), build_tasks(loops[source]), true);
         moves.into_iter().map(|(id, destination)| (id.0, destination.0)).collect()
     }
 
     #[test]
-    fn light_volumes_are_many_small_tasks_beside_the_main_volume() {
-        let build_loop = |loads: &[Load]| {
-            let build_task = |(volume, load): (u8, &Load)| TaskLoad {
-                id: TaskId(volume.into()),
-                volume: VolumeId(volume.into()),
-                load: *load,
-            };
-            LoopLoad::new(loads.iter().sum(), &Vec::from_iter((1..).zip(loads).map(build_task)))
-        };
-        let (busy, light) = (build_loop(&[900]), build_loop(&[20; 4]));
-        assert!(has_light_volumes(&[busy, light]));
-        assert!(!has_light_volumes(&[busy, build_loop(&[1; 15])]));
-        assert!(!has_light_volumes(&[light, build_loop(&[100; 3])]));
+    fn busy_and_idle_volumes_are_not_light_ones() {
+        let has_light_volumes =
+            |load| build_balancer(&[&[(1, 900)], &[(2, load), (3, load)]]).has_light_volumes();
+        assert_eq!([1, 100, 400].map(has_light_volumes), [false, true, false]);
+    }
+
+    #[test]
+    fn tasks_of_a_light_volume_move_together_and_join_each_other() {
+        let overloaded = [(1, 150), (1, 150), (2, 140), (2, 140), (3, 100), (3, 100)];
+        assert_eq!(list_moves(0, &[&overloaded, &[]]), [(2, 1), (3, 1)]);
+        assert_eq!(list_moves(1, &[&[(1, 280), (2, 200)], &[(2, 50), (3, 50)]]), [(0, 0)]);
     }
 
     #[test]
@@ -189,7 +261,7 @@ mod tests {
 
     #[test]
     fn task_returns_to_the_first_loop_with_capacity_for_its_volume() {
-        assert_eq!(list_moves(2, &[&[(2, 200)], &[(1, 400)], &[(1, 200), (1, 150)]]), [(0, 1)]);
+        assert_eq!(list_moves(2, &[&[(2, 200)], &[(1, 300)], &[(1, 200), (1, 150)]]), [(0, 1)]);
         assert_eq!(list_moves(0, &[&[(1, 200), (1, 100)], &[]]), []);
     }
 

@@ -9,9 +9,8 @@ use std::task::{Wake, Waker};
 use mio::Interest;
 use pipevol_protocol::{Stage, StageScope};
 
-use super::pool::{LoopIndex, Loops, TaskId};
+use super::pool::{DedicatedLoop, LoopIndex, Loops, TaskId};
 use super::sources::{Registration, Sources};
-use super::{Mailbox, Task};
 use crate::LatencyRecorder;
 
 /// Identifies one task.
@@ -66,18 +65,8 @@ impl Context {
         self.handle.loops.stage_registry.create_recorder(scope, stage)
     }
 
-    /// Takes the event loops in rotation.
-    pub(crate) fn select_pinned_loop(&self) -> LoopIndex {
-        self.handle.loops.select_pinned_loop()
-    }
-
-    /// Creates a task that stays on one event loop.
-    pub(crate) fn spawn_pinned<T: Task>(
-        &self,
-        index: LoopIndex,
-        create_task: impl FnOnce(&Context) -> io::Result<T>,
-    ) -> io::Result<Mailbox<T::Message>> {
-        self.handle.loops.spawn_task(index, None, |context, _| create_task(context))
+    pub(crate) fn create_dedicated_loop(&self) -> io::Result<DedicatedLoop> {
+        self.handle.loops.create_dedicated_loop()
     }
 }
 

@@ -23,20 +23,18 @@ fn compute_load(busy: Duration, elapsed: Duration) -> Load {
 
 struct Window {
     started_at: Instant,
-    /// Includes the pinned tasks, which `task_durations` omits.
-    total_duration: Duration,
     task_durations: HashMap<(TaskId, VolumeId), Duration>,
 }
 
 impl Window {
     fn new(started_at: Instant) -> Self {
-        Self { started_at, total_duration: Duration::ZERO, task_durations: HashMap::default() }
+        Self { started_at, task_durations: HashMap::default() }
     }
 }
 
 pub(super) struct LoadSample {
     pub loop_load: LoopLoad,
-    /// The tasks that had a turn and can move.
+    /// The tasks that had a turn.
     pub task_loads: Vec<TaskLoad>,
     pub allows_packing: bool,
 }
@@ -51,19 +49,14 @@ impl LoadMeter {
         Self { window: Window::new(now), packing_window: Window::new(now) }
     }
 
-    /// `volume` is `None` for a pinned task.
-    pub fn record_turn(&mut self, id: TaskId, volume: Option<VolumeId>, duration: Duration) {
-        let duration = duration.min(MAX_COUNTED_TURN);
-        self.window.total_duration += duration;
-        if let Some(volume) = volume {
-            *self.window.task_durations.entry((id, volume)).or_default() += duration;
-        }
+    pub fn record_turn(&mut self, id: TaskId, volume: VolumeId, duration: Duration) {
+        *self.window.task_durations.entry((id, volume)).or_default() +=
+            duration.min(MAX_COUNTED_TURN);
     }
 
-    pub fn remove_task(&mut self, id: TaskId, volume: Option<VolumeId>) {
+    pub fn remove_task(&mut self, id: TaskId, volume: VolumeId) {
         for window in [&mut self.window, &mut self.packing_window] {
-            let duration = volume.and_then(|volume| window.task_durations.remove(&(id, volume)));
-            window.total_duration -= duration.unwrap_or_default();
+            window.task_durations.remove(&(id, volume));
         }
     }
 
@@ -73,7 +66,6 @@ impl LoadMeter {
             return None;
         }
         let mut window = std::mem::replace(&mut self.window, Window::new(now));
-        self.packing_window.total_duration += window.total_duration;
         for (id, duration) in &window.task_durations {
             *self.packing_window.task_durations.entry(*id).or_default() += *duration;
         }
@@ -85,7 +77,7 @@ impl LoadMeter {
         let task_loads: Vec<_> = (window.task_durations.iter())
             .map(|(&(id, volume), duration)| TaskLoad { id, volume, load: to_load(*duration) })
             .collect();
-        let loop_load = LoopLoad::new(to_load(window.total_duration), &task_loads);
+        let loop_load = LoopLoad::new(&task_loads);
         Some(LoadSample { loop_load, task_loads, allows_packing })
     }
 }
@@ -97,8 +89,8 @@ pub(super) struct PublishedLoad(Mutex<Option<(Instant, LoopLoad)>>);
 impl PublishedLoad {
     /// Returns `None` if the loop has been asleep or blocked for several windows.
     pub fn get_load(&self, now: Instant) -> Option<LoopLoad> {
-        let is_recent = |(time, _): &(Instant, LoopLoad)| now < *time + 3 * WINDOW_DURATION;
-        lock_mutex(&self.0).filter(is_recent).map(|(_, load)| load)
+        let is_recent = |(time, _): &&(Instant, LoopLoad)| now < *time + 3 * WINDOW_DURATION;
+        lock_mutex(&self.0).as_ref().filter(is_recent).map(|(_, load)| load.clone())
     }
 
     pub fn set_load(&self, now: Instant, load: LoopLoad) {

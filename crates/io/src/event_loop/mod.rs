@@ -17,6 +17,7 @@ use std::time::Instant;
 
 pub use context::Context;
 pub use mailbox::Mailbox;
+pub(crate) use pool::DedicatedLoop;
 pub use pool::EventLoopPool;
 pub use sources::Registration;
 

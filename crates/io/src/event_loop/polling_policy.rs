@@ -10,8 +10,9 @@
 
 use std::time::{Duration, Instant};
 
-use super::balancer::{Load, LoopLoad, has_light_volumes};
+use super::balancer::{Balancer, Load};
 use super::contention::ContentionMeter;
+use super::pool::LoopIndex;
 
 /// How long one call of `allow_polling` lasts.
 const PERMISSION_DURATION: Duration = Duration::from_millis(50);
@@ -65,10 +66,11 @@ impl PollingPolicy {
         }
     }
 
-    /// `load` is that of the calling thread's loop, and `loops` are those of its pool.
-    pub fn record_load(&mut self, now: Instant, load: LoopLoad, loops: &[LoopLoad]) {
+    /// `index` is the calling thread's loop.
+    pub fn record_load(&mut self, now: Instant, index: LoopIndex, balancer: &Balancer) {
+        let (loops, load) = (&balancer.loops, &balancer.loops[index.0]);
         self.is_contended =
-            has_light_volumes(loops) && self.contention_meter.detect_contention(now);
+            balancer.has_light_volumes() && self.contention_meter.detect_contention(now);
         self.is_shared = load.is_shared();
         let is_long = !self.is_shared
             && load.total_load >= MIN_LONG_POLL_LOAD

@@ -1,6 +1,7 @@
 //! The thread-safe side of the event loops: spawning tasks, and delivering them to a loop.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
@@ -8,7 +9,7 @@ use std::time::Instant;
 
 use pipevol_protocol::{VolumeId, define_counter};
 
-use super::balancer::{self, FULL_LOAD, LoopLoad, TaskLoad};
+use super::balancer::{Balancer, LoopLoad};
 use super::load_meter::PublishedLoad;
 use super::mailbox::{Receiver, TaskWithReceiver};
 use super::scheduler::{self, TaskEntry};
@@ -37,12 +38,17 @@ impl EventLoopPool {
     pub fn new(loop_count: Option<usize>) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let default_count = (core_count / CORES_PER_LOOP).min(MAX_DEFAULT_LOOP_COUNT);
-        let loops = (0..loop_count.unwrap_or(default_count).max(1)).map(|_| EventLoop::default());
+        let loop_count = loop_count.unwrap_or(default_count).max(1);
+        Self::with_loops(0..loop_count, StageRegistry::default())
+    }
+
+    fn with_loops(numbers: Range<usize>, stage_registry: StageRegistry) -> Self {
         Self(Arc::new(Loops {
-            loops: loops.collect(),
+            first_number: numbers.start,
+            loops: numbers.map(|_| EventLoop::default()).collect(),
             next_task_id: 1.into(),
-            pinned_count: 0.into(),
-            stage_registry: StageRegistry::default(),
+            dedicated_pools: Mutex::new(Some(Vec::new())),
+            stage_registry,
         }))
     }
 
@@ -57,9 +63,7 @@ impl EventLoopPool {
         volume: VolumeId,
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        let new_task = TaskLoad { id: TaskId::default(), volume, load: 0 };
-        let index = balancer::select_loop(&self.0.list_loads(Instant::now()), new_task);
-        self.0.spawn_task(index, Some(volume), create_task)
+        self.0.spawn_task(volume, create_task)
     }
 }
 
@@ -73,13 +77,40 @@ impl Drop for EventLoopPool {
             // A panic of the thread has already been printed.
             let _ = thread.map(JoinHandle::join);
         }
+        let _dedicated_pools = lock_mutex(&self.0.dedicated_pools).take();
+    }
+}
+
+/// An event loop for tasks whose system calls can block. No other task moves to it. It stops with its pool.
+#[derive(Clone)]
+pub(crate) struct DedicatedLoop(Arc<Loops>);
+
+impl DedicatedLoop {
+    pub fn spawn_task<T: Task>(
+        &self,
+        create_task: impl FnOnce(&Context) -> io::Result<T>,
+    ) -> io::Result<Mailbox<T::Message>> {
+        self.0.spawn_task(VolumeId(0), |context, _| create_task(context))
+    }
+
+    /// Makes the loop drop its tasks and end its thread.
+    pub fn stop(&self) {
+        self.0.get_loop(LoopIndex(0)).update_inbox(|inbox| inbox.is_stopped = true);
+    }
+
+    /// See [`Context::allow_polling`].
+    pub fn allow_polling(&self) {
+        self.0.get_loop(LoopIndex(0)).has_polling_request.store(true, Ordering::Relaxed);
     }
 }
 
 pub(super) struct Loops {
     loops: Vec<EventLoop>,
     next_task_id: AtomicUsize,
-    pinned_count: AtomicUsize,
+    /// The first loop's number in thread names and metrics.
+    pub first_number: usize,
+    /// Each has one loop. It is `None` once this pool has stopped.
+    dedicated_pools: Mutex<Option<Vec<EventLoopPool>>>,
     pub stage_registry: StageRegistry,
 }
 
@@ -115,8 +146,14 @@ impl Loops {
         &self.loops[index.0]
     }
 
-    pub fn select_pinned_loop(&self) -> LoopIndex {
-        LoopIndex(self.pinned_count.fetch_add(1, Ordering::Relaxed) % self.loops.len())
+    pub fn create_dedicated_loop(&self) -> io::Result<DedicatedLoop> {
+        let mut pools = lock_mutex(&self.dedicated_pools);
+        let pools = pools.as_mut().ok_or_else(create_stopped_error)?;
+        let number = self.loops.len() + pools.len();
+        let pool = EventLoopPool::with_loops(number..number + 1, self.stage_registry.clone());
+        let dedicated = DedicatedLoop(pool.0.clone());
+        pools.push(pool);
+        Ok(dedicated)
     }
 
     pub fn list_loads(&self, now: Instant) -> Vec<LoopLoad> {
@@ -125,10 +162,10 @@ impl Loops {
 
     pub fn spawn_task<T: Task>(
         self: &Arc<Self>,
-        index: LoopIndex,
-        volume: Option<VolumeId>,
+        volume: VolumeId,
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
+        let index = Balancer::new(self.list_loads(Instant::now())).select_loop(volume);
         self.start_thread(index)?;
         let id = TaskId(self.next_task_id.fetch_add(1, Ordering::Relaxed));
         let context = Context::new(self.clone(), id, index);
@@ -153,7 +190,7 @@ impl Loops {
         let event_loop = self.get_loop(index);
         let mut thread = lock_mutex(&event_loop.thread);
         if lock_mutex(&event_loop.inbox).is_stopped {
-            return Err(io::Error::other("the event loop has stopped"));
+            return Err(create_stopped_error());
         }
         if thread.is_none() {
             let (handle, poll_waker) = scheduler::start_thread(self.clone(), index)?;
@@ -164,12 +201,16 @@ impl Loops {
     }
 }
 
+fn create_stopped_error() -> io::Error {
+    io::Error::other("the event loop has stopped")
+}
+
 impl EventLoop {
     fn get_load(&self, now: Instant) -> LoopLoad {
         self.load.get_load(now).unwrap_or_else(|| {
             let is_blocked =
                 self.poll_waker.get().is_some() && !lock_mutex(&self.inbox).is_sleeping;
-            LoopLoad::new(if is_blocked { FULL_LOAD } else { 0 }, &[])
+            if is_blocked { LoopLoad::BLOCKED } else { LoopLoad::default() }
         })
     }
 

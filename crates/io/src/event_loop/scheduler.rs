@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use pipevol_protocol::{Stage, StageScope, VolumeId};
 
-use super::balancer::plan_moves;
+use super::balancer::Balancer;
 use super::load_meter::LoadMeter;
 use super::mailbox::Runnable;
 use super::poller::Poller;
@@ -29,7 +29,8 @@ pub(super) fn start_thread(
     index: LoopIndex,
 ) -> io::Result<(JoinHandle<()>, mio::Waker)> {
     let (poller, poll_waker) = Poller::new()?;
-    let scope = StageScope { event_loop: Some(index.0), ..StageScope::default() };
+    let number = loops.first_number + index.0;
+    let scope = StageScope { event_loop: Some(number), ..StageScope::default() };
     let mut scheduler = Scheduler {
         turn_recorder: loops.stage_registry.create_recorder(scope, Stage::LoopTurn),
         lag_recorder: loops.stage_registry.create_recorder(scope, Stage::LoopLag),
@@ -43,7 +44,7 @@ pub(super) fn start_thread(
         trim_deadline: None,
     };
     let thread =
-        std::thread::Builder::new().name(format!("event-loop-{index}")).spawn(move || {
+        std::thread::Builder::new().name(format!("event-loop-{number}")).spawn(move || {
             if let Err(error) = shorten_time_slice() {
                 tracing::debug!(%error, "the event loop keeps the default time slice");
             }
@@ -68,8 +69,7 @@ pub(super) fn start_thread(
 pub(super) struct TaskEntry {
     pub task: Box<dyn Runnable>,
     pub context: Context,
-    /// `None` for a task that serves its loop, and so is pinned to it.
-    pub volume: Option<VolumeId>,
+    pub volume: VolumeId,
     /// The task's entry in `timers`. It may be earlier than the task last asked for.
     pub deadline: Option<Instant>,
 }
@@ -200,18 +200,21 @@ impl Scheduler {
         let Some(sample) = self.load_meter.poll_sample(now) else { return };
         let mut loads = self.loops.list_loads(now);
         loads[self.index.0] = sample.loop_load;
-        self.poller.policy.record_load(now, sample.loop_load, &loads);
-        for (id, index) in
-            plan_moves(self.index, sample.task_loads, &mut loads, sample.allows_packing)
+        let mut balancer = Balancer::new(loads);
+        self.poller.policy.record_load(now, self.index, &balancer);
+        for (id, index) in balancer.plan_moves(self.index, sample.task_loads, sample.allows_packing)
         {
             // Without another thread, the task continues on this one.
             if self.loops.start_thread(index).is_ok() {
-                self.loops.get_loop(index).load.set_load(now, loads[index.0]);
+                self.loops.get_loop(index).load.set_load(now, balancer.loops[index.0].clone());
                 let entry = self.remove_task(id);
                 self.loops.deliver_task(index, entry);
             }
         }
-        self.loops.get_loop(self.index).load.set_load(now, loads[self.index.0]);
+        self.loops
+            .get_loop(self.index)
+            .load
+            .set_load(now, balancer.loops.swap_remove(self.index.0));
     }
 }
 

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 /// The longest time between two batches.
-const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(250);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(150);
 /// A batch of this size leaves at once, so a client with a backlog does not wait for the interval.
 const MAX_BATCH_BYTES: u64 = 512 << 10;
 /// The depth is evaluated once in this time.

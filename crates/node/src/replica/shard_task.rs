@@ -68,7 +68,7 @@ impl LinkEntry {
         &mut self,
         id: LinkId,
         shard: &mut ReplicaShard,
-        context: &Context,
+        allow_polling: impl Fn(),
     ) -> Result<(), LinkError> {
         if !std::mem::take(&mut self.has_buffered_frames) {
             self.link.receive()?;
@@ -83,7 +83,7 @@ impl LinkEntry {
                 Request::Open(_) => {
                     return Err(io::Error::other("the controller sent a second Open").into());
                 }
-                Request::AllowPolling => context.allow_polling(),
+                Request::AllowPolling => allow_polling(),
                 _ => shard.handle_request(now, id, frame),
             }
         }
@@ -134,9 +134,13 @@ impl ShardTask {
     }
 
     fn receive_requests(&mut self) {
+        let allow_polling = || {
+            self.context.allow_polling();
+            self.disk_queue.allow_polling();
+        };
         self.links.retain(|id, entry| {
             !entry.has_input() || {
-                let result = entry.deliver_frames(*id, &mut self.shard, &self.context);
+                let result = entry.deliver_frames(*id, &mut self.shard, allow_polling);
                 check_link_result(&mut self.shard, *id, result)
             }
         });

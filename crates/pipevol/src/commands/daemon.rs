@@ -5,9 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use pipevol_api::{NodeRole, load_config};
-use rustix::process::{Signal, getpid, kill_process};
+use rustix::process::{Resource, Signal, getpid, getrlimit, kill_process};
 
 use crate::signals::listen_for_stop_signal;
+
+const DESCRIPTOR_TABLE_SIZE: u64 = 16_384;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,8 +55,15 @@ pub fn run(role: NodeRole, arguments: Arguments) -> Result<()> {
     }
 }
 
+/// Once a process has threads, each growth of this table blocks their opens for an RCU grace period.
+fn expand_descriptor_table() -> io::Result<()> {
+    let size = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(DESCRIPTOR_TABLE_SIZE);
+    Ok(rustix::io::fcntl_dupfd_cloexec(io::stderr(), size as i32 - 1).map(drop)?)
+}
+
 fn run_daemon(role: NodeRole, arguments: &Arguments) -> Result<()> {
     tracing::info!(%role, version = env!("CARGO_PKG_VERSION"), "starting");
+    expand_descriptor_table()?;
     let stop_signal = listen_for_stop_signal()?;
     let shutdown = async {
         stop_signal.await;

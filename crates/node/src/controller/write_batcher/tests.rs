@@ -3,6 +3,8 @@ use std::collections::VecDeque;
 use super::*;
 
 const STEP: Duration = Duration::from_micros(10);
+const MAX_BATCHES_PER_SECOND: u32 =
+    (SECOND.as_micros() / MAX_BATCH_INTERVAL.as_micros()) as u32 + 1;
 const SECOND: Duration = Duration::from_secs(1);
 /// No depth in these tests reaches this rate, so the client runs a closed loop.
 const UNLIMITED_RATE: u32 = 10_000_000;
@@ -70,7 +72,7 @@ fn client_with_its_own_rate_is_batched_without_polling() {
     for rate in [20_000, 80_000, 160_000] {
         let counts = Simulation::new(256).run_client(rate, SECOND);
         assert!(
-            counts.batch_count <= 4000 && counts.polling_window_count == 0,
+            counts.batch_count <= MAX_BATCHES_PER_SECOND && counts.polling_window_count == 0,
             "{rate}: {counts:?}"
         );
     }
@@ -98,7 +100,10 @@ fn client_with_a_backlog_catches_up_and_is_batched_again() {
     assert!(simulation.run_client(80_000, 8 * WINDOW_DURATION).polling_window_count > 0);
     assert!(simulation.unsent_count < 1.0);
     let counts = simulation.run_client(80_000, SECOND);
-    assert!(counts.batch_count <= 4000 && counts.polling_window_count == 0, "{counts:?}");
+    assert!(
+        counts.batch_count <= MAX_BATCHES_PER_SECOND && counts.polling_window_count == 0,
+        "{counts:?}"
+    );
 }
 
 #[test]
