@@ -254,3 +254,26 @@ Two commits before 52206b1, on ext4 and beside a simulator run, 74 of 76 episode
 The journal now compares each marker file with what it last wrote there. My first version read them before the store's own metadata.
 That made the first scan of a scrub so long on a starved node that `member_that_is_somewhat_slower_than_its_loaded_peers_is_not_evicted`
 failed. The reads now run concurrently.
+
+## Disk states, the memory budget and maintenance
+
+A model that wrote none of these features listed the promises added after release 0.3.0. It also read commit 87724c4, which permits no
+new outcome: `abandon_proxied_connections` still displaces connections on purpose.
+
+| Promise | Episode | Fails with |
+|---|---|---|
+| A failed disk is named, and its replicas are replaced at once | `replace_failed_disk` | |
+| A drained disk can be erased | `interrupt_disk_drain`, `drain_only_intact_disk` | |
+| The last healthy replica is not removed, and a disk that is added again is stale | `remove_member_disks` | |
+| Maintenance defers a replacement while two copies remain | `lose_replica_during_maintenance` | |
+| Unsynced writes stay within the budget, and none is dropped | `cut_power_at_memory_limit` | A budget of 1 GiB |
+| A stalled client stops no other connection or volume | `stall_clients_at_memory_limit` | |
+| An overdue proof delays no other write | `overwrite_stalled_connection` | Release 0.3.0: 100 writes take 29.7 s |
+| A salvage waits for each replica on a running node | `salvage_beside_unreachable_replica` | Release 0.3.0 |
+| A replica that is restored with its memory is stale | `restore_replica_with_its_memory` | |
+
+Each passed on a debug build and ext4. The salvage episode first expected the command to wait. It exits after 10 s and names the
+replica, while the salvage continues; the episode now requires that.
+
+Only other tests cover resident memory, the open-file limit, read-only and unmounted disks, placement by free space, a salvage
+during a snapshot's creation, a restored controller, and a takeover that keeps a damaged store.

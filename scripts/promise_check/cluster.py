@@ -30,6 +30,8 @@ class Topology:
     disk_size_mib: int | None = None
     # Enables the journal on tmpfs too.
     needs_journal: bool = False
+    # Config keys by role or node.
+    settings: dict = dataclasses.field(default_factory=dict)
 
 
 @dataclasses.dataclass
@@ -92,6 +94,9 @@ class FaultCluster(TemporaryCluster):
         if self.topology.disk_size_mib and node in self.replicas:
             return self._scratch_directory / node
         return self.get_data_directory(node)
+
+    def create_scratch_directory(self):
+        return Path(tempfile.mkdtemp(dir=self._scratch_directory))
 
     def get_witness_directory(self, node):
         """Returns the directory that holds a replica's witnesses and staging ring."""
@@ -212,7 +217,7 @@ class FaultCluster(TemporaryCluster):
             disks.clear_directory(image)
 
     def back_up_metadata(self):
-        path = Path(tempfile.mkdtemp(dir=self._scratch_directory)) / "backup.json"
+        path = self.create_scratch_directory() / "backup.json"
         self.run_logged_command("metadata", "backup", path)
         return path
 
@@ -260,7 +265,7 @@ class FaultCluster(TemporaryCluster):
             scheme = "https" if self.topology.uses_tls else "http"
             urls = [f"{scheme}://{addresses[name]}" for name in self.managers]
             settings |= {f"{role}.cluster.managers": urls for role in ("controller", "replica")}
-        self.apply_settings(settings)
+        self.apply_settings(settings | self.topology.settings)
 
     def _change_node_boot_id(self, name):
         """Returns the path of the file that holds it."""

@@ -115,15 +115,19 @@ class NbdConnection:
         self.pending[cookie] = operation
         self._operations.append(operation)
 
+    def send_bytes(self):
+        """Sends what the socket accepts now, and reads no reply."""
+        # After a failed send, the replies that have arrived still count.
+        with contextlib.suppress(BlockingIOError, ConnectionError):
+            if self._output:
+                del self._output[: self._socket.send(self._output)]
+
     def transfer_bytes(self, timeout_s=0.05):
         """Sends and receives what the socket allows, after waiting at most timeout_s for it."""
         poller = select.poll()
         poller.register(self._socket, select.POLLIN | (select.POLLOUT if self._output else 0))
         poller.poll(timeout_s * 1000)
-        # After a failed send, the replies that have arrived still count.
-        with contextlib.suppress(BlockingIOError, ConnectionError):
-            if self._output:
-                del self._output[: self._socket.send(self._output)]
+        self.send_bytes()
         try:
             data = self._socket.recv(1 << 18)
         except BlockingIOError:

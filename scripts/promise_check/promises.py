@@ -19,6 +19,9 @@ class Promise(enum.Enum):
     LOCAL_DAMAGE = "Damage loses no block that has an intact copy, and no intact copy is erased."
     TWO_COPIES = "One bad copy of a superblock, manifest, log, frame header or marker loses nothing."
     FULL_DISKS = "Full disks fail only writes, with ENOSPC, and only until there is space."
+    DISK_CHANGES = "A disk's failure, drain or removal loses nothing. The last copy is not removed."
+    MEMORY_BUDGET = "Unsynced writes stay within the memory budget, by backpressure and not by loss."
+    STALLED_CLIENTS = "A client that reads no replies blocks no other connection or volume."
     METADATA = "Old or lost metadata loses no volume, snapshot or write without consent."
     RECOVERY = "After the faults end, the volume becomes healthy by itself. No daemon crashes."
 

@@ -3,9 +3,12 @@
 import contextlib
 import time
 
+from harness import HarnessError
+
+from .. import disks
 from ..episode import register_episode
 from ..history import Kind, Operation, Outcome
-from ..promises import Promise
+from ..promises import Promise, Violation, require_condition
 from ..sectors import get_block_sectors
 
 
@@ -163,6 +166,59 @@ def salvage_stale_replica(context):
         volume.wait_for_requests()
         cluster.start_nodes()
         volume.wait_until_healthy()
+
+
+@register_episode(Promise.DURABLE)
+def salvage_beside_unreachable_replica(context):
+    """Salvages while only the manager reaches the newest stale replica. The salvage must wait."""
+    cluster = context.start_cluster(uses_proxies=True)
+    volume = context.create_volume()
+    oldest, newer, survivor = context.shuffle_items(cluster.replicas)
+    with volume.start_workload():
+        context.evict_replicas(volume, [oldest])
+        volume.wait_for_requests()
+        eviction_time = time.monotonic()
+        context.evict_replicas(volume, [newer])
+    with volume.permit_outage():
+        cluster.kill_nodes(survivor)
+        cluster.network.partition_nodes(cluster.controllers, [newer])
+        cluster.start_nodes(oldest, newer)
+        volume.require_failure(Promise.NO_STALE_REPLICA, Kind.READ)
+        volume.run_command("detach")
+        try:
+            volume.run_command("salvage", "--yes")
+        except HarnessError as error:
+            require_condition(f"waits for {newer}" in str(error), Promise.DURABLE, str(error))
+        else:
+            raise Violation(Promise.DURABLE, f"the salvage did not wait for {newer}")
+        cluster.network.heal_partitions()
+        volume.wait_for_recovery(lambda: newer in volume.list_members(), f"has the member {newer}")
+        volume.attach_export()
+    volume.accept_loss(durable_before=eviction_time)
+
+
+@register_episode(Promise.NO_STALE_REPLICA)
+def restore_replica_with_its_memory(context):
+    """Restores one replica's disk, witnesses and staging ring together, under load."""
+    cluster = context.start_cluster()
+    volume = context.create_volume()
+    node = context.generator.choice(cluster.replicas)
+    memory_image = cluster.create_scratch_directory()
+    restarted_nodes = context.draw_subset(["controller-1"])
+    with volume.start_workload():
+        volume.wait_for_requests()
+        cluster.pause_nodes(node)
+        disks.copy_directory(cluster.get_witness_directory(node), memory_image)
+        disk_images = cluster.capture_disks(node)
+        volume.wait_for_requests()
+        volume.wait_until_healthy()
+        outcomes = [Outcome.DISCONNECTED] * len(restarted_nodes)
+        with volume.permit_outcomes(*outcomes), volume.check_loss_report():
+            cluster.kill_nodes(*restarted_nodes)
+            cluster.restore_disks(disk_images)
+            disks.copy_directory(memory_image, cluster.get_witness_directory(node))
+            cluster.start_nodes()
+        volume.wait_for_requests()
 
 
 @register_episode(Promise.DURABLE)
