@@ -53,3 +53,17 @@ snapshot had its expected SHA-256, and `verify` and a 3 s `pipevol bench` passed
 
 At 2027d41, an upgrade from 962f96b node by node worked in the runbook's order. Two other mixes failed, and named no version. A new controller under an
 old manager failed every write of a `healthy` volume. An old replica could not decode the lost mark of a new controller, and its rebuild did not end.
+
+## Upgrades after release 0.3.0
+
+The same check passed with a debug build of 502d01d, and again after a SIGKILL of each upgraded cluster.
+
+| From | Stopped by | Flushed blocks only in each replica's journal |
+|---|---|---|
+| 90df27a | SIGTERM; SIGKILL | It has no journal |
+| 962f96b | SIGTERM; SIGKILL, with and without a loss of the witnesses | At least one after each SIGKILL |
+| c797e57 | SIGTERM; SIGKILL | The same |
+
+A rolling upgrade from c797e57 restarted the manager, each replica and then the controller. The promise check's clients loaded two volumes and
+a clone, and a snapshot followed each step. Its checkers found no violation in 151,914 requests, and each member alone then served the same data.
+Only the controller's restart was permitted to close connections.
