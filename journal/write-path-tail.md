@@ -62,3 +62,43 @@ Commit 160b65c on a fast, quiet VM, with 2 GiB, in alternating trials of 6 s. Th
 Single trials followed, without the model, while the host withheld 0.05 to 0.3 cores. The main job's p99 was 3.4 ms with five shards, 3.9 on an empty
 500 GB volume, 2.6 on xfs and 6.0 through vhost-user-blk. The longest write was 20 ms with a killed replica, and 459 with a paused one.
 With 1.8 cores withheld, and room for only 1.5 times the data, an 8 GiB volume fell 9 s behind. With snapshots and 0.75 cores withheld, a 6 GiB one fell 2.6 s behind.
+
+## Blocked event loops
+
+A sampler read the kernel stack of every event loop in uninterruptible sleep, each 2 ms, during the main job and the 15 volumes. A CPU profile cannot show these waits.
+
+| The loop waited in | Cause | Change |
+|---|---|---|
+| `blk_mq_get_tag`, `ext4_map_blocks` | `io_uring_enter` waits for a request tag, or for the lock of the extent tree | Each disk's io_uring and journal have their own loop |
+| `blkdev_issue_flush` | A write with `RWF_DSYNC` that completes during its submission runs its flush there | The same |
+| `shmem_file_write_iter` | On tmpfs, an inline write waits for `fallocate` or a hole punch | Meanwhile, that file's writes go to a worker |
+| `expand_files` | The descriptor table grows, which takes an RCU grace period | A daemon expands it before it has threads |
+
+I had assumed that an io_uring submission never blocks. The second row could have held every write of a loop for a whole flush stall.
+The earlier trial of a separate loop had cost commits and depth 256, probably because that loop never polled. It now polls with its stores, and wakes a store once for a group of data writes.
+
+## Headroom on a slow VM
+
+Three quiet Zen 3 VMs, with alternating trials of 3 or 4 s on 1 GiB. The switches are those of [the shared server](shared-server.md).
+
+| VM | Variant | Main job's p99, ms | Cores | p99 at 160,000/s | Writes/s at depth 256 |
+|---|---|---|---|---|---|
+| 1 | Loops pack to 70% and shed above 85%, with 250 µs batches | 2.08, 1.80, 1.87 | 4.6–5.0 | 914, 6.2, 113 | 197k, 200k |
+| | 55% and 70%, and a busy io_uring has its loop | 1.78, 1.57, 1.70 | 4.8–5.1 | 18, 1,469, 7.9 | |
+| | Batches of at most 128 KiB | 1.76, 1.79, 1.99 | 4.6–4.8 | 19, 78, 57 | |
+| | Every loop runs at most once in 150 µs | 2.38, 2.19, 2.28 | 3.4–3.8 | 1,443, 4.8, 1,445 | |
+| | mimalloc with huge pages | 1.80, 2.00, 1.70 | 4.5 | 1,609, 8.0, 1,489 | 194k, 208k |
+| | Three shards | 1.53, 1.66, 1.61 | 5.6–5.7 | 2.8, 1,558, 2.2 | 230k, 233k |
+| | The model | 1.53, 35, 1.67 | 2.0–2.2 | 2,410, 2,605, 1,290 | |
+| 2 | Release 0.3.0 | 1.98, 2.03 | 4.8–4.9 | | 197k, 195k |
+| | The disk's own loop | 1.82, 1.92 | 4.9–5.0 | | 220k, 202k |
+| | And writeback in groups of 48 blocks | 2.07, 1.85 | 4.7–4.8 | | |
+| 3 | The disk's own loop, 55% and 70%, and 128 KiB | 1.53, 2.05, 1.85 | 5.0–5.2 | | |
+| | With 40% and 55% | 1.75, 1.70, 1.57 | 4.9–5.0 | | |
+| | **With 150 µs batches** | 1.50, 1.54, 1.33 | 5.4–5.7 | | |
+
+pipevol's trials above 1,400 ms had a flush p50 of 44 ms or more, so the disk had probably throttled them.
+The p99 matters more than the cores, so batches now leave after 150 µs, which also makes the 128 KiB limit unnecessary. Three shards cost more cores for the same p99, and half again as many messages for each flush of a light volume.
+
+A new 500 GB volume has a p99 of 9 to 14 ms, with a longest write of 21 to 27 ms, although no round trip to a replica took over 7 ms. Only its first second has unstaged writes.
+I blamed the slow growth of the space reserve, but making it 16 times as fast changed nothing. The cause of that backlog is not known.
