@@ -940,3 +940,30 @@ fn recovery_that_gives_up_writes_fails_the_export_of_a_cleanly_stopped_controlle
     assert!(simulation.read_block(0)? == expected);
     Ok(())
 }
+
+/// Only a controller node knows the history with the higher epoch.
+#[test]
+fn recovery_does_not_select_a_history_whose_member_was_rebuilt_into_another() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let copy = simulation.cluster.get_metadata().clone();
+    let image = simulation.cluster.save_disk_image(REPLICAS[2]);
+    simulation.reduce_members(&REPLICAS[2..])?;
+    for _ in 0..2 {
+        simulation.cluster.kill_node(CONTROLLER)?;
+        simulation.cluster.start_node(CONTROLLER);
+        simulation.run_for(5 * SECOND)?;
+    }
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.cluster.restore_disk(REPLICAS[2], image)?;
+    simulation.start_nodes(&REPLICAS);
+    simulation.start_nodes(&[NodeId::Manager, OTHER_CONTROLLER]);
+    simulation.execute_command(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.wait_for_members(&REPLICAS)?;
+    restart_from_metadata(&mut simulation, Records::new(), false)?;
+    recover_metadata(&mut simulation, true)?;
+    replace_revoked_export(&mut simulation)?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}

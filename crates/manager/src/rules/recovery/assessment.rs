@@ -66,12 +66,18 @@ impl<'a> Assessment<'a> {
             .trusted
             .iter()
             .find(|claim| preferred_node == Some(&claim.node) && claim.has_record_copy());
+        let has_other_history = |disk: &DiskId, branch: &Membership| {
+            let stores =
+                claims.trusted.iter().filter(|claim| claim.get_store_disk() == Some(*disk));
+            stores.filter_map(|claim| claim.get_membership()).any(|own| !covers_writes(branch, own))
+        };
         let newest = branches.iter().copied().max_by_key(|branch| {
             (
                 preferred.is_some_and(|claim| branch.supersedes(claim.evidence.version.stamp)),
                 branches.iter().all(|other| covers_writes(branch, other)),
                 // After a fork, clients have last used the history of the record.
                 recorded.is_some_and(|recorded| covers_writes(branch, recorded)),
+                !branch.healthy_set.iter().all(|disk| has_other_history(disk, branch)),
                 recorded != Some(branch),
                 branch.get_stamp(),
             )
