@@ -509,3 +509,11 @@ The next 300,000 seeds, from 941000000 on the same commit, had nine.
 | 941142532 | Checker | As seed 940126175, but a truncation took the log's reserve. | The same, until that log is allocated again. |
 
 Seed 941193378 also shows that a stalled member which alternates between full and not full, more often than every 400 ms, is not evicted meanwhile. That is not fixed.
+
+Commit f345427 had four in 228,000 seeds from 942000000.
+
+| Seed | Wrong | Cause | Change |
+|---|---|---|---|
+| 942124003 | Checker | After an excused fork, a read returned the second history's zeros. The model still had the first history's write, so it credited those zeros to a trim in flight, and the next correct read looked stale. | The model does not record a block with zeros that may be old data. |
+| 942084229 | Product | With empty metadata, a recovery selected the history with the higher epoch. Its only member had been rebuilt into the other history, so the volume needed a salvage. | Among otherwise equal histories, it prefers one that a member may still have. |
+| 942049445, 942075145 | Operator | As seed 941112895 | |

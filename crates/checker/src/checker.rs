@@ -120,6 +120,17 @@ impl Checker {
     /// Records and checks a reply. An error is never a violation here, because only the caller
     /// knows which faults are active. It is treated as [`Checker::abandon`].
     pub fn complete(&mut self, id: OperationId, result: &OperationResult) -> Result<(), Violation> {
+        self.complete_with_old_zeros(id, result, |_| false)
+    }
+
+    /// As [`Checker::complete`], but does not record a block that has a zero sector and for which `may_be_old`
+    /// holds. Its zeros would otherwise prove that a concurrent zero request has taken effect.
+    pub fn complete_with_old_zeros(
+        &mut self,
+        id: OperationId,
+        result: &OperationResult,
+        may_be_old: impl Fn(u64) -> bool,
+    ) -> Result<(), Violation> {
         let invocation = self.outstanding.remove(&id).ok_or(Violation::UnexpectedReply(id))?;
         let Ok(output) = result else {
             self.statistics.failed_count += 1;
@@ -134,7 +145,7 @@ impl Checker {
                     [buffer] => Cow::Borrowed(&buffer[..]),
                     buffers => Cow::Owned(buffers.concat()),
                 };
-                self.check_data(invocation, &data)?;
+                self.check_data(invocation, &data, may_be_old)?;
             }
             (Request::BlockStatus { .. }, Output::Extents(extents), _) => {
                 self.check_extents(invocation, extents)?;
@@ -260,7 +271,12 @@ impl Checker {
         }
     }
 
-    fn check_data(&mut self, invocation: Invocation, mut data: &[u8]) -> Result<(), Violation> {
+    fn check_data(
+        &mut self,
+        invocation: Invocation,
+        mut data: &[u8],
+        may_be_old: impl Fn(u64) -> bool,
+    ) -> Result<(), Violation> {
         let (head, now) = self.begin_event(invocation.volume);
         let bounds = head.end_read(invocation.id, now);
         let bytes = invocation.request.get_byte_range();
@@ -271,6 +287,12 @@ impl Checker {
             let part_data;
             (part_data, data) = data.split_at(part.sectors.len() * SECTOR_SIZE as usize);
             let result = decode_block(&part, part_data).and_then(|observation| match bounds {
+                Some(_)
+                    if may_be_old(part.block)
+                        && observation.values[part.sectors.clone()].contains(&Value::Zero) =>
+                {
+                    Ok(())
+                }
                 Some(bounds) => {
                     let head = self.volumes.entry(invocation.volume).or_default();
                     head.check_block(part.block, &observation, bounds)

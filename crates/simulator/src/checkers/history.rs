@@ -57,10 +57,10 @@ impl HistoryChecker {
                     .get(&(export, block))
                     .is_some_and(|time| *time < invoked_at)
         };
-        match self.model.complete(id, result) {
+        let may_be_old = |block| allows_old_data && !is_rewritten(block);
+        match self.model.complete_with_old_zeros(id, result, may_be_old) {
             Err(Violation::Read { anomaly, block, .. })
-                if allows_old_data
-                    && !is_rewritten(block)
+                if may_be_old(block)
                     && !matches!(
                         anomaly,
                         ReadAnomaly::Corrupt { .. } | ReadAnomaly::Misdirected { .. }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pipevol_api::UpdateVolumeRequest;
-use pipevol_checker::{OperationId, Request};
+use pipevol_checker::{Checker, OperationId, Request};
 use pipevol_manager::rules::VolumeAction;
 use pipevol_protocol::{
     BLOCK_SIZE, BlockData, BlockRun, Checksum, Continuity, DiskId, LostRange, OpenedShard,
-    Position, Response, ScanEntry, Sequence, ShardIndex, ShardKey, ShardState, StoreReply,
-    StoreResponse, Tag, View, VolumeId,
+    Operation, Output, Position, Response, ScanEntry, Sequence, ShardIndex, ShardKey, ShardState,
+    StoreReply, StoreResponse, Tag, View, VolumeId,
 };
 use pipevol_store::StoreTuning;
 use pipevol_store::disk::{FileId, FileKind};
@@ -340,4 +340,26 @@ fn lost_flush_is_excused_only_by_damage_and_a_power_loss_before_its_marker() -> 
         assert_eq!(checkers.losses.get_loss(disk, KEY), expected);
     }
     Ok(())
+}
+
+#[test]
+fn old_zeros_do_not_prove_that_a_concurrent_trim_has_taken_effect() {
+    let (offset, length, is_durable) = (0, BLOCK_SIZE as u64, false);
+    let (read, write) =
+        (Request::Read { offset, length }, Request::Write { offset, length, is_durable });
+    for may_be_old in [false, true] {
+        let mut model = Checker::default();
+        let (lost_write, _) = model.invoke(VOLUME, View::Head, write);
+        model.complete(lost_write, &Ok(Output::Done)).unwrap();
+        let (old_read, _) = model.invoke(VOLUME, View::Head, read);
+        let (id, Operation::Write { data, .. }) = model.invoke(VOLUME, View::Head, write) else {
+            unreachable!()
+        };
+        model.complete(id, &Ok(Output::Done)).unwrap();
+        model.invoke(VOLUME, View::Head, Request::Zero { offset, length, is_durable });
+        let zeros = Ok(Output::Data([vec![0; BLOCK_SIZE].into()].into()));
+        model.complete_with_old_zeros(old_read, &zeros, |_| may_be_old).unwrap();
+        let (id, _) = model.invoke(VOLUME, View::Head, read);
+        assert_eq!(model.complete(id, &Ok(Output::Data([data].into()))).is_ok(), may_be_old);
+    }
 }
