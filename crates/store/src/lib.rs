@@ -9,6 +9,7 @@ mod admission;
 mod cache;
 mod checkpoint;
 mod clone;
+mod concurrent_syncs;
 mod consistency;
 mod contents;
 mod context;

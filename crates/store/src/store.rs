@@ -10,9 +10,10 @@ use pipevol_protocol::{
 };
 
 use crate::admission::Admission;
+use crate::concurrent_syncs::ConcurrentSyncs;
 use crate::context::{Context, Job};
 use crate::directory::build_io_error;
-use crate::disk::{DiskRequest, DiskRequestId, DiskResult};
+use crate::disk::{DiskOutput, DiskRequest, DiskRequestId, DiskResult};
 use crate::log::BatchEnd;
 use crate::log::commit::commit_batches;
 use crate::log::reserve::{extend_log_reserve, has_log_reserve};
@@ -86,6 +87,7 @@ pub struct Store {
     accepted: StoreMetadata,
     timers: Timers,
     pacer: Pacer,
+    concurrent_syncs: ConcurrentSyncs,
     events: VecDeque<StoreEvent>,
     /// `None` until `Opened` has been polled.
     reported_progress: Option<Progress>,
@@ -110,6 +112,7 @@ impl Store {
             accepted: StoreMetadata::default(),
             timers: Timers::default(),
             pacer: Pacer::new(now, options.maintenance_budget.clone()),
+            concurrent_syncs: ConcurrentSyncs::default(),
             events: VecDeque::new(),
             reported_progress: None,
             last_input_at: now,
@@ -145,6 +148,19 @@ impl Store {
     }
 
     pub fn handle_disk_completion(&mut self, now: Instant, id: DiskRequestId, result: DiskResult) {
+        if !self.concurrent_syncs.contains_request(id) {
+            return self.deliver_result(now, id, result);
+        }
+        if let Err(error) = result {
+            // Its task may await another request first, and a later sync of the file would succeed meanwhile.
+            return self.fail(build_io_error("sync", &error));
+        }
+        for id in self.concurrent_syncs.record_success(id) {
+            self.deliver_result(now, id, Ok(DiskOutput::Done));
+        }
+    }
+
+    fn deliver_result(&mut self, now: Instant, id: DiskRequestId, result: DiskResult) {
         let result = self.context.space_retries.borrow_mut().filter_result(id, result);
         match result.and_then(|result| self.context.scheduler.deliver_result(id, result)) {
             None => self.context.scheduler.notify_change(),
@@ -198,7 +214,10 @@ impl Store {
         }
         let retries = &mut *self.context.space_retries.borrow_mut();
         retries.poll_request().or_else(|| {
-            self.context.scheduler.pop_request().inspect(|request| retries.record_request(request))
+            self.context.scheduler.pop_request().inspect(|request| {
+                retries.record_request(request);
+                self.concurrent_syncs.record_request(request);
+            })
         })
     }
 

@@ -120,3 +120,23 @@ fn ring_does_not_extend_an_image_from_before_the_commit_of_a_checkpoint() {
         assert_eq!(Driver::open(disk, driver.options.clone()).unwrap().store.get_state(), expected);
     }
 }
+
+#[test]
+fn flush_does_not_trust_a_sync_beside_a_failed_one_of_the_same_segment() {
+    let is_segment_sync = |operation: &DiskOperation| matches!(operation, DiskOperation::Sync { file } if file.kind == FileKind::Segment);
+    let mut driver = Driver::open_staging_store();
+    let durable = driver.store.get_progress().durable;
+    driver.apply_mutations((1..9).map(|block| build_write(block, block)));
+    driver.is_stalled = is_segment_sync;
+    driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
+    let first_sync = driver.pending.pop().unwrap();
+    let through = driver.store.get_progress().held.sequence;
+    driver.send_request(StoreRequest::Sync { through }).unwrap();
+    assert!(!driver.pending.is_empty(), "the commit syncs no segment");
+    driver.is_stalled = |_| false;
+    driver.complete_requests();
+    assert_eq!(driver.store.get_progress().durable, durable);
+    driver.is_failing = is_segment_sync;
+    driver.complete_request(first_sync);
+    assert!(driver.take_reply().is_err());
+}
