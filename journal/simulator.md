@@ -488,7 +488,7 @@ Damage to both copies of a log or manifest that a checkpoint has made obsolete s
 
 ## Seeds from 940000000
 
-Commit bd1948d had three violations in the first 189,000. All were errors of the checkers.
+Commit bd1948d had three violations in the first 189,000. Two were errors of the checker. The third is a limit of the product, which the runbook now states: reads on full disks need the space that a store has allocated.
 
 | Seed | Cause | Change |
 |---|---|---|
@@ -506,14 +506,20 @@ The next 300,000 seeds, from 941000000 on the same commit, had nine.
 | 941193378 | Product | One of three members stalled and then filled up. The timeout of a blocked write ran from the stall, so it expired before the eviction, and the write got `ENOSPC`. | It runs from the suspicion, as the eviction's delay does. |
 | 941112895, 941148313 | Operator | A salvage failed the export between two attempts to attach, and only the first looked for that error. | Each does. |
 | 941094877 | Checker | A store stayed open across the deletion of a segment, rejoined, and failed in that file's sync. | That sync excuses the eviction. |
-| 941142532 | Checker | As seed 940126175, but a truncation took the log's reserve. | The same, until that log is allocated again. |
+| 941142532 | Product limit | As seed 940126175, but a truncation took the log's reserve. | The same, until that log is allocated again. |
 
 Seed 941193378 also shows that a stalled member which alternates between full and not full, more often than every 400 ms, is not evicted meanwhile. That is not fixed.
 
-Commit f345427 had four in 228,000 seeds from 942000000.
+Commit f345427 had six in the seeds from 942000000.
 
 | Seed | Wrong | Cause | Change |
 |---|---|---|---|
 | 942124003 | Checker | After an excused fork, a read returned the second history's zeros. The model still had the first history's write, so it credited those zeros to a trim in flight, and the next correct read looked stale. | The model does not record a block with zeros that may be old data. |
 | 942084229 | Product | With empty metadata, a recovery selected the history with the higher epoch. Its only member had been rebuilt into the other history, so the volume needed a salvage. | Among otherwise equal histories, it prefers one that a member may still have. |
 | 942049445, 942075145 | Operator | As seed 941112895 | |
+| 942291183 | Product | A commit and a sync of the store's files synced one segment at once. One got the error, and the other succeeded without the data, so a marker covered a block that the device lacked. It was served from the page cache until a reboot. | A sync counts only once the concurrent ones of its file have succeeded, and an error fails the store at once. |
+| 942264105 | Checker | Two members had rebooted, and the third answered with a disk error. The takeover recorded a possible loss and gave that member up, as documented. | Such an eviction excuses the loss of unflushed writes. |
+
+A second model reviewed these changes of the checkers, and found five too wide. An unwritten block now excuses a mismatch only in its volume, a failed sync only
+one eviction, and a marker file no torn flush. A write must have got `ENOSPC` in deallocated space, and a withdrawn flag must be from the same epoch. Damage to any block
+of the store's segments still counts for a torn flush.

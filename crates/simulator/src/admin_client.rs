@@ -172,8 +172,13 @@ impl AdminClient {
             Some(result) => result,
         };
         tracing::trace!("admin: {request:?} returned {result:?}");
-        if let Ok(Some(report)) = &result {
-            identity::check_verify_report(cluster.get_checkers(), attempt.started_at, report)?;
+        if let (AdminRequest::Verify(volume), Ok(Some(report))) = (&request, &result) {
+            identity::check_verify_report(
+                cluster.get_checkers(),
+                *volume,
+                attempt.started_at,
+                report,
+            )?;
         }
         if let (AdminRequest::Snapshot(volume, name, _), Some(creation)) =
             (request, attempt.snapshot_creation)

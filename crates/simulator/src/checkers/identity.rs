@@ -89,10 +89,12 @@ pub(crate) fn check_members(
 /// The product's own comparison must find no mismatch, unless a disk was made unreadable.
 pub(crate) fn check_verify_report(
     checkers: &Checkers,
+    volume: VolumeId,
     started_at: Time,
     report: &VerifyReport,
 ) -> CheckResult {
-    if report.mismatch_count <= checkers.losses.count_unwritten_blocks()
+    if report.mismatch_count
+        <= checkers.losses.count_unwritten_blocks(&checkers.observations, volume)
         || checkers.losses.has_unreadable_disk(started_at)
     {
         return Ok(());

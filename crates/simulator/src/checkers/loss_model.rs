@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use pipevol_protocol::{
-    BlockIndex, Checksum, Continuity, DiskId, Membership, OpenedShard, OwnerId, Position, Request,
-    Revision, ShardKey, StoreRequest, VolumeId,
+    BlockIndex, Checksum, Continuity, DiskId, Epoch, Membership, OpenedShard, OwnerId, Position,
+    Request, Revision, ShardKey, StoreRequest, VolumeId,
 };
 use pipevol_store::disk::{FileId, FileKind};
 
@@ -21,6 +21,9 @@ use crate::environment::Time;
 
 /// What one shard has received, its volume controller knows after this long.
 const REPORT_DELAY: Duration = Duration::from_millis(20);
+
+/// The files of the journal below this number have its markers, and no data.
+const MARKER_FILE_COUNT: u64 = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum DiskFault {
@@ -84,6 +87,8 @@ pub(super) struct DiskRecord {
 struct StoreRecord {
     sync_failed_at: Option<Time>,
     continuity_ended_at: Option<Time>,
+    /// The last epoch in which the store answered with a disk error.
+    disk_error_epoch: Option<Epoch>,
     /// When the store last opened without a flush whose marker a power loss had undone.
     flush_torn_at: Option<Time>,
     /// When the store sent the `Opened` that a controller last confirmed.
@@ -258,8 +263,14 @@ impl LossModel {
         stores.filter_map(|store| self.unwritten_blocks.get(&store)).flatten().copied()
     }
 
-    pub(super) fn count_unwritten_blocks(&self) -> u64 {
-        self.unwritten_blocks.values().map(|blocks| blocks.len() as u64).sum()
+    pub(super) fn count_unwritten_blocks(
+        &self,
+        observations: &Observations,
+        volume: VolumeId,
+    ) -> u64 {
+        let iter_blocks =
+            |key| self.disks.keys().flat_map(move |disk| self.iter_unwritten_blocks(*disk, key));
+        observations.iter_shards(volume).flat_map(iter_blocks).count() as u64
     }
 
     pub(super) fn may_have_damaged_store(&self, disk: DiskId, key: ShardKey) -> bool {
@@ -282,7 +293,7 @@ impl LossModel {
         self.damaged_files.iter().any(|(&(other_disk, other_key, file), damaged_at)| {
             other_disk == disk
                 && Some(*damaged_at) >= self.get_store(disk, key).confirmed_at
-                && (file.kind == FileKind::Journal
+                && ((file.kind == FileKind::Journal && file.number >= MARKER_FILE_COUNT)
                     || (other_key, file.kind) == (key, FileKind::Segment))
         })
     }
@@ -402,6 +413,27 @@ impl LossModel {
         if Some(&rank) >= watermark && store.witnessed_at <= rebooted_at {
             store.passed_watermark_at = Some(now);
         }
+    }
+
+    pub(super) fn record_disk_error(&mut self, link: LinkKey) {
+        self.stores.entry((link.disk, link.key)).or_default().disk_error_epoch = Some(link.epoch);
+    }
+
+    /// Whether a takeover may give up `disk` for a disk error. It needs two others, and records the possible loss.
+    pub(super) fn is_given_up_for_disk_error(
+        &self,
+        observations: &Observations,
+        volume: VolumeId,
+        disk: DiskId,
+    ) -> bool {
+        observations.get_membership(volume).is_some_and(|membership| {
+            let has_error =
+                |key| self.get_store(disk, key).disk_error_epoch == Some(membership.epoch);
+            membership.may_lack_writes
+                && !is_serving(membership)
+                && membership.healthy_set.len() >= 2
+                && observations.iter_shards(volume).any(has_error)
+        })
     }
 
     pub(super) fn record_opened_arrival(&mut self, now: Time, link: LinkKey) {

@@ -26,8 +26,8 @@ use pipevol_api::{Assignments, RecoveryPlan};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
     CatalogChange, Checksum, Content, DiskId, ExportId, Membership, Mutation, Operation,
-    OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, StoreResponse, View,
-    VolumeId,
+    OperationResult, OwnerId, Refusal, Response, ShardKey, SnapshotId, StoreError, StoreRequest,
+    StoreResponse, View, VolumeId,
 };
 use rand::Rng;
 
@@ -230,6 +230,8 @@ impl Checkers {
             self.losses.record_opened(self.now, &self.observations, link, opened);
             self.revocation.record_opened(&self.observations, link, opened);
             self.update_allowances(link.key.volume, false);
+        } else if let Response::Refused(Refusal::Store(StoreError::Io(_))) = response {
+            self.losses.record_disk_error(link);
         } else if let Response::Store(StoreResponse::Progress(progress)) = response {
             let is_sole_member = self.observations.list_members(link.key.volume) == [link.disk];
             let store = (link.disk, link.key);
@@ -320,7 +322,7 @@ impl Checkers {
             }
         }
         let is_retirement = membership.eviction_count == previous.eviction_count && !is_abandoned;
-        for disk in removed.filter(|_| is_retirement) {
+        for disk in removed.clone().filter(|_| is_retirement) {
             self.inspect_departure((volume, *disk), true);
         }
         let has_lost_writes = is_serving && self.losses.take_destroyed_write_flag(volume);
@@ -345,7 +347,10 @@ impl Checkers {
         if membership.salvage_count != previous.salvage_count || !is_successor {
             self.history.forget_rewritten_blocks(self.now, volume);
         }
-        let is_excused = !self.losses.is_informed_eviction(&self.observations, volume);
+        let is_excused = !self.losses.is_informed_eviction(&self.observations, volume)
+            || removed.clone().any(|disk| {
+                self.losses.is_given_up_for_disk_error(&self.observations, volume, *disk)
+            });
         self.update_allowances(volume, is_excused);
         let has_new_members = added.count() > 0 || !observations::is_serving(previous);
         if is_serving && has_new_members && self.random.random_bool(self.inspection_probability) {

@@ -1,6 +1,7 @@
 //! After the faults stop, every request and command finishes, and every volume becomes healthy and
 //! serves I/O. An operator intervenes only where no member has every flushed write, or an intact copy of a block.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pipevol_api::ErrorCode;
@@ -152,15 +153,17 @@ pub(crate) fn check_stable_members(
     simulation.run_for(STABLE_DURATION)?;
     let Checkers { observations, losses, metadata, .. } = simulation.cluster.get_checkers();
     for volume in observations.list_volumes() {
-        let mut joined_disks = Vec::new();
+        let (mut joined_disks, mut departure_times) = (Vec::new(), BTreeMap::<DiskId, Time>::new());
         for [(_, old), (time, new)] in observations.list_commits(volume).array_windows() {
             let is_evicted = |disk: &&DiskId| {
                 let removed_at = metadata.member_removal_times.get(&(volume, **disk));
                 let is_given_up = new.epoch != old.epoch
                     && removed_at.is_some_and(|at| (faults_ended_at..*time).contains(at));
+                let left_at = departure_times.get(*disk).copied().unwrap_or(Time::ZERO);
                 // A store that stayed open finds a deleted segment only in its next sync.
-                let has_synced_deleted_file = (observations.iter_shards(volume))
-                    .any(|key| losses.has_failed_sync(**disk, key, faults_ended_at..*time));
+                let has_synced_deleted_file = (observations.iter_shards(volume)).any(|key| {
+                    losses.has_failed_sync(**disk, key, left_at.max(faults_ended_at)..*time)
+                });
                 new.eviction_count > old.eviction_count
                     && !has_synced_deleted_file
                     && !is_given_up
@@ -172,6 +175,8 @@ pub(crate) fn check_stable_members(
                     "{disk:?} was evicted from {volume:?} without a fault at {time:?}"
                 ));
             }
+            let removed = old.healthy_set.iter().filter(|disk| !new.healthy_set.contains(disk));
+            departure_times.extend(removed.map(|disk| (*disk, *time)));
             let added = new.healthy_set.iter().filter(|disk| !old.healthy_set.contains(disk));
             joined_disks.extend(added.filter(|disk| {
                 let was_opened =
@@ -234,7 +239,7 @@ pub(crate) fn check_reads_from_full_disks(
     simulation.run_for(SALVAGE_DELAY)?;
     // A store opens only once its acknowledged writes and a new record are in its files, whose space it had allocated.
     for node in simulation.cluster.list_replica_nodes() {
-        if simulation.cluster.get_disk(node).has_pending_write_to_deallocated_space() {
+        if simulation.cluster.get_disk(node).lacks_deallocated_space {
             tracing::debug!("operator frees space for a write whose space a fault has deallocated");
             simulation.cluster.limit_free_space(node, None);
             simulation.run_for(SALVAGE_DELAY)?;

@@ -126,7 +126,12 @@ impl RevocationChecker {
             && !membership.may_lack_writes
             && previous.epoch == membership.epoch
             && !is_serving(membership);
-        if is_withdrawal && is_new_owner && !observations.iter_shards(volume).all(has_proof) {
+        // The members that an earlier epoch has confirmed look proven.
+        let earlier_commits = observations.list_commits(volume).iter().rev().skip(1);
+        let mut flagged = earlier_commits.take_while(|(_, commit)| commit.may_lack_writes);
+        let is_refuted = flagged.all(|(_, commit)| commit.epoch == membership.epoch)
+            && observations.iter_shards(volume).all(has_proof);
+        if is_withdrawal && is_new_owner && !is_refuted {
             let message =
                 format!("{membership:?} withdraws a possible loss without a proven member");
             return CheckerKind::Revocation.report_violation(message);

@@ -50,8 +50,10 @@ pub struct DiskImage {
     pub(super) damaged_copies: DamagedCopies,
     /// The slots whose host space a truncation or deletion has taken, until their next write.
     pub(super) deallocated_slots: BTreeSet<SlotAddress>,
-    /// Likewise the logs, until their next allocation. Each has whether its last write lacked space.
-    pub(super) deallocated_logs: BTreeMap<(ShardKey, FileId), bool>,
+    /// Likewise the logs, until their next allocation.
+    pub(super) deallocated_logs: BTreeSet<(ShardKey, FileId)>,
+    /// A write to such a slot or log has got `ENOSPC` since the free space was last set.
+    pub(crate) lacks_deallocated_space: bool,
     /// The blocks whose writes have started and not succeeded.
     unwritten_blocks: BTreeMap<SlotAddress, Checksum>,
 }
@@ -64,7 +66,8 @@ impl DiskImage {
             markers: VolumeMarkers::default(),
             damaged_copies: DamagedCopies::default(),
             deallocated_slots: BTreeSet::new(),
-            deallocated_logs: BTreeMap::new(),
+            deallocated_logs: BTreeSet::new(),
+            lacks_deallocated_space: false,
             unwritten_blocks: BTreeMap::new(),
         }
     }
@@ -73,20 +76,16 @@ impl DiskImage {
         group_by_key(self.unwritten_blocks.iter().map(|((key, ..), checksum)| (*key, *checksum)))
     }
 
-    pub(crate) fn has_pending_write_to_deallocated_space(&self) -> bool {
-        self.unwritten_blocks.keys().any(|slot| self.deallocated_slots.contains(slot))
-            || self.deallocated_logs.values().any(|lacks_space| *lacks_space)
-    }
-
-    fn update_deallocated_logs(&mut self, request: &PendingRequest, result: &DiskResult) {
-        match request.operation {
-            DiskOperation::Allocate { file, .. } if result.is_ok() => {
-                self.deallocated_logs.remove(&(request.key, file));
+    fn update_deallocated_space(&mut self, request: &PendingRequest, result: &DiskResult) {
+        match (&request.operation, result) {
+            (DiskOperation::Allocate { file, .. }, Ok(_)) => {
+                self.deallocated_logs.remove(&(request.key, *file));
             }
-            DiskOperation::Write { file, .. } => {
-                self.deallocated_logs
-                    .entry((request.key, file))
-                    .and_modify(|lacks_space| *lacks_space = result.is_err());
+            (DiskOperation::Write { file, .. }, Err(DiskError::NoSpace)) => {
+                let slots = list_written_slots(request);
+                self.lacks_deallocated_space |=
+                    self.deallocated_logs.contains(&(request.key, *file))
+                        || slots.iter().any(|(slot, _)| self.deallocated_slots.contains(slot));
             }
             _ => {}
         }
@@ -352,7 +351,7 @@ impl VirtualDisk {
             let syncs_damaged_file = matches!(request.operation, DiskOperation::Sync { file }
                 if losses.has_damaged_file(self.image.id, request.key, file));
             let result = self.image.files.complete_request(request.clone());
-            self.image.update_deallocated_logs(&request, &result);
+            self.image.update_deallocated_space(&request, &result);
             if result.is_ok() {
                 self.image.record_success(id, &request);
                 let started_at =

@@ -227,6 +227,7 @@ impl Cluster {
         tracing::trace!("fault: {node} has {available_bytes:?} bytes available");
         let (replica, context) = self.get_replica(node);
         replica.disk.loses_released_space = false;
+        replica.disk.image.lacks_deallocated_space = false;
         let DiskImage { id, files, .. } = &mut replica.disk.image;
         if available_bytes.is_some() {
             context.checkers.observe_fault(*id, DiskFault::Full);
@@ -256,7 +257,7 @@ impl Cluster {
         }
         if file.kind == FileKind::Log && matches!(damage, Damage::Truncate { .. } | Damage::Delete)
         {
-            deallocated_logs.insert((key, file), false);
+            deallocated_logs.insert((key, file));
         }
         let has_intact_copy = !damaged_copies.contains_other_copy(key, file)
             && (file.kind != FileKind::Journal || matches!(damage, Damage::FlipBit { .. }));
