@@ -36,7 +36,7 @@ use self::erasure::{LostMark, OperationTimes};
 use self::history::HistoryChecker;
 pub(crate) use self::inspector::{InspectedHost, Inspector};
 pub(crate) use self::loss_model::DiskFault;
-use self::loss_model::LossModel;
+use self::loss_model::{Loss, LossModel};
 use self::metadata::MetadataChecker;
 pub(crate) use self::observations::LinkKey;
 use self::observations::Observations;
@@ -347,10 +347,17 @@ impl Checkers {
         if membership.salvage_count != previous.salvage_count || !is_successor {
             self.history.forget_rewritten_blocks(self.now, volume);
         }
+        let is_given_up = |disk: &DiskId| {
+            self.losses.is_given_up_for_disk_error(&self.observations, volume, *disk)
+        };
+        let may_lack_writes = |disk: &DiskId| {
+            self.observations
+                .iter_shards(volume)
+                .any(|key| self.losses.get_loss(*disk, key) > Loss::None)
+        };
         let is_excused = !self.losses.is_informed_eviction(&self.observations, volume)
-            || removed.clone().any(|disk| {
-                self.losses.is_given_up_for_disk_error(&self.observations, volume, *disk)
-            });
+            || (removed.clone().any(is_given_up)
+                && removed.clone().all(|disk| is_given_up(disk) || may_lack_writes(disk)));
         self.update_allowances(volume, is_excused);
         let has_new_members = added.count() > 0 || !observations::is_serving(previous);
         if is_serving && has_new_members && self.random.random_bool(self.inspection_probability) {
