@@ -523,3 +523,6 @@ Commit f345427 had six in the seeds from 942000000.
 A second model reviewed these changes of the checkers, and found five too wide. An unwritten block now excuses a mismatch only in its volume, a failed sync only
 one eviction, and a marker file no torn flush. A write must have got `ENOSPC` in deallocated space, and a withdrawn flag must be from the same epoch. Damage to any block
 of the store's segments still counts for a torn flush.
+
+Seed 943149235, on commit 108ea5a, has the cause of seed 942291183: a second sync of the segment started after the failed one, and succeeded before the store
+had failed. It passes on that commit with only that fix.
