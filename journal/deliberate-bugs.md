@@ -81,3 +81,23 @@ With the disk journal, random seeds caught all twenty, in 5 minutes on a busy 32
 
 `accept-earlier-ping` and `evict-sole-durable-member` are rare, so an unrelated change can move either beyond the limit.
 That later happened to the first, so it now names the test `answer_to_an_earlier_ping_confirms_no_read`.
+
+## Review of the checkers after release 0.3.0
+
+A model that wrote none of them read every change of the checkers from c797e57 to 1cc1ed9. No seed, limit, timing or workload was changed
+to hide a failure. Six allowances were wider than their causes, and their author narrowed each:
+
+| Allowance | It also excused |
+|---|---|
+| An unwritten block | A mismatch in another volume |
+| The sync of a deleted segment | Every later eviction of that disk |
+| A torn flush | Damage to a marker file, which has no data |
+| A write to deallocated space | A write that had failed for another reason |
+| A withdrawn `may_lack_writes` | The flag of an earlier epoch |
+| A member that is given up for a disk error | The eviction of an intact member in the same commit |
+
+Three are still not exact. A torn flush accepts damage to any block of the store's segments, and `verify` may report as many mismatches as the
+volume ever had unwritten blocks, at any offset. Damage to both copies of an obsolete log or manifest excuses the loss of the store.
+
+The allowance for deallocated space is a limit of the product, and not a cause that the design accepts: reads should work on full disks. The
+runbook states it. The promise check's change, 87724c4, permits no new outcome.

@@ -67,3 +67,5 @@ The same check passed with a debug build of 502d01d, and again after a SIGKILL o
 A rolling upgrade from c797e57 restarted the manager, each replica and then the controller. The promise check's clients loaded two volumes and
 a clone, and a snapshot followed each step. Its checkers found no violation in 151,914 requests, and each member alone then served the same data.
 Only the controller's restart was permitted to close connections.
+
+The three upgrades after a SIGKILL and the rolling upgrade, with 202,956 requests, also passed at ab2bc95.
