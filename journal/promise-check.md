@@ -277,3 +277,9 @@ replica, while the salvage continues; the episode now requires that.
 
 Only other tests cover resident memory, the open-file limit, read-only and unmounted disks, placement by free space, a salvage
 during a snapshot's creation, a restored controller, and a takeover that keeps a damaged store.
+
+## A salvage that was not needed
+
+`salvage_under_waiting_writes` with seed 2007 once reported an export that still served. The last member was killed 27 ms after the eviction, and
+the takeover then adopted the returning replica without a salvage and sent the 32 writes again. All succeeded. The episode now requires a failed
+export whenever the cluster reports a salvage. Otherwise it reads every block, with no loss permitted.

@@ -295,7 +295,7 @@ def start_copied_disk(context):
 
 @register_episode(Promise.MIN_REPLICAS, Promise.LINEARIZABLE)
 def salvage_under_waiting_writes(context):
-    """Salvages while writes wait for `--min-replicas`. None is lost silently, and the export fails."""
+    """Salvages while writes wait for `--min-replicas`. None is lost silently."""
     cluster = context.start_cluster(replica_count=2)
     volume = context.create_volume("--replicas", 2, "--min-replicas", 2)
     stale_node, last_node = context.shuffle_items(cluster.replicas)
@@ -315,5 +315,7 @@ def salvage_under_waiting_writes(context):
         volume.wait_for_recovery(needs_salvage, "needs a salvage")
         volume.run_command("salvage", "--yes")
         connection.wait_for_replies()
-    volume.replace_failed_export()
+    # If the last member had held no write yet, the controller needs no salvage and sends them again.
+    if volume.has_failed_export() or "volume_salvaged" in cluster.run_command("events"):
+        volume.replace_failed_export()
     volume.read_image()

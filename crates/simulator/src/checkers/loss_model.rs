@@ -531,7 +531,9 @@ impl LossModel {
             return;
         };
         let mut commits = observations.list_commits(volume).iter();
-        let has_served = commits.any(|(_, commit)| commit.owner == *owner && is_serving(commit));
+        // An owner that returns after another has served has none of that one's writes.
+        let last_served = commits.rfind(|(_, commit)| is_serving(commit));
+        let has_served = last_served.is_some_and(|(_, commit)| commit.owner == *owner);
         let (mut lacks_writes, mut lacks_intact_copy, mut has_undetectable_image) =
             (false, false, false);
         for key in observations.iter_shards(volume) {
