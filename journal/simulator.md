@@ -520,6 +520,7 @@ Commit f345427 had six in the seeds from 942000000.
 | 942291183 | Product | A commit and a sync of the store's files synced one segment at once. One got the error, and the other succeeded without the data, so a marker covered a block that the device lacked. It was served from the page cache until a reboot. | A sync counts only once the concurrent ones of its file have succeeded, and an error fails the store at once. |
 | 942264105 | Checker | Two members had rebooted, and the third answered with a disk error. The takeover recorded a possible loss and gave that member up, as documented. | Such an eviction excuses the loss of unflushed writes. |
 | 943168055 | Checker | A paused controller got the volume back after another had served and both members had lost power. It failed the export, correctly. The model took it for the controller that had the writes, because it had served before. | Only the owner that served last counts as having them. |
+| 944127133 | Product | With old metadata, two takeovers had started and neither had served. One had recorded a possible loss and confirmed the members, and the recovery continued from the other. Here the controller still failed the export, but a restarted one would not have. | A recovery keeps the possible loss of every history with the same watermarks. |
 
 A second model reviewed these changes of the checkers, and found five too wide. An unwritten block now excuses a mismatch only in its volume, a failed sync only
 one eviction, and a marker file no torn flush. A write must have got `ENOSPC` in deallocated space, and a withdrawn flag must be from the same epoch. Damage to any block

@@ -111,6 +111,13 @@ impl<'a> Assessment<'a> {
         versions.filter(|(_, membership)| covers_writes(&self.membership, membership))
     }
 
+    /// Whether a takeover in any history has found a possible loss since the volume last served. It may
+    /// have confirmed the members, which then look complete to the next takeover.
+    pub fn has_possible_loss(&self) -> bool {
+        let mut branches = self.branches.iter().filter(|branch| branch.may_lack_writes);
+        branches.any(|branch| branch.watermarks == self.membership.watermarks)
+    }
+
     pub fn is_record_old(&self) -> bool {
         self.iter_claims().any(|claim| claim.contradicts(self.record))
     }

@@ -134,6 +134,7 @@ impl Assessment<'_> {
             self.view.nodes.keys().any(|name| !self.view.warm_up.has_reported(name));
         let abandons_others = options.accepts_losses
             && (has_conflict || has_unreported_node || !missing_members.is_empty());
+        membership.may_lack_writes |= self.has_possible_loss();
         // The takeover then fails an export whose client may have seen what is given up.
         // The history of a serving controller continues.
         membership.may_lack_writes |= abandons_others
