@@ -84,7 +84,7 @@ That later happened to the first, so it now names the test `answer_to_an_earlier
 
 ## Review of the checkers after release 0.3.0
 
-A model that wrote none of them read every change of the checkers from c797e57 to 1cc1ed9. No seed, limit, timing or workload was changed
+A model that wrote none of them read every change of the checkers from c797e57 to 2750570. No seed, limit, timing or workload was changed
 to hide a failure. Six allowances were wider than their causes, and their author narrowed each:
 
 | Allowance | It also excused |
@@ -100,4 +100,5 @@ Three are still not exact. A torn flush accepts damage to any block of the store
 volume ever had unwritten blocks, at any offset. Damage to both copies of an obsolete log or manifest excuses the loss of the store.
 
 The allowance for deallocated space is a limit of the product, and not a cause that the design accepts: reads should work on full disks. The
-runbook states it. The promise check's change, 87724c4, permits no new outcome.
+runbook states it. The promise check's change, 87724c4, permits no new outcome. Commit 91a47ed lets an export serve when no salvage
+ran, and then permits no loss.
