@@ -967,3 +967,43 @@ fn recovery_does_not_select_a_history_whose_member_was_rebuilt_into_another() ->
     assert!(simulation.read_block(0)? == expected);
     Ok(())
 }
+
+/// Neither takeover serves, and the recovery continues from the one that has reached no member.
+#[test]
+fn recovery_keeps_the_possible_loss_of_another_history() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.execute_request(build_write(0))?.unwrap();
+    REPLICAS.into_iter().try_for_each(|node| simulation.cluster.cut_power(node))?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    let copy = simulation.cluster.get_metadata().clone();
+    let served_epoch = simulation.cluster.get_membership(VOLUME).epoch;
+    // The second assignment has the epoch of the first takeover, and the node stores it.
+    for _ in 0..2 {
+        simulation.cluster.start_node(CONTROLLER);
+        simulation.run_for(5 * SECOND)?;
+        simulation.cluster.kill_node(CONTROLLER)?;
+    }
+    let membership = simulation.cluster.get_membership(VOLUME);
+    assert!(membership.epoch > served_epoch && !membership.may_lack_writes, "{membership:?}");
+
+    simulation.cluster.restore_metadata(copy)?;
+    simulation.start_nodes(&REPLICAS);
+    simulation.start_nodes(&[NodeId::Manager, OTHER_CONTROLLER]);
+    simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)));
+    let deadline = simulation.cluster.get_time() + 30 * SECOND;
+    while !simulation.cluster.get_membership(VOLUME).may_lack_writes {
+        assert!(simulation.cluster.get_time() < deadline, "may_lack_writes is unset after 30 s");
+        simulation.run_for(10 * MICROSECOND)?;
+    }
+    // The takeover confirms the members, which then look complete, but cannot commit the revocation.
+    simulation.cluster.kill_node(NodeId::Manager)?;
+    simulation.run_for(SECOND)?;
+    simulation.cluster.kill_node(OTHER_CONTROLLER)?;
+    assert!(simulation.cluster.get_membership(VOLUME).may_lack_writes);
+
+    simulation.start_nodes(&[NodeId::Manager, CONTROLLER]);
+    assert_reaches_path(r#"event "recovery_completed""#, || simulation.run_for(10 * SECOND))?;
+    simulation.cluster.start_node(OTHER_CONTROLLER);
+    replace_revoked_export(&mut simulation)?;
+    simulation.check_recovery()
+}
