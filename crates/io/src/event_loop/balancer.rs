@@ -180,9 +180,7 @@ impl Balancer {
                 let remaining_load = source_load.saturating_sub(group.load);
                 let min_load =
                     self.loops[index].total_load + MIN_LOAD_REDUCTION.min(remaining_load / 2);
-                (rank > 0 && remaining_load > min_load
-                    || shedding_load == 0 && self.has_capacity(index, group))
-                .then_some(index)
+                (rank > 0 && remaining_load > min_load).then_some(index)
             } else if allows_packing {
                 self.find_sibling_loop(source, group.volume)
                     .or_else(|| (0..source).find(|index| self.has_capacity(*index, group)))
@@ -238,6 +236,9 @@ mod tests {
         let has_light_volumes =
             |load| build_balancer(&[&[(1, 900)], &[(2, load), (3, load)]]).has_light_volumes();
         assert_eq!([1, 100, 400].map(has_light_volumes), [false, true, false]);
+        let build_volumes = |count, load| Vec::from_iter((1..=count).map(|volume| (volume, load)));
+        assert!(build_balancer(&[&build_volumes(4, 20)]).has_light_volumes());
+        assert!(!build_balancer(&[&build_volumes(15, 1)]).has_light_volumes());
     }
 
     #[test]

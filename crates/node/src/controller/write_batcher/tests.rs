@@ -3,8 +3,7 @@ use std::collections::VecDeque;
 use super::*;
 
 const STEP: Duration = Duration::from_micros(10);
-const MAX_BATCHES_PER_SECOND: u32 =
-    (SECOND.as_micros() / MAX_BATCH_INTERVAL.as_micros()) as u32 + 1;
+const MAX_BATCHES_PER_SECOND: u32 = 6667;
 const SECOND: Duration = Duration::from_secs(1);
 /// No depth in these tests reaches this rate, so the client runs a closed loop.
 const UNLIMITED_RATE: u32 = 10_000_000;
