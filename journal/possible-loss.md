@@ -48,3 +48,8 @@ a timeout included, and now requires `EIO` and the reason.
 No test combined a lossy recovery with a clean stop. The record of that stop exempted the export, although the recovery had given up
 the member that synced, so the client read old data without an error. The exemption now needs the stop's epoch in the volume's
 history, which such a recovery clears.
+
+## A full history
+
+A clean stop counts only while the history still has its epoch. A full history had counted too, so 32 takeovers that never served could hide a lossy recovery.
+The export now fails after that many in any case. This was found by reading, and has no test.

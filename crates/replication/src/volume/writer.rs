@@ -7,7 +7,7 @@
 
 use std::time::Instant;
 
-use pipevol_protocol::{BootId, Epoch, MAX_HISTORY_LENGTH, Writer};
+use pipevol_protocol::{BootId, Epoch, Writer};
 
 use super::VolumeController;
 use super::context::VolumeContext;
@@ -32,8 +32,8 @@ impl VolumeContext {
         let membership = &self.committer.membership;
         let served_epoch = membership.get_served_stamp().epoch;
         // A recovery that may give up writes, synced ones included, clears the history.
-        let is_continued = membership.history.len() == MAX_HISTORY_LENGTH
-            || membership.iter_epoch_ends().any(|end| end.epoch == served_epoch);
+        // A history that has overflowed since the served epoch cannot exclude one.
+        let is_continued = membership.iter_epoch_ends().any(|end| end.epoch == served_epoch);
         let is_synced = is_continued && self.host.synced_epoch == Some(served_epoch);
         !is_synced && self.may_have_surviving_client()
     }
