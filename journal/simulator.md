@@ -528,3 +528,19 @@ of the store's segments still counts for a torn flush.
 
 Seed 943149235, on commit 108ea5a, has the cause of seed 942291183: a second sync of the segment started after the failed one, and succeeded before the store
 had failed. It passes on that commit with only that fix.
+
+## The last runs
+
+| Commit | First seed | Seeds | Violations |
+|---|---|---|---|
+| bd1948d | 940000000, 941000000 | 500,000 | 12 |
+| f345427 | 942000000 | 300,000 | 6 |
+| 108ea5a | 943000000 | 200,000 | 2 |
+| 3a907e3 | 944000000 | 200,000 | 1 |
+| 2750570 | 945000000 | 200,000 | 1 |
+
+**Seed 945047461 still fails.** After five rollbacks of every disk and a salvage, the only source of a block lacks its segment file, so it reads `EIO` and the other members mark it as lost.
+The block's checksum is that of 4,096 zeros. The inspector reads it as intact, presumably because its own open of the store creates the segment again, as in seed 549489354225.
+The checker needs to exclude that case.
+
+`trust-failed-journal-write` was first caught at seed 4043 on b81f174, and by none of 5,000 on 2750570. It needs a scripted test.

@@ -74,3 +74,9 @@ avoid syncing a file while it is extending or writing it, which I have not tried
 A model that did not write 2027d41 found it as strict as before. The mixed load keeps its operations, sizes and checks, and
 the new load runs both with and without skipped syncs. One gap remains: the negative tests use the `threads` engine, so
 nothing shows that the test would notice a missing `RWF_DSYNC` under io_uring.
+
+## With the staging ring and the disk's own loop
+
+Commit 108ea5a on a 32-core VM, beside other tests. Eight rounds of each load lost no flushed write on ext4 or xfs, with 10,962 dropped sectors.
+On ext4 the longest read and write took 95 and 68 ms. On xfs, overwrites passed, and first writes still waited: 4,815 and 5,981 ms.
+Eight rounds did not notice the skipped journal syncs on ext4. A second run, with the default limit of 40 rounds, did.

@@ -1,0 +1,285 @@
+# The published figures of earlier releases
+
+They include the only measurements of a peer, of two cores, and of the store's space and recovery.
+
+## The main job in release 0.3.0
+
+Uniform 4 KiB writes and 500 flushes/s over NBD, in the [reference layout](../docs/benchmarking.md#the-reference-layout), on an aged 2 GiB volume.
+Commit 52206b1 alternates with release 0.2.0 and with [the model](../docs/benchmarking.md#the-control), in trials of 10 s on two 32-core AMD EPYC VMs. No trial had an eviction.
+
+```
+scripts/benchmark main main-20k --model MODEL --baseline BINARY --distribution uniform --frontend nbd --size 2G --duration 10s --warmup 2s
+```
+
+| VM; writes/s | Build | Write p99 of each trial, ms | p99.9, ms | Flush p50, ms | Cores |
+|---|---|---|---|---|---|
+| Quiet host; 80,000 | pipevol | 1.77, 1.97, 2.72 | 3.7–8.2 | 1.5–2.0 | 4.7–5.5 |
+| | 0.2.0 | 2.50, 2.52, 2.69 | 6.3–8.4 | 2.7–3.0 | 12.7–12.8 |
+| | Model | 159, 114, 2,227 | 118–2,233 | 2.5–3.5 | 2.1–2.2 |
+| Quiet host; 20,000 | pipevol | 1.28, 1.33, 1.82 | 2.7–5.1 | 1.1–1.4 | 2.8–3.0 |
+| | 0.2.0 | 2.46, 2.41, 3.22 | 7.0–9.0 | 1.1–1.2 | 3.2–3.4 |
+| | Model | 0.74, 0.82, 1.09 | 2.5–4.0 | 0.8–1.1 | 1.8–1.9 |
+| Busy host; 80,000 | pipevol | 61, 8.3, 20, 22, 34 | 13–66 | 3.4–5.8 | 6.3–6.7 |
+| | 0.2.0 | 251, 78, 73, 504, 97 | 85–507 | 9.1–13 | 7.7–10.4 |
+| | Model | 4.2, 3.0, 2.6, 2.2, 4.8 | 4.7–10 | 2.3–3.1 | 2.6–2.8 |
+
+The model misses 2 ms at 80,000 writes/s on both VMs, so neither decides that target. The busy host withheld 0.2 to 0.3 cores from pipevol, whose
+build there lacked one change to the manager. The journal has [a faster VM](write-path-tail.md#the-first-series), with a p99 of 1.3 ms on 3.2 cores.
+
+The figures below are from releases 0.1.0 and 0.2.0.
+
+## A real disk
+
+The [reference layout](../docs/benchmarking.md#the-reference-layout) on a 32-core AMD EPYC VM, with default settings, TLS, NBD
+and uniform addresses. Commit 3703f4a ran alternately with release 0.1.0. A cell is the range of four trials, none
+of which had an eviction. The first row has 20 s trials on an aged 8 GiB volume. The others are short: 3 s on 1 GiB, or on
+15 volumes of 64 MiB.
+
+```
+scripts/benchmark --size 8G --duration 20s main --baseline BINARY
+scripts/benchmark --quick main-20k main-2k server commit write-256 read-256 read-stall --baseline BINARY
+```
+
+| Case | Build | Requests/s | p99, ms | Flush p50, ms | Cores |
+|---|---|---|---|---|---|
+| Main job | Current | 80,000 | 3.1–9.0 | 3.7–5.0 | 11–12 |
+| | 0.1.0 | 80,000 | 2.7–7.1 | 3.8–5.0 | 13–15 |
+| The same at a lower rate | Current | 20,000 | 2.0–3.0 | 1.1–1.3 | 3.2–3.3 |
+| | 0.1.0 | 20,000 | 1.0–1.2 | 1.7–2.3 | 7.0–7.5 |
+| | Current | 2,000 | 0.9–1.2 | 0.8–1.0 | 1.2–1.4 |
+| | 0.1.0 | 2,000 | 0.8–0.9 | 1.3–1.4 | 3.8–4.0 |
+| 15 volumes | Current | 30,000 | 4.3–6.1 | 1.8–2.4 | 18–19 |
+| | 0.1.0 | 30,000 | 77–146 | 7.3–12 | 20–21 |
+| Commits at depth 1 | Current | 1,355–1,657 | 0.9–1.1 | | 3.8–4.0 |
+| | 0.1.0 | 876–1,066 | 1.3–1.5 | | 2.8–3.1 |
+| Writes at depth 256 | Current | 159–182k | 2.6–3.1 | | 12–14 |
+| | 0.1.0 | 182–215k | 2.1–2.9 | | 14–15 |
+| Reads at depth 256 | Current | 543–611k | 1.1–1.3 | | 22 |
+| | 0.1.0 | 701–787k | 1.2–1.4 | | 21 |
+| Reads while one disk stalls | Current | 40,000 | 0.6–0.8, once 14 | | 5.1–5.3 |
+| | 0.1.0 | 40,000 | 0.5–0.7 | | 2.1–2.3 |
+
+## Method of the other sections
+
+These sections describe release 0.1.0. Their figures come from [`scripts/benchmark`](../docs/benchmarking.md) at commit 2334450, unless another is named.
+The client and all nodes share one VM (AMD EPYC, Linux 6.18) and use loopback TCP. Unless stated, the volume
+is 1 GiB, full and on tmpfs, with default settings, NBD, no TLS and uniform addresses. Every read is checked.
+
+A cell is the median (range) of three trials of 2 s, and k is 1,000 requests/s. The **baseline** is commit
+41285b3. The **probe** only moves the bytes: NBD in, three TCP streams out, and appends, with no checksum or
+index. Both ran alternately with pipevol.
+
+**The host matters.** The rates differ by up to 2.6 times between VMs, and the tail by far more, with the
+processor and with the CPU time that the host withholds. Compare figures only within one table.
+
+```
+cargo build --release
+scripts/benchmark table curve workloads faults store tenants --duration 2s
+scripts/benchmark table --duration 2s --baseline BINARY --reference probe=COMMAND --peer vitastor=URI
+```
+
+## A 32-core Zen 5 VM
+
+The host withheld about 0.2 cores, and 0.8 during the main job. The default column and both TLS cells of
+`write-256` are from commit 9422ddd. On another VM, commit 2334450 gave 621k and 0.99 ms with TLS.
+
+| Case | Default | TLS | vhost-user-blk | Zipf | Target |
+|---|---|---|---|---|---|
+| `write-256` | 782k (697–821k) | 499k (478–501k) | 699k (681–717k) | 751k (687–768k) | 500k: met without TLS |
+| Its p99, ms | 0.76 (0.73–1.20) | 2.26 (2.02–2.43) | 1.02 (0.96–1.08) | 1.01 (0.83–1.12) | 2: met without TLS |
+| `write-one-connection` | 602k (574–690k) | | | 751k (740–781k) | 250k: met |
+| `write-peak`, depth 1,024 | 860k (788–898k) | 801k (739–812k) | 955k (945–995k) | 939k (918–984k) | 1,000k: missed |
+| Its server CPU per write, µs | 27 (26–29) | 29 (28–30) | 25 (24–25) | 25 (24–25) | 12: missed |
+| `read-256` | 1,275k (1,256–1,281k) | 1,202k (1,195–1,220k) | 1,562k (1,268–1,569k) | 1,283k (1,066–1,326k) | 1,000k: met |
+| `write-1`, mean in µs | 105 (105–111) | | 88 (86–94) | 86 (81–88) | 80: missed |
+
+### The main job
+
+Open-loop writes with TLS, 500 flushes/s, 100 µs of disk latency, and a 50 ms flush stall on one replica
+each second. Up to the rate times 2 ms may be outstanding, and at least 256. The target is 400,000 writes/s
+with a p99 under 2 ms from the scheduled send, a flush p50 under 2 ms, a flush p99 under 60 ms, and no
+eviction. Every trial kept the rate, with a flush p99 of 41–46 ms and no eviction. **The write p99 met its
+target only in the quietest period.**
+
+| Variant, at 400k | Withheld cores | Write p99, ms | Flush p50, ms |
+|---|---|---|---|
+| Default, commit 3df95e7, 3 s trials | 0.2 | 1.15 (1.08–1.70) | 1.11 (1.08–1.12) |
+| Default, commit 9422ddd | 0.8 | 4.98 (4.49–8.17) | 2.90 (2.12–2.95) |
+| Default | 0.8 | 3.55 (1.84–3.93) | 1.49 (1.31–1.55) |
+| No TLS | 0.8 | 4.23 (3.49–7.71) | 1.99 (1.60–2.17) |
+| vhost-user-blk | 0.8 | 4.35 (3.89–44) | 2.00 (1.74–2.04) |
+| Zipf | 0.8 | 21.6 (8.47–50.9) | 2.74 (2.67–3.25) |
+| Default, commit 3df95e7, 3 s trials | 1.6 | 16.2 (12.1–18.3) | 3.15 (3.08–3.46) |
+
+Both plots are from the period of the first row, with TLS.
+
+![Write latency against offered load](plots/latency-against-load.svg)
+
+![The write rate while a replica is killed or paused](plots/failover.svg)
+
+### Other workloads
+
+Commit 3df95e7. The host withheld CPU time in bursts, which the tails show.
+
+| Case, at depth 256 | Result | p99, ms |
+|---|---|---|
+| `write-512b` | 391k (346–437k) | 2.98 (2.35–3.98) |
+| `write-8k` | 391k (335–439k) | 3.41 (2.98–3.94) |
+| `write-16k` | 194k (144–220k) | 7.00 (5.85–9.99) |
+| `write-64k` | 72k (58–76k) | 13.6 (12.4–19.0) |
+| `mixed`, 70% reads | 569k (517–765k) | 2.99 (2.14–3.28) |
+| `fua` | 225k (209–241k) | 4.01 (3.87–4.37) |
+| `hot-block` | 405k (401–449k) | 1.13 (1.03–1.18) |
+| `first-writes` to 500 GB, for 1 s | 360k (178–430k) | 3.46 (3.20–6.76) |
+| `busy-volumes`: 15 at depth 64, total | 760k (590–802k) | 6.79 (6.21–8.13), worst volume |
+| `flush-stall`: write rate kept | 101% (69–114) | 0.92 (0.75–2.22) |
+| `read-disk-stall`, open loop | 200k | 0.38 (0.37–1.17); target 2: met |
+
+## A 32-core VM on a quiet host
+
+The data path of commit 0955ea0, built without link-time optimization. The host withheld about 0.1 cores or less.
+
+| Case | Uniform | Zipf | Target |
+|---|---|---|---|
+| `main` at 400k, write p99 in ms | 0.89 (0.87–0.92) | 0.86 (0.84–0.94) | 2: met |
+| Its flush p50, ms | 1.12 (1.12–1.16) | 1.10 (1.10–1.16) | 2: met |
+| Its flush p99, ms | 40.8 (40.7–41.0) | 41.7 (40.3–41.7) | 60: met |
+| `write-256` | 791k (763–798k) | 764k (747–802k) | 500k: met |
+| `write-peak` | 1,019k (999–1,032k) | 934k (911–1,017k) | 1,000k: met in 3 of 6 |
+| Its server CPU per write, µs | 23 (23–24) | 25 (24–26) | 12: missed |
+| `write-1`, mean in µs | 99 (84–101) | 81 (72–86) | 80: met in 1 of 6 |
+| `replica-killed`, longest write in ms | 12 (9–12) | 10 (9–12) | 50: met |
+| `replica-paused`, the same | 469 (468–473) | 473 (473–475) | 600: met |
+| `replica-partitioned`, the same | 462 (459–469) | 459 (458–459) | 600: met |
+| `main-rebuild`, p99 in ms at 200k | 0.71 (0.70–0.81) | 0.72 (0.70–0.78) | 2: met |
+| `main-scrub`, the same | 1.31 (1.22–1.33) | 1.30 (1.24–1.34) | 2: met |
+| `main-snapshot-deletion`, the same | 0.82 (0.75–3.54) | 0.75 (0.74–0.90) | 2: met in 5 of 6 |
+
+No trial of a `main` case had an eviction. The rebuild lasted for about a third of each `main-rebuild` trial.
+
+`tenant-isolation` ran five times for 4 s, alternately with commit 843f2e6. Its volumes have 128 MiB. When
+cores are short, the event loops stop polling, which protects light volumes and slows the busy one.
+
+| Figure | pipevol | Commit 843f2e6 | Target |
+|---|---|---|---|
+| Highest p99 of 14 light volumes, ms | 1.85 (1.67–2.08) | 5.02 (4.85–5.59) | 2: met in 4 of 5 |
+| The saturating volume | 620k (589–640k) | 878k (704–961k) | |
+
+Commit 9422ddd missed the target on a VM whose host withheld 0.2 cores: 2.21 ms (1.98–2.58), beside 510k
+(506–513k). In a separate trial, during which the host withheld 7 cores, that p99 was 10 ms.
+
+## A 32-core Zen 3 VM, beside the baseline and the probe
+
+| Case | pipevol | Baseline | Four probes | Target |
+|---|---|---|---|---|
+| `write-256` | 563k (522–566k) | 323k (322–323k) | 490k (477–509k) | 500k: met |
+| `write-one-connection` | 535k (519–567k) | 217k (215–223k) | | 250k: met |
+| `write-64` | 255k (205–275k) | 113k (111–113k) | 209k (203–212k) | |
+| `write-peak` | 715k (647–720k) | 386k (373–476k) | | 1,000k: missed |
+| Its server CPU per write, µs | 33 (33–36) | 39 (37–40) | | 12: missed |
+| `main` without TLS | 400k (399–400k) | 336k (283–364k) | | 400k: met |
+| Its p99, ms | 26 (10–70) | 386 (243–638) | | 2: missed |
+| `read-256` | 835k (735–904k) | 463k (393–477k) | | 1,000k: missed |
+| `write-1`, µs | 90 (90–101) | 285 (280–286) | 167 (165–177), one probe | 80: missed |
+| `write-flush-1`, µs | 348 (320–364) | 701 (665–761) | | |
+| `sequential-write`, MiB/s | 3,568 (3,522–3,658) | 2,078 (2,060–2,088) | | 3,072: met |
+| `sequential-read`, MiB/s | 6,988 (6,923–7,028) | 5,292 (5,216–5,339) | | 6,144: met |
+| `replica-killed`, longest write in ms | 10 (8–11) | 11 (10–23) | | 50: met |
+| `replica-paused`, the same | 494 (469–495) | 457 (456–468) | | 600: met |
+| `rebuild-dense`, MiB/s | 2,934 (2,852–3,141) | 3,683 (3,631–3,751) | | 1,536: met |
+| `rebuild-scattered`, MiB/s | 2,974 (2,709–3,006) | 3,734 (3,541–3,890) | | 1,536: met |
+| `main-rebuild` without TLS, p99 at 200k | 1.55 (1.06–2.40) | 2.92 (2.81–3.31) | | 2: met in 2 of 3 |
+| `main-scrub`, the same | 1.64 (1.46–1.83) | 10.9 (10.9–17.4) | | 2: met |
+| `main-snapshot-deletion`, the same | 2.15 (1.48–2.34) | 5.70 (4.37–69.9) | | 2: met in 1 of 3 |
+
+One `main-rebuild` trial counted an eviction, possibly that of the erased replica itself. An idle server with
+five shards for each volume used 1.8% (1.7–1.9) of a core and 54 MiB, against targets of 2% and 256 MiB.
+
+On another Zen 3 VM with a busy host, at commit 9720e20, `write-256` gave 307k (292–348k), `write-peak` 565k
+(507–586k) and `read-256` 743k (663–902k). The main job's p99 was 127 ms (80–226).
+
+## A 2-core Zen 5 VM
+
+Commit bbebc52, or 9422ddd for cells marked †. The probes ran earlier, beside commit 2334450.
+
+| Case | Uniform | p99, ms | Zipf | Target |
+|---|---|---|---|---|
+| `write-64` | 109k (98–116k) † | 1.44 (1.33–1.69) † | 98k (88–103k) | 80k, p99 under 2 ms: met |
+| `write-256` | 126k (120–147k) † | 4.73 (4.57–6.82) † | 128k (93–135k) | 70% of two probes' 312k: missed |
+| The same with TLS | 122k (95–132k) | 5.65 (4.47–8.81) | | |
+| Server CPU per write, µs | 12.7 (11.2–13.0) † | | 12.1 (11.2–13.3) | 8: missed |
+| `write-one-connection` | 133k (127–141k) | 5.40 (4.51–5.79) | 141k (134–160k) | 160k: missed |
+| `main`, 80k offered | 73k (63–75k) † | 277 (167–478) † | 74k (54–81k) | Missed; flush p50 5.1 ms |
+| `read-256` | 191k (148–197k) | 3.08 (3.04–4.40) | 171k (155–266k) | 300k: missed |
+| `write-1`, µs | 117 (93–122) | 0.31 (0.24–0.36) | 89 (89–111) | One probe's 164: met |
+| `write-flush-1`, µs | 303 (270–315) | 0.92 (0.74–0.93) | 292 (280–317) | |
+| `sequential-write`, MiB/s | 598 (497–614) | | | 800: missed |
+| `sequential-read`, MiB/s | 1,911 (1,564–2,204) | | | 1,500: met |
+| `replica-killed`, longest write in ms | 13 (12–16) | | 17 (16–21) | 50: met |
+| `replica-paused`, the same | 486 (479–508) | | 487 (471–504) | 600: met |
+| `replica-partitioned`, the same | 482 (474–514) | | 495 (478–499) | 600: met |
+| `rebuild-dense`; `rebuild-scattered`, MiB/s | 503 (485–634); 513 (355–555) | | | 500: met in 4 of 6 |
+| `main-rebuild` | 40k | 10.6 (10.6–11.8) | 40k | 40k: met; p99 missed |
+| `main-scrub` | 40k | 26.6 (7.1–41.1) | | The same |
+
+This VM varies widely. Four other runs within 90 minutes, at commits bbebc52 and 4d7d207, gave medians of 83k to
+103k for `write-64`, with a p99 of 1.6 to 2.3 ms. In two, `main` kept 80k with a p99 of 28 and 119 ms.
+
+The baseline ran on two cores of a Zen 3 VM, with a 256 MiB volume, against commit 9720e20:
+
+| Case | pipevol | Baseline |
+|---|---|---|
+| `write-256` | 139k (117–141k) | 134k (132–135k) |
+| `write-one-connection` | 135k (122–143k) | 118k (107–123k) |
+| `main` without TLS, 80k offered | 47k (38–80k) | 37k (31–73k) |
+| `read-256` | 137k (123–195k) | 129k (72–211k) |
+| `write-1`, µs | 88 (87–98) | 236 (235–244) |
+| Sequential writes; reads, MiB/s | 638 (588–690); 1,708 (1,690–1,742) | 574 (572–608); 1,582 (1,552–1,774) |
+| Replica killed; paused, ms | 12 (9–13); 500 (490–509) | 13 (13–16); 495 (466–503) |
+| Rebuild, dense; scattered, MiB/s | 626 (541–653); 485 (471–488) | 536 (521–640); not run |
+| p99 at 40k beside a rebuild; scrub; deletion, ms | 21 (10–37); 12 (9–57); 25 (13–27) | Not run |
+
+## Beside Vitastor
+
+Vitastor 3.2.3 had three copies on tmpfs, no checksums, and its own NBD request loop behind a Unix
+socket. "Patched" replaces its io_uring file I/O by direct calls, which suit tmpfs better. It ran 3 OSDs
+on 2 cores (beside commit 9422ddd) and 12 on 32 (beside commit 3df95e7), alternately with pipevol on Zen 5 VMs. The target is 4 times.
+
+| VM, depth | pipevol | Vitastor | Patched | pipevol over each |
+|---|---|---|---|---|
+| 2 cores, 64 | 109k (98–116k) | 26k (22–26k) | 39k (36–43k) | 4.2, 2.8 |
+| 2 cores, 256 | 126k (120–147k) | 30k (29–31k) | 46k (45–52k) | 4.2, 2.7 |
+| 32 cores, 64 | 345k (345–361k) | 51k (50–54k) | 60k (60–64k) | 6.8, 5.8 |
+| 32 cores, 256 | 861k (830–870k) | 142k (137–143k) | 176k (173–178k) | 6.1, 4.9 |
+| 32 cores, 64, zipf | 384k (378–385k) | 34k (33–35k) | 61k (59–63k) | 11, 6.3 |
+| 32 cores, 256, zipf | 854k (792–877k) | 31k (31–34k) | 55k (54–57k) | 28, 16 |
+
+## The store
+
+A 32-core VM at commit 0cb22d7, with four shards.
+
+| Case | Figure | Result | Target | Status |
+|---|---|---|---|---|
+| `snapshot-delay` | Longest write; 6.1 ms (4.7–6.7) without snapshots | 9.1 ms (5.2–10.4) | 10 ms | Met in 2 of 3 |
+| `snapshots-write` | Rate kept with 256 snapshots | 97% (97–98) | 90% | Met |
+| `snapshots-read` | The same | 106% (96–110) | 90% | Met |
+| `overwrite` | Rate kept in the fifth pass | 108% (102–113) | 80% | Met |
+| | Space for 1 GiB; 1.22 GiB once idle | 2.26 GiB | 1.25 GiB, and 288 MiB for each of 4 shards | Met |
+| | Metadata, once idle | 0.46% (0.45–0.46) | 0.5% | Met |
+| `thin-space` | An empty 500 GB replica | 32 KiB | 256 KiB | Met |
+| | Space per byte of scattered data | 1.01 | 1.5 | Met |
+| `trim` | Time to release the space | 9.8 s (9.6–9.8) | 30 s | Met |
+| `index-budget` | Rate kept with a tenth of the index cached | 79% (77–83) | 70% | Met |
+| | Write amplification; 1.04 by default | 1.06 | | |
+| | Anonymous memory; 61 MiB by default | 18 MiB (17–18) | | |
+| `recovery` | With 0.4 GiB | 63 ms (36–99) | 2 s | Met |
+| | With 4 GiB | 44 ms (33–82) | No growth | Met |
+
+The last two cases use one replica. In `index-budget` the cache is only 1.6 MiB, so most of the
+process's memory is outside it. `trim` and `idle-server` ran at the same time.
+
+## Not measured
+
+- A disk for each replica, and a real network.
+- The empty cells above.
+- Volumes with more than 4 GiB of data, and loads that last minutes.
