@@ -21,7 +21,7 @@ use crate::store::{
 pub const LEADER_KEY: &str = "leader";
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The first term converts the records of earlier versions.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

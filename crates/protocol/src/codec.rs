@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The protocol versions that this release speaks. A link uses the highest common one.
-pub const PROTOCOL_VERSIONS: std::ops::RangeInclusive<u16> = 4..=4;
+pub const PROTOCOL_VERSIONS: std::ops::RangeInclusive<u16> = 5..=5;
 pub const FRAME_HEADER_SIZE: usize = size_of::<FrameHeader>();
 const FRAME_MAGIC: [u8; 4] = *b"PVFR";
 const MAX_BODY_BYTES: usize = 2 << 20;
