@@ -22,12 +22,14 @@ pub(super) enum WaitKind {
     Write,
     /// For one sampled write, which includes the queue in front of it.
     Backlog,
-    /// For any progress of the pending writes or of the pending sync, or for the oldest query.
+    /// For any progress of the pending writes, of the pending sync or of the oldest query.
     Disk,
+    /// As `Disk`, but a query's wait includes the queries in front of it.
+    DiskQueue,
 }
 
 /// When each wait began, indexed by [`WaitKind`].
-pub(super) type WaitStarts = [Option<Instant>; 4];
+pub(super) type WaitStarts = [Option<Instant>; 5];
 
 /// In ascending order of precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,10 +65,15 @@ const RULES: [Rule; 6] = {
     use WaitKind::*;
     [
         Rule { wait: Link, peer_wait: Link, timeout: SLOW_TIMEOUT, verdict: Verdict::SlowLink },
-        Rule { wait: Write, peer_wait: Disk, timeout: SLOW_TIMEOUT, verdict: Verdict::SlowDisk },
+        Rule {
+            wait: Write,
+            peer_wait: DiskQueue,
+            timeout: SLOW_TIMEOUT,
+            verdict: Verdict::SlowDisk,
+        },
         Rule {
             wait: Backlog,
-            peer_wait: Disk,
+            peer_wait: DiskQueue,
             timeout: BACKLOG_TIMEOUT,
             verdict: Verdict::SlowDisk,
         },
@@ -77,13 +84,18 @@ const RULES: [Rule; 6] = {
             verdict: Verdict::LateLink,
         },
         Rule { wait: Link, peer_wait: Link, timeout: DEAD_TIMEOUT, verdict: Verdict::DeadLink },
-        Rule { wait: Disk, peer_wait: Disk, timeout: DEAD_TIMEOUT, verdict: Verdict::DeadDisk },
+        Rule {
+            wait: Disk,
+            peer_wait: DiskQueue,
+            timeout: DEAD_TIMEOUT,
+            verdict: Verdict::DeadDisk,
+        },
     ]
 };
 
 /// The lengths of one replica's current waits, without the time for which the checks were overdue.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Waits([Duration; 4]);
+pub(super) struct Waits([Duration; 5]);
 
 impl Waits {
     pub fn for_closed_link(duration: Duration) -> Self {

@@ -275,13 +275,15 @@ impl ShardController {
         };
         // A full store holds its changes until it has space, and still serves reads.
         if peer.is_full {
-            return [link_start, None, None, None];
+            return [link_start, None, None, None, None];
         }
         let write_start = (!link.unheld_frames.is_empty()).then_some(link.write_progress_at);
         let sync_start = (link.sync_requested > peer.durable).then_some(link.sync_progress_at);
-        let disk_starts = [write_start, sync_start, self.find_query_wait_start(link.id)];
         let backlog_start = link.timed_write.map(|(_, sent_at)| sent_at);
-        [link_start, write_start, backlog_start, disk_starts.into_iter().flatten().min()]
+        let query_start = link.oldest_query_at.map(|start| start.max(link.query_progress_at));
+        let [disk_start, queue_start] = [query_start, link.oldest_query_at]
+            .map(|start| [write_start, sync_start, start].into_iter().flatten().min());
+        [link_start, write_start, backlog_start, disk_start, queue_start]
     }
 
     fn find_query_wait_start(&self, link: LinkId) -> Option<Instant> {
@@ -292,6 +294,11 @@ impl ShardController {
 
     fn sample_waits(&mut self, now: Instant, elapsed: Duration) {
         for index in 0..self.replicas.peers.len() {
+            let link = self.replicas.peers[index].link.as_ref();
+            let oldest_query_at = link.and_then(|link| self.find_query_wait_start(link.id));
+            if let Some(link) = &mut self.replicas.peers[index].link {
+                link.oldest_query_at = oldest_query_at;
+            }
             let peer = &self.replicas.peers[index];
             let starts = peer.link.as_ref().map(|link| self.find_wait_starts(peer, link));
             if let (Some(link), Some(starts)) = (&mut self.replicas.peers[index].link, starts) {

@@ -19,6 +19,7 @@ mod log;
 mod loss_guard;
 mod outbox;
 mod peer;
+mod read_window;
 mod reads;
 mod rebuild;
 mod replica_set;
@@ -46,7 +47,7 @@ use self::outbox::RequestKind;
 use self::peer::Role;
 use self::reads::{FinishedRead, ReadTable, Reader};
 use self::rebuild::TargetCheck;
-use self::replica_set::{QueryKey, QueryOwner, ReplicaSet};
+use self::replica_set::{Query, QueryKey, QueryOwner, ReplicaSet};
 use self::write_fence::{QueuedChange, WriteFence};
 use self::writes::PendingMerge;
 use crate::exchange::{
@@ -108,6 +109,8 @@ pub struct ShardController {
     queued_changes: VecDeque<QueuedChange>,
     write_fence: WriteFence,
     merges: BTreeMap<BlockIndex, PendingMerge>,
+    /// The changes in `merges`, each of which becomes a mutation of one block.
+    merging_change_count: usize,
     log: MutationLog,
     /// Mutations of an ended epoch, which the next one sequences first.
     replayed_entries: VecDeque<LogEntry>,
@@ -147,6 +150,7 @@ impl ShardController {
             queued_changes: VecDeque::new(),
             write_fence: WriteFence::default(),
             merges: BTreeMap::new(),
+            merging_change_count: 0,
             log: MutationLog::default(),
             replayed_entries: VecDeque::new(),
             replay_end: Sequence(0),
@@ -244,9 +248,9 @@ impl ShardController {
         }
     }
 
-    /// The bytes of the sequenced mutations that this shard keeps.
+    /// The bytes of the admitted mutations that this shard keeps.
     pub fn get_memory_bytes(&self) -> u64 {
-        (self.durability.retained_block_count() + self.log.data_block_count()) * BLOCK_BYTES
+        (self.durability.retained_block_count() + self.count_uncommitted_blocks()) * BLOCK_BYTES
     }
 
     /// No change is admitted while [`Self::get_memory_bytes`] is at `limit_bytes`, which must be positive.
@@ -322,14 +326,20 @@ impl ShardController {
         reply: StoreReply,
     ) -> Result<(), Failure> {
         let key = QueryKey::from(KeyData::from_ffi(tag.0));
-        let Some(query) = self.replicas.queries.get_mut(key).filter(|query| query.link == link)
+        let Some(&Query { owner, expected_at, .. }) =
+            self.replicas.queries.get(key).filter(|query| query.link == link)
         else {
             return Ok(());
         };
-        let read = match query.owner {
-            QueryOwner::Read(read) => read,
+        if let Some(link) = self.replicas.get_link_mut(link)
+            && expected_at.is_some_and(|expected_at| Some(expected_at) == link.oldest_query_at)
+        {
+            link.query_progress_at = now;
+        }
+        let (read, block_count) = match owner {
+            QueryOwner::Read { key, block_count } => (key, block_count),
             QueryOwner::Job(_) => {
-                query.reply = Some(Box::new(reply));
+                self.replicas.queries[key].reply = Some(Box::new(reply));
                 self.jobs.wake();
                 return Ok(());
             }
@@ -340,9 +350,7 @@ impl ShardController {
             }
         };
         self.replicas.queries.remove(key);
-        if let Some(link) = self.replicas.get_link_mut(link) {
-            (link.read_count, link.has_late_read) = (link.read_count - 1, false);
-        }
+        self.replicas.record_read_reply(link, block_count, now - expected_at.unwrap_or(now));
         if let Some(damaged_range) = self.reads.handle_reply(now, read, link, reply)? {
             self.jobs.start_read_repair(now, damaged_range);
         }

@@ -8,6 +8,7 @@ use pipevol_protocol::{BlockIndex, DiskId, Progress, ReplicaLatencies, Sequence,
 
 use super::confirmation::Round;
 use super::failure_detector::{FailureDetector, WaitKind, Waits};
+use super::read_window::ReadWindow;
 use crate::exchange::{AttemptId, Failure, LinkId};
 use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL};
 
@@ -82,9 +83,11 @@ pub(super) struct LinkState {
     /// When the pending disk probe, and the latest answered one, were sent.
     pub pending_probe_at: Option<Instant>,
     pub answered_probe_at: Option<Instant>,
-    pub read_count: usize,
-    /// A read is overdue, and none has been answered since.
-    pub has_late_read: bool,
+    pub read_window: ReadWindow,
+    /// When the reply to the oldest pending query was due, as of the last check.
+    pub oldest_query_at: Option<Instant>,
+    /// When the oldest pending query was last answered. Answers to later ones do not hide one that hangs.
+    pub query_progress_at: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -112,8 +115,9 @@ impl LinkState {
             answered_ping_at: now,
             pending_probe_at: None,
             answered_probe_at: None,
-            read_count: 0,
-            has_late_read: false,
+            read_window: ReadWindow::default(),
+            oldest_query_at: None,
+            query_progress_at: now,
         }
     }
 }

@@ -12,12 +12,14 @@ use smallvec::SmallVec;
 
 use super::confirmation::Round;
 use super::log::MutationLog;
-use super::peer::Peer;
+use super::peer::{LinkState, Peer};
+use super::read_window::ReadWindow;
 use super::replica_set::{QueryOwner, ReplicaSet};
 use crate::exchange::{Failure, LinkId, ReadKind, Requester, ShardOutput, get_zeros};
 
 /// A read is hedged after this time plus three times the recent mean latency.
 const MIN_HEDGE_DELAY: Duration = Duration::from_micros(500);
+/// A member that is nearly idle gets the hedge after this time at the latest.
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// Reads that arrive together go to one replica, up to this many blocks, to share system calls.
 /// Larger batches gain nothing, because every member gets a ping anyway.
@@ -60,7 +62,12 @@ pub(super) struct FinishedRead {
 #[derive(Default)]
 pub(super) struct ReadTable {
     reads: SlotMap<ReadKey, Read>,
-    unsent: Vec<ReadKey>,
+    /// Reads wait in the next three queues for room in a [`ReadWindow`]. These have no attempt yet.
+    unsent: VecDeque<ReadKey>,
+    /// Their attempts were interrupted, or returned damaged blocks.
+    retried: VecDeque<ReadKey>,
+    /// Their hedge timers have expired.
+    late: VecDeque<ReadKey>,
     waiting_bulk_reads: VecDeque<ReadKey>,
     started_bulk_reads: Vec<ReadKey>,
     hedge_timers: VecDeque<(Instant, ReadKey)>,
@@ -102,7 +109,7 @@ impl ReadTable {
         if is_bulk {
             self.waiting_bulk_reads.push_back(key)
         } else {
-            self.unsent.push(key)
+            self.unsent.push_back(key)
         }
         key
     }
@@ -116,8 +123,11 @@ impl ReadTable {
             Reader::Client(requester, _) => now < requester.deadline,
             Reader::Merge => true,
         });
-        self.unsent.retain(|key| self.reads.contains_key(*key));
-        self.waiting_bulk_reads.retain(|key| self.reads.contains_key(*key));
+        for queue in
+            [&mut self.unsent, &mut self.retried, &mut self.late, &mut self.waiting_bulk_reads]
+        {
+            queue.retain(|key| self.reads.contains_key(*key));
+        }
     }
 
     /// Discards every result and attempt, which belong to an epoch that has ended.
@@ -129,7 +139,9 @@ impl ReadTable {
 
     /// Queues the reads that a change of links or members has left without an outstanding query.
     pub fn requeue_interrupted_reads(&mut self, replicas: &ReplicaSet) {
-        let waiting = BTreeSet::from_iter(&self.waiting_bulk_reads);
+        let waiting = BTreeSet::from_iter(
+            self.waiting_bulk_reads.iter().chain(&self.unsent).chain(&self.retried).copied(),
+        );
         for (key, read) in self
             .reads
             .iter_mut()
@@ -137,11 +149,9 @@ impl ReadTable {
         {
             read.attempts.retain(|(link, _)| replicas.find_by_link(*link).is_some());
             if read.attempts.iter().all(|(link, _)| read.damaged_links.contains(link)) {
-                self.unsent.push(key);
+                self.retried.push_back(key);
             }
         }
-        self.unsent.sort_unstable();
-        self.unsent.dedup();
     }
 
     fn start_bulk_reads(&mut self) {
@@ -158,40 +168,54 @@ impl ReadTable {
         {
             block_count += count_blocks(&key);
             self.started_bulk_reads.push(key);
-            self.unsent.push(key);
+            self.unsent.push_back(key);
         }
     }
 
-    /// Sends each queued read to the least loaded member that it has not asked yet.
+    /// Sends each queued read to the least loaded member that it has not asked yet, as far as the read
+    /// windows allow.
     pub fn dispatch_reads(&mut self, now: Instant, replicas: &mut ReplicaSet, log: &MutationLog) {
         if !self.waiting_bulk_reads.is_empty() {
             self.start_bulk_reads();
         }
-        if self.unsent.is_empty() {
-            return;
-        }
-        let hedge_at = now + (MIN_HEDGE_DELAY + 3 * self.mean_latency).min(MAX_HEDGE_DELAY);
-        let (mut batch_link, mut batch_block_count) = (None, 0);
-        for key in self.unsent.drain(..) {
-            let Some(read) = self.reads.get_mut(key).filter(|read| read.result.is_none()) else {
-                continue;
-            };
-            if batch_link.is_none()
-                || batch_block_count >= BATCH_BLOCK_COUNT
-                || !read.attempts.is_empty()
-            {
-                (batch_link, batch_block_count) = (read.choose_link(replicas), 0);
-            }
-            if let Some(link) = batch_link {
-                batch_block_count += read.range.end - read.range.start;
-                read.send_attempt(now, key, link, replicas, log);
-                self.hedge_timers.push_back((hedge_at, key));
-            } else if let Some(links) = replicas.list_member_links()
-                && links.iter().all(|link| read.damaged_links.contains(link))
-            {
-                tracing::debug!("read found no intact copy");
-                read.result = Some(Err(OperationError::DataLost));
-                self.answered.push_back(key);
+        let hedge_delay = MIN_HEDGE_DELAY + 3 * self.mean_latency;
+        let queues =
+            [(&mut self.retried, false), (&mut self.late, true), (&mut self.unsent, false)];
+        for (queue, is_hedge) in queues {
+            let (mut batch_link, mut batch_block_count) = (None, 0);
+            while let Some(key) = queue.pop_front() {
+                let Some(read) = self.reads.get_mut(key).filter(|read| read.result.is_none())
+                else {
+                    continue;
+                };
+                if batch_link.is_none()
+                    || batch_block_count >= BATCH_BLOCK_COUNT
+                    || !read.attempts.is_empty()
+                {
+                    // On saturated disks every read exceeds `MAX_HEDGE_DELAY`, and a hedge only adds load.
+                    let is_early = is_hedge
+                        && read.attempts.last().is_some_and(|(_, at)| now < *at + hedge_delay);
+                    let is_usable = if is_early {
+                        ReadWindow::is_nearly_idle
+                    } else {
+                        ReadWindow::has_capacity
+                    };
+                    (batch_link, batch_block_count) = (read.choose_link(replicas, is_usable), 0);
+                }
+                if let Some(link) = batch_link {
+                    batch_block_count += read.range.end - read.range.start;
+                    read.send_attempt(now, key, link, replicas, log);
+                    self.hedge_timers.push_back((now + hedge_delay.min(MAX_HEDGE_DELAY), key));
+                } else if read.iter_unasked_links(replicas).next().is_some() {
+                    queue.push_front(key);
+                    break;
+                } else if let Some(links) = replicas.list_member_links()
+                    && links.iter().all(|link| read.damaged_links.contains(link))
+                {
+                    tracing::debug!("read found no intact copy");
+                    read.result = Some(Err(OperationError::DataLost));
+                    self.answered.push_back(key);
+                }
             }
         }
     }
@@ -238,7 +262,7 @@ impl ReadTable {
         if read.result.is_some() {
             self.answered.push_back(key);
         } else {
-            self.unsent.push(key);
+            self.retried.push_back(key);
         }
         let is_answered = |key| self.reads.get(key).is_none_or(|read| read.result.is_some());
         while self.hedge_timers.pop_front_if(|(_, key)| is_answered(*key)).is_some() {}
@@ -272,19 +296,30 @@ impl ReadTable {
             };
             if let Some(link) = read.attempts.last().and_then(|(id, _)| replicas.get_link_mut(*id))
             {
-                link.has_late_read = link.read_count > 0;
+                link.read_window.record_late_read();
             }
             tracing::debug!("read hedged");
-            self.unsent.push(key);
+            self.late.push_back(key);
         }
     }
 }
 
 impl Read {
-    fn choose_link(&self, replicas: &ReplicaSet) -> Option<LinkId> {
+    fn iter_unasked_links<'a>(
+        &self,
+        replicas: &'a ReplicaSet,
+    ) -> impl Iterator<Item = &'a LinkState> {
         let links = replicas.peers.iter().filter_map(Peer::get_member_link);
-        let unasked = links.filter(|link| self.attempts.iter().all(|(id, _)| *id != link.id));
-        unasked.min_by_key(|link| (link.has_late_read, link.read_count)).map(|link| link.id)
+        links.filter(|link| self.attempts.iter().all(|(id, _)| *id != link.id))
+    }
+
+    fn choose_link(
+        &self,
+        replicas: &ReplicaSet,
+        is_usable: fn(&ReadWindow) -> bool,
+    ) -> Option<LinkId> {
+        let links = self.iter_unasked_links(replicas).filter(|link| is_usable(&link.read_window));
+        links.min_by_key(|link| link.read_window.get_load()).map(|link| link.id)
     }
 
     fn send_attempt(
@@ -303,10 +338,14 @@ impl Read {
         };
         self.barrier = self.barrier.max(barrier.unwrap_or_default());
         self.attempts.push((link, now));
+        let block_count = match kind {
+            ReadKind::Data => range.end - range.start,
+            ReadKind::Allocation => (range.end - range.start).min(MIN_BULK_BLOCK_COUNT),
+        };
         if let Some(link) = replicas.get_link_mut(link) {
-            link.read_count += 1;
+            link.read_window.record_attempt(block_count);
         }
-        replicas.send_query(now, link, QueryOwner::Read(key), |tag| match kind {
+        replicas.send_query(now, link, QueryOwner::Read { key, block_count }, |tag| match kind {
             ReadKind::Data => StoreRequest::Read { tag, view, range },
             ReadKind::Allocation => StoreRequest::ListAllocated { tag, view, range },
         });

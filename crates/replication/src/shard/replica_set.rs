@@ -1,7 +1,7 @@
 //! The replicas of one shard: fan-out of mutations and syncs, and the table of tagged queries.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
     DiskId, OpenRequest, ReplicaStatistics, Request, Sequence, ShardKey, StoreReply, StoreRequest,
@@ -26,7 +26,11 @@ slotmap::new_key_type! {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum QueryOwner {
-    Read(ReadKey),
+    /// `block_count` is its charge to the read window of the link.
+    Read {
+        key: ReadKey,
+        block_count: u64,
+    },
     Job(JobId),
     /// A sync that shows that a member's disk works.
     Probe,
@@ -76,6 +80,15 @@ impl ReplicaSet {
 
     pub fn get_link_mut(&mut self, id: LinkId) -> Option<&mut LinkState> {
         self.peers.iter_mut().filter_map(|peer| peer.link.as_mut()).find(|link| link.id == id)
+    }
+
+    pub fn record_read_reply(&mut self, id: LinkId, block_count: u64, latency: Duration) {
+        let others =
+            self.peers.iter().filter_map(Peer::get_member_link).filter(|link| link.id != id);
+        let peer_latency = others.filter_map(|link| link.read_window.get_latency()).min();
+        if let Some(link) = self.get_link_mut(id) {
+            link.read_window.record_reply(block_count, latency, peer_latency);
+        }
     }
 
     pub fn update_statistics(&mut self, link: LinkId, update: impl FnOnce(&mut ReplicaStatistics)) {

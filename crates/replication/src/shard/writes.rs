@@ -31,7 +31,14 @@ impl ShardController {
 
     pub(super) fn retain_changes(&mut self, is_kept: impl Fn(&QueuedChange) -> bool + Copy) {
         self.queued_changes.retain(is_kept);
-        self.merges.values_mut().for_each(|merge| merge.changes.retain(is_kept));
+        self.merges.retain(|_, merge| {
+            merge.changes.retain(is_kept);
+            if merge.changes.is_empty() {
+                self.reads.cancel(merge.read);
+            }
+            !merge.changes.is_empty()
+        });
+        self.merging_change_count = self.merges.values().map(|merge| merge.changes.len()).sum();
         self.write_fence.retain_changes(is_kept);
     }
 
@@ -39,12 +46,16 @@ impl ShardController {
         changes.into_iter().rev().for_each(|queued| self.queued_changes.push_front(queued));
     }
 
+    pub(super) fn count_uncommitted_blocks(&self) -> u64 {
+        self.log.data_block_count() + self.merging_change_count as u64
+    }
+
     /// Sequences queued changes, as far as the limits and the replicas' space allow.
     pub(super) fn admit_changes(&mut self, now: Instant) {
         let is_full = self.replicas.iter_required().any(|peer| peer.is_full);
-        while self.log.entry_count() < self.limits.max_mutation_count
-            && self.log.data_block_count() < self.limits.max_block_count
-            && self.durability.has_capacity(self.log.data_block_count())
+        while self.log.entry_count() + self.merging_change_count < self.limits.max_mutation_count
+            && self.count_uncommitted_blocks() < self.limits.max_block_count
+            && self.durability.has_capacity(self.count_uncommitted_blocks())
             && let Some(queued) =
                 self.write_fence.poll_released(now).or_else(|| self.queued_changes.pop_front())
         {
@@ -151,6 +162,7 @@ impl ShardController {
                     read: self.reads.insert(Reader::Merge, ReadKind::Data, View::Head, range),
                     changes: Vec::new(),
                 });
+                self.merging_change_count += 1;
                 return merge.changes.push(queued);
             }
         };
@@ -164,10 +176,11 @@ impl ShardController {
         block: BlockIndex,
         contents: Result<Bytes, OperationError>,
     ) {
-        let changes = self.merges.remove(&block).into_iter().flat_map(|merge| merge.changes);
+        let changes = self.merges.remove(&block).map_or_else(Vec::new, |merge| merge.changes);
+        self.merging_change_count -= changes.len();
         self.apply_partial_changes(
             contents,
-            changes.filter(|queued| now < queued.requester.deadline),
+            changes.into_iter().filter(|queued| now < queued.requester.deadline),
         );
     }
 
@@ -201,6 +214,7 @@ impl ShardController {
         for (_, merge) in Vec::from_iter(self.merges.extract_if(range, |_, _| true)) {
             tracing::debug!("partial write lost the read of its block");
             self.reads.cancel(merge.read);
+            self.merging_change_count -= merge.changes.len();
             self.requeue_changes(merge.changes);
         }
     }

@@ -26,6 +26,8 @@ const MAX_MARKER_DELAY: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskFaults {
     pub extra_latency: Duration,
+    /// The disk starts at most one read in this time, in order of arrival.
+    pub read_interval: Duration,
     pub stalls_all_requests: bool,
     pub stalls_syncs: bool,
     /// The requests that an ending stall has held complete newest first, not oldest first.
@@ -157,6 +159,8 @@ pub(super) struct VirtualDisk {
     /// Each request with the store that issued it.
     requests: BTreeMap<u64, (ShardKey, PendingRequest)>,
     stalled_ids: Vec<u64>,
+    /// See [`DiskFaults::read_interval`].
+    last_read_at: Time,
     /// Absent while the node's process is down.
     pub journal: Option<Journal<u64>>,
     /// The id and the time of the event that wakes the journal.
@@ -183,6 +187,7 @@ impl VirtualDisk {
             faults,
             requests,
             stalled_ids,
+            last_read_at: Time::ZERO,
             journal,
             journal_timer,
             journal_requests,
@@ -307,8 +312,12 @@ impl VirtualDisk {
         }
         let request = self.image.files.start_request(key.shard, request).copy_buffers();
         self.image.record_start(id, &request);
+        let mut delay = environment.random.sample_latency(self.latency + self.faults.extra_latency);
+        if let DiskOperation::Read { .. } = request.operation {
+            self.last_read_at = self.last_read_at.max(environment.now) + self.faults.read_interval;
+            delay += self.last_read_at - environment.now;
+        }
         self.requests.insert(id, (key, request));
-        let delay = environment.random.sample_latency(self.latency + self.faults.extra_latency);
         environment.schedule_disk_completion(self.node, id, delay);
     }
 

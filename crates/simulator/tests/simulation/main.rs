@@ -8,6 +8,7 @@ mod fencing;
 mod full_disks;
 mod old_metadata;
 mod overload;
+mod read_load;
 mod rebuild;
 mod replication;
 mod retained_writes;

@@ -1,0 +1,77 @@
+//! Bounds the reads in flight on one link, and so the disk time and the bytes in front of a sync or a ping.
+//!
+//! An attempt counts until this link answers it, even if another member has answered the same read.
+
+use std::time::Duration;
+
+const MIN_BLOCK_COUNT: u64 = 16;
+const INITIAL_BLOCK_COUNT: u64 = 256;
+const MAX_BLOCK_COUNT: u64 = 1024;
+/// A window shrinks while its latency is above this, and above twice that of another member.
+const TARGET_LATENCY: Duration = Duration::from_millis(250);
+
+pub(super) struct ReadWindow {
+    inflight_block_count: u64,
+    limit_block_count: u64,
+    /// Of the latest answered attempt.
+    latency: Option<Duration>,
+    /// A read is overdue, and none has been answered since.
+    has_late_read: bool,
+}
+
+impl Default for ReadWindow {
+    fn default() -> Self {
+        Self {
+            inflight_block_count: 0,
+            limit_block_count: INITIAL_BLOCK_COUNT,
+            latency: None,
+            has_late_read: false,
+        }
+    }
+}
+
+impl ReadWindow {
+    /// The last attempt can exceed the limit, so a read of any length fits.
+    pub fn has_capacity(&self) -> bool {
+        self.inflight_block_count < self.limit_block_count
+    }
+
+    pub fn is_nearly_idle(&self) -> bool {
+        self.inflight_block_count < MIN_BLOCK_COUNT
+    }
+
+    /// The link with the lowest value gets the next read.
+    pub fn get_load(&self) -> (bool, u64) {
+        (self.has_late_read, self.inflight_block_count)
+    }
+
+    pub fn get_latency(&self) -> Option<Duration> {
+        self.latency
+    }
+
+    pub fn record_attempt(&mut self, block_count: u64) {
+        self.inflight_block_count += block_count;
+    }
+
+    pub fn record_late_read(&mut self) {
+        self.has_late_read = self.inflight_block_count > 0;
+    }
+
+    /// `peer_latency` is the lowest latency of the other members.
+    pub fn record_reply(
+        &mut self,
+        block_count: u64,
+        latency: Duration,
+        peer_latency: Option<Duration>,
+    ) {
+        if peer_latency.is_some_and(|other| latency > TARGET_LATENCY.max(2 * other)) {
+            self.limit_block_count =
+                self.limit_block_count.min(self.inflight_block_count - block_count);
+        } else if 2 * self.inflight_block_count >= self.limit_block_count {
+            self.limit_block_count += block_count;
+        }
+        self.limit_block_count = self.limit_block_count.clamp(MIN_BLOCK_COUNT, MAX_BLOCK_COUNT);
+        self.inflight_block_count -= block_count;
+        (self.latency, self.has_late_read) = (Some(latency), false);
+    }
+}

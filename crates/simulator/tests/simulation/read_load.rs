@@ -1,0 +1,80 @@
+//! Reads that saturate the disks must cause backpressure, and no eviction.
+
+use std::time::Duration;
+
+use pipevol_protocol::Operation;
+
+use crate::support::*;
+
+/// `read_rates` are the reads per second of each disk.
+fn start_limited_disks(read_rates: [u32; 3]) -> CheckResult<Simulation> {
+    let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+    simulation.write_stripes(1)?;
+    simulation.run_for(SECOND)?;
+    for (node, read_rate) in REPLICAS.into_iter().zip(read_rates) {
+        let faults = DiskFaults { read_interval: SECOND / read_rate, ..Default::default() };
+        simulation.cluster.set_disk_faults(node, faults);
+    }
+    Ok(simulation)
+}
+
+/// Returns the number of completed reads.
+fn run_reads(
+    simulation: &mut Simulation,
+    queue_depth: usize,
+    duration: Duration,
+) -> CheckResult<usize> {
+    let (client, mut read_count) = (simulation.get_client(), 0);
+    let deadline = simulation.cluster.get_time() + duration;
+    while simulation.cluster.get_time() < deadline {
+        for _ in simulation.cluster.count_outstanding_requests()..queue_depth {
+            let offset = (read_count % 256) as u64 * BLOCK_BYTES;
+            let operation = Operation::Read { offset, length: BLOCK_BYTES };
+            simulation.cluster.submit_unchecked_operation(&client, operation);
+            read_count += 1;
+        }
+        simulation.run_for(10 * MILLISECOND)?;
+    }
+    Ok(read_count - simulation.cluster.count_outstanding_requests())
+}
+
+#[test]
+fn saturated_disks_share_the_reads_and_none_is_evicted() -> CheckResult {
+    for (read_rates, queue_depth) in [([600, 400, 200], 300), ([1200, 1000, 40], 1000)] {
+        let mut simulation = start_limited_disks(read_rates)?;
+        let read_rate = run_reads(&mut simulation, queue_depth, 15 * SECOND)? as u32 / 15;
+        assert_eq!(simulation.get_eviction_count(), 0, "{read_rates:?}");
+        let total_rate: u32 = read_rates.iter().sum();
+        assert!(read_rate.abs_diff(total_rate) < total_rate / 5, "{read_rate} of {read_rates:?}");
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn burst_of_small_reads_delays_no_write() -> CheckResult {
+    let mut simulation = start_limited_disks([1200, 600, 400])?;
+    run_reads(&mut simulation, 20_000, SECOND)?;
+    let completion_count = simulation.cluster.list_completions().len();
+    simulation.submit_request(build_write(0));
+    simulation.run_for(100 * MILLISECOND)?;
+    assert_eq!(simulation.cluster.list_completions().len(), completion_count + 1);
+    simulation.run_for(12 * SECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 0);
+    assert_eq!(simulation.get_eviction_count(), 0);
+    Ok(())
+}
+
+#[test]
+fn disk_that_hangs_under_read_load_delays_no_read_until_its_eviction() -> CheckResult {
+    let mut simulation = start_limited_disks([1000, 1000, 1000])?;
+    run_reads(&mut simulation, 300, SECOND)?;
+    let faults = DiskFaults { stalls_all_requests: true, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    run_reads(&mut simulation, 300, 2 * SECOND)?;
+    simulation.run_for(SECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 0);
+    run_reads(&mut simulation, 300, 2200 * MILLISECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    simulation.check_recovery()
+}

@@ -1,0 +1,35 @@
+# Reads alone evicted healthy members
+
+## Symptom
+
+A model that tested recorded histories under load, and did not write the code, scanned a volume on disks that were limited to
+3,000, 2,500 and 2,000 reads/s. Both slower members were evicted within a minute. On slower disks none was, but writes failed
+at the I/O timeout. Another such model saw evictions after a burst of 96,000 small reads.
+
+## Cause
+
+- The hedge delay was at most 100 ms, so on saturated disks every read went to every member.
+- The first answer released a read's share of the limit, and small reads had no limit. The queues of the slower members grew
+  without a bound, until they also stopped the store's admission of writes.
+- The failure detector took the age of the oldest query as the time without progress.
+
+## Fix
+
+- Each link has a window of at most 1,024 blocks (`shard/read_window.rs`), in which an attempt counts until that link answers it.
+  Reads wait in the controller, retries first, then hedges.
+- A window shrinks while its latency is above 250 ms and twice that of another member. With a fixed window, a disk of 40 reads/s
+  would have 25 s of reads in front of a sync. The rule is relative, because a latency that all disks share need not be a queue.
+- Before three times the mean latency, only a nearly idle member gets a hedge.
+- A query is timed from the answer to the oldest one before it. Answers to later queries do not count, so one read that hangs is
+  still detected after 5 s. Whether the *peers* are prompt is still judged by age; otherwise the change would add evictions.
+
+## Tests
+
+`read_load.rs` of the simulator's scenarios. Without the fix, `saturated_disks_share_the_reads_and_none_is_evicted` had two
+evictions, and `burst_of_small_reads_delays_no_write` failed. The third test there passes on both, and shows that a disk that hangs
+under this load is still evicted within 5.2 s.
+
+## Cost
+
+A shard has at most 1,024 small reads in flight on each member, where a store ran up to 4,096. On saturated disks, a read on a
+hung member waits three times the mean latency for its hedge, instead of 100 ms.
