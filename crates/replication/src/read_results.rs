@@ -2,12 +2,15 @@
 
 use std::ops::Range;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use pipevol_protocol::{Extent, Output};
 use smallvec::SmallVec;
 
 use crate::exchange::ShardOutput;
 use crate::striping::{BLOCK_BYTES, Striping, clamp_to_stripe, round_outward};
+
+/// A reply is charged by its length, so a buffer is copied if the cut removes more than this fraction.
+const MAX_UNUSED_DIVISOR: usize = 16;
 
 /// Cuts the whole blocks in `outputs` to the byte `range`.
 pub(crate) fn join_data(range: Range<u64>, outputs: impl Iterator<Item = ShardOutput>) -> Output {
@@ -17,9 +20,13 @@ pub(crate) fn join_data(range: Range<u64>, outputs: impl Iterator<Item = ShardOu
     for output in outputs {
         let ShardOutput::Data(buffers) = output else { continue };
         for mut buffer in buffers {
+            let whole_bytes = buffer.len();
             buffer.advance(std::mem::take(&mut skipped_bytes));
             buffer.truncate(remaining_bytes);
             remaining_bytes -= buffer.len();
+            if whole_bytes - buffer.len() > whole_bytes / MAX_UNUSED_DIVISOR {
+                buffer = Bytes::copy_from_slice(&buffer);
+            }
             joined.push(buffer);
         }
     }

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::IoCounters;
 use pipevol_io::{Context, Mailbox, lock_mutex};
-use pipevol_protocol::{ExportId, Operation, OperationError, OperationResult, View, VolumeId};
+use pipevol_protocol::{
+    BLOCK_SIZE, ExportId, Operation, OperationError, OperationResult, View, VolumeId,
+};
 use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig, ShardReply};
 
 use super::batch_timer::BatchTimer;
@@ -364,10 +366,18 @@ impl RequestSummary {
         }
     }
 
+    /// The shards read and write whole blocks, however short the request is.
     fn get_reserved_bytes(&self) -> u64 {
+        const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+        let start = self.offset % BLOCK_BYTES;
+        let end = start + self.length_bytes;
         match self.kind {
+            RequestKind::Read | RequestKind::Write => end.next_multiple_of(BLOCK_BYTES),
+            RequestKind::Zero => {
+                (u64::from(start > 0) + u64::from(!end.is_multiple_of(BLOCK_BYTES))) * BLOCK_BYTES
+            }
+            RequestKind::Flush => 0,
             RequestKind::BlockStatus => BLOCK_STATUS_RESERVED_BYTES,
-            _ => self.get_payload_bytes(),
         }
     }
 

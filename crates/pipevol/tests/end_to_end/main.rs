@@ -26,6 +26,7 @@ mod recovery;
 mod replica_faults;
 mod rollback;
 mod security;
+mod small_requests;
 mod snapshots;
 mod soak;
 mod space;

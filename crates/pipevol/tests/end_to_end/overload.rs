@@ -4,10 +4,10 @@ use pipevol_bench::{BlockClient, Command, CommandKind};
 
 use crate::harness::*;
 
-const BUDGET_OPTIONS: &str = "overrides.controller.memory_budget_bytes = 67108864";
+pub const BUDGET_OPTIONS: &str = "overrides.controller.memory_budget_bytes = 67108864";
 
 /// `name` is a field of the controller's `/proc/PID/status`.
-fn measure_memory_bytes(cluster: &TestCluster, name: &str) -> u64 {
+pub fn measure_memory_bytes(cluster: &TestCluster, name: &str) -> u64 {
     let pid = cluster.get_pid("controller-1").unwrap();
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let value = status.split_once(name).unwrap().1.split_whitespace().next().unwrap();
