@@ -3,6 +3,7 @@
 mod block;
 mod catalog;
 mod codec;
+mod copies;
 #[cfg(test)]
 mod fuzz;
 mod ids;
@@ -17,6 +18,7 @@ mod volume;
 pub use block::*;
 pub use catalog::*;
 pub use codec::*;
+pub use copies::*;
 pub use ids::*;
 pub use lineage::*;
 pub use membership::*;

@@ -4,7 +4,10 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AuthenticationTag, CatalogChange, DiskId, ExportId, IntentId, SnapshotId, VolumeId};
+use crate::{
+    AuthenticationTag, CatalogChange, DiskId, DomainHashes, ExportId, IntentId, SnapshotId,
+    VolumeId,
+};
 
 pub const MAX_VOLUME_BYTES: u64 = 4 << 40;
 pub const MAX_SHARD_COUNT: u16 = 32;
@@ -21,7 +24,7 @@ pub struct VolumeSpec {
     pub io_timeout_ms: u64,
     /// The number of healthy replicas that the volume should have.
     pub replica_count: u8,
-    /// Writes and flushes are not acknowledged while the healthy set is smaller.
+    /// Writes and flushes are not acknowledged while the healthy set has fewer [copies](Self::count_copies).
     #[serde(default)]
     pub min_replica_count: u8,
     #[serde(default)]
@@ -65,6 +68,9 @@ pub struct ReplicaSpec {
     pub node: String,
     pub address: SocketAddr,
     pub directive: ReplicaDirective,
+    /// It has no rack if the volume's failure domain is the host.
+    #[serde(default)]
+    pub domains: DomainHashes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Continuity, DiskId, EncodedRecordCopy, Epoch, ExportId, Fence,
-    IntentAction, IntentId, Mutation, OperationError, Position, RecordStamp, Refusal,
+    BlockIndex, BlockRange, Continuity, CopyCounter, DiskId, EncodedRecordCopy, Epoch, ExportId,
+    Fence, IntentAction, IntentId, Mutation, OperationError, Position, RecordStamp, Refusal,
     ReplicaStatistics, ShardIndex, SnapshotId, View, define_counter,
 };
 use smallvec::SmallVec;
@@ -180,14 +180,15 @@ pub(crate) enum Command {
     Stop,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ClientPolicy {
     /// The requests of earlier exports of the head fail.
     pub min_export: ExportId,
     /// The changes of any other export wait. See [`pipevol_protocol::Membership::writer`].
     pub writer_export: Option<ExportId>,
-    /// With fewer members, no write or flush is acknowledged.
+    /// With fewer copies among the members, no write or flush is acknowledged.
     pub min_member_count: usize,
+    pub copies: CopyCounter,
 }
 
 /// A comparison of all stored bytes of the members.

@@ -7,7 +7,7 @@ use pipevol_api::{
     VolumeAssignment,
 };
 use pipevol_protocol::{
-    CommitOutcome, CommitRequest, Membership, ReplicaSpec, View, VolumeId, VolumeSpec,
+    CommitOutcome, CommitRequest, DiskId, Membership, ReplicaSpec, View, VolumeId, VolumeSpec,
 };
 
 use super::Manager;
@@ -115,13 +115,20 @@ impl Manager {
         }
         if record.membership.get_stamp() == expected {
             validate_proposal(&record.membership, &membership, record.shard_count)?;
-            if membership.healthy_set.iter().all(|disk| record.is_placed(*disk)) {
+            if self.permits_healthy_set(record, &membership.healthy_set) {
                 self.swap_membership(now, id, membership);
             } else {
                 self.update_volume(id, |record| record.refused_revision = Some(expected.revision));
             }
         }
         Ok(CommitOutcome::Current(self.volumes[&id].record.membership.clone()))
+    }
+
+    /// The controller may not know yet that a replica is no longer placed, or that its node was removed.
+    fn permits_healthy_set(&self, record: &VolumeRecord, members: &[DiskId]) -> bool {
+        members.iter().all(|disk| record.is_placed(*disk))
+            && (members == record.membership.healthy_set
+                || members.iter().any(|disk| !self.disks[disk].record.is_lost))
     }
 
     fn swap_membership(&mut self, now: Instant, id: VolumeId, membership: Membership) {
@@ -134,6 +141,9 @@ impl Manager {
             volume.record.takeover_revision = membership.revision;
         }
         self.store_membership(id, membership);
+        if self.volumes[&id].record.membership.get_served_stamp().epoch > served_epoch {
+            self.confirm_fenced_exports(id);
+        }
         self.complete_intents(now, id, served_epoch);
         if !has_same_members {
             self.track_rebuilds(now, id);
@@ -152,6 +162,7 @@ impl Manager {
                 node: node.name.clone(),
                 address: node.registration.address,
                 directive,
+                domains: self.placement.get_domains(disk, record.failure_domain),
             }
         });
         let head_export = record.find_export(View::Head);
@@ -169,7 +180,11 @@ impl Manager {
             description: self.volumes[&record.id].get_description(&self.options.record_key).clone(),
             intent: record.intents.front().copied(),
             salvage_candidates: self.volumes[&record.id].salvage_candidates.clone(),
-            salvage_count: self.volumes[&record.id].salvage_count,
+            // A salvage may fence no member of the predecessor.
+            salvage_count: match record.has_unfenced_predecessor() {
+                true => 0,
+                false => self.volumes[&record.id].salvage_count,
+            },
         }
     }
 }

@@ -141,6 +141,7 @@ impl Manager {
 
     pub(super) fn detach_view(&mut self, id: VolumeId, view: View) {
         if self.volumes[&id].record.find_export(view).is_some() {
+            self.track_closing_export(id);
             self.update_volume(id, |record| {
                 record.exports.retain(|export| export.spec.view != view)
             });

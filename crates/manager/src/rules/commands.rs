@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::Manager;
-use super::state::{Node, Volume};
+use super::state::Volume;
 
 /// A request waits for an unavailable volume for its I/O timeout, within these bounds.
 const MIN_AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -204,7 +204,7 @@ impl Manager {
             Operation::Snapshot { volume, snapshot, action } => {
                 self.get_snapshot_outcome(now, volume, snapshot, action)
             }
-            Operation::Node { node, action } => self.get_node_outcome(node, action),
+            Operation::Node { node, action } => self.get_node_outcome(now, node, action),
             Operation::Disk { node, path, action } => self.get_disk_outcome(node, path, *action),
             Operation::RecoverMetadata(_) => {
                 self.get_recovery_plan(now, None).map(Outcome::Recovery)
@@ -217,16 +217,12 @@ impl Manager {
             Operation::CreateVolume { id, request } => self.create_volume(now, *id, request),
             Operation::Volume { volume, action } => {
                 let id = self.find_volume(volume)?.record.id;
-                self.require_recovered(
-                    now,
-                    id,
-                    matches!(action, VolumeAction::Detach | VolumeAction::Delete),
-                )?;
+                self.require_recovered(now, id, matches!(action, VolumeAction::Delete))?;
                 self.execute_volume_action(now, id, action)
             }
             Operation::Snapshot { volume, snapshot, action } => {
                 let id = self.find_volume(volume)?.record.id;
-                self.require_recovered(now, id, matches!(action, SnapshotAction::Detach))?;
+                self.require_recovered(now, id, false)?;
                 self.execute_snapshot_action(now, id, snapshot, action)
             }
             Operation::Node { node, action } => self.execute_node_action(now, node, action),
@@ -254,16 +250,5 @@ impl Manager {
         let code = if is_recent { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
         let reason = self.explain_volume_state(volume);
         Err(code.with_message(format!("volume {} is unavailable: {reason}", volume.record.name)))
-    }
-}
-
-impl Node {
-    /// Gives [`ErrorCode::Pending`] until the node has applied `counter` or is down.
-    pub fn require_applied(&self, counter: u64) -> Result<(), ApiError> {
-        if self.session.is_none() || self.has_applied(counter) {
-            return Ok(());
-        }
-        let name = &self.record.name;
-        Err(ErrorCode::Pending.with_message(format!("node {name} has not applied the change yet")))
     }
 }

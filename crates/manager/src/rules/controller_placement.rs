@@ -72,6 +72,9 @@ impl Manager {
         node: String,
         cause: &str,
     ) {
+        if !self.volumes[&id].record.exports.is_empty() {
+            self.track_closing_export(id);
+        }
         self.notify_controller(id);
         let volume = self.get_volume_mut(id);
         (volume.observation, volume.last_available_at) = (None, now);

@@ -126,18 +126,16 @@ impl Manager {
 
     /// Both the controller and the record must say so, because each can be ahead of the other.
     pub(super) fn is_healthy(&self, volume: &Volume) -> bool {
-        let states = volume.record.iter_disks().map(|disk| self.get_replica_state(volume, disk));
         volume.get_status().is_some_and(|status| status.state == VolumeState::Healthy)
             && !self.recovery.is_recovering(volume.record.id)
-            && states.filter(|state| *state == ReplicaState::Healthy).count()
-                >= volume.record.replica_count.into()
+            && self.count_confirmed_copies(volume) >= volume.record.replica_count.into()
     }
 
     fn get_volume_state(&self, volume: &Volume) -> VolumeState {
         if self.recovery.is_recovering(volume.record.id) {
             let is_serving = self.recovery.is_serving(self.get_view(), volume.record.id);
             if is_serving { VolumeState::Degraded } else { VolumeState::Unavailable }
-        } else if volume.record.has_failed_export() || volume.record.is_below_min_replicas() {
+        } else if volume.record.has_failed_export() || self.is_below_min_replicas(&volume.record) {
             VolumeState::Unavailable
         } else if self.is_healthy(volume) {
             VolumeState::Healthy
@@ -148,9 +146,9 @@ impl Manager {
         }
     }
 
-    fn get_replica_state(&self, volume: &Volume, id: DiskId) -> ReplicaState {
+    pub(super) fn get_replica_state(&self, volume: &Volume, id: DiskId) -> ReplicaState {
         let disk = &self.disks[&id];
-        let is_member = volume.record.is_member(id) && !disk.record.is_lost;
+        let is_member = volume.record.is_member(id) && !disk.record.is_lost && disk.fault.is_none();
         match volume.get_replica_status(id).map(|status| status.state) {
             Some(ReplicaState::Healthy) if is_member => ReplicaState::Healthy,
             Some(ReplicaState::Rebuilding) => ReplicaState::Rebuilding,
@@ -198,7 +196,9 @@ impl Manager {
             let node = &disk.record.node;
             if disk.fault.is_some() && !disk.record.is_lost {
                 reasons.push(disk.describe_health());
-            } else if !self.is_rebuild_deferred(record.id, id) {
+            } else if !self.is_rebuild_deferred(record.id, id)
+                && (disk.is_reachable() || !record.is_member(id))
+            {
                 continue;
             } else if let Some(refusal) = self.find_active_refusal(&self.nodes[node]) {
                 reasons.push(refusal.into());
@@ -290,7 +290,9 @@ impl Manager {
         let state = match node.record.mode {
             _ if !node.is_up() => NodeState::Down,
             NodeMode::Cordoned => NodeState::Cordoned,
-            NodeMode::Draining if self.count_remaining_volumes(node) == 0 => NodeState::Drained,
+            NodeMode::Draining if self.measure_drain(node, &node.disks).remaining_count == 0 => {
+                NodeState::Drained
+            }
             NodeMode::Draining => NodeState::Draining,
             NodeMode::Active if node.record.is_in_maintenance() => NodeState::Cordoned,
             NodeMode::Active | NodeMode::Removed => NodeState::Up,

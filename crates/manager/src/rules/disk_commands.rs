@@ -23,10 +23,11 @@ impl Manager {
             );
             return Err(ErrorCode::FailedPrecondition.with_message(message));
         }
-        Ok(DrainProgress {
-            remaining_count: self.count_remaining_replicas(disk),
-            blocked_reason: disk.volumes.iter().find_map(|id| self.find_move_obstacle(*id)),
-        })
+        Ok(self.measure_disk_drain(disk))
+    }
+
+    pub(super) fn measure_disk_drain(&self, disk: &Disk) -> DrainProgress {
+        self.measure_drain(&self.nodes[&disk.record.node], &[disk.record.id].into())
     }
 
     pub(super) fn execute_disk_action(
@@ -46,6 +47,9 @@ impl Manager {
             DiskAction::Add => None,
             DiskAction::Drain => Some(DiskRetirement::Draining),
             DiskAction::Remove => {
+                if let Some(reason) = self.find_recovering_last_copy(&[disk.record.id].into()) {
+                    return create_refusal(format!("cannot remove disk {path:?}: {reason}"));
+                }
                 if let Some(volume) = self.list_last_copies(&[disk.record.id].into()).first() {
                     return create_refusal(format!(
                         "cannot remove disk {path:?}: it holds the last healthy replica of volume {}; run {}, or wait \

@@ -115,7 +115,7 @@ impl Manager {
             (DiskState::Down, None)
         } else if disk.health.is_faulty() || !record.is_draining() {
             (disk.health, disk.explain_health())
-        } else if self.count_remaining_replicas(disk) > 0 {
+        } else if self.measure_disk_drain(disk).remaining_count > 0 {
             (
                 DiskState::Draining,
                 Some(format!("{} shows the progress", record.format_command("drain"))),

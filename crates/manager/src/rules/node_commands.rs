@@ -6,7 +6,7 @@ use std::time::Instant;
 use pipevol_api::{ApiError, DrainProgress, ErrorCode, FaultSettings, NodeRole};
 use pipevol_protocol::{DiskId, VolumeId};
 
-use super::records::{DeletionCause, NodeMode, VolumeRecord};
+use super::records::{DeletionCause, NodeMode};
 use super::state::Node;
 use super::{Manager, NodeAction, Outcome};
 
@@ -20,11 +20,28 @@ impl Manager {
                 "node {name} is not draining; run `pipevol node drain {name}`"
             )));
         }
-        let volumes = self.list_node_volumes(node);
-        let blocked_reason = self.find_controller_refusal_reason(node).or_else(|| {
-            volumes.difference(&node.volumes).find_map(|id| self.find_move_obstacle(*id))
-        });
-        Ok(DrainProgress { remaining_count: self.count_remaining_volumes(node), blocked_reason })
+        Ok(self.measure_drain(node, &node.disks))
+    }
+
+    /// Counts the volumes that use `disks` of `node` or have their controller there, and the stores
+    /// that await deletion or inspection.
+    pub(super) fn measure_drain(&self, node: &Node, disks: &BTreeSet<DiskId>) -> DrainProgress {
+        let recovering = self.list_recovering_volumes(node, disks);
+        let disks = disks.iter().map(|id| &self.disks[id]);
+        let placed = BTreeSet::from_iter(disks.clone().flat_map(|disk| &disk.volumes).copied());
+        let blocked_reason = (recovering.first().map(|id| self.explain_recovery_obstacle(*id)))
+            .or_else(|| self.find_controller_refusal_reason(node))
+            .or_else(|| placed.iter().find_map(|id| self.find_move_obstacle(*id)));
+        let volume_count = (&(&placed | &recovering) | &node.volumes).len();
+        let store_counts =
+            disks.map(|disk| match node.has_inspected_stores() || !disk.is_usable() {
+                true => self.count_undeleted_stores(disk),
+                false => disk.iter_unplaced_stores().count(),
+            });
+        DrainProgress {
+            remaining_count: volume_count + store_counts.sum::<usize>(),
+            blocked_reason,
+        }
     }
 
     /// Why the volume's replicas cannot move now.
@@ -49,10 +66,13 @@ impl Manager {
                 validate_faults(faults)?;
                 ("set the faults of", find_fault_refusal_reason(node, faults).map(String::from))
             }
-            NodeAction::Cordon
-            | NodeAction::Uncordon
-            | NodeAction::StartMaintenance(_)
-            | NodeAction::DeleteOrphans => ("", None),
+            NodeAction::DeleteOrphans => (
+                "delete the orphans of",
+                (!node.is_up()).then(|| "it is down; start it first".into()),
+            ),
+            NodeAction::Cordon | NodeAction::Uncordon | NodeAction::StartMaintenance(_) => {
+                ("", None)
+            }
         };
         if let Some(reason) = reason {
             return Err(ErrorCode::FailedPrecondition
@@ -81,6 +101,7 @@ impl Manager {
 
     pub(super) fn get_node_outcome(
         &self,
+        now: Instant,
         name: &str,
         action: &NodeAction,
     ) -> Result<Outcome, ApiError> {
@@ -98,7 +119,10 @@ impl Manager {
                     let message = format!("node {name} has not confirmed its faults: {reason}");
                     return Err(ErrorCode::FailedPrecondition.with_message(message));
                 }
-                node.require_applied(node.assignments_counter).map(|()| Outcome::Done)
+                if matches!(action, NodeAction::SetFaults(_)) && node.session.is_none() {
+                    return Ok(Outcome::Done);
+                }
+                self.require_applied(now, node, node.assignments_counter).map(|()| Outcome::Done)
             }
         }
     }
@@ -113,6 +137,7 @@ impl Manager {
         self.warm_up.record_report(name);
         self.set_node_mode(name, NodeMode::Removed);
         self.nodes[name].disks.clone().into_iter().for_each(|disk| self.mark_disk_lost(disk));
+        self.confirm_closed_exports(name);
     }
 
     fn delete_orphans(&mut self, now: Instant, name: &str) {
@@ -122,25 +147,6 @@ impl Manager {
                 self.create_tombstone(now, disk, volume, DeletionCause::Orphan);
             }
         }
-    }
-
-    /// The volumes that have a member on `disks`, and no usable member or copy of it elsewhere.
-    pub(super) fn list_last_copies(&self, disks: &BTreeSet<DiskId>) -> Vec<&VolumeRecord> {
-        let is_last_copy = |record: &&VolumeRecord| {
-            let members = record.membership.healthy_set.iter().map(|disk| &self.disks[disk]);
-            let (local, remote): (Vec<_>, Vec<_>) =
-                members.partition(|disk| disks.contains(&disk.record.id));
-            local
-                .iter()
-                .any(|disk| !disk.record.is_lost && self.find_duplicate_holder(disk).is_none())
-                && !remote.iter().any(|disk| disk.is_usable())
-        };
-        disks
-            .iter()
-            .flat_map(|id| &self.disks[id].volumes)
-            .map(|id| &self.volumes[id].record)
-            .filter(is_last_copy)
-            .collect()
     }
 
     /// A drain copies a last replica elsewhere, so it is refused only if nothing can take the copy.
@@ -161,7 +167,15 @@ impl Manager {
         if node.record.role == NodeRole::Manager && node.is_up() {
             return Some("it is a running manager; stop it first".into());
         }
-        self.find_controller_refusal_reason(node).or_else(|| {
+        // The detached volumes of a node that is down can wait for another controller node.
+        let controller_reason = match node.is_up() {
+            true => self.find_controller_refusal_reason(node),
+            false => self.find_attachment(node),
+        };
+        self.find_recovering_export(&node.record.name)
+            .or(controller_reason)
+            .or_else(|| self.find_recovering_last_copy(&node.disks))
+            .or_else(|| {
             Some(format!(
                 "it holds the last healthy replica of volume {}; start and drain the node, or wait until \
                  another replica is healthy. If its data is gone for good, see `pipevol volume show`",
@@ -172,17 +186,21 @@ impl Manager {
 
     /// Why some volume's controller cannot leave `node`.
     fn find_controller_refusal_reason(&self, node: &Node) -> Option<String> {
-        let mut exports = node.volumes.iter().flat_map(|id| &self.volumes[id].record.exports);
-        if let Some(export) = exports.next() {
-            return Some(format!(
-                "{} is attached on the node; detach it, or attach it to another node with --force",
-                export.spec.name
-            ));
-        }
         let has_alternative =
             self.placement.iter_controllers().any(|name| *name != node.record.name);
-        (!node.volumes.is_empty() && !has_alternative)
-            .then(|| "no other controller node can take its volumes; start or uncordon one".into())
+        self.find_attachment(node).or_else(|| {
+            (!node.volumes.is_empty() && !has_alternative).then(|| {
+                "no other controller node can take its volumes; start or uncordon one".into()
+            })
+        })
+    }
+
+    fn find_attachment(&self, node: &Node) -> Option<String> {
+        let export = node.volumes.iter().flat_map(|id| &self.volumes[id].record.exports).next()?;
+        Some(format!(
+            "{} is attached on the node; detach it, or attach it to another node with --force",
+            export.spec.name
+        ))
     }
 }
 

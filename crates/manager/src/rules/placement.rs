@@ -7,9 +7,9 @@ mod space_limits;
 use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_api::{ApiError, ErrorCode, FailureDomain, StoreLimit, get_variant_name};
-use pipevol_protocol::DiskId;
+use pipevol_protocol::{DiskId, DomainHashes};
 
-pub(super) use self::candidate::{Candidate, DiskRank, DomainHashes, Exclusion};
+pub(super) use self::candidate::{Candidate, DiskRank, Exclusion};
 pub(super) use self::space_limits::SpaceLimits;
 use super::records::VolumeRecord;
 
@@ -125,8 +125,14 @@ impl Placement {
 
     /// Whether `disk` is in the same failure domain as one of `peers`.
     pub fn shares_domain(&self, domain: FailureDomain, peers: &[DiskId], disk: DiskId) -> bool {
-        let own = self.disks[&disk].domains;
-        peers.iter().any(|peer| own.overlaps(self.disks[peer].domains, domain))
+        let own = self.get_domains(disk, domain);
+        peers.iter().any(|peer| own.overlaps(self.disks[peer].domains))
+    }
+
+    /// The labels of `disk` that a volume with `domain` compares.
+    pub fn get_domains(&self, disk: DiskId, domain: FailureDomain) -> DomainHashes {
+        let domains = self.disks[&disk].domains;
+        if domain == FailureDomain::Rack { domains } else { domains.without_rack() }
     }
 
     fn find_exclusion(&self, request: ReplicaRequest, id: DiskId) -> Option<Exclusion> {

@@ -83,7 +83,7 @@ impl Manager {
         let record = &self.volumes[&id].record;
         match self.get_disk_node(disk).record.is_in_maintenance() {
             _ if self.disks[&disk].is_reachable() => self.get_replacement_grace(),
-            _ if record.is_below_min_replicas() => Duration::ZERO,
+            _ if self.is_below_min_replicas(record) => Duration::ZERO,
             true if self.count_copies(record) >= 2 => Duration::MAX,
             true => Duration::ZERO,
             false => self.get_replacement_grace(),

@@ -180,6 +180,9 @@ pub(super) struct VolumeRecord {
     pub failure_domain: FailureDomain,
     pub limits: VolumeLimits,
     pub controller: String,
+    /// The controller nodes that may still serve an export that this record has taken from them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unfenced_nodes: BTreeSet<String>,
     /// In order of placement.
     pub replicas: Vec<ReplicaRecord>,
     /// Increases with each change other than a commit.
@@ -309,9 +312,9 @@ impl VolumeRecord {
         self.membership.healthy_set.contains(&disk)
     }
 
-    /// Whether writes wait for another member.
-    pub fn is_below_min_replicas(&self) -> bool {
-        self.membership.healthy_set.len() < self.min_replica_count.into()
+    /// Whether a node other than `controller` may still serve an export.
+    pub fn has_unfenced_predecessor(&self) -> bool {
+        self.unfenced_nodes.iter().any(|name| *name != self.controller)
     }
 
     pub fn find_export(&self, view: View) -> Option<&ExportRecord> {

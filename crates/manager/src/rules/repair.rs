@@ -92,11 +92,6 @@ impl Manager {
         retained
     }
 
-    /// The size of the healthy set, without the members that are known to be lost.
-    pub(super) fn count_copies(&self, record: &VolumeRecord) -> usize {
-        record.membership.healthy_set.iter().filter(|disk| !self.disks[disk].record.is_lost).count()
-    }
-
     pub(super) fn get_directive(&self, record: &VolumeRecord, disk: DiskId) -> ReplicaDirective {
         let is_lost = self.disks[&disk].record.is_lost;
         if self.list_surplus_replicas(record).contains(&disk) {
@@ -123,9 +118,8 @@ impl Manager {
 
     fn place_missing_replicas(&mut self, now: Instant, id: VolumeId) -> Result<(), ApiError> {
         let record = &self.volumes[&id].record;
-        let members =
-            record.membership.healthy_set.iter().filter(|disk| self.disks[disk].is_usable());
-        let is_degraded = members.count() < record.replica_count.into();
+        let is_degraded =
+            self.count_confirmed_copies(&self.volumes[&id]) < record.replica_count.into();
         let urgency = if is_degraded { Urgency::Repair } else { Urgency::Requested };
         let mut retained = self.select_retained_disks(record);
         while retained.len() < self.volumes[&id].record.replica_count.into() {

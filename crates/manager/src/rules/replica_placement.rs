@@ -1,12 +1,10 @@
 //! Keeps [`Placement`](super::placement::Placement) current, and builds its requests.
 
 use pipevol_api::{ApiError, ErrorCode};
-use pipevol_protocol::DiskId;
+use pipevol_protocol::{DiskId, DomainHashes};
 
 use super::Manager;
-use super::placement::{
-    Candidate, DomainHashes, Exclusion, ReplicaRequest, SpaceLimits, StoreUsage, Urgency,
-};
+use super::placement::{Candidate, Exclusion, ReplicaRequest, SpaceLimits, StoreUsage, Urgency};
 use super::records::VolumeRecord;
 use super::state::{Disk, Node};
 

@@ -12,7 +12,7 @@ impl Manager {
     pub(super) fn salvage_volume(&mut self, now: Instant, id: VolumeId) -> Result<(), ApiError> {
         let volume = &self.volumes[&id];
         let record = &volume.record;
-        let unplaced_disks = self.plan_salvage(volume).map_err(|error| {
+        let unplaced_disks = self.plan_salvage(now, volume).map_err(|error| {
             error.code.with_message(format!("cannot salvage volume {}: {error}", record.name))
         })?;
         // A salvage can change a snapshot, and an unfinished clone would mix stores of both contents.
@@ -49,7 +49,7 @@ impl Manager {
     }
 
     /// Returns the disks that still have the store of a removed replica.
-    fn plan_salvage(&self, volume: &Volume) -> Result<Vec<DiskId>, ApiError> {
+    fn plan_salvage(&self, now: Instant, volume: &Volume) -> Result<Vec<DiskId>, ApiError> {
         let record = &volume.record;
         let create_refusal =
             |problem: &str| Err(ErrorCode::FailedPrecondition.with_message(problem));
@@ -61,6 +61,8 @@ impl Manager {
             let code = if is_starting { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
             return Err(code.with_message(self.explain_volume_state(volume)));
         }
+        // A salvage may fence no member of the earlier controller.
+        self.require_closed_exports(now, volume, Some(&record.controller))?;
         if let Some(advice) = record.iter_disks().find_map(|disk| self.advise_on_unused_disk(disk))
         {
             return create_refusal(&format!(

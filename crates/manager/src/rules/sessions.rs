@@ -307,7 +307,11 @@ impl Manager {
         }
         let was_down = node.session.is_none() && node.session_count > 0;
         let has_changed = is_new || node.record != record;
-        let has_moved = node.record.registration.address != record.registration.address;
+        let [old_location, new_location] =
+            [&node.record, &record].map(|NodeRecord { registration, .. }| {
+                (registration.address, &registration.host, &registration.rack)
+            });
+        let has_moved = old_location != new_location;
         let message =
             format!("{} node {name} is up at {}", record.role, record.registration.address);
         if has_changed {
@@ -315,6 +319,7 @@ impl Manager {
             self.notify_node(name);
         }
         if has_moved {
+            self.nodes[name].disks.clone().into_iter().for_each(|disk| self.rank_disk(disk));
             self.list_node_volumes(&self.nodes[name])
                 .into_iter()
                 .for_each(|id| self.notify_controller(id));
@@ -353,6 +358,7 @@ impl Manager {
                     report.volumes.values_mut().filter_map(|volume| volume.evidence.take());
                 self.apply_evidence(now, name, evidence.collect(), report.markers);
                 self.apply_volume_reports(now, name, report.volumes);
+                self.confirm_closed_exports(name);
             }
             NodeRole::Replica => {
                 self.track_disk_changes(name, &mut report.disks);

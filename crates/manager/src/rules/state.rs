@@ -34,6 +34,9 @@ pub(super) struct Node {
     pub disks: BTreeSet<DiskId>,
     /// The volumes whose controller is on this node.
     pub volumes: BTreeSet<VolumeId>,
+    /// The volumes that list this node in [`VolumeRecord::unfenced_nodes`], each with an assignments
+    /// counter that closes the export, once one is known.
+    pub closing_exports: BTreeMap<VolumeId, Option<u64>>,
     pub queries: BTreeMap<(VolumeId, u64), ActiveQuery>,
     /// As last reported in this term, also while the node is down.
     pub software_version: Option<String>,
@@ -53,6 +56,7 @@ impl Node {
             assignments_counter: 0,
             disks: BTreeSet::new(),
             volumes: BTreeSet::new(),
+            closing_exports: BTreeMap::new(),
             queries: BTreeMap::new(),
             software_version: None,
             certificate_expires_at_ms: None,
@@ -297,6 +301,7 @@ impl Manager {
             export_failure: None,
         };
         self.volumes.insert(id, Box::new(volume));
+        self.index_closing_exports(id);
         self.track_rebuilds(now, id);
         self.notify_controller(id);
     }
@@ -305,6 +310,9 @@ impl Manager {
         self.notify_controller(id);
         let record = self.volumes.remove(&id).expect("a removed volume has a record").record;
         self.index_placement(&record, false);
+        for name in &record.unfenced_nodes {
+            self.get_node_mut(name).closing_exports.remove(&id);
+        }
         self.volume_ids.remove(&record.name);
         self.blocked_volumes.remove(&id);
         for disk in record.iter_disks() {

@@ -108,17 +108,6 @@ impl Manager {
             .collect()
     }
 
-    /// The volumes that use `node`, or that still have a store there awaiting deletion.
-    pub(super) fn count_remaining_volumes(&self, node: &Node) -> usize {
-        let undeleted = node.disks.iter().map(|id| self.count_undeleted_stores(&self.disks[id]));
-        self.list_node_volumes(node).len() + undeleted.sum::<usize>()
-    }
-
-    /// The same for one disk.
-    pub(super) fn count_remaining_replicas(&self, disk: &Disk) -> usize {
-        disk.volumes.len() + self.count_undeleted_stores(disk)
-    }
-
     /// A faulty disk deletes nothing, so no drain waits for its stores.
     pub(super) fn count_undeleted_stores(&self, disk: &Disk) -> usize {
         let tombstones = self.tombstones.range(get_disk_range(disk.record.id));

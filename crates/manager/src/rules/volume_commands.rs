@@ -121,7 +121,7 @@ impl Manager {
     ) -> Result<Outcome, ApiError> {
         let find_updated_volume = || {
             let volume = self.find_volume(name)?;
-            self.nodes[&volume.record.controller].require_applied(volume.assignments_counter)?;
+            self.require_enforced(now, volume)?;
             Ok(volume)
         };
         Ok(match action {
@@ -180,8 +180,12 @@ impl Manager {
     fn delete_volume(&mut self, now: Instant, id: VolumeId) -> Result<(), ApiError> {
         let record = &self.volumes[&id].record;
         let name = &record.name;
-        if let Some(export) = record.exports.first() {
-            return Err(export.create_attached_error(&format!("delete volume {name}")));
+        // A volume in recovery mode cannot be detached, since its stores may have a newer record.
+        if !self.recovery.is_recovering(id) {
+            if let Some(export) = record.exports.first() {
+                return Err(export.create_attached_error(&format!("delete volume {name}")));
+            }
+            self.require_closed_exports(now, &self.volumes[&id], None)?;
         }
         if let Some(clone) = record.iter_pending_clones().find_map(|id| self.volumes.get(&id)) {
             return Err(ErrorCode::FailedPrecondition.with_message(format!(

@@ -1,8 +1,10 @@
 //! Tests of the rules with simulated nodes, and of the daemon on both metadata stores.
 
 mod capacity;
+mod copies;
 mod daemon;
 mod disks;
+mod enforcement;
 mod etcd_cluster;
 mod fleet;
 mod maintenance;

@@ -387,8 +387,9 @@ async fn delete_volume(
     context: &Context,
 ) -> Result<()> {
     let volume = client.get_volume(name).await?;
+    // The manager decides for an unavailable volume, which may be in recovery mode without any data.
     ensure!(
-        volume.uri.is_none(),
+        volume.uri.is_none() || volume.state == VolumeState::Unavailable,
         "volume {name} is attached; run `pipevol volume detach {name}` first"
     );
     confirmation.confirm(&format!(

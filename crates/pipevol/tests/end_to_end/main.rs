@@ -8,6 +8,7 @@ mod bench;
 mod clients;
 mod commands;
 mod compatibility;
+mod copies;
 mod daemons;
 mod damage;
 mod deployment;

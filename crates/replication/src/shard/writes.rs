@@ -70,10 +70,14 @@ impl ShardController {
                 return self.queued_changes.push_front(queued);
             }
             if is_full && !matches!(queued.change, Change::Whole(Mutation::Trim(_))) {
-                let peers = self.replicas.peers.iter();
-                if peers.filter(|peer| peer.get_member_link().is_some() && !peer.is_full).count()
-                    >= self.replicas.outbox.policy.min_member_count.max(2)
-                {
+                let policy = &self.replicas.outbox.policy;
+                let has_space = |disk| {
+                    let mut peers = self.replicas.peers.iter();
+                    peers.any(|peer| {
+                        peer.disk == disk && peer.get_member_link().is_some() && !peer.is_full
+                    })
+                };
+                if policy.copies.count_copies(has_space) >= policy.min_member_count.max(2) {
                     // The full replica is about to be evicted.
                     return self.queued_changes.push_front(queued);
                 }
@@ -127,9 +131,10 @@ impl ShardController {
     pub(super) fn commit_mutations(&mut self, confirmed: Round) {
         let held = self.replicas.iter_required().map(|peer| peer.held).min().unwrap_or_default();
         let limit = self.unreleased_cut.map_or(held, |cut| held.min(cut));
+        let is_member = |disk| self.replicas.iter_members().any(|peer| peer.disk == disk);
+        let copies = &self.replicas.outbox.policy.copies;
         // A withheld write may be among the replayed ones, which no member is known to hold yet.
-        let member_count =
-            if held < self.replay_end { 0 } else { self.replicas.iter_members().count() };
+        let member_count = if held < self.replay_end { 0 } else { copies.count_copies(is_member) };
         self.replicas.outbox.set_member_count(member_count);
         while let Some(entry) = self.log.commit_next(limit) {
             let sequence = self.log.committed_sequence();

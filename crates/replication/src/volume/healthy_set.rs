@@ -55,7 +55,8 @@ impl VolumeController {
                     Some(Failure::Regressed | Failure::Refused(_))
                 )
         };
-        let survivor_count = responsive.iter().filter(is_survivor).count();
+        let survivors = Vec::from_iter(responsive.iter().filter(is_survivor).copied());
+        let survivor_count = self.context.spec.count_copies(&survivors);
         let needed_count = if matches!(failure, Failure::Slow | Failure::Full) {
             self.get_slow_eviction_quorum()
         } else {
@@ -106,7 +107,8 @@ impl VolumeController {
         let is_full = |disk: &DiskId| matches!(self.find_failure(*disk), Some(Failure::Full));
         let full_member = members.clone().find(is_full);
         let full_member = full_member.filter(|_| {
-            members.filter(|disk| !is_full(disk)).count() < self.get_slow_eviction_quorum()
+            let others = Vec::from_iter(members.filter(|disk| !is_full(disk)));
+            self.context.spec.count_copies(&others) < self.get_slow_eviction_quorum()
         });
         let was_full = std::mem::replace(&mut self.has_full_member, full_member.is_some());
         if let Some(disk) = full_member.filter(|_| !was_full) {
@@ -179,7 +181,7 @@ impl VolumeController {
         if membership.watermarks == self.context.list_watermarks() {
             let mut pairs = self.context.list_scrub_cursors().into_iter().zip(recorded_cursors);
             pairs.any(|(cursor, recorded)| cursor != *recorded).then_some(SCRUB_CURSOR_INTERVAL)
-        } else if membership.healthy_set.len() == 1 {
+        } else if self.context.spec.count_copies(&membership.healthy_set) <= 1 {
             Some(URGENT_WATERMARK_INTERVAL)
         } else {
             Some(WATERMARK_INTERVAL)
@@ -257,7 +259,7 @@ impl VolumeController {
             self.iter_working_members().filter(|other| other.directive != member.directive);
         let remaining = Vec::from_iter(remaining.map(|other| other.disk));
         let is_lost = member.directive.is_lost();
-        if remaining.len() >= needed_count
+        if self.context.spec.count_copies(&remaining) >= needed_count
             && self.is_removable(member.disk)
             && (is_lost
                 || self.erasure_guard.permits_erasure(
@@ -279,8 +281,9 @@ impl VolumeController {
             let used_bytes = self.get_replica_status(member.disk).statistics.used_bytes;
             used_bytes + MIN_DISCARD_GAIN_BYTES < stale_bytes / 10 * 9
         });
+        let smaller_members = Vec::from_iter(smaller_members.map(|member| member.disk));
         // A proposal may remove one of them.
-        self.context.committer.is_idle() && smaller_members.count() >= 2
+        self.context.committer.is_idle() && self.context.spec.count_copies(&smaller_members) >= 2
     }
 
     fn handle_full_target(&mut self, now: Instant, disk: DiskId) {

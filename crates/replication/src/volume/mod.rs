@@ -315,6 +315,7 @@ impl VolumeController {
             min_export: bounds.into_iter().flatten().fold(self.policy.min_export, Ord::max),
             writer_export: membership.writer.map(|writer| writer.export),
             min_member_count: spec.min_replica_count.into(),
+            copies: spec.get_copy_counter(),
         };
         if (membership, &spec.description)
             != (&self.record_copy.membership, &self.record_copy.description)
@@ -327,7 +328,8 @@ impl VolumeController {
                 &self.record_copy,
             )));
         }
-        if std::mem::replace(&mut self.policy, policy) != policy {
+        if self.policy != policy {
+            self.policy = policy.clone();
             self.context.broadcast_command(Command::Configure(policy));
         }
     }

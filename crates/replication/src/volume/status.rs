@@ -164,7 +164,8 @@ impl VolumeController {
 
     fn describe_degradation(&self) -> Option<String> {
         let members = &self.context.committer.membership.healthy_set;
-        let is_short = members.len() < self.context.spec.replica_count.into();
+        let copy_count = self.context.spec.count_copies(members);
+        let is_short = copy_count < self.context.spec.replica_count.into();
         let replicas = self.context.spec.replicas.iter();
         let causes: Vec<_> = replicas
             .filter_map(|replica| {
@@ -180,11 +181,13 @@ impl VolumeController {
             .collect();
         let mut summary = format!(
             "{} of {} replicas are in the healthy set",
-            members.len(),
-            self.context.spec.replica_count
+            copy_count, self.context.spec.replica_count
         );
+        if copy_count < members.len() {
+            summary += " (not counting those that are removed or share a failure domain)";
+        }
         let min_replica_count = self.context.spec.min_replica_count;
-        if members.len() < min_replica_count.into() {
+        if copy_count < min_replica_count.into() {
             summary += &format!(", so writes wait until {min_replica_count} are (--min-replicas)");
         }
         (is_short || !causes.is_empty()).then(|| [&[summary], &causes[..]].concat().join("; "))

@@ -10,6 +10,7 @@ mod old_metadata;
 mod overload;
 mod read_load;
 mod rebuild;
+mod removed_nodes;
 mod replication;
 mod retained_writes;
 mod seeds;

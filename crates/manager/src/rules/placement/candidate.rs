@@ -1,7 +1,7 @@
 //! What placement knows about one disk.
 
-use pipevol_api::{FailureDomain, StoreLimit, get_variant_name};
-use pipevol_protocol::{Checksum, DiskId};
+use pipevol_api::{StoreLimit, get_variant_name};
+use pipevol_protocol::{Checksum, DiskId, DomainHashes};
 
 use super::{ReplicaRequest, SpaceLimits, StoreUsage, Urgency, VolumeRecord};
 
@@ -16,25 +16,6 @@ pub struct DiskRank {
     /// Shuffles equally loaded disks. A fixed order would put the same disks together in every
     /// volume, and all rebuilds after a failure would read from the same two nodes.
     tie_breaker: u64,
-}
-
-/// Hashes of a disk's labels. A refused placement compares them for every disk of the cluster.
-#[derive(Clone, Copy)]
-pub struct DomainHashes {
-    host: Checksum,
-    rack: Option<Checksum>,
-}
-
-impl DomainHashes {
-    pub fn new(host: &str, rack: Option<&str>) -> Self {
-        let hash_label = |label: &str| Checksum::compute(label.as_bytes());
-        Self { host: hash_label(host), rack: rack.map(hash_label) }
-    }
-
-    pub(super) fn overlaps(self, other: Self, domain: FailureDomain) -> bool {
-        let compares_racks = domain == FailureDomain::Rack && self.rack.is_some();
-        self.host == other.host || (compares_racks && self.rack == other.rack)
-    }
 }
 
 /// Why a disk cannot take a replica.

@@ -7,7 +7,8 @@ use pipevol_protocol::VolumeId;
 
 use crate::rules::Manager;
 
-const RECOVERY_ADVICE: &str = "start every node, then run `pipevol metadata recover --skip-losses`";
+pub(super) const RECOVERY_ADVICE: &str =
+    "start every node, then run `pipevol metadata recover --skip-losses`";
 
 impl Manager {
     /// A backup of incomplete metadata would replace a complete one in a rotation.
@@ -62,7 +63,10 @@ impl Manager {
         }
         let (volume, assessment) =
             (&self.volumes[&id], self.recovery.assess_volume(self.get_view(), id, None));
-        if is_removal && assessment.get_action() == RecoveryAction::Wait {
+        if is_removal
+            && assessment.get_action() == RecoveryAction::Wait
+            && !self.recovery.is_serving(self.get_view(), id)
+        {
             return Ok(());
         }
         let may_end_soon = !assessment.needs_operator() && self.is_collecting_reports(now);

@@ -12,6 +12,7 @@ mod names;
 mod plan;
 mod rewrite;
 mod trust;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 

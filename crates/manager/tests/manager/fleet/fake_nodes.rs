@@ -76,6 +76,7 @@ impl Fleet {
                 "{deletion:?} names a placed replica"
             );
         }
+        let keeps_frozen_volumes = self.keeps_frozen_volumes;
         let node = self.get_node_mut(name);
         for disk in &mut node.report.disks {
             disk.volumes.retain(|volume| {
@@ -85,9 +86,10 @@ impl Fleet {
                     .all(|order| (order.disk, order.volume) != (disk.id, *volume))
             });
         }
-        node.report
-            .volumes
-            .retain(|id, _| assignments.volumes.iter().any(|volume| volume.spec.id == *id));
+        node.report.volumes.retain(|id, _| {
+            assignments.volumes.iter().any(|volume| volume.spec.id == *id)
+                || (keeps_frozen_volumes && assignments.is_frozen(*id))
+        });
         node.rebuilds.retain(|(id, _), _| node.report.volumes.contains_key(id));
         node.report.applied_version = assignments.version;
         node.assignments = assignments;
@@ -98,19 +100,12 @@ impl Fleet {
         let mut node = self.nodes.remove(name).unwrap();
         let mut volumes = std::mem::take(&mut node.assignments.volumes);
         for volume in &mut volumes {
-            let mut membership = self.advance_membership(&mut node, volume);
-            if membership != volume.membership {
-                membership.revision = membership.revision.successor();
-                let request = CommitRequest {
-                    volume: volume.spec.id,
-                    expected: volume.membership.get_stamp(),
-                    membership,
-                };
-                if let Ok(CommitOutcome::Current(stored)) =
-                    self.manager.handle_commit(self.now, &node.identity, request)
-                {
-                    volume.membership = stored;
-                }
+            let membership = self.advance_membership(&mut node, volume);
+            if membership != volume.membership
+                && let Ok(CommitOutcome::Current(stored)) =
+                    self.send_commit(&node.identity, volume, membership)
+            {
+                volume.membership = stored;
             }
             let evidence = self.has_record_copies.then(|| self.store_record_copy(volume));
             let report = VolumeReport { evidence, ..self.build_volume_report(&node, volume) };
@@ -122,14 +117,39 @@ impl Fleet {
         self.nodes.insert(name.into(), node);
     }
 
+    /// Commits a change of the membership in `volume`, as controller node `name`.
+    pub fn commit_change(
+        &mut self,
+        name: &str,
+        volume: &VolumeAssignment,
+        change: impl FnOnce(&mut Membership),
+    ) -> Result<CommitOutcome, ApiError> {
+        let mut membership = volume.membership.clone();
+        change(&mut membership);
+        self.send_commit(&self.nodes[name].identity.clone(), volume, membership)
+    }
+
+    fn send_commit(
+        &mut self,
+        identity: &NodeIdentity,
+        volume: &VolumeAssignment,
+        mut membership: Membership,
+    ) -> Result<CommitOutcome, ApiError> {
+        membership.revision = membership.revision.successor();
+        let request = CommitRequest {
+            volume: volume.spec.id,
+            expected: volume.membership.get_stamp(),
+            membership,
+        };
+        self.manager.handle_commit(self.now, identity, request)
+    }
+
     /// Takes over, evicts, retires, rebuilds and completes the intent, as a controller would.
     fn advance_membership(&mut self, node: &mut FakeNode, volume: &VolumeAssignment) -> Membership {
         let (spec, mut membership) = (&volume.spec, volume.membership.clone());
         if !node.report.volumes.contains_key(&spec.id) {
             let owner = node.registration.incarnation;
             membership.begin_epoch(membership.epoch.successor(owner as u32), OwnerId(owner.into()));
-            membership.watermarks =
-                vec![Position { epoch: membership.epoch, sequence: Sequence(1) }];
         }
         let is_usable = |replica: &&ReplicaSpec| {
             !replica.directive.is_lost() && self.running_disks.contains_key(&replica.disk)
@@ -141,6 +161,7 @@ impl Fleet {
         if !membership.healthy_set.iter().any(|disk| usable.contains_key(disk)) {
             return membership;
         }
+        membership.watermarks = vec![Position { epoch: membership.epoch, sequence: Sequence(1) }];
         let writer = spec.head_export.map(|export| Writer { export, client_boot_id: None });
         membership.writer = writer.or(membership.writer);
         let members = &mut membership.healthy_set;

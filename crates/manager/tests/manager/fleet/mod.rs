@@ -41,6 +41,8 @@ pub struct Fleet {
     active_controllers: BTreeSet<String>,
     /// Whether nodes keep and report record copies, which is slow in a large fleet.
     pub has_record_copies: bool,
+    /// Whether a controller node still reports a volume in recovery mode, as it does until it restarts.
+    pub keeps_frozen_volumes: bool,
     /// The usage that each member of a volume reports.
     pub data_bytes: BTreeMap<VolumeId, u64>,
     /// What each store holds.
@@ -82,6 +84,7 @@ impl Fleet {
             running_disks: BTreeMap::new(),
             active_controllers: BTreeSet::new(),
             has_record_copies: true,
+            keeps_frozen_volumes: false,
             data_bytes: BTreeMap::new(),
             record_copies: BTreeMap::new(),
         };

@@ -1,0 +1,132 @@
+//! Decides when a recorded change is in effect. A node without a session has applied nothing, and may
+//! still serve.
+//!
+//! An export that the record takes from a node has ended only once that node has applied the change,
+//! a takeover on another node has fenced it, or an operator has removed it.
+
+use std::time::Instant;
+
+use pipevol_api::{ApiError, ErrorCode};
+use pipevol_protocol::VolumeId;
+
+use super::state::{Node, Volume};
+use super::{Manager, SWEEP_INTERVAL};
+
+impl Manager {
+    /// Gives [`ErrorCode::Pending`] while `node` may be about to apply `counter`.
+    pub(super) fn require_applied(
+        &self,
+        now: Instant,
+        node: &Node,
+        counter: u64,
+    ) -> Result<(), ApiError> {
+        if node.has_applied(counter) {
+            return Ok(());
+        }
+        let name = &node.record.name;
+        Err(match self.may_report_soon(now, node) {
+            true => ErrorCode::Pending
+                .with_message(format!("node {name} has not applied the change yet")),
+            false => ErrorCode::FailedPrecondition.with_message(format!(
+                "the change is recorded but not in effect, because node {name} is down or cut off \
+                 from the manager; it takes effect when that node returns"
+            )),
+        })
+    }
+
+    /// Succeeds once every export of the volume follows its record.
+    pub(super) fn require_enforced(&self, now: Instant, volume: &Volume) -> Result<(), ApiError> {
+        self.require_recovered(now, volume.record.id, false)?;
+        self.require_closed_exports(now, volume, None)?;
+        let node = &self.nodes[&volume.record.controller];
+        if node.session.is_none() && volume.record.exports.is_empty() {
+            return Ok(());
+        }
+        self.require_applied(now, node, volume.assignments_counter)
+    }
+
+    /// Succeeds once no node other than `exempt_node` can serve an export that was taken from it.
+    pub(super) fn require_closed_exports(
+        &self,
+        now: Instant,
+        volume: &Volume,
+        exempt_node: Option<&String>,
+    ) -> Result<(), ApiError> {
+        let record = &volume.record;
+        let Some(name) = record.unfenced_nodes.iter().find(|name| Some(*name) != exempt_node)
+        else {
+            return Ok(());
+        };
+        let may_be_fenced_soon = if *name == record.controller {
+            record.exports.is_empty() && self.placement.choose_controller().is_ok()
+        } else {
+            self.require_available(now, volume).is_err_and(|error| error.code == ErrorCode::Pending)
+        };
+        let is_pending = may_be_fenced_soon || self.may_report_soon(now, &self.nodes[name]);
+        let code = if is_pending { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
+        Err(code.with_message(format!(
+            "an export of volume {} is recorded as closed, but node {name} has not confirmed that, \
+             and may still serve its clients. Start or reconnect that node, or stop it for good and \
+             run `pipevol node remove {name}`; then repeat this command",
+            record.name
+        )))
+    }
+
+    /// Call this when the record takes an export from the volume's controller node.
+    pub(super) fn track_closing_export(&mut self, id: VolumeId) {
+        let name = self.volumes[&id].record.controller.clone();
+        let node = self.get_node_mut(&name);
+        if !node.record.is_removed() && node.closing_exports.insert(id, None).is_none() {
+            self.update_volume(id, |record| _ = record.unfenced_nodes.insert(name.clone()));
+        }
+    }
+
+    /// Indexes the `unfenced_nodes` of a record that was loaded or recovered.
+    pub(super) fn index_closing_exports(&mut self, id: VolumeId) {
+        let names =
+            &mut self.volumes.get_mut(&id).expect("the volume exists").record.unfenced_nodes;
+        names.retain(|name| {
+            let node = self.nodes.get_mut(name).filter(|node| !node.record.is_removed());
+            node.map(|node| node.closing_exports.insert(id, None)).is_some()
+        });
+        names.clone().iter().for_each(|name| _ = self.notify_node(name));
+    }
+
+    /// Ends the tracking of the exports that node `name` has closed, or of all if it is removed.
+    pub(super) fn confirm_closed_exports(&mut self, name: &str) {
+        for (id, counter) in self.nodes[name].closing_exports.clone() {
+            // A node keeps a volume as it is while its assignments omit the record.
+            let is_omitted =
+                !self.are_records_checked() || self.recovery.is_frozen(self.get_view(), name, id);
+            let node = self.get_node_mut(name);
+            let counter = (!is_omitted).then(|| counter.unwrap_or(node.assignments_counter));
+            node.closing_exports.insert(id, counter);
+            if node.record.is_removed() || counter.is_some_and(|counter| node.has_applied(counter))
+            {
+                self.write_queue.start_group();
+                self.forget_closing_export(id, name);
+            }
+        }
+    }
+
+    /// A completed takeover has fenced every earlier owner.
+    pub(super) fn confirm_fenced_exports(&mut self, id: VolumeId) {
+        let record = &self.volumes[&id].record;
+        let fenced = record.unfenced_nodes.iter().filter(|name| **name != record.controller);
+        for name in Vec::from_iter(fenced.cloned()) {
+            self.forget_closing_export(id, &name);
+        }
+    }
+
+    fn forget_closing_export(&mut self, id: VolumeId, name: &str) {
+        self.get_node_mut(name).closing_exports.remove(&id);
+        self.update_volume(id, |record| _ = record.unfenced_nodes.remove(name));
+        self.notify_controller(id);
+    }
+
+    /// Covers a restart of the node, and the delay before its detached volumes move.
+    fn may_report_soon(&self, now: Instant, node: &Node) -> bool {
+        node.session.is_some()
+            || now - node.state_changed_at < self.get_node_timeout() + SWEEP_INTERVAL
+    }
+}
