@@ -817,6 +817,8 @@ fn recovery_that_accepts_no_loss_keeps_a_salvaged_history_on_an_unreported_node(
     simulation
         .execute_admin_request(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)))?
         .unwrap_err();
+    simulation.cluster.start_node(CONTROLLER);
+    simulation.run_for(SECOND)?;
     simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
     replace_revoked_export(&mut simulation)?;
     let expected = write_durable_block(&mut simulation)?;
