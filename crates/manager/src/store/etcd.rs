@@ -94,6 +94,12 @@ struct WatchEvent {
     kv: KeyValue,
 }
 
+enum WatchOutcome {
+    Changes(Vec<WatchEvent>),
+    /// The snapshot's last transaction is compacted, or belongs to an etcd that was replaced.
+    UnknownHistory,
+}
+
 impl EtcdStore {
     pub(super) fn new(config: &EtcdConfig, cluster_id: ClusterId) -> Result<Self, StoreError> {
         let prefix = format!("/pipevol/{cluster_id}/");
@@ -114,7 +120,7 @@ impl EtcdStore {
 
     /// Reads every page at the revision of the first.
     pub(super) async fn load_snapshot(&self) -> Result<Snapshot, StoreError> {
-        let mut snapshot = Snapshot::default();
+        let (mut snapshot, mut last_write_revision) = (Snapshot::default(), None);
         loop {
             let page = match self.read_next_page(&snapshot, MAX_PAGE_KEYS).await {
                 Ok(page) => page,
@@ -124,9 +130,11 @@ impl EtcdStore {
                 snapshot.revision = page.header.revision;
             }
             for entry in page.kvs {
+                last_write_revision = last_write_revision.max(Some(entry.mod_revision));
                 snapshot.records.insert(self.strip_prefix(&entry.key).into(), entry.value);
             }
             if !page.more {
+                snapshot.revision = last_write_revision.unwrap_or(snapshot.revision);
                 return Ok(snapshot);
             }
         }
@@ -207,8 +215,8 @@ impl EtcdStore {
     }
 
     pub(super) async fn refresh_snapshot(&self, snapshot: &mut Snapshot) -> Result<(), StoreError> {
-        let watch = tokio::time::timeout(WATCH_TIMEOUT, self.watch_changes(snapshot.revision));
-        let Ok(Some(response)) = watch.await else {
+        let watch = tokio::time::timeout(WATCH_TIMEOUT, self.watch_changes(snapshot));
+        let Ok(Some(outcome)) = watch.await else {
             // A linearizable read selects a member that has a quorum, and renews the token.
             let page = self.read_next_page(&Snapshot::default(), 1).await?;
             let was_restored = page.header.revision < snapshot.revision;
@@ -217,11 +225,11 @@ impl EtcdStore {
             }
             return Ok(());
         };
-        if response.compact_revision != 0 {
+        let WatchOutcome::Changes(events) = outcome else {
             *snapshot = self.load_snapshot().await?;
             return Ok(());
-        }
-        for WatchEvent { kind, kv } in response.events {
+        };
+        for WatchEvent { kind, kv } in events {
             let key = self.strip_prefix(&kv.key);
             match kind.as_str() {
                 "DELETE" => snapshot.records.remove(key),
@@ -232,24 +240,37 @@ impl EtcdStore {
         Ok(())
     }
 
-    /// The first response with changes after `revision`, or with the news that they are compacted.
+    /// Waits for the first changes after `snapshot`.
     ///
-    /// The watch starts at `revision` itself. If it started at the next one and exactly that one
-    /// were compacted, etcd 3.4 would report no error and omit that revision's deletions.
-    async fn watch_changes(&self, revision: u64) -> Option<WatchResponse> {
+    /// The watch starts at the snapshot's last transaction. Its values include a random id, so only
+    /// an etcd with the snapshot's history repeats them. Also, if the watch started at the next revision
+    /// and exactly that one were compacted, etcd 3.4 would report no error and omit its deletions.
+    async fn watch_changes(&self, snapshot: &Snapshot) -> Option<WatchOutcome> {
+        let revision = snapshot.revision;
+        let is_in_snapshot = |event: &WatchEvent| {
+            let value = (event.kind != "DELETE").then_some(&event.kv.value);
+            snapshot.records.get(self.strip_prefix(&event.kv.key)) == value
+        };
         let request = json!({ "create_request": {
             "key": self.encode_key(""), "range_end": self.range_end, "start_revision": revision,
         } });
         let mut stream = self.gateway.open_stream("watch", &request).await?;
-        let mut line = Vec::new();
+        let (mut line, mut has_same_history) = (Vec::new(), false);
         loop {
             for part in stream.chunk().await.ok()??.split_inclusive(|byte| *byte == b'\n') {
                 line.extend_from_slice(part);
                 if line.ends_with(b"\n") {
-                    let WatchMessage { mut result } = serde_json::from_slice(&line).ok()?;
-                    result.events.retain(|event| event.kv.mod_revision > revision);
-                    if result.compact_revision != 0 || !result.events.is_empty() {
-                        return Some(result);
+                    let WatchMessage { result } = serde_json::from_slice(&line).ok()?;
+                    let (changes, repeated): (Vec<_>, Vec<_>) = result
+                        .events
+                        .into_iter()
+                        .partition(|event| event.kv.mod_revision > revision);
+                    has_same_history |= !repeated.is_empty() && repeated.iter().all(is_in_snapshot);
+                    if result.compact_revision != 0 || !(has_same_history || changes.is_empty()) {
+                        return Some(WatchOutcome::UnknownHistory);
+                    }
+                    if !changes.is_empty() {
+                        return Some(WatchOutcome::Changes(changes));
                     }
                     line.clear();
                 }

@@ -39,7 +39,7 @@ pub enum StoreError {
 #[derive(Clone, Debug, Default)]
 pub struct Snapshot {
     pub records: Records,
-    /// The etcd revision of that moment.
+    /// The etcd revision of the last transaction until that moment.
     revision: u64,
     /// The latest change arrived as a transaction, and not by loading all records.
     pub is_incremental: bool,

@@ -155,3 +155,21 @@ async fn etcd_store_meets_the_contract_through_compaction_and_authentication() {
         );
     }
 }
+
+#[tokio::test]
+async fn follower_reloads_from_a_replaced_etcd_with_a_higher_revision() {
+    let clusters = tokio::join!(EtcdCluster::start(), EtcdCluster::start());
+    let [old_store, new_store] = [&clusters.0, &clusters.1]
+        .map(|etcd| MetadataStore::open(&Deployment::new(1, Some(etcd)).configs[0]).unwrap());
+    commit_writes(&old_store, None, build_writes(&[("old", Some("1"))])).await;
+    let mut follower = old_store.load_snapshot().await.unwrap();
+    for key in ["first", "second"] {
+        commit_writes(&new_store, None, build_writes(&[(key, Some("1"))])).await;
+    }
+    wait_until("the follower has the last transaction", async || {
+        new_store.refresh_snapshot(&mut follower).await.unwrap();
+        follower.records.contains_key("second")
+    })
+    .await;
+    assert_eq!(follower.records, new_store.load_snapshot().await.unwrap().records);
+}
