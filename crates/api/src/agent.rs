@@ -352,10 +352,14 @@ impl Shared {
     async fn poll_assignments(&self) -> ApiError {
         // Heartbeats detect a lost manager, so this only has to detect a lost connection.
         let poll_timeout = ASSIGNMENTS_POLL_WAIT + 3 * RESPONSE_TIMEOUT;
+        // A paused standby would hold a poll for that long, while heartbeats keep the session alive.
+        let transport = self.transport.restrict_to_leader();
         loop {
             let version = self.assignments.borrow().as_ref().map(|current| current.version);
             let version = version.unwrap_or_default();
-            match self.post_json::<Assignments>("agent/assignments", &version, poll_timeout).await {
+            let path = "agent/assignments";
+            match self.post_json_with::<Assignments>(&transport, path, &version, poll_timeout).await
+            {
                 Ok(mut assignments) => {
                     self.store_permissions(Some(&mut assignments.permissions)).await;
                     self.assignments.send_replace(Some(Arc::new(assignments)));
@@ -380,8 +384,18 @@ impl Shared {
         body: &impl Serialize,
         response_timeout: Duration,
     ) -> Result<T, ApiError> {
+        self.post_json_with(&self.transport, path, body, response_timeout).await
+    }
+
+    async fn post_json_with<T: DeserializeOwned>(
+        &self,
+        transport: &Transport,
+        path: &str,
+        body: &impl Serialize,
+        response_timeout: Duration,
+    ) -> Result<T, ApiError> {
         let configure = |request: RequestBuilder| request.json(body).timeout(response_timeout);
-        let sent = self.transport.send_request(Method::POST, path, Duration::ZERO, configure);
+        let sent = transport.send_request(Method::POST, path, Duration::ZERO, configure);
         Ok(sent.await.map_err(|error| self.explain_error(error))?.body)
     }
 }

@@ -119,6 +119,12 @@ impl Transport {
         }
     }
 
+    /// A transport that tries only the manager that answered last.
+    pub fn restrict_to_leader(&self) -> Self {
+        let leader = self.lock_managers().list_urls().into_iter().take(1).collect();
+        Self { managers: Arc::new(ManagerList::new(leader).into()), ..self.clone() }
+    }
+
     pub fn get_manager_count(&self) -> usize {
         self.lock_managers().list_urls().len()
     }

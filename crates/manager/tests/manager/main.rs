@@ -1,5 +1,6 @@
 //! Tests of the rules with simulated nodes, and of the daemon on both metadata stores.
 
+mod agent;
 mod capacity;
 mod copies;
 mod daemon;
