@@ -115,9 +115,9 @@ tests:
     interval: 1m
     input_series:
       - *leader
-      - {series: 'pipevol_events_total{kind="disk_error"}', values: 0 0 1x70}
-      - {series: 'pipevol_events_total{kind="data_lost"}', values: 0 0 1x70}
-      - {series: 'pipevol_events_total{kind="audit"}', values: 0+1x70}
+      - {series: 'pipevol_last_event_timestamp_seconds{kind="disk_error"}', values: _ _ 110x70}
+      - {series: 'pipevol_last_event_timestamp_seconds{kind="data_lost"}', values: _ _ 110x70}
+      - {series: 'pipevol_last_event_timestamp_seconds{kind="audit"}', values: 0+60x70}
       - {series: 'pipevol_replica_checksum_errors_total{node="new"}', values: 0 0 1x70}
       - {series: 'pipevol_replica_checksum_errors_total{node="old"}', values: 5 5 0x70}
       - {series: 'pipevol_volume_request_errors_total{volume="new"}', values: 0 0 1x70}
@@ -131,6 +131,26 @@ tests:
           - {labels: '{alertname="PipevolChecksumErrors", node="new"}', value: 1}
           - {labels: '{alertname="PipevolRequestErrors", volume="new"}', value: 1}
       - {expr: *firing, eval_time: 65m, exp_samples: []}
+
+  - name: errors that occur before the first scrape of a new leader
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'pipevol_events_total{instance="b", kind="data_lost"}', values: _x64 1x4}
+      - {series: 'pipevol_last_event_timestamp_seconds{instance="b", kind="data_lost"}', values: _x64 3830x4}
+      - {series: 'pipevol_replica_checksum_errors_total{instance="a", node="n"}', values: 0x62 stale}
+      - {series: 'pipevol_replica_checksum_errors_total{instance="b", node="n"}', values: _x64 1x4}
+      - {series: 'pipevol_volume_request_errors_total{instance="a", volume="db"}', values: 2x62 stale}
+      - {series: 'pipevol_volume_request_errors_total{instance="b", volume="db"}', values: _x64 3x4}
+      - {series: 'pipevol_volume_request_errors_total{instance="a", volume="old"}', values: 2x62 stale}
+      - {series: 'pipevol_volume_request_errors_total{instance="b", volume="old"}', values: _x64 2x4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 66m
+        exp_samples:
+          - {labels: '{alertname="PipevolDataLost"}', value: 1}
+          - {labels: '{alertname="PipevolChecksumErrors", node="n"}', value: 1}
+          - {labels: '{alertname="PipevolRequestErrors", volume="db"}', value: 1}
 
   - name: volume states, and a volume that is configured with one replica
     interval: 1m

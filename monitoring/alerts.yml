@@ -64,7 +64,7 @@ groups:
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#disk-loss
 
       - alert: PipevolDiskErrors
-        expr: sum(increase(pipevol_events_total{kind="disk_error"}[15m])) > 0
+        expr: time() - max(max_over_time(pipevol_last_event_timestamp_seconds{kind="disk_error"}[15m])) < 900
         labels: {severity: warning}
         annotations:
           summary: "A disk reported an error or low space. `pipevol events` names it."
@@ -95,7 +95,13 @@ groups:
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#orphaned-replicas
 
       - alert: PipevolChecksumErrors
-        expr: sum by (node) (increase(pipevol_replica_checksum_errors_total[1h])) > 0
+        expr: |
+          sum by (node) (increase(pipevol_replica_checksum_errors_total[1h])) > 0
+          # Each leader has its own series, so `increase` misses what occurs between two leaders.
+          or sum by (node) (
+            max without (instance) (pipevol_replica_checksum_errors_total)
+            - max without (instance) (last_over_time(pipevol_replica_checksum_errors_total[1h] offset 1h)) > 0
+          )
         labels: {severity: warning}
         annotations:
           summary: "Blocks on {{ $labels.node }} failed their checksums."
@@ -141,14 +147,20 @@ groups:
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#degraded-volume
 
       - alert: PipevolRequestErrors
-        expr: sum by (volume) (increase(pipevol_volume_request_errors_total[5m])) > 0
+        expr: |
+          sum by (volume) (increase(pipevol_volume_request_errors_total[5m])) > 0
+          # Each leader has its own series, so `increase` misses what occurs between two leaders.
+          or sum by (volume) (
+            max without (instance) (pipevol_volume_request_errors_total)
+            - max without (instance) (last_over_time(pipevol_volume_request_errors_total[1h] offset 5m)) > 0
+          )
         labels: {severity: warning}
         annotations:
           summary: "Requests to volume {{ $labels.volume }} failed."
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#failed-requests
 
       - alert: PipevolDataLost
-        expr: sum(increase(pipevol_events_total{kind="data_lost"}[1h])) > 0
+        expr: time() - max(max_over_time(pipevol_last_event_timestamp_seconds{kind="data_lost"}[1h])) < 3600
         labels: {severity: critical}
         annotations:
           summary: "A volume has lost data. `pipevol events` names it."

@@ -84,6 +84,10 @@ impl Manager {
         self.event_log.get_counts().to_vec()
     }
 
+    pub fn list_latest_event_times(&self) -> Vec<(EventKind, u64)> {
+        self.event_log.list_latest_times()
+    }
+
     /// The other managers of the cluster, running or not.
     pub fn list_standby_addresses(&self) -> Vec<SocketAddr> {
         self.standby_addresses.values().copied().collect()

@@ -32,6 +32,17 @@ impl EventLog {
         &self.counts
     }
 
+    /// The Unix time in seconds of the latest stored event of each kind, in any term.
+    pub fn list_latest_times(&self) -> Vec<(EventKind, u64)> {
+        let mut times = Vec::new();
+        for event in self.events.values().rev() {
+            if times.iter().all(|(kind, _)| *kind != event.kind) {
+                times.push((event.kind, event.time_ms / 1000));
+            }
+        }
+        times
+    }
+
     pub fn get_next_id(&self) -> u64 {
         self.events.last_key_value().map_or(1, |(id, _)| id + 1)
     }

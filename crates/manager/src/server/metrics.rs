@@ -31,6 +31,7 @@ struct ClusterMetrics {
     /// Absent on a standby.
     progress: Option<StoreProgress>,
     event_counts: Vec<(EventKind, u64)>,
+    event_times: Vec<(EventKind, u64)>,
     recovering_volume_count: Option<usize>,
     nodes: Vec<NodeInfo>,
     volumes: Vec<VolumeInfo>,
@@ -46,6 +47,7 @@ pub async fn get_metrics(
         Ok(term) => ClusterMetrics {
             progress: Some(term.get_progress()),
             event_counts: term.call_rules(|rules, _| Ok(rules.get_event_counts())).await?,
+            event_times: term.call_rules(|rules, _| Ok(rules.list_latest_event_times())).await?,
             recovering_volume_count: Some(
                 term.call_rules(|rules, _| Ok(rules.count_recovering_volumes())).await?,
             ),
@@ -115,6 +117,10 @@ mod tables {
         ("recovering_volumes", "Volumes that are newer than the metadata, or may be", Gauge,
             |count| *count as u64),
     ];
+    pub const EVENT_TIMES: &[Metric<u64>] = &[
+        ("last_event_timestamp_seconds", "When the latest stored event occurred", Gauge, |time| *time),
+    ];
+
     pub const EVENTS: &[Metric<u64>] = &[
         ("events", "Events in this term", Counter, |count| *count),
     ];
@@ -182,9 +188,13 @@ mod tables {
 impl ClusterMetrics {
     fn encode_manager(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         encode_table(encoder, tables::LEADERSHIP, [(vec![], &self.progress.is_some())])?;
-        let counts = self.event_counts.iter();
-        let counts = counts.map(|(kind, count)| (vec![("kind", get_variant_name(kind))], count));
-        encode_table(encoder, tables::EVENTS, counts)?;
+        for (table, values) in
+            [(tables::EVENTS, &self.event_counts), (tables::EVENT_TIMES, &self.event_times)]
+        {
+            let rows =
+                values.iter().map(|(kind, value)| (vec![("kind", get_variant_name(kind))], value));
+            encode_table(encoder, table, rows)?;
+        }
         encode_table(
             encoder,
             tables::RECOVERY,

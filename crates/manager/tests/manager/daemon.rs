@@ -406,6 +406,24 @@ async fn lists_are_paged_and_metrics_describe_volumes() {
 }
 
 #[tokio::test]
+async fn metrics_have_the_time_of_an_event_of_an_earlier_term() {
+    let mut deployment = Deployment::new(1, None);
+    deployment.start_with_volume().await;
+    deployment.stop_manager(0).await;
+    let config = &deployment.configs[0];
+    wait_until("the store is closed", async || MetadataStore::open(config).is_ok()).await;
+    deployment.start_manager(0).await;
+    let events = deployment.create_admin().list_events(&EventQuery::default()).await.unwrap();
+    let time_ms = events.iter().rfind(|event| event.kind == EventKind::Audit).unwrap().time_ms;
+    let token = &deployment.credentials.read_only_token;
+    let metrics =
+        deployment.send_request(Method::GET, "/metrics", token).await.text().await.unwrap();
+    let expected_line =
+        format!(r#"pipevol_last_event_timestamp_seconds{{kind="audit"}} {}"#, time_ms / 1000);
+    assert!(metrics.lines().any(|line| line == expected_line), "{metrics}");
+}
+
+#[tokio::test]
 async fn closed_agent_is_down_before_its_heartbeats_time_out() {
     let mut deployment = Deployment::new(1, None);
     deployment.configs[0].policy.node_timeout_ms = 3_600_000;
