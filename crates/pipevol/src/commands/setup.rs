@@ -272,13 +272,21 @@ impl NewNode {
         let pem = authority.issue_credential(&Subject::Operator.into(), None)?.format_pem();
         save_config(&self.get_config_path(), &config)?;
         replace_private_file(&self.directory.join(OPERATOR_CREDENTIAL_FILE_NAME), &pem)?;
-        let url = format!("https://{}", self.config.get_advertised_address());
         let client = ClientConfig {
-            managers: [vec![url], other_urls].concat(),
+            managers: [self.list_own_urls(), other_urls].concat(),
             token: admin_token.clone(),
             tls_credential: Some(Secret::new(pem)),
         };
         Ok(save_config(&client_path, &client)?)
+    }
+
+    /// The host's name survives a change of its address, and the address an outage of DNS.
+    fn list_own_urls(&self) -> Vec<String> {
+        let (host, address) = (self.config.host.as_str(), self.config.get_advertised_address());
+        let mut resolved = (host, address.port()).to_socket_addrs().into_iter().flatten();
+        let has_name = host.parse::<IpAddr>().is_err() && resolved.any(|other| other == address);
+        let name_url = has_name.then(|| format!("https://{host}:{}", address.port()));
+        name_url.into_iter().chain([format!("https://{address}")]).collect()
     }
 
     fn write_node_config(&self, cluster: ClusterConfig, disks: Vec<PathBuf>) -> Result<()> {

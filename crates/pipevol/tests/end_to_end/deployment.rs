@@ -178,6 +178,17 @@ fn node_restarts_after_its_first_certificate_and_that_of_the_manager_have_expire
 }
 
 #[test]
+fn client_config_reaches_a_manager_by_name_when_its_address_is_outdated() {
+    let mut deployment = Deployment::new();
+    let [address, unused_address] = [0, 1].map(|index| deployment.ports[index].address.to_string());
+    let flags = deployment.format_host_flags(0).replace("--host host-0", "--host localhost");
+    deployment.run_command(&format!("cluster init --name host-0-manager {flags}"));
+    deployment.start_daemon(0, "manager");
+    deployment.replace_text("host-0/client.toml", &address, &unused_address);
+    assert_contains(deployment.run_command("node list"), "host-0-manager");
+}
+
+#[test]
 fn joined_manager_takes_over_through_an_etcd_that_requires_tls() {
     let mut deployment = Deployment::new();
     let subject =
