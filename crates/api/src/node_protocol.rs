@@ -71,6 +71,9 @@ pub struct NodeReport {
     pub protocol_versions: Option<RangeInclusive<u16>>,
     /// Unix time. The agent sets this if it renews the certificate.
     pub certificate_expires_at_ms: Option<u64>,
+    /// Standby managers only. Nodes have recently tried this manager, so the leader did not answer them.
+    #[serde(default)]
+    pub receives_node_requests: bool,
     /// Replica nodes only.
     pub allows_fault_injection: bool,
     /// A disk acknowledges writes from the device.

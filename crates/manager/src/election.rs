@@ -21,6 +21,8 @@ const TAKEOVER_DELAY: Duration = LEASE_DURATION.saturating_add(Duration::from_mi
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 /// A standby that has not read the store for this long may have missed its replacement.
 const MAX_FOLLOW_GAP: Duration = Duration::from_secs(3);
+/// A node whose requests to two other managers time out tries this one more often than this.
+const NODE_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Candidate {
@@ -33,6 +35,7 @@ pub struct Candidate {
     credential: TlsCredential,
     /// Sends this manager's heartbeats to the leader at the URL, which may be its own.
     agent: Option<(String, NodeAgent)>,
+    node_refused_at: watch::Receiver<Option<Instant>>,
 }
 
 impl Candidate {
@@ -40,6 +43,7 @@ impl Candidate {
         config: ManagerConfig,
         store: Arc<MetadataStore>,
         credential: TlsCredential,
+        node_refused_at: watch::Receiver<Option<Instant>>,
     ) -> Self {
         Self {
             registration: Registration::for_current_process(
@@ -53,6 +57,7 @@ impl Candidate {
             current_term: watch::Sender::new(None),
             writer: None,
             agent: None,
+            node_refused_at,
         }
     }
 
@@ -190,6 +195,11 @@ impl Candidate {
                 self.registration.clone(),
             );
             self.agent = Some((url.into(), agent.map_err(ManagerError::Config)?));
+        }
+        if let Some((_, agent)) = &self.agent {
+            let refused_at = *self.node_refused_at.borrow();
+            let is_recent = refused_at.is_some_and(|time| time.elapsed() < NODE_RETRY_INTERVAL);
+            agent.update_report_lazily(|report| report.receives_node_requests = is_recent);
         }
         Ok(())
     }

@@ -7,6 +7,7 @@
 mod certificate;
 mod election;
 mod leader_record;
+mod lease_release;
 mod restore;
 pub mod rules;
 mod server;
@@ -60,13 +61,20 @@ pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result
     let listener =
         server::bind_listener(address).map_err(|cause| ManagerError::Listen { address, cause })?;
     let credential = certificate::issue_own_credential(&config).map_err(ManagerError::Config)?;
-    let mut candidate = Candidate::new(config.clone(), store.clone(), credential.clone());
+    let node_refused_at = watch::Sender::new(None);
+    let mut candidate = Candidate::new(
+        config.clone(),
+        store.clone(),
+        credential.clone(),
+        node_refused_at.subscribe(),
+    );
     let open_requests = watch::Sender::new(());
     let server = Server {
         config: config.clone(),
         store,
         current_term: candidate.subscribe_term(),
         open_requests: open_requests.clone(),
+        node_refused_at,
     };
     // On a task of its own, a burst of connections cannot delay the renewal of the lease.
     let mut server_task = JoinSet::new();

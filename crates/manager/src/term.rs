@@ -10,6 +10,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout_at};
 
 use crate::leader_record::FencedWriter;
+use crate::lease_release::{LeaseRelease, RELEASE_DURATION};
 use crate::rules::Manager;
 use crate::store::StoreError;
 
@@ -137,6 +138,7 @@ impl Term {
     pub async fn store_writes(&self, writer: &mut FencedWriter) -> Result<(), StoreError> {
         let poll_batch =
             |rules: &mut Manager, _| (rules.poll_write_batch(), rules.are_records_checked());
+        let mut release = LeaseRelease::new(Instant::now());
         while let Ok((batch, are_records_checked)) = self.update_rules(poll_batch) {
             // The recoveries that the check has started must be stored first.
             if batch.is_none() {
@@ -148,12 +150,23 @@ impl Term {
             let batch = batch.unwrap_or_default();
             let size_bytes = batch.get_size_bytes() as u64;
             let Some(sent_at) = writer.commit_writes(batch.writes).await? else { break };
+            if !self.get_progress().is_leading() {
+                release.record_lease_gap(Instant::now());
+            }
             self.progress.send_modify(|progress| {
                 progress.write_count = progress.write_count.max(batch.write_count);
                 progress.transaction_count += 1;
                 progress.written_bytes += size_bytes;
                 progress.lease_start = progress.lease_start.and(Some(sent_at));
             });
+            let poll_release =
+                |rules: &mut Manager, now| release.poll_release(now, || rules.may_be_isolated());
+            if self.get_progress().lease_start.is_some()
+                && self.update_rules(poll_release).is_ok_and(|is_due| is_due)
+            {
+                tracing::warn!("most nodes do not reach this leader; letting a standby take over");
+                sleep(RELEASE_DURATION).await;
+            }
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod disk_states;
 mod disks;
 mod enforcement;
 mod event_log;
+mod isolation;
 mod joins;
 mod maintenance;
 mod migration;

@@ -50,6 +50,7 @@ pub(super) struct Session {
     pub disk_additions: Vec<DiskAddition>,
     pub failed_disk_additions: Vec<(DiskAddition, String)>,
     pub stages: Vec<StageReport>,
+    pub receives_node_requests: bool,
 }
 
 impl Node {
@@ -90,6 +91,7 @@ impl Manager {
             applied_counter: None,
             allows_fault_injection: false,
             lacks_staging_ring: false,
+            receives_node_requests: false,
             store_limit: None,
             reports_all_disks: false,
             conflicting_disks: None,
@@ -342,6 +344,7 @@ impl Manager {
         session.has_inspected_stores = !report.is_inspecting_stores;
         session.allows_fault_injection = report.allows_fault_injection;
         session.lacks_staging_ring = report.lacks_staging_ring;
+        session.receives_node_requests = report.receives_node_requests;
         session.store_limit = report.store_limit;
         session.unopened_disks = report.unopened_disks;
         session.supports_disk_changes = report.supports_disk_changes;

@@ -9,6 +9,7 @@ mod openapi;
 mod request;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::State;
 use axum::http::{Method, StatusCode, Uri};
@@ -31,6 +32,8 @@ pub struct Server {
     pub current_term: watch::Receiver<Option<Arc<Term>>>,
     /// Each request holds a receiver until it has a response.
     pub open_requests: watch::Sender<()>,
+    /// When a node's request was last refused because this manager does not lead.
+    pub node_refused_at: watch::Sender<Option<Instant>>,
 }
 
 impl Server {

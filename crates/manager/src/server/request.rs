@@ -147,7 +147,10 @@ impl FromRequestParts<Arc<Server>> for NodeCall {
     ) -> Result<Self, ErrorResponse> {
         match authenticate_request(parts, server)? {
             (Principal::Node(identity), peer) => {
-                Ok(Self { server: server.clone(), peer, term: server.get_term()?, identity })
+                let term = server.get_term().inspect_err(|_| {
+                    server.node_refused_at.send_replace(Some(std::time::Instant::now()));
+                })?;
+                Ok(Self { server: server.clone(), peer, term, identity })
             }
             _ => Err(create_denial("this request needs a node's credential")),
         }

@@ -164,6 +164,36 @@ fn start_etcd_members(
     (0..peer_ports.len()).map(start_member).collect()
 }
 
+/// Cuts the leader's links to the nodes that `is_cut` selects by name. The leader still reaches etcd.
+fn check_replacement_of_unreachable_leader(is_cut: impl Fn(&str) -> bool) {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports(2).unwrap());
+    let _members = start_etcd_members(directory.path(), &ports[..1], &ports[1..]);
+    let cluster = TestCluster::start_with_options(&format!(
+        "has_proxies = true\nmanager_count = 2\netcd_endpoints = [{:?}]",
+        format_url(&ports[0])
+    ));
+    let volume = cluster.create_volume();
+    let leader = block_on(cluster.client.get_status()).unwrap().leader;
+    for node in REPLICAS.into_iter().chain(["controller-1", "manager-1", "manager-2"]) {
+        if node != leader && is_cut(node) {
+            cluster.get_network().cut(&leader, node);
+        }
+    }
+    cluster.kill_node("replica-1").unwrap();
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    assert_ne!(block_on(cluster.client.get_status()).unwrap().leader, leader);
+}
+
+#[test]
+fn standby_replaces_a_leader_that_reaches_only_etcd() {
+    check_replacement_of_unreachable_leader(|_| true);
+}
+
+#[test]
+fn standby_replaces_a_leader_that_only_managers_reach() {
+    check_replacement_of_unreachable_leader(|node| !node.starts_with("manager"));
+}
+
 #[test]
 fn eviction_works_after_the_loss_of_an_etcd_member_and_the_leader() {
     let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports(6).unwrap());

@@ -1,0 +1,26 @@
+# A leader that no node reaches kept its lease
+
+**Found by** a model that tested the managers and did not write the code.
+
+**Symptom.** Packets of the leader's API port were dropped, while it still reached etcd. A replica was then killed. No
+eviction could be committed, so a write failed with `EIO` after 30 s, beside two intact members and two working standbys.
+
+**Cause.** The lease depended only on transactions in etcd. A standby watched only the leader record.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| A standby claims the record when its own heartbeats fail | Rejected on paper. The leader answers until its lease ends, and a standby that is itself cut off would depose a good leader. |
+| The leader resigns when it hears from no node | Rejected on paper. Nodes on its own host still reach it. With dead standbys, each resignation starts a new term, which restarts the grace periods. |
+| The leader writes nothing for 5.5 s | Chosen. A running standby takes over by the usual rule. Otherwise the next transaction succeeds, and the term continues. |
+
+**Fix.** `Manager::may_be_isolated` needs fewer than half of the nodes in session, and a sign that a standby could do
+better: no standby has a session, or one reports that nodes send their requests to it. Without the second condition, managers
+that are started before all nodes, as in an upgrade, would pass the leadership around. `lease_release.rs` has the timing.
+
+**Tests.** `standby_replaces_a_leader_that_reaches_only_etcd` and `standby_replaces_a_leader_that_only_managers_reach`.
+Without the fix, the write of each failed with `EIO`.
+
+**Cost.** While every standby and most nodes are really down, commits wait for up to 5.5 s, at intervals that grow from 20 s to 160 s.
+Two managers that reach neither each other nor half of the nodes alternate as the leader.
