@@ -32,15 +32,13 @@ impl EventLog {
         &self.counts
     }
 
-    /// The Unix time in seconds of the latest stored event of each kind, in any term.
+    /// The Unix time in seconds of the latest stored event of each kind, in any term, or 0.
     pub fn list_latest_times(&self) -> Vec<(EventKind, u64)> {
-        let mut times = Vec::new();
-        for event in self.events.values().rev() {
-            if times.iter().all(|(kind, _)| *kind != event.kind) {
-                times.push((event.kind, event.time_ms / 1000));
-            }
-        }
-        times
+        let find_time = |kind| {
+            let latest = self.events.values().rfind(|event| event.kind == kind);
+            (kind, latest.map_or(0, |event| event.time_ms / 1000))
+        };
+        EventKind::iter_all().map(find_time).collect()
     }
 
     pub fn get_next_id(&self) -> u64 {
