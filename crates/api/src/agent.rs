@@ -182,12 +182,12 @@ impl Shared {
     ) -> (Arc<Self>, JoinSet<()>) {
         let permissions = permission_file.as_ref().map(PermissionFile::get_permissions);
         let permissions = permissions.cloned().unwrap_or_default();
-        let report = NodeReport {
+        let mut report = NodeReport {
             software_version: Some(env!("CARGO_PKG_VERSION").into()),
             protocol_versions: Some(PROTOCOL_VERSIONS),
-            revocations: permissions.revocations.clone(),
             ..report
         };
+        permissions.fill_report(&mut report);
         let shared = Arc::new(Self {
             permission_file: permission_file.map(Into::into),
             initial_assignments: Assignments { permissions, ..Assignments::default() }.into(),
@@ -334,7 +334,7 @@ impl Shared {
             if let Some(assigned) = assigned {
                 permissions.apply_assigned(assigned);
                 assigned.revocations.clone_from(&permissions.revocations);
-                report.revocations.clone_from(&permissions.revocations);
+                permissions.fill_report(report);
             }
             permissions.disks.retain(|id| report.disks.iter().any(|disk| disk.id == *id));
         };

@@ -99,16 +99,23 @@ pub struct DuplicateDisk {
     pub path: PathBuf,
     /// The node whose disk is in use.
     pub owner: String,
+    /// The metadata has lost the record of `owner`.
+    #[serde(default)]
+    pub is_owner_unlisted: bool,
 }
 
 impl fmt::Display for DuplicateDisk {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { path, owner, .. } = self;
+        let action = match self.is_owner_unlisted {
+            true => "`pipevol disk add` for it".into(),
+            false => format!("`pipevol node remove {owner}`"),
+        };
         write!(
             formatter,
             "{path:?} is a copy of a disk of node {owner}, and is not used; keep both while any \
              volume is not healthy. If it is the original disk, restart {owner} without it, or run \
-             `pipevol node remove {owner}` if that host is gone"
+             {action} if that host is gone"
         )
     }
 }

@@ -37,6 +37,9 @@ pub struct Evidence {
     /// A commit that the node knows only by name: a store's fence, or what a controller has met.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub observed_stamp: Option<RecordStamp>,
+    /// The number of the replica's stores that a controller has opened, and that are neither empty nor damaged.
+    #[serde(default)]
+    pub fenced_store_count: u16,
     /// Sent only while [`crate::Assignments::requested_copies`] lists the volume.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy: Option<Arc<RecordCopy>>,
@@ -50,7 +53,7 @@ impl Evidence {
         copy: Option<Arc<RecordCopy>>,
     ) -> Self {
         let version = copy.as_deref().map(RecordCopy::get_version).unwrap_or_default();
-        Self { volume, disk, kind, version, observed_stamp: None, copy }
+        Self { volume, disk, kind, version, observed_stamp: None, fenced_store_count: 0, copy }
     }
 }
 

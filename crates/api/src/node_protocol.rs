@@ -103,6 +103,10 @@ pub struct NodeReport {
     pub markers: Option<Vec<Evidence>>,
     /// The agent sets this. It is empty if it has not changed since the previous report.
     pub revocations: Revocations,
+    /// The agent sets this to the stored [`Permissions::disks`], which old metadata may not know of.
+    pub permitted_disks: BTreeSet<DiskId>,
+    /// The agent sets this to the stored [`Permissions::duplicate_owners`].
+    pub duplicate_owners: BTreeMap<DiskId, String>,
 }
 
 /// The number of stores for which a node has file descriptors.

@@ -9,7 +9,7 @@ use pipevol_files::replace_private_file;
 use pipevol_protocol::{AuthenticationTag, DiskId};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeIdentity;
+use crate::{NodeIdentity, NodeReport};
 
 /// One entry for each name of a node that was ever removed.
 pub type Revocations = BTreeMap<String, Revocation>;
@@ -26,6 +26,9 @@ pub struct Permissions {
     /// The disks that belong to this node. Any other may be a copy of another node's disk.
     pub disks: BTreeSet<DiskId>,
     pub revocations: Revocations,
+    /// For each of this node's disks that is such a copy, the node of the original.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub duplicate_owners: BTreeMap<DiskId, String>,
 }
 
 impl Permissions {
@@ -33,9 +36,16 @@ impl Permissions {
         self.revocations.get(&node.name).is_some_and(|entry| node.serial < entry.min_serial)
     }
 
+    pub(crate) fn fill_report(&self, report: &mut NodeReport) {
+        report.revocations.clone_from(&self.revocations);
+        report.permitted_disks.clone_from(&self.disks);
+        report.duplicate_owners.clone_from(&self.duplicate_owners);
+    }
+
     /// Keeps the revocations that `assigned` lacks, as it does if the metadata is old.
     pub(crate) fn apply_assigned(&mut self, assigned: &Self) {
         self.disks.clone_from(&assigned.disks);
+        self.duplicate_owners.clone_from(&assigned.duplicate_owners);
         for (name, revocation) in &assigned.revocations {
             let entry = self.revocations.entry(name.clone()).or_default();
             *entry = *revocation.max(entry);

@@ -62,8 +62,10 @@ impl StoreInventory {
         report.stores = Vec::from_iter(inspected.map(|(&(disk, volume), replica)| {
             let copies = replica.summaries.values().filter_map(|(_, copy)| copy.clone());
             let copy = copies.max_by_key(|copy| copy.get_version());
+            let fences = replica.summaries.values().map(|(fence, _)| *fence);
             Evidence {
-                observed_stamp: replica.summaries.values().map(|(fence, _)| (*fence).into()).max(),
+                observed_stamp: fences.clone().max().map(Into::into),
+                fenced_store_count: fences.filter(|fence| *fence > Epoch(0)).count() as u16,
                 ..Evidence::from_copy(volume, Some(disk), EvidenceKind::Store, copy)
             }
         }));

@@ -3,8 +3,7 @@
 use std::time::Instant;
 
 use pipevol_api::{
-    ApiError, Assignments, AssignmentsVersion, ErrorCode, NodeIdentity, NodeRole, Permissions,
-    VolumeAssignment,
+    ApiError, Assignments, AssignmentsVersion, ErrorCode, NodeIdentity, NodeRole, VolumeAssignment,
 };
 use pipevol_protocol::{
     CommitOutcome, CommitRequest, DiskId, Membership, ReplicaSpec, View, VolumeId, VolumeSpec,
@@ -46,15 +45,7 @@ impl Manager {
             recovering_volumes: self.recovery.list_frozen_volumes(self.get_view(), &identity.name),
             is_warming_up: !self.are_records_checked(),
             requested_copies: self.recovery.list_requested_copies(&identity.name),
-            permissions: Permissions {
-                disks: node
-                    .disks
-                    .iter()
-                    .copied()
-                    .filter(|id| self.disks[id].is_reachable())
-                    .collect(),
-                revocations: self.revocations.clone(),
-            },
+            permissions: self.build_permissions(node),
             deletions: self.list_deletions(node),
             disk_additions: node
                 .session

@@ -226,7 +226,9 @@ impl Manager {
                 self.execute_snapshot_action(now, id, snapshot, action)
             }
             Operation::Node { node, action } => self.execute_node_action(now, node, action),
-            Operation::Disk { node, path, action } => self.execute_disk_action(node, path, *action),
+            Operation::Disk { node, path, action } => {
+                self.execute_disk_action(now, node, path, *action)
+            }
             Operation::RecoverMetadata(request) => self.recover_metadata(now, request),
         }
     }

@@ -1,8 +1,12 @@
 //! Adds, drains and removes the disks of a running node.
 
 use std::path::{Component, Path};
+use std::time::Instant;
 
-use pipevol_api::{ApiError, AssignmentsVersion, DiskAddition, DrainProgress, ErrorCode, NodeRole};
+use pipevol_api::{
+    ApiError, AssignmentsVersion, DiskAddition, DrainProgress, ErrorCode, NodeRole,
+    get_variant_name,
+};
 
 use super::records::{DiskRecord, DiskRetirement};
 use super::sessions::{MAX_DISKS_PER_NODE, MAX_PATH_LENGTH};
@@ -32,14 +36,19 @@ impl Manager {
 
     pub(super) fn execute_disk_action(
         &mut self,
+        now: Instant,
         node: &str,
         path: &Path,
         action: DiskAction,
     ) -> Result<(), ApiError> {
-        let disk = match (self.find_disk(node, path), action) {
-            (Ok(disk), DiskAction::Add) if disk.is_reachable() => disk,
-            (_, DiskAction::Add) => return self.order_disk_addition(node, path),
-            (disk, _) => disk?,
+        let disk = if action == DiskAction::Add {
+            self.adopt_duplicate_disk(now, node, path);
+            let Some(disk) = self.find_open_disk(node, path) else {
+                return self.order_disk_addition(node, path);
+            };
+            disk
+        } else {
+            self.find_disk(node, path)?
         };
         let create_refusal = |message| Err(ErrorCode::FailedPrecondition.with_message(message));
         let retirement = match action {
@@ -83,9 +92,9 @@ impl Manager {
         action: DiskAction,
     ) -> Result<Outcome, ApiError> {
         match action {
-            DiskAction::Add => match self.find_disk(name, path) {
-                Ok(disk) if disk.is_reachable() => Ok(Outcome::Disk(self.describe_disk(disk))),
-                _ => Err(explain_unfinished_addition(self.find_node(name)?, path)),
+            DiskAction::Add => match self.find_open_disk(name, path) {
+                Some(disk) => Ok(Outcome::Disk(self.describe_disk(disk))),
+                None => Err(explain_unfinished_addition(self.find_node(name)?, path)),
             },
             DiskAction::Drain => self.get_disk_drain_progress(name, path).map(Outcome::Drain),
             DiskAction::Remove => {
@@ -99,20 +108,43 @@ impl Manager {
         node.disks.iter().map(|id| &self.disks[id].record).filter(|record| record.is_removing())
     }
 
-    fn find_disk(&self, node: &str, path: &Path) -> Result<&Disk, ApiError> {
+    /// A missing disk keeps its path, at which another disk can be mounted.
+    fn list_matching_disks(&self, node: &str, path: &Path) -> Result<Vec<&Disk>, ApiError> {
         let disks = self.find_node(node)?.disks.iter().map(|id| &self.disks[id]);
-        let matching = disks.filter(|disk| disk.record.path == path && !disk.record.is_lost);
-        matching.max_by_key(|disk| disk.is_reachable()).ok_or_else(|| {
-            ErrorCode::NotFound.with_message(format!(
+        Ok(disks.filter(|disk| disk.record.is_named_by(path) && !disk.record.is_lost).collect())
+    }
+
+    fn find_open_disk(&self, node: &str, path: &Path) -> Option<&Disk> {
+        self.list_matching_disks(node, path).ok()?.into_iter().find(|disk| disk.is_reachable())
+    }
+
+    fn find_disk(&self, node: &str, path: &Path) -> Result<&Disk, ApiError> {
+        match &self.list_matching_disks(node, path)?[..] {
+            [disk] => Ok(disk),
+            [] => Err(ErrorCode::NotFound.with_message(format!(
                 "node {node} has no disk at {path:?}; see `pipevol disk list`"
-            ))
-        })
+            ))),
+            disks => {
+                let choices = disks.iter().map(|disk| {
+                    format!(
+                        "{} ({})",
+                        disk.record.id,
+                        get_variant_name(&self.describe_disk(disk).state)
+                    )
+                });
+                Err(ErrorCode::FailedPrecondition.with_message(format!(
+                    "node {node} lists {} disks at {path:?}; in place of the path, pass {}",
+                    disks.len(),
+                    Vec::from_iter(choices).join(" or ")
+                )))
+            }
+        }
     }
 
     /// Gives [`ErrorCode::Pending`] while `node` closes a removed disk at `path`.
     fn require_closed(&self, node: &Node, path: &Path) -> Result<(), ApiError> {
         if node.session.as_ref().is_some_and(|session| session.supports_disk_changes)
-            && self.iter_removed_disks(node).any(|record| record.path == path)
+            && self.iter_removed_disks(node).any(|record| record.is_named_by(path))
         {
             let message = format!("node {} has not closed disk {path:?} yet", node.record.name);
             return Err(ErrorCode::Pending.with_message(message));

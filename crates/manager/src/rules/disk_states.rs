@@ -1,5 +1,6 @@
 //! Derives each disk's state from its node's reports, announces changes, and describes the disk.
 
+use std::path::Path;
 use std::time::Instant;
 
 use pipevol_api::{DiskFault, DiskInfo, DiskState, EventKind, ManagerPolicy, get_variant_name};
@@ -68,8 +69,14 @@ impl Disk {
 }
 
 impl DiskRecord {
+    /// Whether the argument of a command is the disk's path or its id.
+    pub fn is_named_by(&self, argument: &Path) -> bool {
+        self.path == argument || argument.as_os_str() == self.id.to_string().as_str()
+    }
+
+    /// It names the id, because another disk may have the path by the time that it is run.
     pub fn format_command(&self, verb: &str) -> String {
-        format!("`pipevol disk {verb} {} {}`", self.node, self.path.display())
+        format!("`pipevol disk {verb} {} {}`", self.node, self.id)
     }
 }
 

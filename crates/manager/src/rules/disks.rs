@@ -1,8 +1,9 @@
 //! Follows each disk as it is added, wiped, moved to another node or returned.
 
+use std::path::Path;
 use std::time::Instant;
 
-use pipevol_api::{DiskAddition, DiskReport, DuplicateDisk, EventKind};
+use pipevol_api::{DiskAddition, DiskReport, DuplicateDisk, EventKind, Permissions};
 use pipevol_protocol::DiskId;
 
 use super::Manager;
@@ -94,20 +95,68 @@ impl Manager {
     }
 
     /// A copy of a data directory has the id of the original, which may be newer. So a disk changes its
-    /// node only once the recorded one runs without it, or is removed.
+    /// node only once the recorded one runs without it, or is removed. Where the metadata is old, what
+    /// a manager last told node `name` takes the place of the record.
     fn find_other_owner(&self, name: &str, id: DiskId) -> Option<&str> {
-        let disk =
-            self.disks.get(&id).filter(|disk| disk.record.node != name && !disk.record.is_lost)?;
-        (disk.is_reachable() || !self.get_disk_node(id).is_up()).then_some(&disk.record.node)
+        let session = self.nodes[name].session.as_ref()?;
+        let Some(disk) = self.disks.get(&id) else {
+            let owner = session.duplicate_owners.get(&id)?;
+            let node = self.nodes.get(owner);
+            return node
+                .is_none_or(|node| !node.is_up() && !node.record.is_removed())
+                .then_some(owner);
+        };
+        let owner = self.get_disk_node(id);
+        let has_moved = self.is_revoked(&owner.record) && session.permitted_disks.contains(&id);
+        let may_have_disk =
+            !disk.record.is_lost && !has_moved && (disk.is_reachable() || !owner.is_up());
+        (disk.record.node != name && may_have_disk).then_some(&disk.record.node)
+    }
+
+    /// Puts the duplicate at `path` into service, if no `node remove` can name its owner.
+    pub(super) fn adopt_duplicate_disk(&mut self, now: Instant, name: &str, path: &Path) {
+        let Some(session) = self.nodes.get_mut(name).and_then(|node| node.session.as_mut()) else {
+            return;
+        };
+        let mut duplicates = session.duplicate_disks.iter();
+        if let Some(duplicate) = duplicates.find(|disk| disk.path == path && disk.is_owner_unlisted)
+            && let Some(reports) = session.conflicting_disks.clone()
+        {
+            session.duplicate_owners.remove(&duplicate.id);
+            self.apply_disk_reports(now, name, reports);
+        }
+    }
+
+    /// During a recovery, a node keeps a disk that old records place on an absent node: a controller
+    /// may be using it.
+    pub(super) fn build_permissions(&self, node: &Node) -> Permissions {
+        let is_kept = |duplicate: &&DuplicateDisk| {
+            self.recovery.count_volumes() > 0
+                && node
+                    .session
+                    .as_ref()
+                    .is_some_and(|session| session.permitted_disks.contains(&duplicate.id))
+                && !self.disks.get(&duplicate.id).is_some_and(Disk::is_reachable)
+        };
+        let (kept, unused): (Vec<_>, Vec<_>) =
+            node.list_duplicate_disks().iter().partition(is_kept);
+        let owned = node.disks.iter().copied().filter(|id| self.disks[id].is_reachable());
+        Permissions {
+            disks: owned.chain(kept.iter().map(|disk| disk.id)).collect(),
+            revocations: self.revocations.clone(),
+            duplicate_owners: unused.iter().map(|disk| (disk.id, disk.owner.clone())).collect(),
+        }
     }
 
     fn track_disk_conflict(&mut self, now: Instant, name: &str, reports: &[DiskReport]) {
         let duplicates =
             Vec::from_iter(reports.iter().filter_map(|DiskReport { id, path, .. }| {
+                let owner = self.find_other_owner(name, *id)?;
                 Some(DuplicateDisk {
                     id: *id,
                     path: path.clone(),
-                    owner: self.find_other_owner(name, *id)?.into(),
+                    owner: owner.into(),
+                    is_owner_unlisted: !self.nodes.contains_key(owner),
                 })
             }));
         let Some(session) = &mut self.get_node_mut(name).session else { return };

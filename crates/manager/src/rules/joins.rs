@@ -32,10 +32,12 @@ impl Manager {
                  token --help`"
             )));
         }
-        let record = self.nodes.get(name).map(|node| &node.record);
-        let serial = match record.filter(|record| !self.is_revoked(record)) {
-            None => self.get_min_serial(name).max(self.get_unix_time_ms(now)),
-            Some(record) if matches!(scope, JoinScope::Node(_)) => record.serial,
+        let record =
+            self.nodes.get(name).map(|node| &node.record).filter(|record| !self.is_revoked(record));
+        let is_replacement = record.is_some();
+        let min_serial = match record {
+            None => self.get_min_serial(name),
+            Some(record) if matches!(scope, JoinScope::Node(_)) => record.get_next_serial(),
             Some(_) => {
                 return Err(ErrorCode::AlreadyExists.with_message(format!(
                     "node {name} already exists; choose another --name, or replace its credential \
@@ -43,9 +45,13 @@ impl Manager {
                 )));
             }
         };
+        let serial = min_serial.max(self.get_unix_time_ms(now));
         let identity = NodeIdentity { role, name: name.clone(), serial };
         self.check_credential(&identity)?;
         self.record_audit_event(now, actor, format!("node {name}: join as {role}"));
+        if is_replacement {
+            self.update_node(name, |record| record.replacement_serial = Some(serial));
+        }
         Ok(identity)
     }
 
@@ -94,7 +100,7 @@ impl Manager {
                 self.write_queue.start_group();
                 self.revoke_credentials(now, &name, revocation.min_serial);
                 let message = format!(
-                    "the metadata lacked the removal of node {name}, so its old credential is revoked again"
+                    "the metadata lacked the removal or replacement of node {name}, so its old credential is revoked again"
                 );
                 self.record_event(now, EventKind::RecoveryCompleted, None, Some(&name), message);
             }

@@ -133,7 +133,7 @@ impl Manager {
     }
 
     fn remove_node(&mut self, now: Instant, name: &str) {
-        self.revoke_credentials(now, name, self.nodes[name].record.serial + 1);
+        self.revoke_credentials(now, name, self.nodes[name].record.get_next_serial());
         self.warm_up.record_report(name);
         self.set_node_mode(name, NodeMode::Removed);
         self.nodes[name].disks.clone().into_iter().for_each(|disk| self.mark_disk_lost(disk));

@@ -4,7 +4,7 @@
 use pipevol_protocol::{DiskId, ReplicaOutage, ReplicaOutageKind};
 
 use super::Manager;
-use super::records::VolumeRecord;
+use super::records::{DiskRecord, VolumeRecord};
 
 impl Manager {
     pub(super) fn advise_on_outage(&self, record: &VolumeRecord, outage: &ReplicaOutage) -> String {
@@ -56,6 +56,14 @@ impl Manager {
             return Some(refusal.into());
         }
         let disk = &self.disks[&id];
+        if !disk.record.is_lost && !disk.is_reachable() && disk.fault.is_some() {
+            let DiskRecord { node, path, .. } = &disk.record;
+            return Some(format!(
+                "node {node} runs, but could not open its disk at {path:?}. Repair or mount it, and run \
+                 `pipevol disk add` for it or restart the node. Only if that disk is gone for good, replace \
+                 it or stop the node, and then salvage"
+            ));
+        }
         let (owner, holder) = (&disk.record.node, self.find_duplicate_holder(disk)?);
         Some(format!(
             "node {holder} has the disk of {owner}, or a copy of it. Start {owner} if that host still \

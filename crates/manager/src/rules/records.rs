@@ -53,7 +53,9 @@ pub(super) struct NodeRecord {
     pub mode: NodeMode,
     /// The highest credential serial that the node has registered with.
     pub serial: u64,
-
+    /// The serial of a credential that replaces the node's own once it registers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replacement_serial: Option<u64>,
     pub registration: Registration,
     pub faults: FaultSettings,
     /// It returned to metadata without its record and without volumes, and no recovery has run since.
@@ -65,6 +67,11 @@ pub(super) struct NodeRecord {
 }
 
 impl NodeRecord {
+    /// A serial above that of every credential of the node that is known.
+    pub fn get_next_serial(&self) -> u64 {
+        self.serial.max(self.replacement_serial.unwrap_or(0)) + 1
+    }
+
     pub fn is_in_maintenance(&self) -> bool {
         self.maintenance_ends_at_ms.is_some()
     }
@@ -479,6 +486,10 @@ pub fn prepare_restored_records(records: Records) -> Result<Records, DecodeError
     for record in decode_records(&records)? {
         match record {
             Record::Recovery(recovery) => writes.delete_record(&recovery),
+            // The disk may have been added again.
+            Record::Disk(disk) if disk.is_removing() => {
+                writes.put_record(&DiskRecord { retirement: None, ..disk })
+            }
             Record::Volume(volume) if volume.clone_source.is_some() => {
                 writes.delete_volume(&volume)
             }

@@ -28,12 +28,17 @@ impl Manager {
         let is_candidate =
             |disk: &DiskId| self.disks[disk].is_reachable() && self.disks[disk].reports_store(id);
         let candidates = self.volumes[&id].record.iter_disks().filter(is_candidate).collect();
+        self.start_salvage(now, id, candidates);
+        Ok(())
+    }
+
+    /// The takeover waits until each of `candidates` has opened.
+    pub(super) fn start_salvage(&mut self, now: Instant, id: VolumeId, candidates: Vec<DiskId>) {
         let volume = self.get_volume_mut(id);
         volume.salvage_candidates = candidates;
         volume.last_available_at = now;
         volume.salvage_count = volume.record.membership.salvage_count + 1;
         self.notify_controller(id);
-        Ok(())
     }
 
     /// A salvage that has ended, or that the volume recovered without, must not let a later takeover

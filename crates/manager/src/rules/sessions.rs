@@ -1,7 +1,7 @@
 //! Registration, heartbeats and failure detection. The cost of a heartbeat depends only on its
 //! own size, and it causes a write only when it carries an event or changes a record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use pipevol_api::{
     EvidenceKind, FaultSettings, Heartbeat, MAX_HEARTBEAT_EVENTS, NodeEvent, NodeIdentity,
     NodeReport, NodeRole, Registration, StoreLimit, VolumeReport, validate_name,
 };
-use pipevol_protocol::{StageReport, VolumeId, define_counter};
+use pipevol_protocol::{DiskId, StageReport, VolumeId, define_counter};
 
 use super::Manager;
 use super::observation::Observation;
@@ -45,6 +45,10 @@ pub(super) struct Session {
     /// The latest disk reports, kept while one of the disks belongs to another node.
     pub conflicting_disks: Option<Vec<DiskReport>>,
     pub duplicate_disks: Vec<DuplicateDisk>,
+    /// See [`NodeReport::permitted_disks`].
+    pub permitted_disks: BTreeSet<DiskId>,
+    /// See [`NodeReport::duplicate_owners`].
+    pub duplicate_owners: BTreeMap<DiskId, String>,
     unopened_disks: Vec<(PathBuf, String)>,
     pub supports_disk_changes: bool,
     pub disk_additions: Vec<DiskAddition>,
@@ -79,6 +83,13 @@ impl Manager {
             }
         }
         self.write_queue.start_group();
+        if self
+            .nodes
+            .get(name)
+            .is_some_and(|node| node.record.replacement_serial == Some(identity.serial))
+        {
+            self.revoke_credentials(now, name, identity.serial);
+        }
         self.store_registration(now, identity, registration);
         self.end_session(now, name);
         let node = self.get_node_mut(name);
@@ -96,6 +107,8 @@ impl Manager {
             reports_all_disks: false,
             conflicting_disks: None,
             duplicate_disks: Vec::new(),
+            permitted_disks: BTreeSet::new(),
+            duplicate_owners: BTreeMap::new(),
             unopened_disks: Vec::new(),
             supports_disk_changes: false,
             disk_additions: Vec::new(),
@@ -163,10 +176,6 @@ impl Manager {
     ) -> Result<Option<&Node>, ApiError> {
         let name = &identity.name;
         match self.nodes.get(name) {
-            _ if identity.serial < self.get_min_serial(name) => Err(ErrorCode::Unauthenticated
-                .with_message(format!(
-                    "node {name} was removed from the cluster; it needs a new credential to join"
-                ))),
             Some(node) if identity.role != node.record.role => Err(ErrorCode::PermissionDenied
                 .with_message(format!(
                     "the name {name} belongs to a {} node; choose another name",
@@ -179,6 +188,10 @@ impl Manager {
                 Err(ErrorCode::Unauthenticated
                     .with_message(format!("node {name} has registered with a newer credential")))
             }
+            _ if identity.serial < self.get_min_serial(name) => Err(ErrorCode::Unauthenticated
+                .with_message(format!(
+                    "node {name} was removed from the cluster; it needs a new credential to join"
+                ))),
             node => Ok(node),
         }
     }
@@ -236,6 +249,7 @@ impl Manager {
         if let Some(Node { record, .. }) = self.authorize_node(identity)?
             && identity.role != NodeRole::Manager
             && identity.serial > record.serial
+            && record.replacement_serial != Some(identity.serial)
             && !self.is_revoked(record)
             && registration.address != record.registration.address
         {
@@ -283,7 +297,7 @@ impl Manager {
             role: identity.role,
             mode: NodeMode::Active,
             serial: identity.serial,
-
+            replacement_serial: None,
             registration,
             faults: FaultSettings::default(),
             proves_metadata_loss: match self.nodes.get(name) {
@@ -295,6 +309,8 @@ impl Manager {
         let is_new = !self.nodes.contains_key(name);
         let node = self.nodes.entry(name.clone()).or_insert_with(|| Node::new(record.clone(), now));
         record.serial = record.serial.max(node.record.serial);
+        record.replacement_serial =
+            node.record.replacement_serial.filter(|serial| *serial > record.serial);
 
         if !node.record.is_removed() {
             record.mode = node.record.mode;
@@ -346,6 +362,8 @@ impl Manager {
         session.lacks_staging_ring = report.lacks_staging_ring;
         session.receives_node_requests = report.receives_node_requests;
         session.store_limit = report.store_limit;
+        session.permitted_disks = report.permitted_disks;
+        session.duplicate_owners = report.duplicate_owners;
         session.unopened_disks = report.unopened_disks;
         session.supports_disk_changes = report.supports_disk_changes;
         session.failed_disk_additions = report.failed_disk_additions;
@@ -471,7 +489,9 @@ fn sanitize_disk_errors(report: &mut NodeReport) {
 
 fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiError> {
     require_at_most("events", heartbeat.events.len(), MAX_HEARTBEAT_EVENTS)?;
-    let Some(NodeReport { disks, stores, volumes, markers, stages, .. }) = &heartbeat.report else {
+    let Some(report @ NodeReport { disks, stores, volumes, markers, stages, .. }) =
+        &heartbeat.report
+    else {
         return Ok(());
     };
     let controllers = volumes.values().filter_map(|volume| volume.evidence.as_ref());
@@ -494,7 +514,10 @@ fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiEr
         0,
     )?;
     require_at_most("stages", stages.len(), MAX_STAGE_COUNT)?;
-    require_at_most("disks", disks.len(), MAX_DISKS_PER_NODE)?;
+    let disk_count =
+        disks.len().max(report.permitted_disks.len()).max(report.duplicate_owners.len());
+    require_at_most("disks", disk_count, MAX_DISKS_PER_NODE)?;
+    report.duplicate_owners.values().try_for_each(|owner| validate_name("node", owner))?;
     disks.iter().try_for_each(|disk| {
         require_at_most("bytes in a disk path", disk.path.as_os_str().len(), MAX_PATH_LENGTH)
     })

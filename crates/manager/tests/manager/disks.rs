@@ -116,3 +116,53 @@ fn removed_disk_stays_out_of_service_while_its_node_has_a_copy_of_another() {
     fleet.manager.handle_heartbeat(fleet.now, &node.identity, heartbeat).unwrap();
     assert_eq!(fleet.manager.get_node("r0").unwrap().disks, []);
 }
+
+#[test]
+fn advised_removal_selects_the_missing_one_of_two_disks_with_one_path() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    let remaining = fleet.create_disk("second");
+    fleet.get_node_mut("r0").report.disks.push(remaining.clone());
+    fleet.run_seconds(1);
+    fleet.get_node_mut("r0").report.disks =
+        vec![DiskReport { path: "data".into(), ..remaining.clone() }];
+    fleet.run_seconds(1);
+    assert_refused(
+        change_disk(&mut fleet, "r0", DiskAction::Remove),
+        FailedPrecondition,
+        "2 disks",
+    );
+
+    let advice = get_disk(&fleet, "r0").reason.unwrap();
+    let path = advice.trim_end_matches('`').rsplit(' ').next().unwrap().into();
+    fleet
+        .execute_operation(Operation::Disk { node: "r0".into(), path, action: DiskAction::Remove })
+        .unwrap();
+    assert_eq!(get_disk(&fleet, "r0").id, remaining.id);
+}
+
+#[test]
+fn salvage_is_refused_while_a_running_node_has_an_unopened_disk() {
+    let mut fleet = Fleet::new(1, 2, 2);
+    fleet.create_volume("db", 2).unwrap();
+    for node in ["r1", "r0"] {
+        fleet.stop_node(node);
+        fleet.run_seconds(1);
+    }
+    let report = &mut fleet.get_node_mut("r0").report;
+    report.unopened_disks.push((report.disks.remove(0).path, "EIO".into()));
+    ["r0", "r1"].into_iter().for_each(|node| fleet.start_node(node));
+    fleet.run_seconds(2);
+    let salvage = Operation::Volume { volume: "db".into(), action: VolumeAction::Salvage };
+    assert_refused(fleet.submit_operation(salvage), FailedPrecondition, "pipevol disk add");
+}
+
+#[test]
+fn restore_repeats_no_disk_removal() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    fleet.stop_node("r0");
+    change_disk(&mut fleet, "r0", DiskAction::Remove).unwrap();
+    fleet.start_node("r0");
+    fleet.restore_backup(fleet.records.clone());
+    assert_eq!(fleet.nodes["r0"].assignments.removed_disks, []);
+    assert_eq!(get_disk(&fleet, "r0").state, DiskState::Healthy);
+}

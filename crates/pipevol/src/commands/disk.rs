@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use pipevol::units::format_size;
 use pipevol_api::{Client, DiskInfo, DiskPath, get_variant_name};
 
@@ -46,7 +46,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct DiskArguments {
     node: String,
-    /// The absolute path of the disk's data directory on the node
+    /// The absolute path of the disk's data directory on the node, or the id of a listed disk
     path: PathBuf,
 }
 
@@ -85,9 +85,17 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
             wait_for_drain(&disk.to_string(), &cancel_command, get_progress, context).await
         }
         Command::Remove { disk, confirmation } => {
-            let disks = client.get_node(&disk.node).await?.disks;
-            let info = disks.iter().find(|info| info.path == disk.path);
-            let info = info
+            let mut disks = client.get_node(&disk.node).await?.disks;
+            disks.retain(|info| {
+                [&info.path, &PathBuf::from(info.id.to_string())].contains(&&disk.path)
+            });
+            ensure!(
+                disks.len() <= 1,
+                "{} disks are listed at {disk}; in place of the path, pass the id that `pipevol status` prints",
+                disks.len()
+            );
+            let info = disks
+                .first()
                 .with_context(|| format!("there is no disk at {disk}; see `pipevol disk list`"))?;
             let replicas = format_count(info.replica_count, "replica");
             confirmation

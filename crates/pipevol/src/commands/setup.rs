@@ -28,6 +28,8 @@ Example:
   host-2$ pipevol replica --config /var/lib/pipevol/replica.toml")]
 pub enum Command {
     /// Create a cluster's credentials, the config of its first manager and a client.toml
+    ///
+    /// If the directory has a manager.toml and no client.toml, it writes only the operator's files.
     #[command(after_help = "\
 Examples:
   pipevol cluster init --host host-1
@@ -138,6 +140,18 @@ pub fn run(command: Command, context: &Context) -> Result<()> {
 
 fn initialize_cluster(arguments: InitArguments, context: &Context) -> Result<()> {
     let node = NewNode::prepare(arguments.node, NodeRole::Manager)?;
+    let (config_path, client_path) = (node.get_config_path(), node.get_client_path());
+    if config_path.exists() && !client_path.exists() {
+        let config: ManagerConfig = load_config(&config_path)?;
+        let node = NewNode { config: config.node.clone(), ..node };
+        node.write_operator_files(&config, Vec::new())?;
+        eprintln!(
+            "Kept the cluster and the settings in {}, and wrote {}",
+            config_path.display(),
+            client_path.display()
+        );
+        return node.print_start_command(context);
+    }
     let etcd = (!arguments.etcd.is_empty()).then_some(EtcdConfig {
         endpoints: arguments.etcd,
         ca_file: arguments.etcd_ca,
@@ -253,8 +267,7 @@ impl NewNode {
     }
 
     fn write_manager_files(&self, template: ManagerConfig, other_urls: Vec<String>) -> Result<()> {
-        let client_path = self.directory.join(CLIENT_CONFIG_FILE_NAME);
-        for path in [&self.get_config_path(), &client_path] {
+        for path in [self.get_config_path(), self.get_client_path()] {
             ensure!(!path.exists(), "{} already exists; pass another --data-dir", path.display());
         }
         if let Some(etcd) = &template.etcd {
@@ -268,16 +281,24 @@ impl NewNode {
             require_tls: true,
             ..template
         };
+        save_config(&self.get_config_path(), &config)?;
+        self.write_operator_files(&config, other_urls)
+    }
+
+    fn get_client_path(&self) -> PathBuf {
+        self.directory.join(CLIENT_CONFIG_FILE_NAME)
+    }
+
+    fn write_operator_files(&self, config: &ManagerConfig, other_urls: Vec<String>) -> Result<()> {
         let ManagerCredentials { admin_token, authority, .. } = &config.credentials;
         let pem = authority.issue_credential(&Subject::Operator.into(), None)?.format_pem();
-        save_config(&self.get_config_path(), &config)?;
         replace_private_file(&self.directory.join(OPERATOR_CREDENTIAL_FILE_NAME), &pem)?;
         let client = ClientConfig {
             managers: [self.list_own_urls(), other_urls].concat(),
             token: admin_token.clone(),
             tls_credential: Some(Secret::new(pem)),
         };
-        Ok(save_config(&client_path, &client)?)
+        Ok(save_config(&self.get_client_path(), &client)?)
     }
 
     /// The host's name survives a change of its address, and the address an outage of DNS.

@@ -227,3 +227,15 @@ fn joined_manager_takes_over_through_an_etcd_that_requires_tls() {
     deployment.daemons.drain(1..3);
     deployment.start_daemon(2, "controller");
 }
+
+#[test]
+fn operator_files_are_written_again_from_the_manager_config() {
+    let mut deployment = Deployment::new();
+    let init = format!("cluster init {}", deployment.format_host_flags(0));
+    deployment.run_command(&init);
+    let config = deployment.read_file("host-0/manager.toml");
+    fs::remove_file(deployment.directory.path().join("host-0/client.toml")).unwrap();
+    deployment.run_command(&init);
+    assert_eq!(deployment.read_file("host-0/manager.toml"), config);
+    deployment.start_daemon(0, "manager");
+}

@@ -12,6 +12,7 @@ mod copies;
 mod daemons;
 mod damage;
 mod deployment;
+mod disk_ownership;
 mod disks;
 mod fleet;
 mod harness;

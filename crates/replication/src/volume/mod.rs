@@ -115,7 +115,11 @@ impl VolumeController {
         controller
     }
 
-    pub fn handle_spec(&mut self, now: Instant, spec: VolumeSpec) {
+    pub fn handle_spec(&mut self, now: Instant, mut spec: VolumeSpec) {
+        // A salvage that has selected its members continues under a new leader, which lists no candidates.
+        if spec.salvage_count == 0 {
+            spec.salvage_candidates = std::mem::take(&mut self.context.spec.salvage_candidates);
+        }
         for &ReplicaSpec { disk, address, .. } in &spec.replicas {
             if self.context.find_replica(disk).is_some_and(|old| old.address != address) {
                 self.context.broadcast_command(Command::SetAddress { disk, address });

@@ -20,6 +20,8 @@ pub(super) struct Assessment<'a> {
     pub record: Option<&'a VolumeRecord>,
     stored: Option<&'a RecoveryRecord>,
     pub claims: SortedClaims<'a>,
+    /// From the disks that are not used, because another node has a disk with the same id.
+    pub duplicate_claims: Vec<&'a Claim>,
     /// The last known membership of each history.
     branches: Vec<&'a Membership>,
     /// That of the history to continue, or the default if none is known.
@@ -90,6 +92,7 @@ impl<'a> Assessment<'a> {
             record,
             stored,
             claims,
+            duplicate_claims: Vec::new(),
             branches,
             membership,
             description: None,
@@ -162,9 +165,23 @@ impl<'a> Assessment<'a> {
 
     /// The disks with data of the volume, current or stale.
     pub fn list_holders(&self) -> Vec<DiskId> {
-        let expects_copy = self.membership.get_served_stamp().epoch.number() > 0;
-        let stores = self.iter_stores().filter(|claim| claim.has_record_copy() || !expects_copy);
-        stores.filter_map(Claim::get_store_disk).collect()
+        let shard_count = self.description.map(|description| description.shard_count);
+        let has_data = |claim: &&Claim| match self.membership.get_served_stamp().epoch {
+            Epoch(0) => true,
+            _ => {
+                claim.has_record_copy()
+                    || (self.lacks_record_copies()
+                        && Some(claim.evidence.fenced_store_count) == shard_count)
+            }
+        };
+        self.iter_stores().filter(has_data).filter_map(Claim::get_store_disk).collect()
+    }
+
+    /// The claims that show a disk in use to be an old copy of an unused one.
+    pub fn iter_newer_duplicates(&self) -> impl Iterator<Item = &'a Claim> {
+        let version = self.description.map_or(0, |description| description.description_version);
+        let claims = self.duplicate_claims.iter().copied();
+        claims.filter(move |claim| claim.evidence.version.is_unrecorded(&self.membership, version))
     }
 
     /// Whether the store on `disk` has the writes of another history.
@@ -288,6 +305,7 @@ impl<'a> Assessment<'a> {
         }) && self.get_action() == RecoveryAction::Update
             && self.list_missing_members().is_empty()
             && !self.has_fork()
+            && self.iter_newer_duplicates().next().is_none()
     }
 
     fn iter_claims(&self) -> impl Iterator<Item = &'a Claim> {

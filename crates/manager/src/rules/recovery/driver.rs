@@ -264,11 +264,13 @@ impl Manager {
         self.discard_old_record(now, id, Some(&record));
         self.recovery.abandoned_volumes.remove(&id);
         record.iter_disks().for_each(|disk| self.remove_tombstone(disk, id));
-        let (epoch, salvage_count) =
-            (record.membership.get_served_stamp().epoch, record.membership.salvage_count);
+        let epoch = record.membership.get_served_stamp().epoch;
         self.write_queue.put_volume(&record);
         self.insert_volume(now, record);
-        self.get_volume_mut(id).salvage_count = if needs_salvage { salvage_count + 1 } else { 0 };
+        if needs_salvage {
+            // The rewrite has made every replica with data a member.
+            self.start_salvage(now, id, self.volumes[&id].record.membership.healthy_set.clone());
+        }
         self.complete_intents(now, id, epoch);
         self.queue_repair(id);
     }

@@ -71,6 +71,11 @@ impl Claim {
             && self.evidence.version != RecordVersion::default()
     }
 
+    fn is_from_duplicate(&self, view: ClusterView) -> bool {
+        let is_foreign = |id| view.disks.get(&id).is_none_or(|disk| disk.record.node != self.node);
+        self.evidence.disk.is_some_and(is_foreign)
+    }
+
     /// Whether current metadata could not have `record`, or could not lack it.
     pub fn contradicts(&self, record: Option<&VolumeRecord>) -> bool {
         let Evidence { kind, version, observed_stamp, .. } = self.evidence;
@@ -102,8 +107,9 @@ impl Claim {
     }
 
     fn is_repeated_by(&self, evidence: &Evidence) -> bool {
-        let get_fields =
-            |evidence: &Evidence| (evidence.kind, evidence.version, evidence.observed_stamp);
+        let get_fields = |evidence: &Evidence| {
+            (evidence.kind, evidence.version, evidence.observed_stamp, evidence.fenced_store_count)
+        };
         get_fields(&self.evidence) == get_fields(evidence)
             && (evidence.copy.is_none() || self.evidence.copy.is_some())
     }
@@ -174,13 +180,23 @@ impl EvidenceTable {
         view: ClusterView<'a>,
         id: VolumeId,
     ) -> impl Iterator<Item = &'a Claim> {
+        self.iter_all_claims(id).filter(move |claim| !claim.is_from_duplicate(view))
+    }
+
+    /// The claims of stores that [`Self::iter_claims`] omits.
+    pub fn iter_duplicate_claims<'a>(
+        &'a self,
+        view: ClusterView<'a>,
+        id: VolumeId,
+    ) -> impl Iterator<Item = &'a Claim> {
+        let stores = self.iter_all_claims(id).filter(|claim| claim.get_store_disk().is_some());
+        stores.filter(move |claim| claim.is_from_duplicate(view))
+    }
+
+    fn iter_all_claims(&self, id: VolumeId) -> impl Iterator<Item = &Claim> {
         let claimants =
             self.claimants.range((id, String::new())..).take_while(move |(other, _)| *other == id);
-        claimants.flat_map(move |(_, name)| self.nodes[name].iter_claims(id)).filter(move |claim| {
-            claim.evidence.disk.is_none_or(|disk| {
-                view.disks.get(&disk).is_some_and(|disk| disk.record.node == claim.node)
-            })
-        })
+        claimants.flat_map(move |(_, name)| self.nodes[name].iter_claims(id))
     }
 
     pub fn iter_volumes(&self, name: &str) -> impl Iterator<Item = VolumeId> {

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use pipevol_api::{ApiError, ErrorCode, RecoveryAction};
+use pipevol_api::{ApiError, ErrorCode, NodeRole, RecoveryAction};
 use pipevol_protocol::VolumeId;
 
 use crate::rules::Manager;
@@ -16,7 +16,13 @@ impl Manager {
         if self.volumes.is_empty() || self.has_uninspected_stores() {
             self.require_reports(now)?;
         }
+        let has_replica_node =
+            self.nodes.values().any(|node| node.record.role == NodeRole::Replica);
         match self.recovery.records.len() {
+            0 if !has_replica_node => Err(ErrorCode::FailedPrecondition.with_message(
+                "cannot back up metadata that lists no replica node, because it may have been lost; \
+                 keep the earlier backups, and start or join the replica nodes first",
+            )),
             0 => self.require_recorded_nodes("back up incomplete metadata"),
             volume_count => Err(ErrorCode::FailedPrecondition.with_message(format!(
                 "cannot back up old or incomplete metadata (volumes in recovery mode: {volume_count}); \

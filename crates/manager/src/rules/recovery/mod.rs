@@ -128,7 +128,8 @@ impl Recovery {
     }
 
     /// Whether a later owner, of which old metadata would not know, cannot have served without the
-    /// members of `proposal`. It would have fenced a member, and its own node would know of it.
+    /// members of `proposal`. It would have fenced a member, and its own node would know of it. In
+    /// recovery mode that node may have no record, so only an evicted member's own report counts.
     pub fn excludes_successor(
         &self,
         view: ClusterView,
@@ -141,7 +142,8 @@ impl Recovery {
             proposal.epoch == current.epoch && current.healthy_set.iter().any(is_removed);
         let mut members =
             current.healthy_set.iter().filter(|disk| !is_eviction || is_removed(disk));
-        let are_controllers_known = view.find_record(id).is_some() || view.warm_up.has_timed_out();
+        let are_controllers_known = !(is_eviction && self.is_recovering(id))
+            && (view.find_record(id).is_some() || view.warm_up.has_timed_out());
         members.all(|disk| {
             self.evidence.iter_claims(view, id).any(|claim| claim.get_store_disk() == Some(*disk))
         }) || (are_controllers_known && view.warm_up.have_controllers_reported())
@@ -194,7 +196,10 @@ impl Recovery {
         preferred_node: Option<&str>,
     ) -> Assessment<'a> {
         let claims = self.evidence.iter_claims(view, id).collect();
-        Assessment::new(view, id, claims, self.records.get(&id), preferred_node)
+        let mut assessment =
+            Assessment::new(view, id, claims, self.records.get(&id), preferred_node);
+        assessment.duplicate_claims = self.evidence.iter_duplicate_claims(view, id).collect();
+        assessment
     }
 
     fn diagnose_volume(&self, view: ClusterView, id: VolumeId) -> Diagnosis {

@@ -99,6 +99,13 @@ impl Assessment<'_> {
         let missing_members = self.list_missing_members();
         let missing_nodes = self.list_node_names(missing_members.iter().copied()).join(", ");
         let mut losses = Vec::new();
+        // A successor of the serving controller would have fenced one of its members.
+        let is_controller_current =
+            self.keeps_controller()
+                && self.list_conflicting_nodes().is_empty()
+                && self.membership.healthy_set.iter().all(|disk| {
+                    self.iter_stores().any(|claim| claim.get_store_disk() == Some(*disk))
+                });
         match action {
             RecoveryAction::Wait => return None,
             RecoveryAction::Remove if !self.is_deleted() => {
@@ -114,8 +121,7 @@ impl Assessment<'_> {
                 );
                 return (!nodes.is_empty()).then_some(loss);
             }
-            _ if missing_members.is_empty()
-                || (self.keeps_controller() && self.list_conflicting_nodes().is_empty()) => {}
+            _ if missing_members.is_empty() || is_controller_current => {}
             _ if self.membership.healthy_set.iter().all(|disk| missing_members.contains(disk)) => {
                 losses.push(format!(
                     "the flushed writes that are only on {missing_nodes}; every reported replica \
@@ -133,6 +139,9 @@ impl Assessment<'_> {
         } else if self.has_fork() {
             losses.push("the writes of another history".into());
         }
+        losses.extend(self.iter_newer_duplicates().map(|claim| {
+            format!("the newer writes on an unused disk of {}; `pipevol status` says how to use that disk instead", claim.node)
+        }));
         losses.extend(
             renamings.iter().filter_map(|(id, renaming)| self.describe_renaming(*id, renaming)),
         );

@@ -27,14 +27,17 @@ impl Fleet {
                     .disks
                     .iter()
                     .flat_map(|disk| disk.volumes.iter().map(|id| (disk.id, *id)));
-                let stores = keys.filter(|_| self.has_record_copies).map(|key @ (disk, id)| {
-                    Evidence::from_copy(
-                        id,
-                        Some(disk),
-                        EvidenceKind::Store,
-                        self.record_copies.get(&key).cloned(),
-                    )
-                });
+                let stores =
+                    keys.filter(|_| self.has_record_copies).map(|key @ (disk, id)| Evidence {
+                        observed_stamp: self.fences.get(&disk).copied().map(RecordStamp::from),
+                        fenced_store_count: self.fences.contains_key(&disk).into(),
+                        ..Evidence::from_copy(
+                            id,
+                            Some(disk),
+                            EvidenceKind::Store,
+                            self.record_copies.get(&key).cloned(),
+                        )
+                    });
                 NodeReport { stores: stores.collect(), ..node.report.clone() }
             });
             let heartbeat = Heartbeat {

@@ -45,6 +45,8 @@ pub struct Fleet {
     pub keeps_frozen_volumes: bool,
     /// The usage that each member of a volume reports.
     pub data_bytes: BTreeMap<VolumeId, u64>,
+    /// The fence that the stores of each disk report.
+    pub fences: BTreeMap<DiskId, Epoch>,
     /// What each store holds.
     pub record_copies: BTreeMap<(DiskId, VolumeId), Arc<RecordCopy>>,
 }
@@ -86,6 +88,7 @@ impl Fleet {
             has_record_copies: true,
             keeps_frozen_volumes: false,
             data_bytes: BTreeMap::new(),
+            fences: BTreeMap::new(),
             record_copies: BTreeMap::new(),
         };
         (0..controller_count)

@@ -1,0 +1,107 @@
+//! A recovery takes no missing or old report for proof.
+
+use pipevol_api::ErrorCode::*;
+use pipevol_api::*;
+use pipevol_manager::rules::*;
+use pipevol_protocol::*;
+
+use crate::fleet::{Fleet, assert_refused};
+
+fn create_fleet(replica_count: u8) -> Fleet {
+    let mut fleet = Fleet::new(1, replica_count.into(), replica_count.into());
+    fleet.create_volume("db", replica_count).unwrap();
+    fleet.change_volume("db", VolumeAction::Attach(Default::default())).unwrap();
+    fleet.run_seconds(1);
+    fleet
+}
+
+fn get_disk_id(fleet: &Fleet, node: &str) -> DiskId {
+    fleet.nodes[node].report.disks[0].id
+}
+
+#[test]
+fn serving_controller_evicts_no_unreported_member_until_that_loss_is_accepted() {
+    let mut fleet = create_fleet(2);
+    let assignment = fleet.nodes["c0"].assignments.volumes[0].clone();
+    fleet.keeps_frozen_volumes = true;
+    fleet.get_node_mut("r1").is_running = false;
+    fleet.restore_backup(fleet.records.clone());
+    let healthy_set = vec![get_disk_id(&fleet, "r0")];
+    let outcome =
+        fleet.commit_change("c0", &assignment, |membership| membership.healthy_set = healthy_set);
+    assert_eq!(outcome, Ok(CommitOutcome::Recovering));
+    assert_eq!(fleet.recover_metadata()[0].loss.as_deref(), Some("any writes that are only on r1"));
+}
+
+#[test]
+fn salvage_of_a_recovery_waits_for_every_reported_replica() {
+    let mut fleet = create_fleet(3);
+    for node in ["r0", "r1", "r2"] {
+        fleet.stop_node(node);
+        fleet.run_seconds(1);
+    }
+    ["r0", "r1"].into_iter().for_each(|node| fleet.start_node(node));
+    fleet.restore_backup(fleet.records.clone());
+    assert!(
+        fleet
+            .recover_metadata()
+            .remove(0)
+            .loss
+            .unwrap()
+            .contains("every reported replica is stale")
+    );
+    let candidates = &fleet.nodes["c0"].assignments.volumes[0].spec.salvage_candidates;
+    assert_eq!(*candidates, ["r0", "r1"].map(|node| get_disk_id(&fleet, node)));
+}
+
+#[test]
+fn detach_is_refused_while_a_recovery_could_reverse_it() {
+    let mut fleet = create_fleet(1);
+    fleet.stop_node("r0");
+    fleet.restore_backup(fleet.records.clone());
+    assert_refused(
+        fleet.change_volume("db", VolumeAction::Detach),
+        FailedPrecondition,
+        "recovery mode",
+    );
+    assert!(fleet.get_volume("db").uri.is_some());
+    fleet.change_volume("db", VolumeAction::Delete).unwrap();
+}
+
+#[test]
+fn backup_of_empty_metadata_is_refused_while_no_replica_node_has_returned() {
+    let mut fleet = create_fleet(1);
+    ["c0", "r0"].into_iter().for_each(|node| fleet.stop_node(node));
+    fleet.replace_metadata(Records::new());
+    assert_refused(fleet.manager.validate_backup(fleet.now), FailedPrecondition, "no replica node");
+}
+
+#[test]
+fn empty_store_of_the_first_release_is_a_missing_member() {
+    let mut fleet = create_fleet(2);
+    fleet.stop_node("c0");
+    // That release had epochs without a random id, and no record copies.
+    let epoch = fleet.record_copies.values().next().unwrap().membership.epoch;
+    let [current, old] = [epoch, Epoch(1)].map(|epoch| serde_json::to_string(&epoch).unwrap());
+    let mut backup = fleet.records.clone();
+    backup.values_mut().for_each(|value| *value = value.replace(&current, &old));
+    fleet.record_copies.clear();
+    fleet.fences.insert(get_disk_id(&fleet, "r0"), Epoch(1));
+    fleet.restore_backup(backup);
+    assert_eq!(fleet.recover_metadata()[0].loss.as_deref(), Some("any writes that are only on r1"));
+}
+
+#[test]
+fn newer_record_on_an_unused_duplicate_disk_is_a_loss() {
+    let mut fleet = create_fleet(1);
+    let backup = fleet.records.clone();
+    fleet.stop_node("c0");
+    fleet.restore_backup(backup);
+    let copy = fleet.record_copies.values_mut().next().unwrap();
+    std::sync::Arc::make_mut(copy).membership.revision.0 += 1;
+    fleet.add_node("r1", NodeRole::Replica, 1);
+    fleet.swap_disk("r1", fleet.nodes["r0"].report.disks[0].clone());
+    fleet.run_seconds(2);
+    let loss = fleet.recover_metadata().remove(0).loss;
+    assert!(loss.as_ref().is_some_and(|loss| loss.contains("unused disk of r1")), "{loss:?}");
+}

@@ -1,0 +1,76 @@
+//! Old or empty metadata meets a disk that was copied or moved.
+
+use std::fs;
+
+use pipevol_protocol::VolumeState;
+
+use crate::harness::*;
+
+/// Volume `db` has its only replica on replica-1, and replica-2 runs on an unused copy of that disk.
+fn create_duplicate(cluster: &TestCluster) -> TestVolume<'_> {
+    cluster.run_command("node cordon replica-2");
+    let volume = cluster.create_named_volume("db", "--size 1G --replicas 1");
+    write_pattern(&volume.uri, 0..MIB, Pattern(1));
+    cluster.run_command("metadata backup backup.json");
+    cluster.stop_node("replica-1").unwrap();
+    cluster.wipe_node("replica-2");
+    let paths = ["replica-1", "replica-2"].map(|node| cluster.get_data_dir(node));
+    build_command("cp", "--archive --sparse=always").args(paths).expect_success();
+    cluster.start_nodes(&["replica-2"]).unwrap();
+    wait_until(|| cluster.run_command("status"), |status| status.contains("is a copy of a disk"));
+    // This returns once replica-2 has stored its permissions.
+    cluster.run_command("fault clear replica-2");
+    volume
+}
+
+/// Each replica node has its own witnesses, as on separate hosts.
+fn start_cluster() -> (tempfile::TempDir, TestCluster) {
+    let witnesses = tempfile::tempdir_in("/dev/shm").unwrap();
+    let path = witnesses.path().join("root");
+    let options = format!("replica_count = 2\noverrides.replica-2.witness_dir = {path:?}");
+    (witnesses, TestCluster::start_with_options(&options))
+}
+
+#[test]
+fn copy_of_a_disk_stays_unused_with_empty_metadata() {
+    for has_original in [true, false] {
+        let (_witnesses, cluster) = start_cluster();
+        let volume = create_duplicate(&cluster);
+        cluster.start_nodes(&["replica-1"]).unwrap();
+        write_pattern(&volume.uri, 0..MIB, Pattern(2));
+        cluster.kill_all_nodes().unwrap();
+        ["manager-1", "controller-1"].into_iter().for_each(|node| cluster.wipe_node(node));
+        cluster.run_command("up --detach --only manager-1,controller-1,replica-2");
+        assert_contains(cluster.run_command("status"), "is a copy of a disk of node replica-1");
+        if has_original {
+            cluster.start_stopped_nodes();
+        } else {
+            cluster.run_command(&format!(
+                "disk add replica-2 {}",
+                cluster.get_data_dir("replica-2").display()
+            ));
+        }
+        cluster.run_command("metadata recover --skip-losses --yes");
+        cluster.run_command("volume detach db");
+        assert_pattern(
+            &cluster.attach_volume("db").uri,
+            0..MIB,
+            Pattern(if has_original { 2 } else { 1 }),
+        );
+    }
+}
+
+#[test]
+fn restore_keeps_a_disk_in_service_that_has_moved_since_the_backup() {
+    let (_witnesses, cluster) = start_cluster();
+    let volume = create_duplicate(&cluster);
+    cluster.run_command("node remove replica-1 --yes");
+    write_pattern(&volume.uri, 0..MIB, Pattern(2));
+    cluster.wipe_node("manager-1");
+    cluster
+        .run_command("metadata restore backup.json --manager-config nodes/manager-1/config.toml");
+    cluster.run_command("up --detach --only manager-1");
+    cluster.run_command("metadata recover --skip-losses --yes");
+    assert_pattern(&volume.uri, 0..MIB, Pattern(2));
+    assert_eq!(volume.wait_for_state(VolumeState::Healthy).replicas[0].node, "replica-2");
+}
