@@ -5,6 +5,7 @@
 //! the store, and answer that they are standbys.
 
 mod certificate;
+mod copy_detection;
 mod election;
 mod leader_record;
 mod lease_release;
@@ -36,6 +37,8 @@ pub enum ManagerError {
     Config(ApiError),
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: SocketAddr, cause: std::io::Error },
+    #[error("cannot record the identity of the metadata store in {path:?}: {cause}")]
+    Identity { path: std::path::PathBuf, cause: std::io::Error },
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]
@@ -57,6 +60,7 @@ pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result
     config.node.validate().and(config.credentials.validate()).map_err(ManagerError::Config)?;
     config.policy.validate().map_err(ManagerError::Config)?;
     let store = Arc::new(MetadataStore::open(&config)?);
+    copy_detection::check_store_identity(&config, &store).await?;
     let address = config.node.listen;
     let listener =
         server::bind_listener(address).map_err(|cause| ManagerError::Listen { address, cause })?;

@@ -54,7 +54,9 @@ use self::event_log::EventLog;
 use self::placement::Placement;
 use self::rebuilds::Rebuild;
 use self::records::Record;
-pub use self::records::{DecodeError, Records, contains_volumes, prepare_restored_records};
+pub use self::records::{
+    DecodeError, Records, build_recovery_writes, contains_volumes, prepare_restored_records,
+};
 use self::recovery::Recovery;
 pub use self::sessions::SessionId;
 use self::state::{Disk, Node, Volume};

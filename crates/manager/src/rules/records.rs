@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::migration::migrate_records;
-use super::write_queue::WriteQueue;
+use super::write_queue::{WriteQueue, Writes};
 
 /// The keys and values of the metadata store.
 pub type Records = BTreeMap<String, String>;
@@ -501,6 +501,19 @@ pub fn prepare_restored_records(records: Records) -> Result<Records, DecodeError
     }
     writes.apply_to(&mut records);
     Ok(records)
+}
+
+/// The writes that put every volume in a recovery mode which ends once its members have reported.
+pub fn build_recovery_writes(records: &Records) -> Result<Writes, DecodeError> {
+    let mut writes = Writes::new();
+    for record in decode_records(&*migrate_records(records, &mut WriteQueue::default())?)? {
+        let Record::Volume(volume) = record else { continue };
+        let recovery = RecoveryRecord { volume: volume.id, ..RecoveryRecord::default() };
+        if volume.clone_source.is_none() && !records.contains_key(&recovery.get_key()) {
+            writes.insert(recovery.get_key(), Some(recovery.encode_value()));
+        }
+    }
+    Ok(writes)
 }
 
 pub fn contains_volumes(records: &Records) -> bool {

@@ -28,7 +28,7 @@ impl EmbeddedStore {
         }
     }
 
-    pub(super) fn get_path(&self) -> &Path {
+    pub(crate) fn get_path(&self) -> &Path {
         &self.path
     }
 

@@ -8,6 +8,7 @@ mod bench;
 mod clients;
 mod commands;
 mod compatibility;
+mod copied_metadata;
 mod copies;
 mod daemons;
 mod damage;

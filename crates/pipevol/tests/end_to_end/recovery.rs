@@ -28,7 +28,7 @@ fn recover_metadata(cluster: &TestCluster, flags: &str) {
 
 /// Without a completed takeover, the volume answers no read.
 #[track_caller]
-fn assert_waits_for_replica(volume: &TestVolume, node: &str) {
+pub fn assert_waits_for_replica(volume: &TestVolume, node: &str) {
     let info = wait_until(
         || volume.get_info(),
         |info| {
