@@ -2,14 +2,17 @@
 
 use pipevol_api::ErrorCode::*;
 use pipevol_api::*;
-use pipevol_manager::rules::*;
+use pipevol_manager::rules::{Operation, *};
 use pipevol_protocol::*;
 
 use crate::fleet::{Fleet, assert_refused};
 
 fn create_fleet(replica_count: u8) -> Fleet {
     let mut fleet = Fleet::new(1, replica_count.into(), replica_count.into());
-    fleet.create_volume("db", replica_count).unwrap();
+    let creation = fleet.build_creation("db", |request| {
+        (request.replica_count, request.shard_count) = (Some(replica_count), Some(1));
+    });
+    fleet.execute_operation(creation).unwrap();
     fleet.change_volume("db", VolumeAction::Attach(Default::default())).unwrap();
     fleet.run_seconds(1);
     fleet
@@ -42,14 +45,11 @@ fn salvage_of_a_recovery_waits_for_every_reported_replica() {
     }
     ["r0", "r1"].into_iter().for_each(|node| fleet.start_node(node));
     fleet.restore_backup(fleet.records.clone());
-    assert!(
-        fleet
-            .recover_metadata()
-            .remove(0)
-            .loss
-            .unwrap()
-            .contains("every reported replica is stale")
-    );
+    let accepted_loss_digest =
+        fleet.manager.get_recovery_plan(fleet.now, None).unwrap().loss_digest;
+    let request = RecoverRequest { accepted_loss_digest, preferred_node: None };
+    fleet.submit_operation(Operation::RecoverMetadata(request)).unwrap();
+    fleet.deliver_assignments("c0");
     let candidates = &fleet.nodes["c0"].assignments.volumes[0].spec.salvage_candidates;
     assert_eq!(*candidates, ["r0", "r1"].map(|node| get_disk_id(&fleet, node)));
 }

@@ -1,7 +1,5 @@
 //! Old or empty metadata meets a disk that was copied or moved.
 
-use std::fs;
-
 use pipevol_protocol::VolumeState;
 
 use crate::harness::*;
