@@ -22,6 +22,18 @@ pub enum Value {
     Write(OperationId),
 }
 
+impl Value {
+    /// The value of each sector of `data`, which the checker has accepted as the reply to a read.
+    pub fn decode_sectors(data: &[u8]) -> impl Iterator<Item = Self> {
+        data.as_chunks().0.iter().map(|sector: &Sector| {
+            match u64::from_le_bytes(sector.as_chunks().0[0]) {
+                0 => Self::Zero,
+                id => Self::Write(OperationId(id)),
+            }
+        })
+    }
+}
+
 impl fmt::Display for Value {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

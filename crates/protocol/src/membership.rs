@@ -49,7 +49,8 @@ pub struct Membership {
     #[serde(default)]
     pub failed_intent: IntentId,
     pub salvage_count: u64,
-    /// Exports of the head with a lower id fail every request: an acknowledged write may be lost.
+    /// An acknowledged write may be lost, so each export of the head with a lower id fails every request.
+    /// So does each export that follows one of those without a detach.
     #[serde(default)]
     pub min_export: ExportId,
     /// For each shard, the block at which the scrub continues.
@@ -73,6 +74,19 @@ pub struct Writer {
     pub export: ExportId,
     /// Present if the client runs on the controller's host, and so ends with this boot.
     pub client_boot_id: Option<BootId>,
+    #[serde(default)]
+    pub state: WriterState,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WriterState {
+    #[default]
+    Active,
+    /// Its controller has stopped, and every member has its writes on stable storage.
+    Synced,
+    /// It may have written in an epoch whose commits a metadata recovery lacks, so no clean stop covers it.
+    Unknown,
 }
 
 impl Membership {
@@ -134,6 +148,20 @@ pub struct CommitRequest {
     pub expected: RecordStamp,
     /// Its revision is above that of `expected`.
     pub membership: Membership,
+    /// The [`VolumeDescription::version`] of the specification from which `membership` was derived.
+    pub spec_version: u64,
+}
+
+impl CommitRequest {
+    /// Whether this commit, which replaces `current`, is valid only for the current specification: it
+    /// belongs to a takeover, or decides which export may write. An eviction never waits for an assignment.
+    pub fn needs_current_spec(&self, current: &Membership) -> bool {
+        let get_exports = |membership: &Membership| {
+            (membership.writer.map(|writer| writer.export), membership.min_export)
+        };
+        self.membership.epoch != current.get_served_stamp().epoch
+            || get_exports(&self.membership) != get_exports(current)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +174,8 @@ pub enum CommitOutcome {
     NotAssigned,
     /// The volume is in recovery mode, which does not allow this commit yet. Nothing was swapped.
     Recovering,
+    /// The commit needs a later `spec_version`. No copy of the request has swapped or ever will.
+    Outdated,
 }
 
 /// What a store knows of its volume's record. It is written only after the commit that it describes,

@@ -1,6 +1,7 @@
 //! The part of a volume's record that only managers change.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +30,8 @@ pub struct VolumeSpec {
     pub min_replica_count: u8,
     #[serde(default)]
     pub head_export: Option<ExportId>,
-    /// The first export of the head since its last detach, if a forced attach has replaced it.
+    /// The first export of the head since its last detach, if a forced attach has replaced it or a
+    /// metadata recovery has removed it.
     #[serde(default)]
     pub replaced_export: Option<ExportId>,
     /// The client of `head_export` runs on the controller's host.
@@ -48,6 +50,14 @@ pub struct VolumeSpec {
     /// The replicas that a pending salvage waits for: a running node had their stores at its request.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub salvage_candidates: Vec<DiskId>,
+}
+
+impl VolumeSpec {
+    /// The ids of the head's exports since its last detach. One client can have used all of them.
+    pub fn get_export_range(&self) -> Option<RangeInclusive<ExportId>> {
+        let first_export = self.replaced_export.or(self.head_export)?;
+        Some(first_export..=self.head_export.unwrap_or(first_export))
+    }
 }
 
 /// What a manager needs, besides the membership, to create the volume's record again.

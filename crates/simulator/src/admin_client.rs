@@ -148,9 +148,14 @@ impl AdminClient {
         inventory: &mut Inventory,
     ) -> CheckResult {
         let now = cluster.get_time();
-        let Some(request) = self.requests.front().filter(|_| self.next_poll_at <= now) else {
+        let Some(request) = self.requests.front_mut().filter(|_| self.next_poll_at <= now) else {
             return Ok(());
         };
+        // This option marks the client as remote, and a forced attach keeps it.
+        if let AdminRequest::Volume(_, VolumeAction::Attach(attach)) = request {
+            attach.single_connection |= cluster.has_remote_clients();
+        }
+        let request = &*request;
         let attempt = *self.attempt.get_or_insert_with(|| begin_request(cluster, request));
         let id = attempt.started_at.as_nanos() as u64;
         self.next_poll_at =

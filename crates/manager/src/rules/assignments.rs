@@ -86,7 +86,7 @@ impl Manager {
         if self.recovery.is_frozen(self.get_view(), &identity.name, request.volume) {
             return Ok(self.commit_during_recovery(&identity.name, &request));
         }
-        let CommitRequest { volume: id, expected, membership } = request;
+        let CommitRequest { volume: id, expected, ref membership, spec_version } = request;
         let record = self.volumes.get(&id).map(|volume| &volume.record);
         let Some(record) = record
             .filter(|record| record.controller == identity.name && record.clone_source.is_none())
@@ -99,15 +99,21 @@ impl Manager {
                     self.get_view(),
                     id,
                     &record.membership,
-                    &membership,
+                    membership,
                 ))
         {
             return Err(create_pending_error());
         }
         if record.membership.get_stamp() == expected {
-            validate_proposal(&record.membership, &membership, record.shard_count)?;
+            validate_proposal(&record.membership, membership, record.shard_count)?;
+            if spec_version < record.description_version
+                && request.needs_current_spec(&record.membership)
+            {
+                self.notify_controller(id);
+                return Ok(CommitOutcome::Outdated);
+            }
             if self.permits_healthy_set(record, &membership.healthy_set) {
-                self.swap_membership(now, id, membership);
+                self.swap_membership(now, id, request.membership);
             } else {
                 self.update_volume(id, |record| record.refused_revision = Some(expected.revision));
             }
@@ -166,7 +172,8 @@ impl Manager {
             replicas: replicas.collect(),
             min_replica_count: record.min_replica_count,
             head_export: head_export.map(|export| export.spec.id),
-            replaced_export: head_export.and_then(|export| export.replaced_export),
+            replaced_export: head_export
+                .map_or(record.removed_export, |export| export.replaced_export),
             has_local_client: head_export.is_some_and(|export| export.spec.has_local_client()),
             description: self.volumes[&record.id].get_description(&self.options.record_key).clone(),
             intent: record.intents.front().copied(),

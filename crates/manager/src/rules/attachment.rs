@@ -15,6 +15,10 @@ const MAX_EXPORTS_PER_VOLUME: usize = 64;
 const MAX_URI_LENGTH: usize = 2048;
 
 impl ExportRecord {
+    pub fn get_first_id(&self) -> ExportId {
+        self.replaced_export.unwrap_or(self.spec.id)
+    }
+
     pub fn create_attached_error(&self, refused_action: &str) -> ApiError {
         let kind = if self.spec.view == View::Head { "volume" } else { "snapshot" };
         let name = &self.spec.name;
@@ -32,6 +36,22 @@ impl VolumeRecord {
              data is lost, except by a salvage. Stop its client, run `pipevol volume detach {name}`, \
              attach it again, and start the client as after a power loss"
         )
+    }
+
+    /// This is no detach: the head's client may still run, so a loss fails the next export too.
+    pub fn remove_exports(&mut self) {
+        self.removed_export = self.get_first_export();
+        self.exports.clear();
+    }
+
+    /// Stores `spec` under a new id, in place of the export of its view.
+    fn replace_export(&mut self, spec: ExportSpec) {
+        let spec = ExportSpec { id: ExportId(self.allocate_id()), ..spec };
+        let removed_export = self.removed_export.take_if(|_| spec.view == View::Head);
+        let replaced_export =
+            self.find_export(spec.view).map(ExportRecord::get_first_id).or(removed_export);
+        self.exports.retain(|export| export.spec.view != spec.view);
+        self.exports.push(ExportRecord { spec, uri: None, replaced_export });
     }
 
     /// Automation repeats an attach, so only a detach shows that the client has stopped.
@@ -69,8 +89,11 @@ impl Manager {
         let is_moving = controller != record.controller;
         let existing = record.find_export(view).map(|export| &export.spec);
         let spec = build_export_spec(record, view, request, is_moving)?;
-        let is_same = existing == Some(&spec) && !is_moving;
-        if is_same {
+        // A new export revokes the credentials of the old one, and binds its address at once.
+        let state = self.volumes[&id].get_export_state(spec.id);
+        let needs_new_export =
+            request.force && (request.tls || matches!(state, Some(ExportState::Failed { .. })));
+        if existing == Some(&spec) && !is_moving && !needs_new_export {
             return Ok(());
         }
         if !request.force && (existing.is_some() || (is_moving && !record.exports.is_empty())) {
@@ -93,11 +116,14 @@ impl Manager {
         }
         self.get_volume_mut(id).export_failure = None;
         self.update_volume(id, |record| {
-            let spec = ExportSpec { id: ExportId(record.allocate_id()), ..spec };
-            let replaced_export =
-                record.find_export(view).map(|old| old.replaced_export.unwrap_or(old.spec.id));
-            record.exports.retain(|export| export.spec.view != view);
-            record.exports.push(ExportRecord { spec, uri: None, replaced_export });
+            // No request that waits on the old node may run if the volume returns there.
+            if let Some(head) = record.find_export(View::Head)
+                && is_moving
+                && view != View::Head
+            {
+                record.replace_export(head.spec.clone());
+            }
+            record.replace_export(spec);
         });
         self.notify_controller(id);
         Ok(())
@@ -140,9 +166,13 @@ impl Manager {
     }
 
     pub(super) fn detach_view(&mut self, id: VolumeId, view: View) {
-        if self.volumes[&id].record.find_export(view).is_some() {
+        let record = &self.volumes[&id].record;
+        if record.find_export(view).is_some()
+            || (view == View::Head && record.removed_export.is_some())
+        {
             self.track_closing_export(id);
             self.update_volume(id, |record| {
+                record.removed_export.take_if(|_| view == View::Head);
                 record.exports.retain(|export| export.spec.view != view)
             });
             self.notify_controller(id);
@@ -150,7 +180,8 @@ impl Manager {
         }
     }
 
-    /// Stores new URIs, and undoes each attach whose export failed before it ever listened.
+    /// Stores new URIs, and undoes each attach whose export failed before it ever listened. An export that
+    /// has replaced another stays, because only an operator's detach shows that the client has stopped.
     pub(super) fn record_export_states(&mut self, id: VolumeId) {
         for index in (0..self.volumes[&id].record.exports.len()).rev() {
             let volume = self.get_volume_mut(id);
@@ -161,8 +192,11 @@ impl Manager {
                 {
                     let uri = uri.clone();
                     self.update_volume(id, |record| record.exports[index].uri = Some(uri));
+                    self.notify_controller(id);
                 }
-                Some(ExportState::Failed { reason }) if export.uri.is_none() => {
+                Some(ExportState::Failed { reason })
+                    if export.uri.is_none() && export.replaced_export.is_none() =>
+                {
                     let view = export.spec.view;
                     volume.export_failure = Some(reason.clone());
                     self.detach_view(id, view);

@@ -85,7 +85,9 @@ impl Manager {
         self.record_event(now, EventKind::ControllerMoved, Some(id), Some(&node), message);
         self.reconfigure_volume(now, id, |record| {
             record.controller = node;
-            record.exports.iter_mut().for_each(|export| export.uri = None);
+            for export in &mut record.exports {
+                (export.uri, export.replaced_export) = (None, Some(export.get_first_id()));
+            }
         });
     }
 }

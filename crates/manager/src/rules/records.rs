@@ -206,6 +206,9 @@ pub(super) struct VolumeRecord {
     /// The source of a clone whose stores do not exist yet. It has no replicas until they do.
     pub clone_source: Option<VolumeId>,
     pub exports: Vec<ExportRecord>,
+    /// [`Self::get_first_export`], while the head has no export because a recovery has removed it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub removed_export: Option<ExportId>,
     /// Oldest first, including those that an intent is creating or deleting. Stored in a
     /// [`SnapshotListRecord`].
     #[serde(skip)]
@@ -253,7 +256,7 @@ pub(super) struct ExportRecord {
     pub spec: ExportSpec,
     /// Absent until the controller first reports that the export listens.
     pub uri: Option<String>,
-    /// See [`pipevol_protocol::VolumeSpec::replaced_export`].
+    /// The view's first export since its last detach, if a forced attach has replaced or moved that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_export: Option<ExportId>,
 }
@@ -328,10 +331,14 @@ impl VolumeRecord {
         self.exports.iter().find(|export| export.spec.view == view)
     }
 
-    /// Whether the head's export fails every request. See [`Membership::min_export`].
+    /// The first export of the head since an operator last detached it.
+    pub fn get_first_export(&self) -> Option<ExportId> {
+        self.find_export(View::Head).map(ExportRecord::get_first_id).or(self.removed_export)
+    }
+
+    /// Whether the head's exports fail every request until a detach. See [`Membership::min_export`].
     pub fn has_failed_export(&self) -> bool {
-        self.find_export(View::Head)
-            .is_some_and(|export| export.spec.id < self.membership.min_export)
+        self.get_first_export().is_some_and(|export| export < self.membership.min_export)
     }
 
     pub fn is_pending(&self, change: CatalogChange) -> bool {

@@ -194,7 +194,7 @@ async fn commit_revision(controller: &NodeAgent, volume: VolumeId, revision: u64
         Membership { revision: Revision(revision), ..Membership::for_new_volume(vec![DiskId(1)]) };
 
     let stamp = RecordStamp { revision: Revision(revision - 1), ..membership.get_stamp() };
-    let request = CommitRequest { volume, expected: stamp, membership };
+    let request = CommitRequest { volume, spec_version: u64::MAX, expected: stamp, membership };
     let mut outcome = None;
     wait_until("the commit has an outcome", async || {
         outcome = controller.commit_membership(&request).await.map(|reply| reply.outcome);
@@ -251,6 +251,7 @@ async fn three_managers_keep_commits_across_manager_and_etcd_failures() {
     // Without a quorum not even a refusal is definite, since another manager may be leading.
     etcd.kill_member(1);
     let request = CommitRequest {
+        spec_version: u64::MAX,
         volume: VolumeId(0),
         expected: Default::default(),
         membership: Membership::default(),
@@ -313,8 +314,12 @@ async fn backup_migrates_the_embedded_store_to_etcd() {
     let admin = deployment.create_admin();
     assert_eq!(admin.get_status().await.unwrap().recovering_volume_count, 1);
     assert_eq!(admin.recover_metadata(&Default::default()).await.unwrap().volumes, []);
-    let request =
-        CommitRequest { volume, expected: Default::default(), membership: Default::default() };
+    let request = CommitRequest {
+        volume,
+        spec_version: u64::MAX,
+        expected: Default::default(),
+        membership: Default::default(),
+    };
     let outcome = controller.commit_membership(&request).await.unwrap().outcome;
     assert!(
         matches!(outcome, CommitOutcome::Current(stored) if stored.history[0].revision == Revision(1))
@@ -518,7 +523,7 @@ async fn commit_grants_only_the_stored_epoch_of_an_assigned_volume() {
             epoch: Epoch(if revision == 1 { 0 } else { 5 }),
             revision: Revision(revision - 1),
         };
-        let request = CommitRequest { volume, expected, membership };
+        let request = CommitRequest { volume, spec_version: u64::MAX, expected, membership };
         controller.commit_membership(&request).await.map(|reply| reply.grant.is_some())
     };
     assert_eq!(request_grant(volume, 1, 5).await, Some(true));

@@ -7,6 +7,7 @@ mod daemon;
 mod disks;
 mod enforcement;
 mod etcd_cluster;
+mod failed_exports;
 mod fleet;
 mod joins;
 mod maintenance;

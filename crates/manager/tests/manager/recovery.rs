@@ -499,7 +499,12 @@ fn new_leader_assigns_nothing_and_grants_no_epoch_until_the_nodes_have_reported(
     let expected = membership.get_stamp();
     membership.begin_epoch(membership.epoch.successor(9), OwnerId(9));
     membership.revision = membership.revision.successor();
-    let takeover = CommitRequest { volume: spec.id, expected, membership };
+    let takeover = CommitRequest {
+        volume: spec.id,
+        expected,
+        membership,
+        spec_version: spec.description.version,
+    };
     fleet.restart_manager();
     fleet.get_node_mut("c0").report.applied_version = Default::default();
     for are_running in [false, true] {

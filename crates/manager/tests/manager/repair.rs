@@ -235,7 +235,12 @@ fn empty_metadata_leaves_the_outcome_of_a_commit_unknown() {
     fleet.restart_manager();
     let node = &fleet.nodes["c0"];
     let VolumeAssignment { spec, membership, .. } = node.assignments.volumes[0].clone();
-    let request = CommitRequest { volume: spec.id, expected: membership.get_stamp(), membership };
+    let request = CommitRequest {
+        volume: spec.id,
+        expected: membership.get_stamp(),
+        membership,
+        spec_version: spec.description.version,
+    };
     let result = fleet.manager.handle_commit(fleet.now, &node.identity, request);
     assert_refused(result, Pending, "waiting for the nodes' reports");
 }

@@ -8,13 +8,17 @@ use pipevol_protocol::*;
 use crate::fleet::{Fleet, assert_refused};
 
 /// Two controller nodes and three replica nodes, with volume `db` on `c0`.
-fn create_fleet() -> Fleet {
+pub fn create_fleet() -> Fleet {
     let mut fleet = Fleet::new(2, 3, 3);
     fleet.create_volume("db", 3).unwrap();
     fleet
 }
 
-fn attach_volume(fleet: &mut Fleet, node: Option<&str>, force: bool) -> Result<String, ApiError> {
+pub fn attach_volume(
+    fleet: &mut Fleet,
+    node: Option<&str>,
+    force: bool,
+) -> Result<String, ApiError> {
     let request = AttachRequest { node: node.map(String::from), force, ..Default::default() };
     fleet.change_volume("db", VolumeAction::Attach(request)).map(|outcome| match outcome {
         Outcome::Attachment(attachment) => attachment.uri,
@@ -22,15 +26,20 @@ fn attach_volume(fleet: &mut Fleet, node: Option<&str>, force: bool) -> Result<S
     })
 }
 
-fn build_commit(fleet: &Fleet, change: impl FnOnce(&mut Membership)) -> CommitRequest {
+pub fn build_commit(fleet: &Fleet, change: impl FnOnce(&mut Membership)) -> CommitRequest {
     let volume = &fleet.nodes["c0"].assignments.volumes[0];
     let mut membership = volume.membership.clone();
     membership.revision = membership.revision.successor();
     change(&mut membership);
-    CommitRequest { volume: volume.spec.id, expected: volume.membership.get_stamp(), membership }
+    CommitRequest {
+        volume: volume.spec.id,
+        expected: volume.membership.get_stamp(),
+        membership,
+        spec_version: volume.spec.description.version,
+    }
 }
 
-fn send_commit(
+pub fn send_commit(
     fleet: &mut Fleet,
     node: &str,
     request: &CommitRequest,

@@ -1,13 +1,15 @@
 //! Commits one membership change at a time, and settles it.
 //!
 //! A commit that timed out may still arrive. Only a later successful compare-and-swap excludes
-//! that, so a proposal is never abandoned.
+//! that, so a proposal is abandoned only if the manager refuses every copy of it as outdated.
 
 use std::time::Instant;
 
-use pipevol_protocol::{CommitOutcome, CommitRequest, DiskId, Membership, OwnerId, VolumeId};
+use pipevol_protocol::{
+    CommitOutcome, CommitRequest, DiskId, Membership, OwnerId, VolumeId, VolumeSpec,
+};
 
-use crate::timing::compute_retry_delay;
+use crate::timing::{MAX_REDIAL_INTERVAL, compute_retry_delay};
 
 #[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub(super) enum Settlement {
@@ -37,11 +39,29 @@ pub(super) struct Committer {
     pub membership: Membership,
     proposal: Option<Proposal>,
     pub last_proposal_at: Instant,
+    /// See [`CommitRequest::spec_version`].
+    spec_version: u64,
+    /// The manager has a later specification, so no proposal that needs it is made before this time.
+    pub outdated_until: Option<Instant>,
 }
 
 impl Committer {
-    pub fn new(volume: VolumeId, owner: OwnerId, membership: Membership, now: Instant) -> Self {
-        Self { volume, owner, membership, proposal: None, last_proposal_at: now }
+    pub fn new(spec: &VolumeSpec, owner: OwnerId, membership: Membership, now: Instant) -> Self {
+        Self {
+            volume: spec.id,
+            owner,
+            membership,
+            proposal: None,
+            last_proposal_at: now,
+            spec_version: spec.description.version,
+            outdated_until: None,
+        }
+    }
+
+    pub fn set_spec_version(&mut self, spec_version: u64) {
+        if std::mem::replace(&mut self.spec_version, spec_version) != spec_version {
+            self.outdated_until = None;
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -107,6 +127,12 @@ impl Committer {
             }
             None => tracing::debug!("commit outcome is unknown"),
             Some(CommitOutcome::NotAssigned) => return Some(Settlement::NotAssigned),
+            Some(CommitOutcome::Outdated) => {
+                tracing::debug!("manager refused a proposal from an old specification");
+                self.outdated_until = (proposal.request.spec_version == self.spec_version)
+                    .then(|| now + MAX_REDIAL_INTERVAL);
+                return None;
+            }
             Some(CommitOutcome::Current(stored)) => {
                 if stored.owner == self.owner && stored.revision > self.membership.revision {
                     let previous = std::mem::replace(&mut self.membership, stored);
@@ -132,6 +158,6 @@ impl Committer {
     fn build_request(&self, mut membership: Membership) -> CommitRequest {
         let expected = self.membership.get_stamp();
         membership.revision = expected.revision.successor();
-        CommitRequest { volume: self.volume, expected, membership }
+        CommitRequest { volume: self.volume, expected, membership, spec_version: self.spec_version }
     }
 }

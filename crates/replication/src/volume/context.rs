@@ -65,6 +65,11 @@ impl VolumeContext {
         deadline <= now
     }
 
+    /// Whether a commit that needs the current specification may be proposed. Otherwise a timer is set.
+    pub fn check_spec_is_current(&mut self, now: Instant) -> bool {
+        self.committer.outdated_until.is_none_or(|deadline| self.check_deadline(now, deadline))
+    }
+
     pub fn list_watermarks(&self) -> Vec<Position> {
         self.shard_statuses.iter().map(|status| status.durable).collect()
     }

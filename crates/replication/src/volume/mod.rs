@@ -95,7 +95,7 @@ impl VolumeController {
         host: HostEvidence,
         now: Instant,
     ) -> Self {
-        let committer = Committer::new(spec.id, owner, membership, now);
+        let committer = Committer::new(&spec, owner, membership, now);
         let mut controller = Self {
             context: VolumeContext::new(spec, committer, host),
             phase: Phase::TakingOver(Takeover::new(now, None).into()),
@@ -137,6 +137,7 @@ impl VolumeController {
         {
             self.relinquish_volume();
         }
+        self.context.committer.set_spec_version(spec.description.version);
         self.context.spec = spec;
         self.advance(now);
     }
@@ -206,7 +207,7 @@ impl VolumeController {
                 self.handle_member_failure(now, disk, failure, &responsive);
             }
             (Report::Reconciled { has_lost_writes }, Phase::TakingOver(takeover), _) => {
-                takeover.handle_reconciled_shard(&self.context, has_lost_writes)
+                takeover.handle_reconciled_shard(has_lost_writes)
             }
             (Report::SourcesUnreadable(sources), Phase::TakingOver(takeover), _) => {
                 takeover.handle_unreadable_sources(now, &mut self.context, shard, sources)
@@ -314,6 +315,7 @@ impl VolumeController {
             spec.head_export,
             revert.map(|intent| ExportId(intent.id.0)),
             Some(membership.min_export),
+            self.context.has_failed_export().then(|| self.context.get_failing_min_export()),
         ];
         let policy = ClientPolicy {
             min_export: bounds.into_iter().flatten().fold(self.policy.min_export, Ord::max),
@@ -393,10 +395,7 @@ impl VolumeController {
     fn advance_stop(&mut self, now: Instant, deadline: Instant, report_count: u16) {
         let is_synced = report_count == self.context.spec.shard_count;
         if is_synced {
-            self.context.host.synced_epoch = Some(self.context.committer.membership.epoch);
-            if self.context.committer.is_idle() && self.get_progress_commit_interval().is_some() {
-                self.propose_change(now, |_| {});
-            }
+            self.record_clean_stop(now);
         }
         let committer = &self.context.committer;
         let is_done = is_synced && (committer.is_idle() || committer.is_failing());

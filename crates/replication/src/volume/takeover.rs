@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use pipevol_protocol::{
-    CatalogChange, Checksum, Continuity, DiskId, ExportId, Fence, Intent, IntentAction, Membership,
-    Position, Refusal, ShardIndex, StoreError, VolumeEventKind,
+    CatalogChange, Checksum, Continuity, DiskId, Fence, Intent, IntentAction, Membership, Position,
+    Refusal, ShardIndex, StoreError, VolumeEventKind,
 };
 
 use super::attempt::{ReplicaTracker, Stage};
@@ -34,30 +34,34 @@ pub(super) struct Takeover {
     own_watermarks: Option<Vec<Position>>,
     /// The salvage that has selected its members. It continues even if a new leader does not know of it.
     salvage_count: Option<u64>,
-    /// See [`Membership::min_export`].
-    min_export: Option<ExportId>,
+    /// A shard could not restore a write that this controller has acknowledged.
+    has_lost_writes: bool,
+    /// The latest proposal of the reconciliation's result fails the head's exports.
+    fails_exports: bool,
     /// For each shard, the members that a reconciliation failed to copy from.
     unreadable_sources: BTreeMap<ShardIndex, Vec<DiskId>>,
     /// The damaged stores of selected members, which are discarded and replaced by copies.
     replaced_stores: BTreeSet<(DiskId, ShardIndex)>,
     /// See [`ObservedReplica::is_blocked`].
     blocked_replicas: BTreeSet<DiskId>,
-    /// [`Membership::may_lack_writes`] was set in this epoch, so no member has been confirmed since.
-    has_proposed_loss: bool,
+    /// The members for which this epoch has set [`Membership::may_lack_writes`]. Only they can refute it:
+    /// an adopted replica, or one that an earlier epoch has confirmed, looks complete but may lack writes.
+    unproven_members: Vec<DiskId>,
 }
 
 impl Takeover {
     pub fn new(start_at: Instant, own_watermarks: Option<Vec<Position>>) -> Self {
-        let (salvage_count, min_export, unreadable_sources, replaced_stores) = Default::default();
+        let (salvage_count, unreadable_sources, replaced_stores) = Default::default();
         Self {
             step: Step::Acquiring { start_at },
             own_watermarks,
             salvage_count,
-            min_export,
+            has_lost_writes: false,
+            fails_exports: false,
             unreadable_sources,
             replaced_stores,
             blocked_replicas: BTreeSet::new(),
-            has_proposed_loss: false,
+            unproven_members: Vec::new(),
         }
     }
 
@@ -84,7 +88,7 @@ impl Takeover {
             tracker.is_late = false;
         }
         self.replaced_stores.clear();
-        self.has_proposed_loss = false;
+        self.unproven_members.clear();
         self.step = Step::Acquiring { start_at };
     }
 
@@ -112,18 +116,11 @@ impl Takeover {
         }
     }
 
-    pub fn handle_reconciled_shard(&mut self, context: &VolumeContext, has_lost_writes: bool) {
+    pub fn handle_reconciled_shard(&mut self, has_lost_writes: bool) {
         if let Step::Reconciling { report_count } = &mut self.step {
             *report_count += 1;
         }
-        let may_have_lost_writes = !self.has_served()
-            && context.committer.membership.may_lack_writes
-            && context.may_have_unsynced_client();
-        // A salvage has already failed the export.
-        if (has_lost_writes || may_have_lost_writes) && self.salvage_count.is_none() {
-            let min_export = context.spec.head_export.map(ExportId::successor);
-            self.min_export = self.min_export.max(Some(min_export.unwrap_or_default()));
-        }
+        self.has_lost_writes |= has_lost_writes;
     }
 
     /// If another member holds every acknowledged write, the unreadable version was never
@@ -151,6 +148,7 @@ impl Takeover {
             _ if context.find_unrecorded_stamp().is_some() => {
                 tracing::debug!("takeover waits for newer metadata")
             }
+            _ if !context.check_spec_is_current(now) => {}
             Step::Fencing { started_at, .. } => self.advance_fencing(now, context, started_at),
             _ if !context.committer.is_idle() => {}
             Step::Acquiring { start_at } if context.check_deadline(now, start_at) => {
@@ -210,10 +208,15 @@ impl Takeover {
         let Membership { watermarks, writer, may_lack_writes, .. } = &context.committer.membership;
         let selection = select_healthy_set(&replicas, watermarks, shard_count, self.has_served());
         let is_proven = selection.as_ref().is_ok_and(|selected| {
-            has_acknowledged_writes(&replicas, selected, watermarks, self.has_served())
+            let mut members = selected.clone();
+            members.retain(|disk| match may_lack_writes {
+                true => self.unproven_members.contains(disk),
+                false => context.committer.is_member(*disk),
+            });
+            has_acknowledged_writes(&replicas, &members, watermarks, self.has_served())
         });
         let has_unrecorded_loss = writer.is_some() && !may_lack_writes && !is_proven;
-        let has_refuted_loss = self.has_proposed_loss && *may_lack_writes && is_proven;
+        let has_refuted_loss = !self.unproven_members.is_empty() && *may_lack_writes && is_proven;
         let is_incomplete = selection.is_err()
             || replicas.iter().any(|replica| replica.is_member && replica.stores.is_none());
         if is_incomplete && !context.check_deadline(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
@@ -230,7 +233,7 @@ impl Takeover {
             }
             Ok(_) if has_unrecorded_loss => {
                 tracing::debug!("no member proves that it has every acknowledged write");
-                self.has_proposed_loss = true;
+                self.unproven_members.clone_from(&context.committer.membership.healthy_set);
                 context.committer.propose(now, |membership| membership.may_lack_writes = true)
             }
             Ok(_) if has_refuted_loss => {
@@ -271,13 +274,11 @@ impl Takeover {
         self.salvage_count = salvage_set.is_some().then_some(salvage_count);
         if let Some(salvage_set) = salvage_set {
             // This precedes the reconciliation, after which a later takeover would see no loss.
-            if let Some(export) = context.spec.head_export
-                && export >= context.committer.membership.min_export
-                && context.may_have_surviving_client()
-            {
+            if context.may_have_surviving_client() && !context.has_failed_export() {
+                let min_export = context.get_failing_min_export();
                 return context
                     .committer
-                    .propose(now, |membership| membership.min_export = export.successor());
+                    .propose(now, |membership| membership.min_export = min_export);
             }
             // A replica that this salvage gives up may have recorded the creation as complete, and a
             // later salvage can select it. Another attempt would give the snapshot other contents.
@@ -370,7 +371,7 @@ impl Takeover {
     }
 
     /// Returns whether the result of the reconciliation is committed.
-    fn finish(&self, now: Instant, context: &mut VolumeContext) -> bool {
+    fn finish(&mut self, now: Instant, context: &mut VolumeContext) -> bool {
         let (watermarks, salvage_count) =
             (context.list_watermarks(), self.get_salvage_count(context));
         if context.committer.membership.watermarks == watermarks {
@@ -380,6 +381,13 @@ impl Takeover {
         let recorded_intent =
             context.shard_statuses.iter().map(|status| status.completed_intent).min();
         let writer = context.get_expected_writer();
+        let may_have_lost_writes = !self.has_served()
+            && context.committer.membership.may_lack_writes
+            && context.may_have_unsynced_client();
+        // A salvage has already failed the export.
+        self.fails_exports =
+            (self.has_lost_writes || may_have_lost_writes) && self.salvage_count.is_none();
+        let min_export = self.fails_exports.then(|| context.get_failing_min_export());
         context.committer.propose(now, |membership| {
             membership.watermarks = watermarks;
             if !self.has_served() {
@@ -387,7 +395,7 @@ impl Takeover {
             }
             membership.awaited_replicas.clear();
             membership.salvage_count = membership.salvage_count.max(salvage_count);
-            membership.min_export = membership.min_export.max(self.min_export.unwrap_or_default());
+            membership.min_export = membership.min_export.max(min_export.unwrap_or_default());
             if let Some(intent) =
                 recorded_intent.filter(|intent| *intent > membership.completed_intent)
             {
@@ -409,7 +417,7 @@ impl Takeover {
             );
             context.emit_event(VolumeEventKind::VolumeSalvaged, message);
         }
-        if self.min_export.is_some() {
+        if self.fails_exports {
             let message = "unflushed writes may be lost, and the flushed data is intact; the export fails every \
                            request until you stop its client, detach the volume and attach it again";
             context.emit_event(VolumeEventKind::DataLost, message.to_owned());

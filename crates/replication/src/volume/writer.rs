@@ -3,11 +3,12 @@
 //! An export is committed as the membership's writer before its first write. A takeover that cannot
 //! prove that its members hold every acknowledged write commits `may_lack_writes` before it confirms
 //! them, since confirmed members look complete to every later takeover. The owner that kept the
-//! writes clears the flag once it has restored them. Any other owner revokes the writer's export.
+//! writes clears the flag once it has restored them. Any other owner fails the head's exports
+//! until the next detach. The manager refuses each of these commits from an old specification.
 
 use std::time::Instant;
 
-use pipevol_protocol::{BootId, Epoch, Writer};
+use pipevol_protocol::{BootId, Epoch, ExportId, Writer, WriterState};
 
 use super::VolumeController;
 use super::context::VolumeContext;
@@ -24,30 +25,45 @@ impl VolumeContext {
     /// The writer that the membership must name before the head's export may write.
     pub fn get_expected_writer(&self) -> Option<Writer> {
         let client_boot_id = self.host.boot_id.filter(|_| self.spec.has_local_client);
-        Some(Writer { export: self.spec.head_export?, client_boot_id })
+        Some(Writer { export: self.spec.head_export?, client_boot_id, state: WriterState::Active })
     }
 
     /// Whether a client of the head's export may still rely on writes that an earlier owner had not synced.
     pub fn may_have_unsynced_client(&self) -> bool {
-        let membership = &self.committer.membership;
-        let served_epoch = membership.get_served_stamp().epoch;
-        // A recovery that may give up writes, synced ones included, clears the history.
-        // A history that has overflowed since the served epoch cannot exclude one.
-        let is_continued = membership.iter_epoch_ends().any(|end| end.epoch == served_epoch);
-        let is_synced = is_continued && self.host.synced_epoch == Some(served_epoch);
-        !is_synced && self.may_have_surviving_client()
+        let served_epoch = self.committer.membership.get_served_stamp().epoch;
+        let has_unsynced_writes =
+            self.find_attached_writer().is_some_and(|writer| match writer.state {
+                WriterState::Active => self.host.synced_epoch != Some(served_epoch),
+                WriterState::Synced => false,
+                WriterState::Unknown => true,
+            });
+        has_unsynced_writes && self.may_have_surviving_client()
     }
 
-    /// Whether the writer's client may use the head's export. It can follow a forced attach to a new export,
+    /// Whether an earlier client may use the head's export. It can follow a forced attach to a new export,
     /// so only a detach or a reboot of its host shows that it has stopped.
     pub fn may_have_surviving_client(&self) -> bool {
-        let (Some(writer), Some(head)) = (self.committer.membership.writer, self.spec.head_export)
-        else {
-            return false;
-        };
+        let client_boot_id = self.find_attached_writer().and_then(|writer| writer.client_boot_id);
         let has_rebooted =
-            writer.client_boot_id.zip(self.host.boot_id).is_some_and(|(old, new)| old != new);
-        (self.spec.replaced_export.unwrap_or(head)..=head).contains(&writer.export) && !has_rebooted
+            client_boot_id.zip(self.host.boot_id).is_some_and(|(old, new)| old != new);
+        self.spec.get_export_range().is_some() && !has_rebooted
+    }
+
+    /// Whether the head's exports fail every request until the next detach.
+    pub fn has_failed_export(&self) -> bool {
+        let min_export = self.committer.membership.min_export;
+        self.spec.get_export_range().is_some_and(|exports| *exports.start() < min_export)
+    }
+
+    /// The `min_export` that fails every export of the head so far.
+    pub fn get_failing_min_export(&self) -> ExportId {
+        self.spec.get_export_range().map(|exports| exports.end().successor()).unwrap_or_default()
+    }
+
+    /// The membership's writer, unless the head was detached since.
+    fn find_attached_writer(&self) -> Option<Writer> {
+        let exports = self.spec.get_export_range()?;
+        self.committer.membership.writer.filter(|writer| exports.contains(&writer.export))
     }
 }
 
@@ -55,6 +71,20 @@ impl VolumeController {
     /// After a stop that finished its sync: the epoch whose writes every member has on stable storage.
     pub fn get_synced_epoch(&self) -> Option<Epoch> {
         self.context.host.synced_epoch
+    }
+
+    /// Records that every member has synced every write: on this node, which needs no manager, and in
+    /// the membership, for a successor on another node.
+    pub(super) fn record_clean_stop(&mut self, now: Instant) {
+        let membership = &self.context.committer.membership;
+        self.context.host.synced_epoch = Some(membership.epoch);
+        let writer =
+            membership.writer.map(|writer| Writer { state: WriterState::Synced, ..writer });
+        if self.context.committer.is_idle()
+            && (writer != membership.writer || self.get_progress_commit_interval().is_some())
+        {
+            self.propose_change(now, |membership| membership.writer = writer);
+        }
     }
 
     /// Commits a new export, and the end of a restoration.
@@ -65,7 +95,7 @@ impl VolumeController {
             self.context.get_expected_writer().or(recorded.0),
             recorded.1 && !shard_statuses.iter().all(|status| status.has_restored_writes),
         );
-        if expected != recorded && committer.is_idle() {
+        if expected != recorded && committer.is_idle() && self.context.check_spec_is_current(now) {
             self.propose_change(now, |membership| {
                 (membership.writer, membership.may_lack_writes) = expected
             });

@@ -132,6 +132,8 @@ struct VolumeRecord {
     created_at: Time,
     clone_source: Option<VolumeId>,
     allowances: Allowances,
+    /// Some cause of [`Allowances::old_data`] has left no evidence that a takeover could reach.
+    has_undetectable_loss: bool,
     /// The end of the latest period in which every member of a shard lacked writes. Cleared once
     /// those are on stable storage again, or a new owner has served.
     unrestored_loss_until: Option<Time>,
@@ -160,6 +162,16 @@ impl LossModel {
 
     pub fn record_salvage(&mut self, volume: VolumeId) {
         self.get_volume(volume).allowances.old_data = true;
+    }
+
+    pub(super) fn record_undetectable_fork(&mut self, volume: VolumeId) {
+        self.record_salvage(volume);
+        self.get_volume(volume).has_undetectable_loss = true;
+    }
+
+    /// Whether each loss so far must have failed the export of a surviving client.
+    pub(super) fn must_report_losses(&self, volume: VolumeId) -> bool {
+        !self.volumes[&volume].has_undetectable_loss
     }
 
     pub fn register_clone(&mut self, source: VolumeId, clone: VolumeId) {
@@ -559,7 +571,8 @@ impl LossModel {
                 loss == Some(Loss::Flushed) && healthy_set.iter().any(passes_watermark);
         }
 
-        let VolumeRecord { allowances, unrestored_loss_until, .. } = self.get_volume(volume);
+        let VolumeRecord { allowances, unrestored_loss_until, has_undetectable_loss, .. } =
+            self.get_volume(volume);
         if lacks_writes && is_excused {
             *unrestored_loss_until = Some(Time::MAX);
         } else if !lacks_writes {
@@ -568,7 +581,8 @@ impl LossModel {
                 (*unrestored_loss_until).min(Some(now)).filter(|_| !has_rolled_back);
         }
         allowances.rollback = unrestored_loss_until.is_some() && !has_served;
-        allowances.old_data |= allowances.rollback && has_undetectable_image;
+        *has_undetectable_loss |= allowances.rollback && has_undetectable_image;
+        allowances.old_data |= *has_undetectable_loss;
         allowances.unreadable_blocks |= lacks_intact_copy;
     }
 

@@ -12,6 +12,7 @@ mod inspector;
 mod loss_model;
 mod metadata;
 mod observations;
+mod own_writes;
 pub(crate) mod progress;
 mod revocation;
 mod staleness;
@@ -40,6 +41,7 @@ use self::loss_model::{Loss, LossModel};
 use self::metadata::MetadataChecker;
 pub(crate) use self::observations::LinkKey;
 use self::observations::Observations;
+use self::own_writes::OwnWritesChecker;
 use self::revocation::RevocationChecker;
 use self::staleness::StalenessChecker;
 use self::unreadable::UnreadableBlocks;
@@ -104,6 +106,7 @@ pub(crate) struct Checkers {
     pub history: HistoryChecker,
     pub unreadable: UnreadableBlocks,
     pub metadata: MetadataChecker,
+    pub own_writes: OwnWritesChecker,
     acknowledgement: AcknowledgementChecker,
     operation_times: OperationTimes,
     revocation: RevocationChecker,
@@ -124,6 +127,7 @@ impl Checkers {
             losses: LossModel::default(),
             history: HistoryChecker::default(),
             unreadable: UnreadableBlocks::default(),
+            own_writes: OwnWritesChecker::default(),
             acknowledgement: AcknowledgementChecker::default(),
             operation_times: OperationTimes::default(),
             revocation: RevocationChecker::default(),
@@ -150,6 +154,7 @@ impl Checkers {
         let (id, operation) = self.history.model.invoke(volume, view, request);
         let invocation =
             Invocation { id, owner, volume, view, export, request, invoked_at: self.now };
+        self.own_writes.record_invocation(client.node, &invocation);
         self.acknowledgement.record_invocation(
             &self.observations,
             &self.losses,
@@ -167,6 +172,11 @@ impl Checkers {
         let Self { observations, losses, .. } = self;
         self.revocation.check_reply(observations, invocation, result)?;
         self.history.check_reply(self.now, observations, losses, invocation, result)?;
+        let is_owner = observations
+            .get_membership(invocation.volume)
+            .is_some_and(|latest| latest.owner == invocation.owner);
+        let checks_read = is_owner && losses.must_report_losses(invocation.volume);
+        self.own_writes.check_reply(invocation, result, checks_read)?;
         if let Err(error) = result {
             self.acknowledgement.forget_operation(invocation.id);
             return completion::check_error(self, invocation, *error);
@@ -256,6 +266,7 @@ impl Checkers {
     pub fn observe_assignments(&mut self, node: NodeId, assignments: &Assignments) {
         for volume in &assignments.volumes {
             self.operation_times.record_spec(self.now, &volume.spec);
+            self.own_writes.record_spec(node, &volume.spec);
             self.observations.record_placement(&volume.spec);
             self.revocation.record_salvage_count(node, volume.spec.id, volume.spec.salvage_count);
         }
@@ -268,6 +279,7 @@ impl Checkers {
     /// An operator has accepted the losses of `plan`. That excuses only the volumes for which it names one.
     pub fn observe_accepted_plan(&mut self, plan: &RecoveryPlan, disks: &BTreeMap<String, DiskId>) {
         for recovery in plan.volumes.iter().filter(|recovery| recovery.loss.is_some()) {
+            self.revocation.lossy_recoveries.insert(recovery.id);
             if !self.metadata.has_every_report || self.losses.has_destroyed_evidence(recovery.id) {
                 self.losses.record_salvage(recovery.id);
                 self.metadata.record_accepted_loss(self.now, recovery, disks);
@@ -297,7 +309,7 @@ impl Checkers {
         let previous = previous.as_ref().unwrap_or(&membership);
         if self.metadata.is_excused_fork(volume, previous, &membership) {
             tracing::debug!("old metadata starts a second history without evidence");
-            self.losses.record_salvage(volume);
+            self.losses.record_undetectable_fork(volume);
         }
         let added =
             membership.healthy_set.iter().filter(|disk| !previous.healthy_set.contains(disk));
@@ -337,7 +349,12 @@ impl Checkers {
         let is_revocation = membership.min_export > previous.min_export
             && earlier_commits.all(|(_, commit)| commit.min_export != membership.min_export);
         let is_salvage = self.revocation.take_pending_salvage(volume, &membership);
-        if is_revocation && !has_lost_writes && !may_have_lost_writes && !is_salvage {
+        let is_lossy_recovery = is_revocation
+            && membership.epoch != previous.epoch
+            && self.revocation.lossy_recoveries.remove(&volume);
+        if is_revocation
+            && !(has_lost_writes || may_have_lost_writes || is_salvage || is_lossy_recovery)
+        {
             let message = format!("{membership:?} revokes an export that has lost no write");
             return CheckerKind::Revocation.report_violation(message);
         }

@@ -1,6 +1,6 @@
 //! An export is revoked only after a fault has destroyed a synced copy of a write that the controller
 //! no longer keeps, or by a new owner after a takeover in which no member proved its continuity, or by
-//! a salvage. From then on, none of its requests succeeds.
+//! a salvage or a recovery whose plan names a loss. From then on, none of its requests succeeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +23,8 @@ pub(super) struct RevocationChecker {
     /// The stores for which at least one open did.
     once_proven_stores: BTreeSet<(DiskId, ShardKey, Epoch)>,
     salvages: BTreeMap<VolumeId, AssignedSalvages>,
+    /// The volumes for which an accepted recovery plan has named a loss. Each explains one revocation.
+    pub lossy_recoveries: BTreeSet<VolumeId>,
 }
 
 /// Values of [`pipevol_protocol::VolumeSpec::salvage_count`], which returns to 0 when a salvage is withdrawn.

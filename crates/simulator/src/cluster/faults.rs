@@ -27,6 +27,8 @@ pub struct CommitFaults {
     /// The controller sees a failure, and the commit arrives `late_request_delay` later.
     pub late_request_probability: f64,
     pub late_request_delay: Duration,
+    /// Commits pass the assignments of a controller node, as while it drains a client.
+    pub assignment_delay: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -145,6 +147,7 @@ impl Cluster {
     pub fn cut_power(&mut self, node: NodeId) -> CheckResult {
         self.end_process(node, HostState::PoweredOff)?;
         self.context.boot_ids.entry(node).or_default().0 += 1;
+        self.context.checkers.own_writes.record_power_loss(node);
         if let Some(replica) = self.replicas.get_mut(&node) {
             // A disk that is out of the host loses its witnesses too.
             let disks = std::mem::take(&mut replica.witnesses).into_keys().map(|(disk, _)| disk);

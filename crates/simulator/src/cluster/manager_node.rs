@@ -187,6 +187,12 @@ impl ManagerProcess {
             self.held_outputs.pop_front_if(|(count, _)| *count <= self.stored_write_count)
         {
             match output {
+                Output::Message(route, message @ Message::Assignments(_))
+                    if matches!(route.to.node, NodeId::Controller(_)) =>
+                {
+                    let start = context.environment.now + context.commit_faults.assignment_delay;
+                    context.environment.send_message_after(route, message, start);
+                }
                 Output::Message(route, message) => context.environment.send_message(route, message),
                 Output::Membership(volume, membership) => {
                     context.checkers.observe_membership(volume, membership)?;

@@ -353,6 +353,11 @@ impl Cluster {
         &mut self.context.checkers
     }
 
+    /// Whether clients survive a power loss of the controller's host.
+    pub(crate) fn has_remote_clients(&self) -> bool {
+        matches!(self.context.config.transport, Transport::Tcp)
+    }
+
     pub(crate) fn get_step_count(&self) -> u64 {
         self.step_count
     }

@@ -35,6 +35,8 @@ pub(crate) enum FaultKind {
     ClusterPowerLoss,
     /// The replica nodes lose power one after another, while the last one cannot sync.
     StaggeredPowerLoss,
+    /// No replica node can sync. One crashes, and then the others lose power and the controllers crash.
+    PowerLossAfterEviction,
     /// Every replica node gets an old image, and the controllers may crash.
     ClusterRollback,
     ControllerCrash,
@@ -64,7 +66,7 @@ impl FaultKind {
         Self::AbandonedConnection, Self::ExtraConnection, Self::StalledRequests, Self::ClockRate,
         Self::Freeze, Self::StaggeredPowerLoss, Self::ClusterRollback, Self::IndexDamage,
         Self::ClusterDamage, Self::RestoredMetadata, Self::UnmarkedMetadata, Self::EmptyMetadata,
-        Self::ForkedHistory, Self::ClusterFullDisks,
+        Self::ForkedHistory, Self::ClusterFullDisks, Self::PowerLossAfterEviction,
     ];
 
     pub fn affects_one_replica(self) -> bool {

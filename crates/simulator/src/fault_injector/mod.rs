@@ -40,6 +40,10 @@ pub(crate) struct FaultConfig {
 /// The end of a fault, or its next step.
 enum Repair {
     CutPower(NodeId),
+    KillNode {
+        node: NodeId,
+        start_at: Time,
+    },
     AbandonConnection {
         client: ClientInfo,
         stall_ends_at: Time,
@@ -95,6 +99,10 @@ impl FaultInjector {
         for (_, repair) in Vec::from_iter(self.repairs.extract_if(.., |(time, _)| *time <= now)) {
             match repair {
                 Repair::StartNode(node) => cluster.start_node(node),
+                Repair::KillNode { node, start_at } => {
+                    cluster.kill_node(node)?;
+                    self.repairs.push((start_at, Repair::StartNode(node)));
+                }
                 Repair::CutPower(node) => {
                     cluster.cut_power(node)?;
                     cluster.set_disk_faults(node, DiskFaults::default());
@@ -159,6 +167,7 @@ impl FaultInjector {
                 self.stagger_power_loss(cluster, replica);
                 Vec::new()
             }
+            FaultKind::PowerLossAfterEviction => self.cut_power_after_eviction(cluster, replica),
             FaultKind::ClusterDamage => {
                 self.damage_cluster(cluster, replica);
                 Vec::new()
@@ -201,11 +210,17 @@ impl FaultInjector {
                 Vec::from_iter(self.inject_node_fault(cluster, kind, NodeId::Manager)?)
             }
             FaultKind::UnreliableCommits => {
-                cluster.set_commit_faults(CommitFaults {
+                let mut faults = CommitFaults {
                     lost_reply_probability: self.random.choose_value(&[0.0, 0.5, 1.0]),
                     late_request_probability: self.random.choose_value(&[0.0, 0.5, 1.0]),
                     late_request_delay: self.sample_duration(),
-                });
+                    ..Default::default()
+                };
+                // Either the commits or the assignments are late.
+                if faults.late_request_probability == 0.0 {
+                    faults.assignment_delay = faults.late_request_delay;
+                }
+                cluster.set_commit_faults(faults);
                 vec![Repair::RemoveCommitFaults]
             }
             FaultKind::LinkReset => {
@@ -275,6 +290,25 @@ impl FaultInjector {
             time += self.sample_duration();
             self.repairs.push((time, Repair::CutPower(node)));
         }
+    }
+
+    fn cut_power_after_eviction(
+        &mut self,
+        cluster: &mut Cluster,
+        evicted_node: NodeId,
+    ) -> Vec<Repair> {
+        let crash_at = cluster.get_time() + self.sample_delay();
+        let power_loss_at = crash_at + self.sample_duration();
+        for node in cluster.list_replica_nodes() {
+            cluster.set_disk_faults(node, DiskFaults { stalls_syncs: true, ..Default::default() });
+            self.repairs.push(match node == evicted_node {
+                true => (crash_at, Repair::KillNode { node, start_at: power_loss_at }),
+                false => (power_loss_at, Repair::CutPower(node)),
+            });
+        }
+        self.repairs.push((power_loss_at, Repair::RemoveDiskFaults(evicted_node)));
+        self.repairs.push((power_loss_at, Repair::RestartNodes(cluster.list_controller_nodes())));
+        Vec::new()
     }
 
     fn inject_disk_fault(

@@ -15,11 +15,11 @@ use rand::prelude::*;
 
 use crate::support::*;
 
-fn back_up_metadata(simulation: &Simulation) -> Records {
+pub fn back_up_metadata(simulation: &Simulation) -> Records {
     prepare_restored_records(simulation.cluster.get_metadata().clone()).unwrap()
 }
 
-fn call_manager<T>(
+pub fn call_manager<T>(
     simulation: &mut Simulation,
     call: impl Fn(&mut Manager, Instant) -> T,
 ) -> CheckResult<T> {
@@ -38,7 +38,7 @@ fn describe_volume(simulation: &mut Simulation, volume: VolumeId) -> CheckResult
 }
 
 /// Asserts that no volume stays in recovery mode.
-fn recover_metadata(simulation: &mut Simulation, accepts_losses: bool) -> CheckResult {
+pub fn recover_metadata(simulation: &mut Simulation, accepts_losses: bool) -> CheckResult {
     simulation.run_for(SECOND)?;
     simulation.execute_command(AdminRequest::RecoverMetadata { accepts_losses })?;
     simulation.run_for(2 * SECOND)?;

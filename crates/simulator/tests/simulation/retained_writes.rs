@@ -9,7 +9,7 @@ use crate::support::*;
 const WRITE_COUNT: u64 = 8;
 
 /// Returns the disk's current image.
-fn stall_syncs(simulation: &mut Simulation, node: NodeId) -> DiskImage {
+pub fn stall_syncs(simulation: &mut Simulation, node: NodeId) -> DiskImage {
     simulation
         .cluster
         .set_disk_faults(node, DiskFaults { stalls_syncs: true, ..Default::default() });
@@ -25,7 +25,7 @@ fn write_without_flush(simulation: &mut Simulation) -> CheckResult<Vec<u8>> {
 }
 
 /// A power loss keeps a random part of the unsynced writes. This one keeps none since `synced_image`.
-fn lose_unsynced_writes(
+pub fn lose_unsynced_writes(
     simulation: &mut Simulation,
     node: NodeId,
     synced_image: DiskImage,

@@ -7,6 +7,7 @@
 mod assessment;
 mod driver;
 mod evidence;
+mod exports;
 mod guards;
 mod names;
 mod plan;
@@ -151,7 +152,7 @@ impl Recovery {
 
     /// A serving controller's membership is adopted, and it commits to that until the record is rewritten.
     fn plan_commit(&self, view: ClusterView, name: &str, request: &CommitRequest) -> CommitOutcome {
-        let CommitRequest { volume: id, expected, membership: proposal } = request;
+        let CommitRequest { volume: id, expected, membership: proposal, .. } = request;
         let assessment = self.assess_volume(view, *id, None);
         let current = &assessment.membership;
         let Some(description) = assessment.description.filter(|_| {

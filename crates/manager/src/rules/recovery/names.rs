@@ -32,7 +32,7 @@ impl Renaming {
     /// The export of a deleted volume could take the address and the clients of its successor's.
     pub fn apply_to(&self, record: &mut VolumeRecord) {
         (record.name, record.ambiguous_name) = (self.new_name.clone(), self.ambiguous_name.clone());
-        record.exports.clear();
+        record.remove_exports();
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pipevol_api::NodeRole;
 use pipevol_protocol::{
-    Checksum, DiskId, Epoch, IntentAction, Membership, OwnerId, RecordStamp, Revision, View, Writer,
+    Checksum, DiskId, Epoch, IntentAction, Membership, OwnerId, RecordStamp, Revision,
 };
 
 use super::assessment::Assessment;
@@ -53,11 +53,12 @@ impl Assessment<'_> {
     ) -> Option<Rewrite> {
         let mut record = self.description?.clone();
         if !self.is_controller_node(&record.controller) {
-            (record.controller, record.exports) = (spare_controller?, Vec::new());
+            record.controller = spare_controller?;
+            record.remove_exports();
         }
         if let Some(recorded) = self.record {
             if self.is_renamed_to(&recorded.name) {
-                record.exports.clear();
+                record.remove_exports();
             }
             (record.name, record.ambiguous_name) =
                 (recorded.name.clone(), recorded.ambiguous_name.clone());
@@ -79,10 +80,11 @@ impl Assessment<'_> {
         record.takeover_revision = if is_new_epoch { membership.revision } else { Revision(0) };
         (record.membership, record.refused_revision, record.clone_source) =
             (membership, None, None);
-        // The commit of the writer may have reached no node's disk.
-        let export = record.find_export(View::Head).map(|export| export.spec.id);
-        if is_new_epoch && record.membership.writer.map(|writer| writer.export) != export {
-            record.membership.writer = export.map(|export| Writer { export, client_boot_id: None });
+        if is_new_epoch {
+            self.update_writer(&mut record);
+        }
+        if needs_salvage || (is_new_epoch && options.accepts_losses && self.may_give_up_writes()) {
+            self.fail_exports(&mut record);
         }
         record.replicas.retain(|replica| self.view.disks.contains_key(&replica.disk));
         for disk in record.membership.healthy_set.clone() {
@@ -103,7 +105,7 @@ impl Assessment<'_> {
     /// Also returns [`Rewrite::needs_salvage`].
     fn build_membership(&self, options: RewriteOptions) -> (Membership, bool) {
         let mut membership = self.membership.clone();
-        let has_conflict = self.has_fork() || !self.list_conflicting_nodes().is_empty();
+        let has_conflict = self.has_conflict();
         if self.keeps_controller() && !(options.accepts_losses && has_conflict) {
             return (membership, false);
         }
@@ -135,11 +137,6 @@ impl Assessment<'_> {
         let abandons_others = options.accepts_losses
             && (has_conflict || has_unreported_node || !missing_members.is_empty());
         membership.may_lack_writes |= self.has_possible_loss();
-        // The takeover then fails an export whose client may have seen what is given up.
-        // The history of a serving controller continues.
-        membership.may_lack_writes |= abandons_others
-            && self.find_serving_node().is_none()
-            && (has_conflict || !missing_members.is_empty());
         let mut stamps =
             BTreeSet::from_iter(self.iter_other_stamps().chain(membership.iter_epoch_ends()));
         let recorded =

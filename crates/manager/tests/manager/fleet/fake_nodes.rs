@@ -140,6 +140,7 @@ impl Fleet {
     ) -> Result<CommitOutcome, ApiError> {
         membership.revision = membership.revision.successor();
         let request = CommitRequest {
+            spec_version: volume.spec.description.version,
             volume: volume.spec.id,
             expected: volume.membership.get_stamp(),
             membership,
@@ -165,7 +166,11 @@ impl Fleet {
             return membership;
         }
         membership.watermarks = vec![Position { epoch: membership.epoch, sequence: Sequence(1) }];
-        let writer = spec.head_export.map(|export| Writer { export, client_boot_id: None });
+        let writer = spec.head_export.map(|export| Writer {
+            export,
+            client_boot_id: None,
+            state: Default::default(),
+        });
         membership.writer = writer.or(membership.writer);
         let members = &mut membership.healthy_set;
         members.retain(|disk| usable.contains_key(disk));

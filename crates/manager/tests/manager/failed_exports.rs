@@ -1,0 +1,73 @@
+//! Which commits may decide about an export, and which requests end its failure.
+
+use pipevol_api::ErrorCode::FailedPrecondition;
+use pipevol_api::{AttachRequest, Frontend};
+use pipevol_manager::rules::{SnapshotAction, VolumeAction};
+use pipevol_protocol::{CommitOutcome, ExportId, OwnerId, VolumeSpec};
+
+use crate::fleet::{Fleet, assert_refused};
+use crate::volume_commands::{attach_volume, build_commit, create_fleet, send_commit};
+
+fn get_spec<'a>(fleet: &'a Fleet, node: &str) -> &'a VolumeSpec {
+    &fleet.nodes[node].assignments.volumes[0].spec
+}
+
+/// Returns the export of `db` on `c0`.
+fn create_attached_fleet() -> (Fleet, ExportId) {
+    let mut fleet = create_fleet();
+    attach_volume(&mut fleet, None, false).unwrap();
+    let export = get_spec(&fleet, "c0").head_export.unwrap();
+    (fleet, export)
+}
+
+#[test]
+fn old_specification_commits_an_eviction_but_no_takeover_and_no_writer() {
+    let (mut fleet, _) = create_attached_fleet();
+    let takeover = build_commit(&fleet, |membership| {
+        membership.begin_epoch(membership.epoch.successor(1), OwnerId(99))
+    });
+    let writer_change = build_commit(&fleet, |membership| membership.writer = None);
+    let eviction = build_commit(&fleet, |membership| membership.healthy_set.truncate(2));
+    fleet.change_volume("db", VolumeAction::Detach).unwrap();
+    for request in [&takeover, &writer_change] {
+        assert_eq!(send_commit(&mut fleet, "c0", request), Ok(CommitOutcome::Outdated));
+    }
+    let outcome = send_commit(&mut fleet, "c0", &eviction);
+    assert!(matches!(outcome, Ok(CommitOutcome::Current(stored)) if stored.healthy_set.len() == 2));
+}
+
+#[test]
+fn forced_attach_that_cannot_listen_is_no_detach() {
+    let (mut fleet, first_export) = create_attached_fleet();
+    let build_request = |frontend| {
+        let (node, frontend) = (Some("c1".into()), Some(frontend));
+        VolumeAction::Attach(AttachRequest { node, frontend, force: true, ..Default::default() })
+    };
+    let result = fleet.change_volume("db", build_request(Frontend::VhostUserBlk));
+    assert_refused(result, FailedPrecondition, "cannot bind");
+    fleet.change_volume("db", build_request(Frontend::Nbd)).unwrap();
+    assert_eq!(get_spec(&fleet, "c1").replaced_export, Some(first_export));
+}
+
+#[test]
+fn forced_attach_of_a_snapshot_replaces_the_export_of_the_moved_head() {
+    let (mut fleet, first_export) = create_attached_fleet();
+    fleet.change_snapshot("db", "old", SnapshotAction::Create).unwrap();
+    let request = AttachRequest { node: Some("c1".into()), force: true, ..Default::default() };
+    fleet.change_snapshot("db", "old", SnapshotAction::Attach(request)).unwrap();
+    let spec = get_spec(&fleet, "c1");
+    assert!(spec.head_export > Some(first_export));
+    assert_eq!(spec.replaced_export, Some(first_export));
+}
+
+#[test]
+fn forced_attach_with_tls_revokes_the_earlier_credential() {
+    let mut fleet = create_fleet();
+    let exports = [false, false, true].map(|force| {
+        let listen = "127.0.0.1:10809".parse().ok();
+        let request = AttachRequest { listen, tls: true, force, ..Default::default() };
+        fleet.change_volume("db", VolumeAction::Attach(request)).unwrap();
+        get_spec(&fleet, "c0").head_export
+    });
+    assert!(exports[0] == exports[1] && exports[1] < exports[2], "{exports:?}");
+}

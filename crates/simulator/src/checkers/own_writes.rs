@@ -1,0 +1,131 @@
+//! A client never reads data that is older than its own acknowledged write, flushed or not.
+//!
+//! The history checker allows a rollback after a power loss, a salvage or a lossy recovery. Only a new
+//! client may see it: the export of one that survives must fail.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use pipevol_checker::{OperationId, Request, SECTOR_SIZE, Value};
+use pipevol_protocol::{ExportId, OperationResult, Output, View, VolumeId, VolumeSpec};
+
+use super::{CheckResult, CheckerKind, Invocation};
+use crate::message::NodeId;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ClientLifetime {
+    /// It ends with its export, or with a power loss of the controller's host.
+    Local { export: ExportId, node: NodeId, boot_count: u64 },
+    /// It follows each forced attach, and ends with a detach.
+    Remote { first_export: ExportId },
+}
+
+struct MutationRecord {
+    client: ClientLifetime,
+    bytes: Range<u64>,
+    value: Value,
+    /// The last operation that was invoked before the acknowledgement.
+    acknowledged_after: Option<OperationId>,
+}
+
+impl MutationRecord {
+    fn precedes(&self, operation: OperationId) -> bool {
+        self.acknowledged_after.is_some_and(|id| id < operation)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct OwnWritesChecker {
+    /// For each export of a head: the first export since the last detach, if its client is remote.
+    exports: BTreeMap<(NodeId, VolumeId, ExportId), Option<ExportId>>,
+    boot_counts: BTreeMap<NodeId, u64>,
+    mutations: BTreeMap<VolumeId, BTreeMap<OperationId, MutationRecord>>,
+    readers: BTreeMap<OperationId, ClientLifetime>,
+    last_operation: OperationId,
+}
+
+impl OwnWritesChecker {
+    pub fn record_power_loss(&mut self, node: NodeId) {
+        *self.boot_counts.entry(node).or_default() += 1;
+    }
+
+    pub(super) fn record_spec(&mut self, node: NodeId, spec: &VolumeSpec) {
+        if let Some(export) = spec.head_export {
+            let first_export = spec.replaced_export.unwrap_or(export);
+            self.exports
+                .insert((node, spec.id, export), (!spec.has_local_client).then_some(first_export));
+        }
+    }
+
+    pub(super) fn record_invocation(&mut self, node: NodeId, invocation: &Invocation) {
+        let Invocation { id, volume, view, export, request, .. } = *invocation;
+        self.last_operation = id;
+        if view != View::Head {
+            return;
+        }
+        let boot_count = self.boot_counts.get(&node).copied().unwrap_or_default();
+        let client = match self.exports[&(node, volume, export)] {
+            Some(first_export) => ClientLifetime::Remote { first_export },
+            None => ClientLifetime::Local { export, node, boot_count },
+        };
+        let value = match request {
+            Request::Write { .. } => Value::Write(id),
+            Request::Zero { .. } => Value::Zero,
+            Request::Read { .. } => {
+                self.readers.insert(id, client);
+                return;
+            }
+            Request::Flush | Request::BlockStatus { .. } => return,
+        };
+        let bytes = request.get_byte_range();
+        let record = MutationRecord { client, bytes, value, acknowledged_after: None };
+        self.mutations.entry(volume).or_default().insert(id, record);
+    }
+
+    /// Without `checks_read`, only an acknowledgement is recorded.
+    pub(super) fn check_reply(
+        &mut self,
+        invocation: &Invocation,
+        result: &OperationResult,
+        checks_read: bool,
+    ) -> CheckResult {
+        let mutations = self.mutations.entry(invocation.volume).or_default();
+        if let (Some(mutation), Ok(_)) = (mutations.get_mut(&invocation.id), result) {
+            mutation.acknowledged_after = Some(self.last_operation);
+        }
+        match (self.readers.remove(&invocation.id), result) {
+            (Some(client), Ok(Output::Data(buffers))) if checks_read => {
+                check_read(mutations, client, invocation, &buffers.concat())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn check_read(
+    mutations: &BTreeMap<OperationId, MutationRecord>,
+    client: ClientLifetime,
+    read: &Invocation,
+    data: &[u8],
+) -> CheckResult {
+    let bytes = read.request.get_byte_range();
+    let overlapping = Vec::from_iter(mutations.iter().rev().filter(|(_, mutation)| {
+        mutation.bytes.start < bytes.end && bytes.start < mutation.bytes.end
+    }));
+    for (offset, value) in bytes.step_by(SECTOR_SIZE as usize).zip(Value::decode_sectors(data)) {
+        let mut versions =
+            overlapping.iter().filter(|(_, mutation)| mutation.bytes.contains(&offset));
+        let own_mutation = versions
+            .clone()
+            .find(|(_, mutation)| mutation.client == client && mutation.precedes(read.id));
+        if let Some((id, _)) = own_mutation
+            && !versions.any(|(_, mutation)| mutation.value == value && !mutation.precedes(**id))
+        {
+            return CheckerKind::Revocation.report_violation(format!(
+                "{read:?} returned {value} at offset {offset}, which is older than mutation {id} \
+                 of the same client, so its export must fail"
+            ));
+        }
+    }
+    Ok(())
+}
