@@ -19,7 +19,8 @@ write counted toward no limit of its shard while it waited for the read of its b
 
 ## Tests
 
-`small_requests.rs` of the end-to-end tests. Without the fix, the writes made the controller grow by 265 MiB, against 114 MiB.
+`small_requests.rs` of the end-to-end tests. Without the fix, the writes made the controller grow by 265 MiB, against 114 MiB,
+and the reads by 139 MiB, against 71 MiB. In one run each, the two original cases now grow it by 53 and 94 MiB.
 
 ## Cost
 

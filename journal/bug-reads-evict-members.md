@@ -29,6 +29,8 @@ at the I/O timeout. Another such model saw evictions after a burst of 96,000 sma
 evictions, and `burst_of_small_reads_delays_no_write` failed. The third test there passes on both, and shows that a disk that hangs
 under this load is still evicted within 5.2 s.
 
+In two runs of the original scan, none was evicted. The client read 6,728 blocks/s in the second, against 2,900 before.
+
 ## Cost
 
 A shard has at most 1,024 small reads in flight on each member, where a store ran up to 4,096. On saturated disks, a read on a

@@ -297,9 +297,24 @@ pub struct ExportSpec {
     /// An NBD export serves one connection at a time, and each handshake fences its predecessor.
     #[serde(default)]
     pub is_single_connection: bool,
+    /// The NBD names to refuse, because a client of an earlier export on the same port may use them.
+    /// Only an assignment has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ambiguous_names: Vec<String>,
 }
 
 impl ExportSpec {
+    /// The names that an NBD client may use. The first is that of the URI.
+    pub fn list_nbd_names(&self, volume: VolumeId) -> Vec<String> {
+        let unique_name = match self.view {
+            View::Head => format!("{}/{volume}", self.name),
+            View::Snapshot(snapshot) => format!("{}/{volume}-{snapshot}", self.name),
+        };
+        let [name, default_name] = [self.name.clone(), String::new()]
+            .map(|name| Some(name).filter(|name| !self.ambiguous_names.contains(name)));
+        [name, Some(unique_name), default_name].into_iter().flatten().collect()
+    }
+
     /// A Unix socket with a single connection may lead to another host, through a proxy.
     pub fn has_local_client(&self) -> bool {
         self.listen.is_none() && !self.is_single_connection

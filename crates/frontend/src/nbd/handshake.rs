@@ -12,7 +12,7 @@ const MAX_OPTION_BYTES: u32 = 64 << 10;
 const MAX_OPTION_COUNT: usize = 256;
 const EXPORT_NAME_PADDING_BYTES: usize = 124;
 
-/// The one export that a listening socket offers. It is also the default export.
+/// The one export that a listening socket offers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Export {
     pub name: String,
@@ -51,6 +51,7 @@ enum TlsState {
 #[derive(Debug)]
 pub struct Handshake {
     export: Export,
+    aliases: Vec<String>,
     tls: TlsState,
     offers_multi_conn: bool,
     client_flags: Option<u32>,
@@ -69,12 +70,18 @@ impl Handshake {
         output.extend_from_slice(greeting.as_bytes());
         Self {
             export,
+            aliases: vec![String::new()],
             tls: TlsState::Unsupported,
             offers_multi_conn: true,
             client_flags: None,
             option_count: 0,
             transmission: Transmission::default(),
         }
+    }
+
+    /// Replaces the other names of the export. At first that is the empty name, of the default export.
+    pub fn set_aliases(&mut self, aliases: Vec<String>) {
+        self.aliases = aliases;
     }
 
     /// Selects the specification's FORCEDTLS mode. Call it before the first message.
@@ -268,10 +275,11 @@ impl Handshake {
     }
 
     fn check_export_name(&self, name: &[u8]) -> Result<(), OptionError> {
-        if name.is_empty() || name == self.export.name.as_bytes() {
+        if self.aliases.iter().chain([&self.export.name]).any(|known| known.as_bytes() == name) {
             return Ok(());
         }
-        Err(OptionError { reply_type: REP_ERR_UNKNOWN, message: "no export has this name" })
+        let message = "no export has this name; use the URI that the attach command prints";
+        Err(OptionError { reply_type: REP_ERR_UNKNOWN, message })
     }
 
     fn build_export_info(&self) -> ExportInfo {

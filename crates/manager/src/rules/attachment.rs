@@ -247,6 +247,7 @@ fn build_export_spec(
         listen,
         requires_tls,
         is_single_connection,
+        ambiguous_names: Vec::new(),
     };
     validate_export(&spec).map(|()| spec)
 }

@@ -11,6 +11,7 @@ mod disk_states;
 mod disks;
 mod enforcement;
 mod event_log;
+mod export_ports;
 mod isolation;
 mod joins;
 mod maintenance;
@@ -124,6 +125,7 @@ pub struct Manager {
     ending_rebuilds: BTreeMap<(VolumeId, DiskId), u64>,
 
     revocations: Revocations,
+    export_ports: BTreeMap<SocketAddr, export_ports::ExportPortRecord>,
     standby_addresses: BTreeMap<String, SocketAddr>,
     placement: Placement,
     /// The volumes whose placement must be checked again, by the size of their healthy set.
@@ -159,6 +161,7 @@ impl Manager {
             tombstones: BTreeMap::new(),
             rebuilds: BTreeMap::new(),
             revocations: Revocations::new(),
+            export_ports: BTreeMap::new(),
             standby_addresses: BTreeMap::new(),
             placement: Placement::default(),
             repair_queue: BTreeSet::new(),
@@ -168,8 +171,8 @@ impl Manager {
             changed_nodes: BTreeSet::new(),
         };
         let records = migration::migrate_records(records, &mut manager.write_queue)?;
-        manager.write_queue.start_group();
         for record in records::decode_records(&records)? {
+            manager.write_queue.start_group();
             manager.load_record(now, record);
         }
         let name = manager.options.name.clone();
@@ -195,6 +198,7 @@ impl Manager {
                 self.index_node(&name);
             }
             Record::Revocation(record) => self.load_revocation(record),
+            Record::ExportPort(record) => _ = self.export_ports.insert(record.address, record),
             Record::Disk(record) => {
                 let id = record.id;
                 self.get_node_mut(&record.node).disks.insert(id);

@@ -15,6 +15,7 @@ use pipevol_protocol::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::export_ports::ExportPortRecord;
 use super::migration::migrate_records;
 use super::write_queue::{WriteQueue, Writes};
 
@@ -287,7 +288,8 @@ impl VolumeRecord {
     ) -> Option<Self> {
         let VolumeDescription { version, json, tag } = description;
         let json = Some(json).filter(|json| key.compute_description_tag(json) == *tag)?;
-        let (record, snapshots): (Self, _) = serde_json::from_str(json).ok()?;
+        let (mut record, snapshots): (Self, _) = serde_json::from_str(json).ok()?;
+        record.limit_old_tls_export(json);
         ((record.id, record.description_version) == (id, *version))
             .then_some(Self { snapshots, ..record })
     }
@@ -416,6 +418,7 @@ impl StoredRecord for Event {
 pub(super) enum Record {
     Node(NodeRecord),
     Revocation(RevocationRecord),
+    ExportPort(ExportPortRecord),
     Disk(DiskRecord),
     Volume(Box<VolumeRecord>),
     Recovery(RecoveryRecord),
@@ -441,7 +444,10 @@ pub(super) fn decode_records(records: &Records) -> Result<Vec<Record>, DecodeErr
                     && volume.membership.healthy_set.iter().all(|disk| volume.is_placed(*disk))
             }
             Record::Tombstone(tombstone) => disk_ids.contains(&tombstone.disk),
-            Record::Revocation(_) | Record::Recovery(_) | Record::Event(_) => true,
+            Record::Revocation(_)
+            | Record::ExportPort(_)
+            | Record::Recovery(_)
+            | Record::Event(_) => true,
         };
         if !has_valid_references {
             let reason = "it refers to a node or disk that has no record".into();
@@ -466,6 +472,7 @@ fn decode_record(records: &Records, key: &str) -> Result<Option<Record>, DecodeE
     Ok(Some(match key.split('/').next() {
         Some("nodes") => Record::Node(decode_value(records, key)?),
         Some("revocations") => Record::Revocation(decode_value(records, key)?),
+        Some("export-ports") => Record::ExportPort(decode_value(records, key)?),
         Some("disks") => Record::Disk(decode_value(records, key)?),
         Some("volumes") => Record::Volume(decode_volume(records, key)?.into()),
         Some("memberships" | "snapshots") => return Ok(None),

@@ -301,6 +301,7 @@ impl Manager {
             export_failure: None,
         };
         self.volumes.insert(id, Box::new(volume));
+        self.claim_export_names(id);
         self.index_closing_exports(id);
         self.track_rebuilds(now, id);
         self.notify_controller(id);
@@ -339,6 +340,7 @@ impl Manager {
         if record.snapshots != previous_snapshots {
             self.write_queue.put_record(&record.to_snapshot_list_record());
         }
+        self.claim_export_names(id);
     }
 
     /// Stores any change, and sends it to the volume's controller.

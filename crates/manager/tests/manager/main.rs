@@ -8,6 +8,7 @@ mod disks;
 mod enforcement;
 mod etcd_cluster;
 mod failed_exports;
+mod export_upgrades;
 mod fleet;
 mod joins;
 mod maintenance;

@@ -34,19 +34,24 @@ pub struct ConnectionSet {
     /// Oldest first.
     members: Arc<RwLock<Vec<Arc<Member>>>>,
     is_single_connection: bool,
+    /// The `open_at` of the latest connection that was added, which may have ended since.
+    latest_open_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl ConnectionSet {
     pub fn new(is_single_connection: bool) -> Self {
-        Self { members: Arc::default(), is_single_connection }
+        Self { members: Arc::default(), is_single_connection, latest_open_at: Arc::default() }
     }
 
     /// The client must not have closed `socket` before `open_at`.
+    ///
+    /// A single-connection export returns `None` if it has served a later connection, since the client
+    /// may have abandoned this one for it.
     pub fn add_connection(
         &self,
         socket: Arc<dyn AsFd + Send + Sync>,
         open_at: Instant,
-    ) -> ConnectionHandle {
+    ) -> Option<ConnectionHandle> {
         let state = SocketState {
             open_at,
             input_ended_before: None,
@@ -55,6 +60,12 @@ impl ConnectionSet {
         };
         let member = Arc::new(Member { socket, state: state.into() });
         let mut members = self.members.write().unwrap_or_else(PoisonError::into_inner);
+        let mut latest_open_at = lock_mutex(&self.latest_open_at);
+        if self.is_single_connection && Some(open_at) < *latest_open_at {
+            tracing::debug!("refused a client: a later connection has completed its handshake");
+            return None;
+        }
+        *latest_open_at = Some(open_at);
         for predecessor in members.iter().filter(|_| self.is_single_connection) {
             lock_mutex(&predecessor.state).is_displaced = true;
             // Wakes the task that reads the socket. A socket that was reset reports an error, and
@@ -63,7 +74,7 @@ impl ConnectionSet {
         }
         members.push(member.clone());
         poll_members(&members);
-        ConnectionHandle { set: self.clone(), member }
+        Some(ConnectionHandle { set: self.clone(), member })
     }
 
     /// Updates the state of every connection, with one system call.

@@ -91,7 +91,7 @@ impl ExportSet {
     }
 
     pub fn list_reports(&self) -> Vec<ExportReport> {
-        self.exports.iter().map(Export::build_report).collect()
+        self.exports.iter().map(|export| export.build_report(self.volume)).collect()
     }
 }
 
@@ -134,18 +134,18 @@ impl Export {
             Frontend::VhostUserBlk => Server::Vhost(VhostServer::new(spec.clone(), permits)),
         };
         let export = Self { spec, socket_path, socket_mode, listener, credential, server };
-        tracing::info!(state = ?export.build_report().state, "export added");
+        tracing::info!(state = ?export.build_report(set.volume).state, "export added");
         export
     }
 
-    fn build_report(&self) -> ExportReport {
+    fn build_report(&self, volume: VolumeId) -> ExportReport {
         let state = match &self.listener {
             Ok(_) if self.spec.frontend == Frontend::VhostUserBlk => {
                 ExportState::Listening { uri: self.socket_path.display().to_string() }
             }
-            Ok(listener) => {
-                ExportState::Listening { uri: listener.format_nbd_uri(&self.spec.name) }
-            }
+            Ok(listener) => ExportState::Listening {
+                uri: listener.format_nbd_uri(&self.spec.list_nbd_names(volume)[0]),
+            },
             Err(failure) => ExportState::Failed { reason: failure.reason.clone() },
         };
         ExportReport { id: self.spec.id, state }

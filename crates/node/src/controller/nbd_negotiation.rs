@@ -30,6 +30,7 @@ const UNIX_SEND_BUFFER_BYTES: usize = 2 << 20;
 /// Dropping it abandons the handshakes.
 pub struct NbdServer {
     spec: ExportSpec,
+    volume: VolumeId,
     /// Accepts only the client certificates of this export.
     tls: Option<Arc<ServerConfig>>,
     permits: Arc<Semaphore>,
@@ -50,7 +51,7 @@ impl NbdServer {
         let tls = spec.requires_tls.then(|| credential.build_nbd_server_config(is_client));
         let handshakes = HandshakeSet::new(MAX_PENDING_HANDSHAKES);
         let connections = ConnectionSet::new(spec.is_single_connection);
-        Self { spec, tls, permits, connections, handshakes, warned_at: None }
+        Self { spec, volume, tls, permits, connections, handshakes, warned_at: None }
     }
 
     pub fn start_handshake(&mut self, socket: ClientSocket, volume_size_bytes: u64) {
@@ -60,13 +61,15 @@ impl NbdServer {
             return;
         }
         let (export, permits) = (self.spec.clone(), self.permits.clone());
+        let mut names = export.list_nbd_names(self.volume);
         let description = nbd::Export {
-            name: export.name.clone(),
+            name: names.remove(0),
             size_bytes: export.snapshot_size_bytes.unwrap_or(volume_size_bytes),
             is_read_only: export.view != View::Head,
         };
         let mut greeting = Vec::new();
         let mut handshake = Handshake::new(description, &mut greeting);
+        handshake.set_aliases(names);
         if export.is_single_connection {
             handshake.disable_multi_conn();
         }
@@ -81,7 +84,7 @@ impl NbdServer {
                 Err(error) => return Some(Err(error)),
             };
             let permit = permit.unwrap_or_else(|| acquire_permit(permits))?;
-            let connection = connections.add_connection(stream.share_socket(), open_at);
+            let connection = connections.add_connection(stream.share_socket(), open_at)?;
             connection.wait_for_predecessors(|state| state.is_displaced).await;
             let transport = ClientTransport::Nbd(stream, transmission, connection);
             Some(Ok(NegotiatedClient { export, transport, open_at, permit }))

@@ -151,12 +151,14 @@ impl Connection {
 
     /// This connection may resubmit the requests of a closed one, so it waits until the queues of that
     /// one have stopped and withdrawn their unsequenced writes.
-    async fn complete_handshake(&mut self, open_at: Instant) -> Arc<ConnectionHandle> {
-        let handle = self.handle.get_or_insert_with(|| {
-            self.export.connections.add_connection(self.socket.clone(), open_at).into()
-        });
+    async fn complete_handshake(&mut self, open_at: Instant) -> io::Result<Arc<ConnectionHandle>> {
+        if self.handle.is_none() {
+            self.handle =
+                self.export.connections.add_connection(self.socket.clone(), open_at).map(Arc::new);
+        }
+        let handle = self.handle.clone().ok_or(io::ErrorKind::ConnectionAborted)?;
         handle.wait_for_predecessors(|state| state.input_ended_before.is_some()).await;
-        handle.clone()
+        Ok(handle)
     }
 
     async fn start_queues(&mut self) -> Result<(), ProtocolError> {
@@ -167,7 +169,7 @@ impl Connection {
         if is_closed(&self.socket) {
             return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into());
         }
-        let handle = self.complete_handshake(open_at).await;
+        let handle = self.complete_handshake(open_at).await?;
         for queue in self.device.start_queues()? {
             let permit = self.export.queue_permits.clone().acquire_owned();
             let Ok(Ok(permit)) = timeout(QUEUE_PERMIT_TIMEOUT, permit).await else {

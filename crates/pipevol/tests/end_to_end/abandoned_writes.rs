@@ -6,7 +6,7 @@ use std::net::{Shutdown, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use pipevol_bench::{BlockClient, Command, CommandKind, Recorder, WorkloadOptions};
-use pipevol_frontend::nbd::wire::CMD_WRITE;
+use pipevol_frontend::nbd::wire::{CMD_WRITE, Greeting};
 use pipevol_protocol::View;
 
 use crate::harness::*;
@@ -284,4 +284,30 @@ fn tls_export_has_several_connections_only_on_request_or_if_it_is_read_only() {
     cluster.run_command("snapshot create tls@old");
     let uri = cluster.run_command(&format!("snapshot attach tls@old {attach} old"));
     assert!(has_multi_conn(&format!("{uri}?tls-certificates=old")));
+}
+
+#[test]
+fn late_handshake_on_a_single_connection_export_loses_to_a_later_connection() {
+    let cluster = TestCluster::start();
+    for (kind, is_successor_open) in [(ExportKind::Unix, true), (ExportKind::Tcp, false)] {
+        let export = cluster.create_export_with_flags(kind, "--single-connection");
+        let (mut client, socket) = export.track_connection(|| RawClient::open_socket(&export.uri));
+        client.receive_message::<Greeting>();
+        let (mut successor, successor_socket) =
+            export.track_connection(|| BlockClient::connect(&export.uri).unwrap());
+        successor.write_at(0, &NEW_BLOCK).unwrap();
+        let successor = is_successor_open.then_some(successor);
+        if successor.is_none() {
+            export.wait_for_close(successor_socket);
+        }
+
+        cluster.pause_and_wait("controller-1");
+        client.send_handshake();
+        client.send_request(CMD_WRITE, OLD_BYTE.into(), 0, 4096);
+        client.0.shutdown(Shutdown::Write).unwrap();
+        cluster.resume_node("controller-1").unwrap();
+        export.wait_for_close(socket);
+        let mut reader = successor.unwrap_or_else(|| BlockClient::connect(&export.uri).unwrap());
+        assert!(reader.read_at(0, 4096).unwrap() == NEW_BLOCK, "old data on {kind:?}");
+    }
 }

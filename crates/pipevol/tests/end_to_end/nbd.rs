@@ -35,7 +35,7 @@ impl RawClient {
         Self(socket)
     }
 
-    fn connect(uri: &str) -> Self {
+    pub fn connect(uri: &str) -> Self {
         let mut client = Self::open_socket(uri);
         assert_eq!(client.receive_message::<Greeting>().init_magic, INIT_MAGIC);
         client.send_handshake();
@@ -48,7 +48,7 @@ impl RawClient {
         self.send_bytes(OptionHeader::new(OPT_EXPORT_NAME, 0).as_bytes());
     }
 
-    fn send_bytes(&mut self, bytes: &[u8]) {
+    pub fn send_bytes(&mut self, bytes: &[u8]) {
         self.0.write_all(bytes).unwrap();
     }
 
@@ -57,37 +57,37 @@ impl RawClient {
     }
 
     /// Returns the cookie and the error value.
-    fn receive_reply(&mut self) -> (u64, u32) {
+    pub fn receive_reply(&mut self) -> (u64, u32) {
         let reply = self.receive_message::<SimpleReplyHeader>();
         assert_eq!(reply.magic, SIMPLE_REPLY_MAGIC);
         (reply.cookie.get(), reply.error.get())
     }
 
-    fn receive_message<T: FromBytes>(&mut self) -> T {
+    pub fn receive_message<T: FromBytes>(&mut self) -> T {
         T::read_from_bytes(&self.receive_data(size_of::<T>() as u32)).unwrap()
     }
 
-    fn receive_data(&mut self, length: u32) -> Vec<u8> {
+    pub fn receive_data(&mut self, length: u32) -> Vec<u8> {
         let mut data = vec![0; length as usize];
         self.0.read_exact(&mut data).unwrap();
         data
     }
 
     /// Returns the error value.
-    fn execute_request(&mut self, command: u16, cookie: u64, offset: u64, length: u32) -> u32 {
+    pub fn execute_request(&mut self, command: u16, cookie: u64, offset: u64, length: u32) -> u32 {
         self.send_request(command, cookie, offset, length);
         let (reply_cookie, error) = self.receive_reply();
         assert_eq!(reply_cookie, cookie);
         error
     }
 
-    fn read_at(&mut self, offset: u64, length: u32) -> Vec<u8> {
+    pub fn read_at(&mut self, offset: u64, length: u32) -> Vec<u8> {
         assert_eq!(self.execute_request(CMD_READ, 0, offset, length), 0);
         self.receive_data(length)
     }
 
     /// Returns what the server sends until it closes the connection.
-    fn read_until_closed(mut self) -> Vec<u8> {
+    pub fn read_until_closed(mut self) -> Vec<u8> {
         let mut bytes = Vec::new();
         if let Err(error) = self.0.read_to_end(&mut bytes) {
             assert_eq!(error.kind(), ErrorKind::ConnectionReset);
@@ -96,7 +96,7 @@ impl RawClient {
     }
 }
 
-fn encode_request(command: u16, cookie: u64, offset: u64, length: u32) -> Vec<u8> {
+pub fn encode_request(command: u16, cookie: u64, offset: u64, length: u32) -> Vec<u8> {
     let payload = vec![cookie as u8; if command == CMD_WRITE { length as usize } else { 0 }];
     [RequestHeader::new(command, 0, cookie, offset, length).as_bytes(), &payload].concat()
 }

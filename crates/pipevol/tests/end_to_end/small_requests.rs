@@ -1,12 +1,12 @@
 //! Requests for parts of blocks, which must stay within the controller's memory budget.
 
-use std::io::Write;
 use std::time::Duration;
 
 use pipevol_bench::BlockClient;
 use pipevol_frontend::nbd::wire::{CMD_READ, CMD_WRITE};
 
 use crate::harness::*;
+use crate::nbd::{RawClient, encode_request};
 use crate::overload::{BUDGET_OPTIONS, measure_memory_bytes};
 
 #[test]
@@ -16,10 +16,9 @@ fn unread_replies_of_partial_blocks_stay_within_the_memory_budget() {
     let export = cluster.create_export(ExportKind::Unix);
     write_pattern(&export.uri, 0..MIB, Pattern(1));
     let initial_bytes = measure_memory_bytes(&cluster, "VmHWM:");
-    let client = export.connect_client();
-    let mut socket = client.clone_blocking_socket();
-    socket.write_all(&encode_nbd_request(CMD_READ, 3968, 256).repeat(READ_COUNT)).unwrap();
-    socket.write_all(&[encode_nbd_request(CMD_WRITE, 2 * MIB, 1), vec![7]].concat()).unwrap();
+    let mut client = RawClient::connect(&export.uri);
+    client.send_bytes(&encode_request(CMD_READ, 0, 3968, 256).repeat(READ_COUNT));
+    client.send_request(CMD_WRITE, 7, 2 * MIB, 1);
     let mut observer = BlockClient::connect(&export.uri).unwrap();
     wait_until(|| observer.read_at(2 * MIB, 1).unwrap()[0], |byte| *byte == 7);
     let growth_bytes = measure_memory_bytes(&cluster, "VmHWM:") - initial_bytes;

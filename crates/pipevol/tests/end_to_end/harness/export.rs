@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use pipevol::cluster::reserve_ports;
 use pipevol_bench::{Command, CommandKind, Transport};
-use pipevol_frontend::nbd::wire::REQUEST_MAGIC;
 
 use super::{REPLICAS, TestCluster, WAIT_TIMEOUT, wait_until};
 
@@ -119,26 +117,12 @@ impl TestExport<'_> {
     }
 }
 
-pub fn encode_nbd_request(command: u16, offset: u64, length: u32) -> Vec<u8> {
-    let (magic, command) = (REQUEST_MAGIC.to_be_bytes(), u32::from(command).to_be_bytes());
-    [&magic[..], &command, &[0; 8], &offset.to_be_bytes(), &length.to_be_bytes()].concat()
-}
-
 /// Dropping it with outstanding requests closes the connection without a disconnect request.
 pub struct PipelinedClient(pub Box<dyn Transport<()>>);
 
 impl PipelinedClient {
     pub fn queue_write(&mut self, offset: u64, length: u32, byte: u8) {
         self.0.submit_command(Command::new(CommandKind::Write, offset, length), ()).fill(byte);
-    }
-
-    /// For requests whose replies the transport must not read.
-    pub fn clone_blocking_socket(&self) -> TcpStream {
-        let socket = TcpStream::from(self.0.get_socket().unwrap().try_clone_to_owned().unwrap());
-        socket.set_nonblocking(false).unwrap();
-        socket.set_write_timeout(Some(WAIT_TIMEOUT)).unwrap();
-        socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
-        socket
     }
 
     /// Sends as many of the queued requests as the socket accepts.
