@@ -15,6 +15,7 @@ mod damage;
 mod deployment;
 mod disk_ownership;
 mod disks;
+mod documented_proxy;
 mod export_names;
 mod fleet;
 mod harness;
