@@ -100,7 +100,12 @@ fn mutated_response_frame_is_refused_or_round_trips() {
         known_stamps: Default::default(),
         space: SpaceReport::default(),
     };
-    let entry = ScanEntry { key: KEY, content: Content::Data(Checksum(1)), is_corrupt: false };
+    let entry = ScanEntry {
+        key: KEY,
+        content: Content::Data(Checksum(1)),
+        is_corrupt: false,
+        has_read_error: false,
+    };
     let runs = vec![BlockRun::Zero(1), BlockRun::Data(build_data())];
     let build_reply = |reply| Response::Store(StoreResponse::Reply { tag: TAG, reply });
     let responses = [

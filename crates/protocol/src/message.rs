@@ -289,6 +289,8 @@ pub struct ScanEntry {
     pub content: Content,
     /// The scan verified data, and this version's bytes are unreadable or fail their checksum.
     pub is_corrupt: bool,
+    /// It is corrupt because the read of its block failed, so the stored bytes may still be intact.
+    pub has_read_error: bool,
 }
 
 /// See [`StoreRequest::SetLostRange`].

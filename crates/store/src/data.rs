@@ -6,9 +6,9 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::directory::{ReadResult, ReadSource};
-use crate::disk::FileKind;
+use crate::disk::{DiskError, FileKind};
 use crate::index::entry::Location;
-use crate::slot::{Slot, read_extent, read_slots};
+use crate::slot::{Slot, read_extent, read_slots, reread_slots};
 
 /// The time to read and hash one block, where the driver reads inline.
 pub const BLOCK_COST_NS: usize = 1000;
@@ -43,8 +43,13 @@ pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<
     for (extent, (mut bytes, read)) in reads {
         let block_count = extent.len() as u32;
         if let Some(read) = read {
-            // The controller reads another replica after an error, and repairs this one.
-            bytes = Some(read.await.unwrap_or_default());
+            match read.await {
+                Ok(read_bytes) => bytes = Some(read_bytes),
+                Err(error) => {
+                    runs.extend(Box::pin(reread_blocks(context, extent, error)).await);
+                    continue;
+                }
+            }
         }
         let Some(mut bytes) = bytes else {
             runs.push(match extent[0].slot {
@@ -67,16 +72,34 @@ pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<
     runs
 }
 
+/// An unreadable block is `Absent`. The controller then reads another replica, and repairs this one.
+async fn reread_blocks(context: &Context, extent: &[Location], error: DiskError) -> Vec<BlockRun> {
+    let (directory, first, source) = (context.directory(), extent[0].slot, ReadSource::PageCache);
+    let blocks =
+        reread_slots(directory, FileKind::Segment, first, extent.len(), source, error).await;
+    let build_run = |(location, block): (&Location, _)| match block {
+        Ok(Some(bytes)) => BlockRun::Data(BlockData {
+            checksums: [location.checksum].into_iter().collect(),
+            bytes,
+        }),
+        _ => BlockRun::Absent(1),
+    };
+    std::iter::zip(extent, blocks).map(build_run).collect()
+}
+
 /// Whether each of `locations`, which all have data, holds bytes that match its checksum.
-pub async fn verify_blocks(context: &Context, locations: &[Location]) -> Vec<ReadResult<bool>> {
+pub async fn verify_blocks(
+    context: &Context,
+    locations: &[Location],
+    source: ReadSource,
+) -> Vec<ReadResult<bool>> {
     let mut results = Vec::with_capacity(locations.len());
     for chunk in locations.chunks(CHUNK_BLOCKS) {
         let slots: Vec<_> = chunk.iter().map(|location| location.slot).collect();
         let unwritten = Vec::from_iter(
             slots.iter().map(|slot| context.log.borrow().writeback.find_block(*slot).cloned()),
         );
-        let blocks =
-            read_slots(context.directory(), FileKind::Segment, &slots, ReadSource::PageCache).await;
+        let blocks = read_slots(context.directory(), FileKind::Segment, &slots, source).await;
         results.extend(std::iter::zip(chunk, blocks).zip(unwritten).map(
             |((location, block), unwritten)| {
                 Ok(unwritten

@@ -13,6 +13,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::Result;
 use crate::context::Context;
 use crate::data::{read_blocks, verify_blocks};
+use crate::directory::ReadSource;
 use crate::index::entry::{Entry, Location, group_versions};
 use crate::index::lost::{DamageRecord, LostRanges};
 use crate::index::memtable::MemtableCut;
@@ -144,11 +145,16 @@ impl Cut {
         let is_verified = |entry: &Entry| verifies_data && entry.location.slot.has_data();
         let verified = entries.iter().filter(|entry| is_verified(entry));
         let locations: Vec<_> = verified.map(|entry| entry.location).collect();
-        let mut results = verify_blocks(&self.context, &locations).await.into_iter();
-        let entries = entries.iter().map(|entry| ScanEntry {
-            key: entry.get_key(),
-            content: entry.get_content(),
-            is_corrupt: is_verified(entry) && results.next() != Some(Ok(true)),
+        let mut results =
+            verify_blocks(&self.context, &locations, ReadSource::Device).await.into_iter();
+        let entries = entries.iter().map(|entry| {
+            let result = if is_verified(entry) { results.next() } else { Some(Ok(true)) };
+            ScanEntry {
+                key: entry.get_key(),
+                content: entry.get_content(),
+                is_corrupt: result != Some(Ok(true)),
+                has_read_error: matches!(result, Some(Err(_))),
+            }
         });
         let end = end.map_or(ranges.last().map_or(0, |range| range.end), u64::from);
         Ok(StoreReply::Entries {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::directory::{Directory, ReadResult, ReadSource};
-use crate::disk::{DiskOperation, FileId, FileKind};
+use crate::disk::{DiskError, DiskOperation, FileId, FileKind};
 
 const OFFSET_BITS: u32 = 17;
 pub const MAX_FILE_SLOTS: u32 = 1 << OFFSET_BITS;
@@ -16,6 +16,7 @@ pub const MAX_FILE_SLOTS: u32 = 1 << OFFSET_BITS;
 pub const MAX_FILE_COUNT: usize = (1 << (32 - OFFSET_BITS)) - 1;
 pub const SLOT_BYTES: u64 = BLOCK_SIZE as u64;
 const MAX_WRITE_BUFFERS: usize = 256;
+const MAX_CONCURRENT_REREADS: usize = 32;
 
 /// A file number and a slot offset in that file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -115,7 +116,32 @@ pub fn read_extent(
     directory.start_read(file, offset, slot_count * BLOCK_SIZE, source)
 }
 
-/// Reads `slots` concurrently. A slot beyond the end of its file gives `Ok(None)`.
+/// Repeats a read of consecutive slots that failed with `error`, with one request for each slot. A device fails
+/// a whole request for one bad sector.
+pub async fn reread_slots(
+    directory: Directory<'_>,
+    kind: FileKind,
+    first: Slot,
+    slot_count: usize,
+    source: ReadSource,
+    error: DiskError,
+) -> Vec<ReadResult<Option<Bytes>>> {
+    if slot_count == 1 {
+        return vec![Err(error)];
+    }
+    let slots = Vec::from_iter((first.0..).map(Slot).take(slot_count));
+    let mut blocks = Vec::with_capacity(slot_count);
+    for chunk in slots.chunks(MAX_CONCURRENT_REREADS) {
+        let start_read = |slot: &Slot| read_extent(directory, kind, *slot, 1, source);
+        for read in Vec::from_iter(chunk.iter().map(start_read)) {
+            blocks.push(read.await.map(|mut bytes| take_block(&mut bytes)));
+        }
+    }
+    blocks
+}
+
+/// Reads `slots` concurrently. A slot beyond the end of its file gives `Ok(None)`, and an error is that of a
+/// read of its slot alone.
 pub async fn read_slots(
     directory: Directory<'_>,
     kind: FileKind,
@@ -124,15 +150,20 @@ pub async fn read_slots(
 ) -> Vec<ReadResult<Option<Bytes>>> {
     let reads: Vec<_> = slots
         .chunk_by(|slot, next| slot.precedes(*next, 1))
-        .map(|extent| (extent.len(), read_extent(directory, kind, extent[0], extent.len(), source)))
+        .map(|extent| (extent, read_extent(directory, kind, extent[0], extent.len(), source)))
         .collect();
     let mut blocks = Vec::with_capacity(slots.len());
-    for (slot_count, read) in reads {
-        let mut result = read.await;
-        blocks.extend((0..slot_count).map(|_| match &mut result {
-            Ok(bytes) => Ok((bytes.len() >= BLOCK_SIZE).then(|| bytes.split_to(BLOCK_SIZE))),
-            Err(error) => Err(error.clone()),
-        }));
+    for (extent, read) in reads {
+        match read.await {
+            Ok(mut bytes) => blocks.extend(extent.iter().map(|_| Ok(take_block(&mut bytes)))),
+            Err(error) => blocks.extend(
+                reread_slots(directory, kind, extent[0], extent.len(), source, error).await,
+            ),
+        }
     }
     blocks
+}
+
+fn take_block(bytes: &mut Bytes) -> Option<Bytes> {
+    (bytes.len() >= BLOCK_SIZE).then(|| bytes.split_to(BLOCK_SIZE))
 }

@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::io::{self, IoSlice};
+use std::num::NonZeroU64;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -22,6 +23,8 @@ use crate::{MAX_IO_SLICES, lock_mutex};
 const MAX_GROWTH_BYTES: u64 = 4 << 20;
 /// tmpfs allocates page by page, under a lock for which writes wait.
 const MAX_LOCKED_BYTES: u64 = 256 << 10;
+/// The kernel evicts a folio of the page cache only if the advised range covers all of it.
+const MAX_FOLIO_BYTES: u64 = 2 << 20;
 
 pub(super) struct OpenFile {
     file: File,
@@ -122,7 +125,11 @@ impl OpenFile {
         }
         self.is_dirty.store(false, Ordering::SeqCst);
         self.file.sync_data().inspect_err(|_| *has_sync_failed = true)?;
-        // A file that another program has deleted still accepts writes and syncs.
+        self.check_linked()
+    }
+
+    /// A file that another program has deleted still accepts reads, writes and syncs.
+    pub fn check_linked(&self) -> io::Result<()> {
         if self.file.metadata()?.nlink() == 0 {
             return Err(io::ErrorKind::NotFound.into());
         }
@@ -163,6 +170,12 @@ impl OpenFile {
 
     pub fn drop_cache(&self) -> io::Result<()> {
         Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+
+    pub fn drop_cached_range(&self, offset: u64, length: usize) -> io::Result<()> {
+        let start = offset - offset % MAX_FOLIO_BYTES;
+        let end = (offset + length as u64).next_multiple_of(MAX_FOLIO_BYTES);
+        Ok(fadvise(&self.file, start, NonZeroU64::new(end - start), Advice::DontNeed)?)
     }
 }
 

@@ -195,8 +195,8 @@ impl DiskQueue {
     fn start_request(&mut self, DiskRequest { id, volume, operation }: DiskRequest) {
         let workers = &self.shared.files.disk.workers;
         let pool = match operation {
-            DiskOperation::Read { bypasses_cache: true, .. }
-                if self.engine != DiskEngine::Inline =>
+            DiskOperation::Read { file, bypasses_cache: true, .. }
+                if !self.is_transfer_uncached(volume, file) =>
             {
                 &workers.transfers
             }
@@ -240,6 +240,14 @@ impl DiskQueue {
             request.execute_operation(operation);
             request.shared.waker.wake_by_ref();
         });
+    }
+
+    /// Whether an ordinary read of `file` returns what the device would after a restart.
+    fn is_transfer_uncached(&self, volume: VolumeId, file: FileId) -> bool {
+        let files = &self.shared.files;
+        (self.engine == DiskEngine::Inline
+            || (file.kind == FileKind::Segment && files.is_direct(file)))
+            && files.find_open_file(volume, file).is_none_or(|file| file.check_linked().is_ok())
     }
 
     fn create_pending_request(&self, id: DiskRequestId, volume: VolumeId) -> PendingRequest {

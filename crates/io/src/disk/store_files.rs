@@ -104,7 +104,7 @@ impl StoreFiles {
     ) -> io::Result<DiskOutput> {
         let file = OpenFile::open(&self.get_path(volume, id), false, self.disk.uses_direct_io)?;
         if !self.disk.uses_direct_io {
-            file.drop_cache()?;
+            file.drop_cached_range(offset, length)?;
         }
         let mut buffer = allocate_aligned(length);
         file.read_into(offset, &mut buffer)?;

@@ -124,8 +124,15 @@ impl Scan {
                 }
                 for &generation in &range.trimmed_generations {
                     let key = VersionKey { generation, ..entry.key };
-                    entries
-                        .insert(key, ScanEntry { key, content: Content::Zero, is_corrupt: false });
+                    entries.insert(
+                        key,
+                        ScanEntry {
+                            key,
+                            content: Content::Zero,
+                            is_corrupt: false,
+                            has_read_error: false,
+                        },
+                    );
                 }
             }
         }
@@ -326,6 +333,7 @@ mod tests {
             key: VersionKey { block, generation: Generation(0) },
             content: Content::Data(Checksum(checksum)),
             is_corrupt: false,
+            has_read_error: false,
         });
         let lost_range =
             Some(LostRange { blocks: lost_blocks, stamp: Sequence(5), ..Default::default() });
@@ -377,7 +385,9 @@ mod tests {
         let key = VersionKey { block: 1, generation: Generation(1) };
         for content in [Content::Zero, Content::Lost] {
             let mut expected = target.clone();
-            expected.entries.insert(1, ScanEntry { key, content, is_corrupt: false });
+            expected
+                .entries
+                .insert(1, ScanEntry { key, content, is_corrupt: false, has_read_error: false });
             assert!(find_correction(&expected, &target, &catalog).is_none());
         }
     }

@@ -17,7 +17,7 @@ use crate::consistency::{check_operation, check_state};
 use crate::context::Context;
 use crate::damage::retry_read;
 use crate::data::{BLOCK_COST_NS, verify_blocks};
-use crate::directory::ReadResult;
+use crate::directory::{ReadResult, ReadSource};
 use crate::disk::{FileId, FileKind};
 use crate::envelope::Structure;
 use crate::index::entry::Location;
@@ -160,13 +160,15 @@ impl<'a> Replay<'a> {
         let missing = blocks.iter().flatten().filter(|(_, bytes)| bytes.is_none());
         let missing = Vec::from_iter(missing.map(|(location, _)| *location));
         self.reader.drop_caches(missing.iter().map(get_segment_file)).await?;
-        let mut results = verify_blocks(context, &missing).await.into_iter();
+        let mut results = verify_blocks(context, &missing, ReadSource::PageCache).await.into_iter();
         for (record, blocks) in records.iter().zip(blocks) {
             let is_witnessed = record.staged_data.is_none() && Some(record.start) < witnessed_end;
             for ((location, _), result) in
                 blocks.iter().filter(|(_, bytes)| bytes.is_none()).zip(&mut results)
             {
-                let verify_again = async || verify_blocks(context, &[*location]).await.remove(0);
+                let verify_again = async || {
+                    verify_blocks(context, &[*location], ReadSource::PageCache).await.remove(0)
+                };
                 if retry_read(context, result, verify_again).await? == Some(true) {
                     self.unsynced_files.insert(get_segment_file(location));
                 } else if is_witnessed || record.start < self.reader.durable_marker {

@@ -200,11 +200,30 @@ fn a_failed_data_read_affects_only_its_blocks() {
     let mut driver = open_flushed();
     let reply = send_with_io_error(
         &mut driver,
-        StoreRequest::Read { tag: TAG, view: View::Head, range: 1..3 },
+        StoreRequest::Read { tag: TAG, view: View::Head, range: 1..2 },
         0,
     );
-    assert_eq!(reply, Ok(Some(StoreReply::Blocks([BlockRun::Absent(2)].into()))));
+    assert_eq!(reply, Ok(Some(StoreReply::Blocks([BlockRun::Absent(1)].into()))));
     assert_eq!(driver.read_blocks(1..2), [get_content(1)]);
+}
+
+#[test]
+fn a_bad_sector_makes_only_its_own_block_unreadable() {
+    let (mut driver, unreadable_block, corrupt_block) = (open_flushed(), 3, 5);
+    let (file, bit_offset) = find_bytes(&driver.disk, KEY, &get_block(unreadable_block).bytes);
+    driver.disk.add_bad_sector(KEY, file, bit_offset / 8);
+    let expected =
+        (0..BLOCK_COUNT).map(|block| get_content(block).filter(|_| block != unreadable_block));
+    assert_eq!(driver.read_blocks(0..BLOCK_COUNT), Vec::from_iter(expected));
+
+    // The page cache still has this block intact.
+    let (file, bit_offset) = find_bytes(&driver.disk, KEY, &get_block(corrupt_block).bytes);
+    driver.disk.flip_device_bit(KEY, file, bit_offset);
+    let corrupt = driver.scan_all().unwrap().into_iter().filter(|entry| entry.is_corrupt);
+    assert_eq!(
+        Vec::from_iter(corrupt.map(|entry| (entry.key.block, entry.has_read_error))),
+        [(unreadable_block, true), (corrupt_block, false)]
+    );
 }
 
 #[test]

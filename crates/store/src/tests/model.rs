@@ -156,7 +156,12 @@ impl Model {
 
     pub fn list_entries(&self, range: &BlockRange) -> impl Iterator<Item = ScanEntry> + use<'_> {
         let versions = self.versions.range(to_keys(range));
-        versions.map(|(&key, &content)| ScanEntry { key, content, is_corrupt: false })
+        versions.map(|(&key, &content)| ScanEntry {
+            key,
+            content,
+            is_corrupt: false,
+            has_read_error: false,
+        })
     }
 
     fn scan(&self, ranges: &[BlockRange], limit: u32) -> StoreReply {
