@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use pipevol_files::replace_private_file;
+use pipevol_files::{encode_checked_json, load_checked_json, replace_private_file};
 use pipevol_protocol::{AuthenticationTag, DiskId};
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +64,9 @@ impl PermissionFile {
     /// An absent or damaged file permits no disk.
     pub fn load(credential_file: &Path, holder: String) -> Self {
         let path = credential_file.with_added_extension("permissions");
-        let contents = serde_json::from_slice(&fs::read(&path).unwrap_or_default());
+        let contents = load_checked_json(&fs::read(&path).unwrap_or_default(), |upgraded| {
+            replace_private_file(&path, upgraded)
+        });
         let (stored_holder, permissions): (String, Permissions) = contents.unwrap_or_default();
         let permissions =
             if stored_holder == holder { permissions } else { Permissions::default() };
@@ -82,10 +84,10 @@ impl PermissionFile {
         if self.permissions == previous {
             return;
         }
-        let text = serde_json::json!([self.holder, self.permissions]).to_string();
+        let contents = encode_checked_json(&(&self.holder, &self.permissions));
         let path = self.path.clone();
         let written = tokio::task::spawn_blocking(move || {
-            replace_private_file(&path, text).inspect_err(|_| drop(fs::remove_file(&path)))
+            replace_private_file(&path, contents).inspect_err(|_| drop(fs::remove_file(&path)))
         });
         if let Err(error) = written.await.map_err(io::Error::other).flatten() {
             tracing::warn!(%error, "cannot store the permissions; a restart will need a manager");

@@ -1,11 +1,17 @@
 //! Small files and directories that only their owner can access, and that survive a power loss.
 
+mod checked_json;
+mod directory_handle;
+
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use tempfile::{NamedTempFile, PersistError};
+
+pub use self::checked_json::{encode_checked_json, load_checked_json};
+pub use self::directory_handle::{DirectoryHandle, InodeId};
 
 /// Makes the names in the directory at `path` durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {

@@ -16,7 +16,6 @@ pub const MAX_FILE_SLOTS: u32 = 1 << OFFSET_BITS;
 pub const MAX_FILE_COUNT: usize = (1 << (32 - OFFSET_BITS)) - 1;
 pub const SLOT_BYTES: u64 = BLOCK_SIZE as u64;
 const MAX_WRITE_BUFFERS: usize = 256;
-const MAX_CONCURRENT_REREADS: usize = 32;
 
 /// A file number and a slot offset in that file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -117,7 +116,8 @@ pub fn read_extent(
 }
 
 /// Repeats a read of consecutive slots that failed with `error`, with one request for each slot. A device fails
-/// a whole request for one bad sector.
+/// a whole request for one bad sector, and the kernel merges concurrent requests for adjacent blocks, so they
+/// run one at a time.
 pub async fn reread_slots(
     directory: Directory<'_>,
     kind: FileKind,
@@ -129,13 +129,10 @@ pub async fn reread_slots(
     if slot_count == 1 {
         return vec![Err(error)];
     }
-    let slots = Vec::from_iter((first.0..).map(Slot).take(slot_count));
     let mut blocks = Vec::with_capacity(slot_count);
-    for chunk in slots.chunks(MAX_CONCURRENT_REREADS) {
-        let start_read = |slot: &Slot| read_extent(directory, kind, *slot, 1, source);
-        for read in Vec::from_iter(chunk.iter().map(start_read)) {
-            blocks.push(read.await.map(|mut bytes| take_block(&mut bytes)));
-        }
+    for slot in (first.0..).map(Slot).take(slot_count) {
+        let result = read_extent(directory, kind, slot, 1, source).await;
+        blocks.push(result.map(|mut bytes| take_block(&mut bytes)));
     }
     blocks
 }

@@ -12,11 +12,13 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use bytes::{Bytes, BytesMut};
+use pipevol_files::DirectoryHandle;
 use pipevol_protocol::BLOCK_SIZE;
-use rustix::fs::{Advice, CWD, FallocateFlags, Mode, OFlags, fadvise, fallocate, openat};
+use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use rustix::io::{Errno, pread, pwritev, retry_on_intr};
 use smallvec::SmallVec;
 
+use super::transfer::allocate_aligned;
 use crate::{MAX_IO_SLICES, lock_mutex};
 
 /// A direct file grows to the next power of two, and above this size by this step.
@@ -43,11 +45,16 @@ pub(super) struct OpenFile {
 }
 
 impl OpenFile {
-    pub fn open(path: &Path, creates: bool, is_direct: bool) -> io::Result<Self> {
-        let mut flags = OFlags::RDWR | OFlags::CLOEXEC | OFlags::NOATIME;
+    pub fn open(
+        directory: &DirectoryHandle,
+        name: impl AsRef<Path>,
+        creates: bool,
+        is_direct: bool,
+    ) -> io::Result<Self> {
+        let mut flags = OFlags::RDWR | OFlags::NOATIME;
         flags.set(OFlags::CREATE, creates);
         flags.set(OFlags::DIRECT, is_direct);
-        let file = File::from(openat(CWD, path, flags, Mode::RUSR | Mode::WUSR)?);
+        let file = directory.open_file(name, flags)?;
         Ok(Self {
             known_length: AtomicU64::new(if is_direct { file.metadata()?.len() } else { 0 }),
             file,
@@ -172,10 +179,17 @@ impl OpenFile {
         Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 
-    pub fn drop_cached_range(&self, offset: u64, length: usize) -> io::Result<()> {
-        let start = offset - offset % MAX_FOLIO_BYTES;
-        let end = (offset + length as u64).next_multiple_of(MAX_FOLIO_BYTES);
-        Ok(fadvise(&self.file, start, NonZeroU64::new(end - start), Advice::DontNeed)?)
+    /// Reads whole blocks from the device. A direct read leaves the page cache as it is, which may hold the only
+    /// intact copy.
+    pub fn read_device(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        if !self.is_direct {
+            let start = offset - offset % MAX_FOLIO_BYTES;
+            let end = (offset + length as u64).next_multiple_of(MAX_FOLIO_BYTES);
+            fadvise(&self.file, start, NonZeroU64::new(end - start), Advice::DontNeed)?;
+        }
+        let mut buffer = allocate_aligned(length);
+        self.read_into(offset, &mut buffer)?;
+        Ok(buffer.freeze())
     }
 }
 
@@ -192,10 +206,10 @@ mod tests {
     #[test]
     fn failed_sync_is_never_retried() {
         let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("fifo");
+        let handle = DirectoryHandle::open(directory.path()).unwrap();
         // `fdatasync` fails on a FIFO.
-        rustix::fs::mkfifoat(CWD, &path, Mode::RWXU).unwrap();
-        let file = OpenFile::open(&path, false, false).unwrap();
+        rustix::fs::mkfifoat(&handle, "fifo", rustix::fs::Mode::RWXU).unwrap();
+        let file = OpenFile::open(&handle, "fifo", false, false).unwrap();
         assert_eq!(file.sync_data().unwrap_err().kind(), io::ErrorKind::InvalidInput);
         assert_eq!(file.sync_data().unwrap_err().to_string(), "an earlier sync of the file failed");
     }

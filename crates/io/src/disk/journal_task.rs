@@ -6,9 +6,9 @@ use pipevol_protocol::{ShardKey, VolumeId};
 use pipevol_store::disk::{DiskError, DiskOperation, DiskResult, FileInfo};
 use pipevol_store::journal::{BlockingDirectory, JOURNAL_KEY, Journal, JournalRequest};
 
-use super::ignore_not_found;
 use super::queue::{DiskQueue, PendingRequest, convert_error};
 use super::store_files::{StoreFiles, list_store_directory};
+use super::{JOURNAL_DIRECTORY_NAME, ignore_not_found};
 use crate::event_loop::{Task, Turn};
 
 pub(super) enum JournalMessage {
@@ -60,7 +60,8 @@ impl Task for JournalTask {
 
 impl BlockingDirectory for StoreFiles {
     fn list_journal_files(&mut self) -> Result<Vec<FileInfo>, DiskError> {
-        let files = ignore_not_found(list_store_directory(&self.disk.get_journal_directory()));
+        let files =
+            ignore_not_found(list_store_directory(&self.disk.directory, JOURNAL_DIRECTORY_NAME));
         files.map(Option::unwrap_or_default).map_err(|error| convert_error(&error))
     }
 

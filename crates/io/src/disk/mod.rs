@@ -2,7 +2,8 @@
 //!
 //! A [`DiskQueue`] gives each request to the disk's [`DiskEngine`] if it is a read or a write, and
 //! to a worker thread otherwise. A store's files are in `<directory>/<volume id>/<shard>/`, and those
-//! of the disk's journal in `<directory>/journal/`.
+//! of the disk's journal in `<directory>/journal/`. Every operation is relative to the open directory, so none
+//! reaches another disk that is mounted at the same path later.
 
 mod fair_queue;
 mod faults;
@@ -19,14 +20,14 @@ mod transfer;
 mod workers;
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, TryLockError};
+use std::fs::TryLockError;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use pipevol_files::{create_private_directory, sync_directory};
+use pipevol_files::DirectoryHandle;
 use pipevol_protocol::VolumeId;
 use pipevol_store::journal::{Journal, JournalTuning};
 
@@ -43,6 +44,8 @@ use self::store_files::{StoreFiles, list_store_directory};
 use self::workers::Workers;
 use crate::event_loop::{Context, DedicatedLoop, Mailbox};
 use crate::lock_mutex;
+
+const JOURNAL_DIRECTORY_NAME: &str = "journal";
 
 /// How reads and writes reach the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,10 +71,9 @@ pub struct DiskOptions {
 
 pub struct Disk {
     pub recorders: DiskRecorders,
-    directory: PathBuf,
     /// The ring holds a reference too. The kernel can finish a ring's writes after the process
     /// has died, and releases the lock only then.
-    locked_directory: File,
+    directory: DirectoryHandle,
     engine: DiskEngine,
     uses_direct_io: bool,
     file_cache: FileCache,
@@ -95,24 +97,21 @@ struct DiskTasks {
 }
 
 impl Disk {
-    /// Creates `directory` if it is absent. Blocks until no earlier `Disk` can write to it.
-    pub fn open(directory: &Path, options: DiskOptions) -> io::Result<Arc<Self>> {
-        create_private_directory(directory)?;
-        let locked_directory = File::open(directory)?;
-        if let Err(TryLockError::WouldBlock) = locked_directory.try_lock() {
-            tracing::info!(?directory, "waiting for the disk requests of the previous process");
+    /// Blocks until no earlier `Disk` can write to `directory`.
+    pub fn open(directory: DirectoryHandle, options: DiskOptions) -> io::Result<Arc<Self>> {
+        if let Err(TryLockError::WouldBlock) = directory.as_file().try_lock() {
+            tracing::info!(directory = ?directory.get_path(), "waiting for the disk requests of the previous process");
         }
-        locked_directory.lock()?;
-        let engine = probe::select_engine(directory, options.engine)?;
-        let uses_direct_io = probe::select_direct_io(directory, options.uses_direct_io)?;
+        directory.as_file().lock()?;
+        let engine = probe::select_engine(&directory, options.engine)?;
+        let uses_direct_io = probe::select_direct_io(&directory, options.uses_direct_io)?;
         let disk = Arc::new(Self {
-            uses_journal: options.uses_journal.unwrap_or(!is_memory_file_system(directory)?),
+            uses_journal: options.uses_journal.unwrap_or(!is_memory_file_system(&directory)?),
             journal: Mutex::default(),
             tasks: Mutex::default(),
             has_recent_error: AtomicBool::default(),
             recorders: DiskRecorders::default(),
-            directory: directory.into(),
-            locked_directory,
+            directory,
             engine,
             uses_direct_io,
             file_cache: FileCache::new(options.max_open_files),
@@ -207,41 +206,43 @@ impl Disk {
 
     /// Blocks.
     pub fn list_volumes(&self) -> io::Result<BTreeSet<VolumeId>> {
-        let entries = fs::read_dir(&self.directory)?.collect::<io::Result<Vec<_>>>()?;
-        Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
+        let names = self.directory.list_directory(".")?;
+        Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
+    }
+
+    /// Gives `NotFound` if the disk is no longer at the path where it was opened. Blocks.
+    pub fn check_presence(&self) -> io::Result<()> {
+        self.directory.check_presence()
+    }
+
+    /// The paths are relative to the disk's directory. Blocks.
+    fn list_store_directories(&self) -> io::Result<Vec<PathBuf>> {
+        let mut directories = Vec::new();
+        for volume in self.list_volumes()?.iter().map(VolumeId::to_string) {
+            let shards = ignore_not_found(self.directory.list_directory(&volume))?;
+            directories.extend(shards.iter().flatten().map(|shard| Path::new(&volume).join(shard)));
+        }
+        Ok(directories)
     }
 
     /// Returns the space of the journal and all stores, with each hard-linked file counted once. It blocks for one
     /// system call per file.
     pub fn measure_used_bytes(&self) -> io::Result<u64> {
-        let mut directories = vec![self.get_journal_directory()];
-        for volume in self.list_volumes()? {
-            let stores = ignore_not_found(fs::read_dir(self.get_volume_directory(volume)))?;
-            for store in stores.into_iter().flatten() {
-                directories.push(store?.path());
-            }
-        }
+        let mut directories = self.list_store_directories()?;
+        directories.push(JOURNAL_DIRECTORY_NAME.into());
         // One unreadable store must not hide the usage of the others.
         let files = directories
             .iter()
-            .flat_map(|directory| list_store_directory(directory).unwrap_or_default());
+            .flat_map(|path| list_store_directory(&self.directory, path).unwrap_or_default());
         Ok(files.map(|info| info.allocated_bytes / info.link_count.max(1)).sum())
     }
 
     /// Deletes every store of `volume`, none of which may have a request in flight. Blocks.
     pub fn delete_volume(&self, volume: VolumeId) -> io::Result<()> {
-        ignore_not_found(fs::remove_dir_all(self.get_volume_directory(volume)))?;
-        sync_directory(&self.directory)?;
+        self.directory.remove_tree(volume.to_string())?;
+        self.directory.sync_directory(".")?;
         self.notify_journal(JournalMessage::RemoveVolume(volume));
         Ok(())
-    }
-
-    fn get_journal_directory(&self) -> PathBuf {
-        self.directory.join("journal")
-    }
-
-    fn get_volume_directory(&self, volume: VolumeId) -> PathBuf {
-        self.directory.join(volume.to_string())
     }
 }
 

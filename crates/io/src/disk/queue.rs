@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use pipevol_protocol::{ShardKey, VolumeId};
 use pipevol_store::disk::{
-    DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileKind,
+    DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileId, FileKind,
 };
 use rustix::io::Errno;
 

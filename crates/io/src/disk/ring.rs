@@ -133,7 +133,7 @@ pub(super) struct RingTask {
 impl RingTask {
     pub fn new(context: &Context, disk: &Disk) -> io::Result<Self> {
         let uring = create_io_uring()?;
-        uring.submitter().register_files(&[disk.locked_directory.as_raw_fd()])?;
+        uring.submitter().register_files(&[disk.directory.as_fd().as_raw_fd()])?;
         Ok(Self {
             uring: context.register_source(Uring(uring), Interest::READABLE)?,
             journal_transfers: VecDeque::new(),

@@ -1,19 +1,19 @@
 //! The files of one store, and the blocking form of every disk operation.
 
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
+use pipevol_files::DirectoryHandle;
 use pipevol_protocol::{ShardKey, VolumeId};
 use pipevol_store::disk::{DiskOperation, DiskOutput, FileId, FileInfo};
+use rustix::fs::{AtFlags, OFlags, linkat};
 
 use super::file::OpenFile;
 use super::file_cache::CachedFile;
-use super::transfer::{Transfer, allocate_aligned};
-use super::{Disk, ignore_not_found, sync_directory};
+use super::transfer::Transfer;
+use super::{Disk, JOURNAL_DIRECTORY_NAME, ignore_not_found};
 use crate::lock_mutex;
 
 /// The unit of `st_blocks`.
@@ -66,7 +66,9 @@ impl StoreFiles {
         match operation {
             DiskOperation::List => return self.list_files(volume).map(DiskOutput::Files),
             DiskOperation::Sync { file } => open_existing(file)?.sync_data()?,
-            DiskOperation::SyncDirectory => sync_directory(&self.get_directory(volume))?,
+            DiskOperation::SyncDirectory => {
+                self.disk.directory.sync_directory(self.get_directory(volume))?
+            }
             DiskOperation::PunchHole { file, offset, length } => {
                 open_existing(file)?.punch_hole(offset, length)?;
             }
@@ -81,11 +83,20 @@ impl StoreFiles {
             }
             DiskOperation::Remove { file } => self.remove_file(volume, file)?,
             DiskOperation::Link { file, source } => {
-                fs::hard_link(self.get_path(source, file), self.get_path(volume, file))?;
+                let root = &self.disk.directory;
+                linkat(
+                    root,
+                    self.get_path(source, file),
+                    root,
+                    self.get_path(volume, file),
+                    AtFlags::empty(),
+                )?;
             }
             DiskOperation::DropCache { file } => open_existing(file)?.drop_cache()?,
             DiskOperation::Read { file, offset, length, .. } => {
-                return self.read_device(volume, file, offset, length);
+                let (path, is_direct) = (self.get_path(volume, file), self.disk.uses_direct_io);
+                let file = OpenFile::open(&self.disk.directory, path, false, is_direct)?;
+                return file.read_device(offset, length).map(DiskOutput::Data);
             }
             DiskOperation::Write { .. } | DiskOperation::Journal(_) => {
                 unreachable!("the queue routes these")
@@ -94,27 +105,11 @@ impl StoreFiles {
         Ok(DiskOutput::Done)
     }
 
-    /// A direct read leaves the page cache as it is, which may hold the only intact copy.
-    fn read_device(
-        &self,
-        volume: VolumeId,
-        id: FileId,
-        offset: u64,
-        length: usize,
-    ) -> io::Result<DiskOutput> {
-        let file = OpenFile::open(&self.get_path(volume, id), false, self.disk.uses_direct_io)?;
-        if !self.disk.uses_direct_io {
-            file.drop_cached_range(offset, length)?;
-        }
-        let mut buffer = allocate_aligned(length);
-        file.read_into(offset, &mut buffer)?;
-        Ok(DiskOutput::Data(buffer.freeze()))
-    }
-
+    /// Relative to the disk's directory.
     fn get_directory(&self, volume: VolumeId) -> PathBuf {
         match self.key {
-            Some(key) => self.disk.get_volume_directory(volume).join(key.shard.to_string()),
-            None => self.disk.get_journal_directory(),
+            Some(key) => format!("{volume}/{}", key.shard).into(),
+            None => JOURNAL_DIRECTORY_NAME.into(),
         }
     }
 
@@ -131,7 +126,8 @@ impl StoreFiles {
             return Ok(file);
         }
         let path = self.get_path(volume, id);
-        let file = Arc::new(OpenFile::open(&path, creates, self.is_direct(id))?);
+        let file =
+            Arc::new(OpenFile::open(&self.disk.directory, path, creates, self.is_direct(id))?);
         if self.is_own_volume(volume) {
             let cached = self.disk.file_cache.insert_file(file.clone());
             lock_mutex(&self.cached_files).insert(id, cached);
@@ -157,21 +153,23 @@ impl StoreFiles {
     fn remove_file(&self, volume: VolumeId, file: FileId) -> io::Result<()> {
         let path = self.get_path(volume, file);
         // Freeing the blocks is slow. It happens when this descriptor closes, outside the lock.
-        let _descriptor = File::open(&path);
+        let _descriptor = self.disk.directory.open_file(&path, OFlags::RDONLY);
         let _namespace = lock_mutex(&self.namespace);
         if self.is_own_volume(volume) {
             self.close_file(file);
         }
-        ignore_not_found(fs::remove_file(&path)).map(drop)
+        self.disk.directory.remove_file(path)
     }
 
     fn list_files(&self, volume: VolumeId) -> io::Result<Vec<FileInfo>> {
-        let directory = self.get_directory(volume);
+        let (root, directory) = (&self.disk.directory, self.get_directory(volume));
+        // A disk that was wiped or unmounted opens no store.
+        root.check_presence()?;
         if self.key.is_some() {
-            create_store_directory(&self.disk.get_volume_directory(volume))?;
+            root.create_directory(volume.to_string())?;
         }
-        create_store_directory(&directory)?;
-        list_store_directory(&directory)
+        root.create_directory(&directory)?;
+        list_store_directory(root, directory)
     }
 }
 
@@ -181,27 +179,21 @@ impl Drop for StoreFiles {
     }
 }
 
-/// Fails if the parent is absent, so a disk that was wiped or unmounted accepts no new store.
-fn create_store_directory(path: &Path) -> io::Result<()> {
-    match fs::DirBuilder::new().mode(0o700).create(path) {
-        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-        // Whoever created an existing directory may not have synced its name.
-        _ => sync_directory(&path.join("..")),
-    }
-}
-
-pub(super) fn list_store_directory(directory: &Path) -> io::Result<Vec<FileInfo>> {
+pub(super) fn list_store_directory(
+    root: &DirectoryHandle,
+    path: impl AsRef<Path>,
+) -> io::Result<Vec<FileInfo>> {
     let mut files = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        let Some(file) = entry.file_name().to_str().and_then(FileId::from_file_name) else {
+    for name in root.list_directory(&path)? {
+        let Some(file) = name.to_str().and_then(FileId::from_file_name) else {
             continue;
         };
-        files.extend(ignore_not_found(entry.metadata())?.map(|metadata| FileInfo {
+        let status = ignore_not_found(root.stat_file(path.as_ref().join(name)))?;
+        files.extend(status.map(|status| FileInfo {
             file,
-            size_bytes: metadata.len(),
-            allocated_bytes: metadata.blocks() * STAT_BLOCK_BYTES,
-            link_count: metadata.nlink(),
+            size_bytes: status.st_size as u64,
+            allocated_bytes: status.st_blocks as u64 * STAT_BLOCK_BYTES,
+            link_count: status.st_nlink as _,
         }));
     }
     files.sort_unstable_by_key(|info| info.file);

@@ -1,7 +1,7 @@
 use std::fs;
 
 use bytes::Bytes;
-use pipevol_io::{Disk, DiskEngine, DiskOptions};
+use pipevol_io::{DiskEngine, DiskOptions};
 use pipevol_protocol::{BLOCK_SIZE, VolumeId};
 use pipevol_store::disk::{
     DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileId, FileKind,
@@ -184,7 +184,7 @@ fn defaults_follow_the_file_system_and_exclude_fault_injection() {
         (create_device_directory(), (get_device_engine(), true)),
     ];
     for (directory, expected) in cases {
-        let disk = Disk::open(directory.path(), DEFAULT_OPTIONS).unwrap();
+        let disk = open_disk(&directory, DEFAULT_OPTIONS).unwrap();
         assert_eq!((disk.get_engine(), disk.uses_direct_io()), expected);
         assert!(!disk.set_faults(pipevol_io::DiskFaults { error_rate: 1.0, ..Default::default() }));
     }
@@ -192,7 +192,7 @@ fn defaults_follow_the_file_system_and_exclude_fault_injection() {
 
 /// Runs `test` on a thread where `system_call` fails with `errno` if it matches `rules`. Threads
 /// that the test starts inherit the filter.
-fn run_with_failing_call(system_call: i64, rules: Vec<SeccompRule>, errno: i32, test: fn()) {
+pub fn run_with_failing_call(system_call: i64, rules: Vec<SeccompRule>, errno: i32, test: fn()) {
     let architecture = std::env::consts::ARCH.try_into().unwrap();
     let (rules, action) = ([(system_call, rules)].into(), SeccompAction::Errno(errno as u32));
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, action, architecture).unwrap();
@@ -208,7 +208,7 @@ fn check_fallback(expected: (DiskEngine, bool), explicit: DiskOptions) {
     let driver = DiskDriver::start(create_device_directory(), DEFAULT_OPTIONS);
     assert_eq!((driver.disk.get_engine(), driver.disk.uses_direct_io()), expected);
     compare_with_memory_disk(&driver);
-    let error = Disk::open(create_device_directory().path(), explicit).err().unwrap();
+    let error = open_disk(&create_device_directory(), explicit).err().unwrap();
     assert!(error.to_string().contains("is configured but unavailable"), "{error}");
 }
 

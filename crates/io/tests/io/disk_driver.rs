@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Instant;
 
+use pipevol_files::DirectoryHandle;
 use pipevol_io::{Disk, DiskEngine, DiskOptions, DiskQueue, EventLoopPool, Mailbox, Turn};
 use pipevol_protocol::{BLOCK_SIZE, ShardIndex, ShardKey, VolumeId};
 use pipevol_store::disk::{
@@ -44,6 +45,10 @@ pub fn create_device_directory() -> TempDir {
     tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
 }
 
+pub fn open_disk(directory: &TempDir, options: DiskOptions) -> std::io::Result<Arc<Disk>> {
+    Disk::open(DirectoryHandle::open(directory.path())?, options)
+}
+
 pub fn build_segment_id(number: u64) -> FileId {
     FileId { kind: FileKind::Segment, number }
 }
@@ -70,7 +75,7 @@ pub struct DiskDriver {
 
 impl DiskDriver {
     pub fn start(directory: TempDir, options: DiskOptions) -> Self {
-        let disk = Disk::open(directory.path(), options).unwrap();
+        let disk = open_disk(&directory, options).unwrap();
         let pool = EventLoopPool::new(Some(1));
         let ((sender, completions), (guard, activity)) = (channel(), channel());
         let task_disk = disk.clone();

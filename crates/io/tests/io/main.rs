@@ -3,6 +3,8 @@
 mod disk;
 mod disk_driver;
 mod disk_faults;
+mod disk_health;
+mod disk_replacement;
 mod event_loop;
 mod fuzz;
 mod network;

@@ -6,12 +6,15 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use pipevol_api::{Assignments, VolumeAssignment};
-use pipevol_files::replace_private_file;
+use pipevol_files::{encode_checked_json, load_checked_json, replace_private_file, sync_directory};
+use pipevol_io::ignore_not_found;
 use pipevol_protocol::{ClusterId, Epoch, Membership, VolumeId, VolumeSpec};
 use pipevol_supervision::{AssignmentTracker, VolumeMarkers};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Duration, Instant, sleep_until};
 
 const FILE_NAME: &str = "exports.json";
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct CacheContents {
@@ -24,10 +27,14 @@ struct CacheContents {
     synced_epochs: BTreeMap<VolumeId, Epoch>,
 }
 
-/// No acknowledged write depends on the cache, so a failure to read or write it is only logged.
+/// No acknowledged write depends on the cache. A damaged file is ignored, and a failed write is repeated.
 pub struct AssignmentCache {
     path: PathBuf,
     contents: CacheContents,
+    /// The file may have other volumes than `contents`.
+    has_outdated_exports: bool,
+    /// Present if the last write failed.
+    retry_at: Option<Instant>,
 }
 
 impl AssignmentCache {
@@ -39,7 +46,7 @@ impl AssignmentCache {
             }
             CacheContents { cluster_id, ..Default::default() }
         });
-        Self { path, contents }
+        Self { path, contents, has_outdated_exports: false, retry_at: None }
     }
 
     /// The attached volumes, without their replication state.
@@ -80,22 +87,65 @@ impl AssignmentCache {
         self.write_contents(contents).await;
     }
 
-    async fn write_contents(&mut self, contents: CacheContents) {
-        if contents == self.contents {
-            return;
+    /// Completes when a failed write is due for [`Self::write_file`]. Cancel safe.
+    pub async fn wait_for_retry(&self) {
+        match self.retry_at {
+            Some(retry_at) => sleep_until(retry_at).await,
+            None => std::future::pending().await,
         }
-        let bytes = serde_json::to_vec(&contents).expect("assignments have a JSON encoding");
-        let path = self.path.clone();
-        let written = tokio::task::spawn_blocking(move || replace_private_file(&path, bytes));
+    }
+
+    pub async fn write_file(&mut self) {
+        let (path, bytes) = (self.path.clone(), encode_checked_json(&self.contents));
+        let has_outdated_exports = self.has_outdated_exports;
+        let written = tokio::task::spawn_blocking(move || {
+            replace_cache_file(&path, &bytes, has_outdated_exports)
+        });
         match written.await.map_err(io::Error::other).flatten() {
-            Ok(()) => self.contents = contents,
-            Err(error) => tracing::error!(path = ?self.path, %error, "cannot cache the exports"),
+            Ok(()) => (self.retry_at, self.has_outdated_exports) = (None, false),
+            Err(error) => {
+                if self.retry_at.replace(Instant::now() + WRITE_RETRY_INTERVAL).is_none() {
+                    tracing::error!(path = ?self.path, %error, "cannot cache the exports");
+                }
+            }
+        }
+    }
+
+    async fn write_contents(&mut self, contents: CacheContents) {
+        if contents != self.contents || self.retry_at.is_some() {
+            self.has_outdated_exports |= contents.volumes != self.contents.volumes;
+            self.contents = contents;
+            self.write_file().await;
         }
     }
 }
 
+/// A file with outdated exports would give clients an old size after a restart, so it is deleted if it cannot
+/// be replaced. On a full disk, that also frees the space for its successor.
+fn replace_cache_file(path: &Path, bytes: &[u8], has_outdated_exports: bool) -> io::Result<()> {
+    match replace_private_file(path, bytes) {
+        Err(_) if has_outdated_exports => {
+            ignore_not_found(fs::remove_file(path))?;
+            sync_directory(&path.with_file_name("."))?;
+            replace_private_file(path, bytes)
+        }
+        result => result,
+    }
+}
+
+/// Whether a task that was started from `cached` can continue with the manager's `assigned`. Its data path
+/// keeps the shard count, and its clients keep their export's view and the size that they were told.
+pub fn is_cache_confirmed(cached: &VolumeAssignment, assigned: &VolumeAssignment) -> bool {
+    cached.spec.shard_count == assigned.spec.shard_count
+        && cached.spec.size_bytes <= assigned.spec.size_bytes
+        && cached.exports.iter().all(|export| {
+            assigned.exports.iter().all(|other| other.id != export.id || other == export)
+        })
+}
+
 fn read_contents(path: &Path, cluster_id: ClusterId) -> io::Result<CacheContents> {
-    let contents: CacheContents = serde_json::from_slice(&fs::read(path)?)?;
+    let contents: CacheContents =
+        load_checked_json(&fs::read(path)?, |upgraded| replace_private_file(path, upgraded))?;
     if contents.cluster_id != cluster_id {
         return Err(io::Error::other(format!("they belong to cluster {}", contents.cluster_id)));
     }
@@ -125,9 +175,13 @@ mod tests {
 
     #[test]
     fn exports_of_release_0_1_0_load() {
-        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/release-0.1.0");
-        let cache =
-            AssignmentCache::load(&directory, "23f22e70aaafefafb8dd7b45cb5009da".parse().unwrap());
+        let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/release-0.1.0");
+        let directory = tempfile::tempdir().unwrap();
+        fs::copy(fixture.join(FILE_NAME), directory.path().join(FILE_NAME)).unwrap();
+        let cache = AssignmentCache::load(
+            directory.path(),
+            "23f22e70aaafefafb8dd7b45cb5009da".parse().unwrap(),
+        );
         assert_eq!(cache.list_volumes()[0].exports[0].name, "db");
     }
 }

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tracing::Instrument;
 
 use super::NodeContext;
-use super::assignment_cache::AssignmentCache;
+use super::assignment_cache::{AssignmentCache, is_cache_confirmed};
 use super::volume_task::{StopCause, VolumeTask, VolumeUpdate};
 
 /// Limits the rate of takeover attempts when a volume stops while it is still assigned.
@@ -49,6 +49,8 @@ pub struct Supervisor {
     context: Arc<NodeContext>,
     cache: AssignmentCache,
     tracker: AssignmentTracker,
+    /// The cached assignments of the tasks that have had none from a manager.
+    unconfirmed_volumes: BTreeMap<VolumeId, VolumeAssignment>,
     pending_versions: PendingVersions,
     /// One entry for each element of `tasks`.
     volumes: BTreeMap<VolumeId, mpsc::UnboundedSender<VolumeUpdate>>,
@@ -63,6 +65,10 @@ impl Supervisor {
             context: Arc::new(context),
             tracker: AssignmentTracker::new(cache.get_markers().clone()),
             cache,
+            unconfirmed_volumes: cached_volumes
+                .iter()
+                .map(|cached| (cached.spec.id, cached.clone()))
+                .collect(),
             pending_versions: Arc::default(),
             volumes: BTreeMap::new(),
             tasks: JoinSet::new(),
@@ -79,6 +85,7 @@ impl Supervisor {
                     let Some(assignments) = receiver.borrow_and_update().clone() else { continue };
                     self.apply_assignments(assignments).await;
                 }
+                () = self.cache.wait_for_retry() => self.cache.write_file().await,
                 Some(Ok((volume, _))) = self.tasks.join_next() => self.handle_task_exit(volume),
             }
         }
@@ -111,6 +118,7 @@ impl Supervisor {
 
     fn handle_task_exit(&mut self, volume: VolumeId) {
         self.volumes.remove(&volume);
+        self.unconfirmed_volumes.remove(&volume);
         if let Some(assignment) = self.tracker.get_assignments().get(&volume) {
             self.send_update(
                 volume,
@@ -119,7 +127,18 @@ impl Supervisor {
         }
     }
 
-    fn send_update(&mut self, volume: VolumeId, update: VolumeUpdate) {
+    fn send_update(&mut self, volume: VolumeId, mut update: VolumeUpdate) {
+        if let Some(cached) = self.unconfirmed_volumes.remove(&volume)
+            && update
+                .assignment
+                .take_if(|assigned| !is_cache_confirmed(&cached, assigned))
+                .is_some()
+        {
+            tracing::warn!(
+                volume = cached.name,
+                "restarting a volume whose cached assignment was wrong"
+            );
+        }
         if let (Some(assignment), false) = (&update.assignment, self.volumes.contains_key(&volume))
         {
             self.start_volume(assignment);

@@ -9,15 +9,14 @@
 //! Integers are little-endian. Every replica on the disk is named by its id, so the identity is
 //! stored twice, and either copy repairs the other.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use pipevol_api::{DiskEngineName, ReplicaConfig};
-use pipevol_files::{create_private_directory, replace_private_file, sync_directory};
+use pipevol_files::{DirectoryHandle, create_private_directory};
 use pipevol_io::{Disk, DiskEngine, DiskOptions, ignore_not_found};
 use pipevol_protocol::{
     Checksum, ClusterId, DiskId, MAX_SHARD_COUNT, ShardIndex, ShardKey, VolumeId,
@@ -25,8 +24,8 @@ use pipevol_protocol::{
 
 use super::descriptor_budget::get_cached_file_limit;
 use super::marker_file::MarkerFile;
-use super::staging_file::StagingFile;
-use super::witness::{WitnessDirectory, WitnessRoot};
+use super::witness_directory::WitnessDirectory;
+use super::witness_root::WitnessRoot;
 use crate::directory::try_lock_file;
 
 const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
@@ -68,14 +67,13 @@ impl DataDirectoryError {
 
 pub(super) struct DataDirectory {
     pub id: DiskId,
+    /// Another disk may be mounted there by now, so file operations use `handle`.
     pub path: PathBuf,
+    /// It is locked.
+    pub handle: Arc<DirectoryHandle>,
     pub disk: Arc<Disk>,
     pub witnesses: WitnessDirectory,
-    /// Without it, writes are acknowledged from the device.
-    pub staging: Option<StagingFile>,
     pub markers: MarkerFile,
-    locked_directory: File,
-    _witness_lock: File,
 }
 
 impl DataDirectory {
@@ -86,30 +84,25 @@ impl DataDirectory {
     ) -> Result<Self, DataDirectoryError> {
         let path = std::path::absolute(path)?;
         create_private_directory(&path)?;
-        let lock = try_lock_file(File::open(&path)?)?.ok_or(DataDirectoryError::Locked)?;
-        let id = load_or_create_identity(&path, config.cluster.id)?;
-        let witnesses = witness_root.open_directory(id)?;
-        let witness_lock = try_lock_file(File::open(&witnesses.path)?)?
-            .ok_or(DataDirectoryError::DuplicateDisk(id))?;
-        witnesses.link_data_directory(&path)?;
-        let disk = Disk::open(&path.join(VOLUMES_DIRECTORY_NAME), build_disk_options(config))?;
+        let handle = Arc::new(DirectoryHandle::open(&path)?);
+        if !try_lock_file(handle.as_file())? {
+            return Err(DataDirectoryError::Locked);
+        }
+        let id = load_or_create_identity(&handle, config.cluster.id)?;
+        let witness_handle =
+            witness_root.lock_directory(id, &path)?.ok_or(DataDirectoryError::DuplicateDisk(id))?;
+        let disk = Disk::open(
+            handle.create_directory(VOLUMES_DIRECTORY_NAME)?,
+            build_disk_options(config),
+        )?;
         let (engine, direct_io) = (disk.get_engine(), disk.uses_direct_io());
         tracing::info!(disk = %id, ?path, ?engine, direct_io, "opened a disk");
-        let markers = MarkerFile::load(&path, id);
+        let markers = MarkerFile::load(handle.clone(), id);
         // The previous process's writes from the ring have ended, because the disk is open.
-        let staging = StagingFile::open(&witnesses.path, id, config.staging_bytes.max(MIN_STAGING_BYTES))
-            .inspect_err(|error| tracing::warn!(path = ?witnesses.path, %error, "cannot create the staging ring"))
-            .ok();
-        Ok(Self {
-            id,
-            path,
-            disk,
-            witnesses,
-            staging,
-            markers,
-            locked_directory: lock,
-            _witness_lock: witness_lock,
-        })
+        let staging_bytes = config.staging_bytes.max(MIN_STAGING_BYTES);
+        let witnesses =
+            WitnessDirectory::open(witness_root.clone(), witness_handle, id, staging_bytes);
+        Ok(Self { id, path, handle, disk, witnesses, markers })
     }
 
     /// Accepts a data directory, an empty directory, and a new one whose parent exists.
@@ -128,21 +121,14 @@ impl DataDirectory {
 
     /// Gives `NotFound` if `path` no longer leads to the directory that was opened. Blocks.
     pub fn check_presence(&self) -> io::Result<()> {
-        let (opened, current) = (self.locked_directory.metadata()?, fs::metadata(&self.path)?);
-        if (opened.dev(), opened.ino()) != (current.dev(), current.ino()) {
-            return Err(io::ErrorKind::NotFound.into());
-        }
-        fs::metadata(self.path.join(VOLUMES_DIRECTORY_NAME)).map(drop)
+        self.handle.check_presence().and_then(|()| self.disk.check_presence())
     }
 
     /// Blocks. An unreadable directory counts as empty, since its stores would not open.
     pub fn list_stores(&self, volume: VolumeId) -> Vec<ShardKey> {
-        let entries = fs::read_dir(self.path.join(VOLUMES_DIRECTORY_NAME).join(volume.to_string()));
-        let shards = entries
-            .into_iter()
-            .flatten()
-            .flatten()
-            .filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        let path = Path::new(VOLUMES_DIRECTORY_NAME).join(volume.to_string());
+        let names = self.handle.list_directory(path).unwrap_or_default();
+        let shards = names.iter().filter_map(|name| name.to_str()?.parse().ok());
         shards
             .filter(|shard| *shard < MAX_SHARD_COUNT)
             .map(|shard| ShardKey { volume, shard: ShardIndex(shard) })
@@ -164,31 +150,35 @@ fn build_disk_options(config: &ReplicaConfig) -> DiskOptions {
     }
 }
 
-fn load_or_create_identity(path: &Path, expected: ClusterId) -> Result<DiskId, DataDirectoryError> {
-    let file_paths = IDENTITY_FILE_NAMES.map(|name| path.join(name));
-    let read_copy = |index| decode_identity(&fs::read(&file_paths[index]).unwrap_or_default());
-    let copies = [read_copy(0_usize)?, read_copy(1)?];
+fn load_or_create_identity(
+    directory: &DirectoryHandle,
+    expected: ClusterId,
+) -> Result<DiskId, DataDirectoryError> {
+    let read_copy = |index: usize| {
+        decode_identity(&directory.read_file(IDENTITY_FILE_NAMES[index]).unwrap_or_default())
+    };
+    let copies = [read_copy(0)?, read_copy(1)?];
     let identity = match copies[0].or(copies[1]) {
         Some((found, _)) if found != expected => {
             return Err(DataDirectoryError::ForeignCluster { found, expected });
         }
         Some(identity) => identity,
-        None if has_volumes(path)? => return Err(DataDirectoryError::IdentityLost),
+        None if has_volumes(directory)? => return Err(DataDirectoryError::IdentityLost),
         None => (expected, DiskId(rand::random())),
     };
-    for (file_path, copy) in file_paths.iter().zip(copies) {
+    for (name, copy) in IDENTITY_FILE_NAMES.into_iter().zip(copies) {
         if copy != Some(identity) {
-            replace_private_file(file_path, encode_identity(IDENTITY_VERSION, identity))?;
+            directory.replace_file(name, &encode_identity(IDENTITY_VERSION, identity))?;
         }
     }
     // An earlier process may have been killed before it synced the names.
-    sync_directory(path)?;
+    directory.sync_directory(".")?;
     Ok(identity.1)
 }
 
-fn has_volumes(path: &Path) -> io::Result<bool> {
-    let entries = ignore_not_found(fs::read_dir(path.join(VOLUMES_DIRECTORY_NAME)))?;
-    Ok(entries.is_some_and(|mut entries| entries.next().is_some()))
+fn has_volumes(directory: &DirectoryHandle) -> io::Result<bool> {
+    let names = ignore_not_found(directory.list_directory(VOLUMES_DIRECTORY_NAME))?;
+    Ok(names.is_some_and(|names| !names.is_empty()))
 }
 
 fn encode_identity(version: u32, (cluster, disk): (ClusterId, DiskId)) -> Vec<u8> {
@@ -222,6 +212,10 @@ mod tests {
 
     const CLUSTER: ClusterId = ClusterId(7);
 
+    fn load_identity(path: &Path) -> Result<DiskId, DataDirectoryError> {
+        load_or_create_identity(&DirectoryHandle::open(path)?, CLUSTER)
+    }
+
     #[test]
     fn any_flipped_bit_or_truncation_is_damage() {
         let encoded = encode_identity(IDENTITY_VERSION, (CLUSTER, DiskId(9)));
@@ -243,10 +237,10 @@ mod tests {
     #[test]
     fn either_copy_repairs_the_other() {
         let directory = tempfile::tempdir().unwrap();
-        let id = load_or_create_identity(directory.path(), CLUSTER).unwrap();
+        let id = load_identity(directory.path()).unwrap();
         for name in IDENTITY_FILE_NAMES.repeat(2) {
             fs::write(directory.path().join(name), b"damaged").unwrap();
-            assert_eq!(load_or_create_identity(directory.path(), CLUSTER).unwrap(), id);
+            assert_eq!(load_identity(directory.path()).unwrap(), id);
         }
     }
 
@@ -254,13 +248,13 @@ mod tests {
     fn lost_identity_is_replaced_only_on_an_empty_disk() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
-        let id = load_or_create_identity(path, CLUSTER).unwrap();
+        let id = load_identity(path).unwrap();
         IDENTITY_FILE_NAMES.iter().for_each(|name| fs::remove_file(path.join(name)).unwrap());
         fs::create_dir_all(path.join("volumes/1")).unwrap();
-        let error = load_or_create_identity(path, CLUSTER).unwrap_err();
+        let error = load_identity(path).unwrap_err();
         assert!(matches!(error, DataDirectoryError::IdentityLost));
         fs::remove_dir(path.join("volumes/1")).unwrap();
-        assert_ne!(load_or_create_identity(path, CLUSTER).unwrap(), id);
+        assert_ne!(load_identity(path).unwrap(), id);
     }
 
     #[test]

@@ -76,7 +76,6 @@ async fn delete_replica(
             |marker: &_| disk.directory.markers.store_marker(volume, marker, &reporter);
         let unstored_marker = marker.filter(|marker| !store_marker(marker));
         disk.directory.witnesses.delete_volume(volume)?;
-        disk.directory.staging.iter().for_each(|staging| staging.ring.remove_volume(volume));
         disk.directory.disk.delete_volume(volume)?;
         // A full disk has room for the marker now.
         unstored_marker.as_ref().map(store_marker);

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use pipevol_api::{DiskFault, NodeAgent};
 use rustix::fs::StatVfsMountFlags;
 use rustix::io::Errno;
+use tokio::sync::Notify;
 
 use super::data_directory::DataDirectory;
 use super::disk_monitor::DiskMonitor;
@@ -23,6 +24,7 @@ const CONFIRMATION_COUNT: u32 = 5;
 /// A probe costs a sync, so a disk without errors gets one only this often.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+const WITNESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) async fn run_health_checks(monitor: Arc<DiskMonitor>, agent: NodeAgent) {
     let (mut probed_at, mut contradiction_count) = (Instant::now(), 0);
@@ -50,6 +52,25 @@ pub(super) async fn run_health_checks(monitor: Arc<DiskMonitor>, agent: NodeAgen
     }
 }
 
+/// Restores the disk's files in `witness_dir` if another program deletes them. This is apart from the health
+/// checks, which a hung disk blocks.
+pub(super) async fn run_witness_checks(monitor: Arc<DiskMonitor>, staging_changed: Arc<Notify>) {
+    let mut has_failed = false;
+    loop {
+        tokio::time::sleep(if has_failed { CHECK_INTERVAL } else { WITNESS_CHECK_INTERVAL }).await;
+        let disk = monitor.clone();
+        let result =
+            run_blocking(move || disk.directory.witnesses.restore_files(&disk.directory.path))
+                .await;
+        if std::mem::replace(&mut has_failed, result.is_err()) != has_failed {
+            staging_changed.notify_one();
+            if let Err(error) = result {
+                tracing::error!(disk = %monitor.directory.id, %error, "cannot restore the deleted files in witness_dir");
+            }
+        }
+    }
+}
+
 /// Reports a fault at the timeout, and continues to wait, so that a hung disk blocks only one thread.
 async fn check_with_timeout(
     monitor: &Arc<DiskMonitor>,
@@ -68,10 +89,11 @@ async fn check_with_timeout(
 
 fn check_disk(directory: &DataDirectory, needs_probe: bool) -> io::Result<()> {
     directory.check_presence()?;
-    if rustix::fs::statvfs(&directory.path)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
+    directory.disk.check_tasks()?;
+    if rustix::fs::fstatvfs(&*directory.handle)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
         return Err(Errno::ROFS.into());
     }
-    if needs_probe { directory.disk.write_probe_file() } else { Ok(()) }
+    if needs_probe { directory.disk.probe_device() } else { Ok(()) }
 }
 
 /// Lack of space, descriptors or memory is no fault of the disk.

@@ -46,7 +46,7 @@ impl DiskMonitor {
     pub fn new(directory: DataDirectory, capacity_limit_bytes: Option<u64>) -> io::Result<Self> {
         let report = measure_disk(&directory, capacity_limit_bytes)?;
         let mut store_tuning = StoreTuning::default().with_journal(directory.disk.uses_journal());
-        store_tuning.unlent_bytes = (!is_memory_file_system(&directory.path)?)
+        store_tuning.unlent_bytes = (!is_memory_file_system(&directory.handle)?)
             .then_some(report.capacity_bytes / UNLENT_CAPACITY_DIVISOR);
         Ok(Self {
             store_tuning,
@@ -156,13 +156,13 @@ fn get_tolerance_bytes(available_bytes: u64) -> u64 {
 
 fn measure_disk(directory: &DataDirectory, limit_bytes: Option<u64>) -> io::Result<DiskReport> {
     directory.check_presence()?;
-    let statistics = rustix::fs::statvfs(&directory.path)?;
+    let statistics = rustix::fs::fstatvfs(&*directory.handle)?;
     // The blocks that the file system reserves for other users are not capacity.
     let used_block_count = statistics.f_blocks.saturating_sub(statistics.f_bfree);
     let mut capacity_bytes =
         (used_block_count + statistics.f_bavail).saturating_mul(statistics.f_frsize);
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-    let mut available_bytes = update_reserve(&directory.path, capacity_bytes, free_bytes)?;
+    let mut available_bytes = update_reserve(&directory.handle, capacity_bytes, free_bytes)?;
     if let Some(limit_bytes) = limit_bytes {
         let unused_bytes = limit_bytes.saturating_sub(directory.disk.measure_used_bytes()?);
         capacity_bytes = capacity_bytes.min(limit_bytes);

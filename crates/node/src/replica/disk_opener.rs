@@ -12,7 +12,7 @@ use super::ReplicaError;
 use super::data_directory::{DataDirectory, DataDirectoryError};
 use super::disk_monitor::DiskMonitor;
 use super::disk_paths::DiskPaths;
-use super::witness::WitnessRoot;
+use super::witness_root::WitnessRoot;
 
 pub(super) struct DiskOpener {
     config: ReplicaConfig,
@@ -30,7 +30,7 @@ pub(super) struct OpenedDisk {
 impl OpenedDisk {
     pub fn add_to_report(&self, report: &mut NodeReport) {
         report.disks.push(self.report.clone());
-        report.lacks_staging_ring |= self.monitor.directory.staging.is_none();
+        report.lacks_staging_ring |= self.monitor.directory.witnesses.lacks_staging_ring();
         report
             .markers
             .get_or_insert_default()
@@ -46,9 +46,11 @@ pub(super) struct InitialDisks {
 
 impl DiskOpener {
     pub fn new(config: &ReplicaConfig) -> Result<Self, ReplicaError> {
-        let path = config.witness_dir.clone().unwrap_or_else(WitnessRoot::get_default_path);
-        let witness_root = WitnessRoot::open(&path)
-            .map_err(|cause| ReplicaError::WitnessDirectory { path, cause })?;
+        let witness_root = WitnessRoot::new(config.witness_dir.clone());
+        witness_root.remove_orphans().map_err(|cause| ReplicaError::WitnessDirectory {
+            path: witness_root.path.clone(),
+            cause,
+        })?;
         Ok(Self { config: config.clone(), witness_root, paths: DiskPaths::load(config)?.into() })
     }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use pipevol_api::ReplicaConfig;
-use pipevol_files::replace_private_file;
+use pipevol_files::{encode_checked_json, load_checked_json, replace_private_file};
 use pipevol_io::ignore_not_found;
 use serde::{Deserialize, Serialize};
 
@@ -35,10 +35,13 @@ impl DiskPaths {
 
     fn load_file(file_path: &Path, data_dirs: &[PathBuf]) -> io::Result<Self> {
         let contents = ignore_not_found(fs::read(file_path))?;
+        let changes = contents.map(|bytes| {
+            load_checked_json(&bytes, |upgraded| replace_private_file(file_path, upgraded))
+        });
         let mut paths = Self {
             file_path: file_path.into(),
             configured: data_dirs.iter().map(std::path::absolute).collect::<io::Result<_>>()?,
-            changes: serde_json::from_slice(contents.as_deref().unwrap_or(b"{}"))?,
+            changes: changes.transpose()?.unwrap_or_default(),
         };
         for path in paths.configured.iter().filter(|path| paths.changes.removed.contains(path)) {
             tracing::warn!(?path, "ignoring a removed disk in data_dirs until `pipevol disk add`");
@@ -66,7 +69,7 @@ impl DiskPaths {
         changes.added.retain(|path| !self.configured.contains(path));
         changes.removed.retain(|path| self.configured.contains(path));
         if changes != self.changes {
-            replace_private_file(&self.file_path, serde_json::to_vec_pretty(&changes)?)?;
+            replace_private_file(&self.file_path, encode_checked_json(&changes))?;
             self.changes = changes;
         }
         Ok(())

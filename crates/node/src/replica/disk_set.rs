@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 
 use super::data_directory::DataDirectoryError;
 use super::descriptor_budget::get_cached_file_limit;
-use super::disk_health::run_health_checks;
+use super::disk_health::{run_health_checks, run_witness_checks};
 use super::disk_monitor::DiskMonitor;
 use super::disk_opener::{DiskOpener, OpenedDisk};
 use super::{SHUTDOWN_TIMEOUT, run_blocking};
@@ -19,6 +19,8 @@ use super::{SHUTDOWN_TIMEOUT, run_blocking};
 pub(super) struct DiskSet {
     /// Notified after each measurement of any disk.
     pub space_measured: Arc<Notify>,
+    /// Notified when a disk has lost or regained its staging ring.
+    pub staging_changed: Arc<Notify>,
     opener: Arc<DiskOpener>,
     agent: NodeAgent,
     disks: BTreeMap<DiskId, ServedDisk>,
@@ -30,7 +32,7 @@ pub(super) struct DiskSet {
 
 struct ServedDisk {
     monitor: Arc<DiskMonitor>,
-    /// The measurements and the health checks.
+    /// The measurements, and the checks of the health and the witnesses.
     tasks: JoinSet<()>,
 }
 
@@ -44,6 +46,7 @@ impl DiskSet {
     pub fn new(opener: DiskOpener, agent: NodeAgent) -> Self {
         Self {
             space_measured: Arc::default(),
+            staging_changed: Arc::default(),
             opener: opener.into(),
             agent,
             disks: BTreeMap::new(),
@@ -61,12 +64,17 @@ impl DiskSet {
         self.disks.values().map(|disk| &disk.monitor)
     }
 
+    pub fn lacks_staging_ring(&self) -> bool {
+        self.iter_disks().any(|disk| disk.directory.witnesses.lacks_staging_ring())
+    }
+
     pub fn insert_disk(&mut self, monitor: Arc<DiskMonitor>) {
         let mut tasks = JoinSet::new();
         tasks.spawn(
             monitor.clone().run_measurements(self.agent.clone(), self.space_measured.clone()),
         );
         tasks.spawn(run_health_checks(monitor.clone(), self.agent.clone()));
+        tasks.spawn(run_witness_checks(monitor.clone(), self.staging_changed.clone()));
         self.disks.insert(monitor.directory.id, ServedDisk { monitor, tasks });
         let file_count = get_cached_file_limit(self.disks.len());
         self.iter_disks().for_each(|monitor| monitor.directory.disk.set_max_open_files(file_count));
@@ -100,16 +108,15 @@ impl DiskSet {
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) {
         let disk = self.disks.remove(&id);
-        if self.closing_disks.contains(&id)
-            || self.iter_disks().any(|other| other.directory.path == path)
-        {
+        let is_path_reused = self.iter_disks().any(|other| other.directory.path == path);
+        if self.closing_disks.contains(&id) || (is_path_reused && disk.is_none()) {
             return;
         }
         self.closing_disks.push(id);
         let opener = self.opener.clone();
         self.changes.spawn(async move {
             let removed_path = path.clone();
-            if let Err(error) = run_blocking(move || opener.remove_path(&removed_path)).await {
+            if !is_path_reused && let Err(error) = run_blocking(move || opener.remove_path(&removed_path)).await {
                 tracing::error!(?path, %error, "the removed disk will be opened again at the next start");
             }
             if tokio::time::timeout(SHUTDOWN_TIMEOUT, tokio::spawn(close_disk(disk, shutdown))).await.is_err() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use pipevol_api::{
     Assignments, FaultSettings, NodeAgent, ReplicaConfig, ReplicaDeletion, StallKind, TlsCredential,
 };
-use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall};
+use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall, lock_mutex};
 use pipevol_protocol::{DiskId, Frame, Refusal, Response, ShardKey, StageScope, StoreSummary};
 use pipevol_replication::ReplicaShardConfig;
 use pipevol_store::IndexCache;
@@ -23,7 +23,6 @@ use super::disk_opener::OpenedDisk;
 use super::disk_set::{DiskChange, DiskSet};
 use super::link_authorization::authorize_link;
 use super::shard_task::{ShardMessage, ShardTask, SummarySender};
-use super::witness::WitnessFile;
 
 pub(super) struct ReplicaHost {
     event_loops: EventLoopPool,
@@ -136,12 +135,15 @@ impl ReplicaHost {
         let config = ReplicaShardConfig {
             key,
             tuning: monitor.store_tuning.clone(),
-            staging_ring: monitor.directory.staging.as_ref().map(|staging| staging.ring.clone()),
+            staging_ring: monitor.directory.witnesses.staging_ring.clone(),
             cache: self.index_cache.clone(),
             maintenance_budget: monitor.maintenance_budget.clone(),
             directory_locks: monitor.directory_locks.clone(),
             random_seed: rand::random(),
-            witness: witness.as_ref().map(WitnessFile::load_witness).unwrap_or_default(),
+            witness: witness
+                .as_ref()
+                .map(|witness| lock_mutex(witness).load_witness())
+                .unwrap_or_default(),
         };
         let (activity, guard) = oneshot::channel();
         let mailbox = self.event_loops.spawn_task(key.volume, |context, _| {
@@ -153,6 +155,11 @@ impl ReplicaHost {
 
     pub fn refresh_shards(&self) {
         self.shards.values().for_each(|handle| handle.mailbox.send(ShardMessage::Refresh));
+    }
+
+    pub fn report_staging_state(&self) {
+        let lacks_ring = self.disks.lacks_staging_ring();
+        self.agent.update_report_lazily(|report| report.lacks_staging_ring = lacks_ring);
     }
 
     pub fn apply_assignments(&mut self, assignments: Arc<Assignments>) {
@@ -248,8 +255,7 @@ impl ReplicaHost {
             DiskChange::Removed(id, _) => self.inventory.remove_disk(*id),
         }
         self.agent.update_report(|report| {
-            report.lacks_staging_ring =
-                self.disks.iter_disks().any(|disk| disk.directory.staging.is_none());
+            report.lacks_staging_ring = self.disks.lacks_staging_ring();
             change.apply_to_report(report);
             self.inventory.fill_report(report);
         });

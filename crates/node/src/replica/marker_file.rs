@@ -1,11 +1,9 @@
 //! The markers of the replicas that were deleted from one disk.
 
-use std::fs;
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use pipevol_api::{Evidence, NodeAgent, VolumeMarker};
-use pipevol_files::replace_private_file;
+use pipevol_files::{DirectoryHandle, encode_checked_json, load_checked_json};
 use pipevol_io::{ignore_not_found, lock_mutex};
 use pipevol_protocol::{DiskId, VolumeId};
 use pipevol_supervision::VolumeMarkers;
@@ -15,19 +13,21 @@ const FILE_NAME: &str = "markers.json";
 /// Markers matter only to old metadata, so a failure to read or write them is only logged.
 pub(super) struct MarkerFile {
     disk: DiskId,
-    path: PathBuf,
+    directory: Arc<DirectoryHandle>,
     /// Locked during a write, so that an older version never replaces a newer one.
     markers: Mutex<VolumeMarkers>,
 }
 
 impl MarkerFile {
-    pub fn load(directory: &Path, disk: DiskId) -> Self {
-        let path = directory.join(FILE_NAME);
-        let markers = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+    pub fn load(directory: Arc<DirectoryHandle>, disk: DiskId) -> Self {
+        let path = directory.get_path().join(FILE_NAME);
+        let markers = directory.read_file(FILE_NAME).and_then(|bytes| {
+            load_checked_json(&bytes, |upgraded| directory.replace_file(FILE_NAME, upgraded))
+        });
         let markers = ignore_not_found(markers).inspect_err(
             |error| tracing::warn!(?path, %error, "ignoring the markers of deleted replicas"),
         );
-        Self { disk, markers: Mutex::new(markers.ok().flatten().unwrap_or_default()), path }
+        Self { disk, markers: Mutex::new(markers.ok().flatten().unwrap_or_default()), directory }
     }
 
     /// Blocks during a write.
@@ -44,8 +44,7 @@ impl MarkerFile {
             entries.retain(|entry| entry.disk != Some(self.disk));
             entries.extend(markers.list_evidence(Some(self.disk)));
         });
-        let bytes = serde_json::to_vec(&*markers).expect("markers have a JSON encoding");
-        let result = replace_private_file(&self.path, bytes);
+        let result = self.directory.replace_file(FILE_NAME, &encode_checked_json(&*markers));
         result.inspect_err(|error| tracing::warn!(%volume, %error, "cannot store a marker")).is_ok()
     }
 }

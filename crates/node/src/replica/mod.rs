@@ -18,6 +18,8 @@ mod shard_task;
 mod space_reserve;
 mod staging_file;
 mod witness;
+mod witness_directory;
+mod witness_root;
 
 use std::io;
 use std::net::SocketAddr;
@@ -93,6 +95,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
 
     let disk_set = DiskSet::new(opener, agent.clone());
     let space_measured = disk_set.space_measured.clone();
+    let staging_changed = disk_set.staging_changed.clone();
     let mut assignments = agent.subscribe_assignments();
     let mut host = ReplicaHost::new(&config, disk_set, agent, credential, inventory);
     disks.opened.into_iter().for_each(|disk| host.serve_disk(disk));
@@ -109,6 +112,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
             }
             () = host.report_next_change() => {}
             _ = retry_timer.tick() => host.start_deletions(),
+            () = staging_changed.notified() => host.report_staging_state(),
             () = space_measured.notified() => host.refresh_shards(),
         }
     }

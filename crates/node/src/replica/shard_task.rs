@@ -5,14 +5,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pipevol_io::{Context, DiskQueue, Link, LinkError, Stream, Task, Turn};
+use pipevol_io::{Context, DiskQueue, Link, LinkError, Stream, Task, Turn, lock_mutex};
 use pipevol_protocol::{DiskId, Frame, Request, Response, ShardKey, StageScope, StoreSummary};
 use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
 use pipevol_store::disk::DiskOperation;
 use tokio::sync::mpsc;
 
 use super::disk_monitor::DiskMonitor;
-use super::witness::WitnessFile;
+use super::witness_directory::SharedWitness;
 use crate::link_timer::LinkTimer;
 
 const MAX_FRAMES_PER_TURN: usize = 128;
@@ -41,7 +41,7 @@ pub(super) struct ShardTask {
     shard: ReplicaShard,
     links: BTreeMap<LinkId, LinkEntry>,
     last_link_id: LinkId,
-    witness: Option<WitnessFile>,
+    witness: Option<SharedWitness>,
     disk_queue: DiskQueue,
     monitor: Arc<DiskMonitor>,
     summaries: SummarySender,
@@ -98,7 +98,7 @@ impl ShardTask {
         context: &Context,
         config: ReplicaShardConfig,
         monitor: Arc<DiskMonitor>,
-        witness: Option<WitnessFile>,
+        witness: Option<SharedWitness>,
         summaries: SummarySender,
         guard: impl Send + Sync + 'static,
     ) -> io::Result<Self> {
@@ -157,8 +157,8 @@ impl ShardTask {
                     self.disk_queue.submit_request(now, request);
                 }
                 ReplicaAction::RecordWitness(position) => {
-                    if let Some(witness) = &mut self.witness {
-                        witness.store_witness(position);
+                    if let Some(witness) = &self.witness {
+                        lock_mutex(witness).store_witness(position);
                     }
                 }
                 ReplicaAction::PublishSummary(summary) => {

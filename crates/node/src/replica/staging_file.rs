@@ -2,51 +2,57 @@
 
 #![allow(unsafe_code)]
 
-use std::fs::{self, File};
 use std::io;
-use std::path::{Path, PathBuf};
 
-use memmap2::MmapOptions;
+use memmap2::{MmapMut, MmapOptions};
+use pipevol_files::{DirectoryHandle, InodeId};
 use pipevol_io::ignore_not_found;
 use pipevol_protocol::DiskId;
 use pipevol_store::staging::{CHUNK_BYTES, StagingRing};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, OFlags, fallocate};
 
-const FILE_NAME: &str = "staging";
+pub(super) const STAGING_FILE_NAME: &str = "staging";
 
-/// Dropping it deletes the file, unless the ring has entries.
+/// The caller of each function must hold the lock of `directory`.
 pub(super) struct StagingFile {
     pub ring: StagingRing,
-    path: PathBuf,
+    pub inode: InodeId,
+    size_bytes: u64,
 }
 
 impl StagingFile {
-    /// The caller must hold the lock of `directory`. An existing file keeps its size.
-    pub fn open(directory: &Path, disk: DiskId, size_bytes: u64) -> io::Result<Self> {
-        let path = directory.join(FILE_NAME);
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-        if file.metadata()?.len() == 0 {
-            // A store to an unallocated page of a full tmpfs would raise SIGBUS.
-            fallocate(&file, FallocateFlags::empty(), 0, size_bytes)?;
-        }
-        // SAFETY: the directory is private, and its lock excludes every other process that maps the file.
-        let memory = unsafe { MmapOptions::new().populate().map_mut(&file) }?;
-        Ok(Self { ring: StagingRing::open(memory, CHUNK_BYTES, disk), path })
+    /// An existing file keeps its size.
+    pub fn open(directory: &DirectoryHandle, disk: DiskId, size_bytes: u64) -> io::Result<Self> {
+        let (memory, inode) = map_file(directory, size_bytes)?;
+        let size_bytes = memory.len() as u64;
+        Ok(Self { ring: StagingRing::open(memory, CHUNK_BYTES, disk), inode, size_bytes })
     }
 
-    /// The caller must hold the lock of `directory`.
-    pub fn has_entries(directory: &Path, disk: DiskId) -> io::Result<bool> {
-        let metadata = ignore_not_found(fs::metadata(directory.join(FILE_NAME)))?;
-        Ok(metadata.is_some_and(|metadata| metadata.len() > 0)
+    pub fn has_entries(directory: &DirectoryHandle, disk: DiskId) -> io::Result<bool> {
+        let status = ignore_not_found(directory.stat_file(STAGING_FILE_NAME))?;
+        Ok(status.is_some_and(|status| status.st_size > 0)
             && !Self::open(directory, disk, 0)?.ring.is_empty())
+    }
+
+    /// Moves the ring to a new file. After a failure the ring is suspended.
+    pub fn replace_file(&mut self, directory: &DirectoryHandle) -> io::Result<()> {
+        self.ring.suspend_staging();
+        directory.remove_file(STAGING_FILE_NAME)?;
+        let (memory, inode) = map_file(directory, self.size_bytes)?;
+        self.ring.replace_memory(memory);
+        self.inode = inode;
+        Ok(())
     }
 }
 
-impl Drop for StagingFile {
-    fn drop(&mut self) {
-        if self.ring.is_empty() {
-            let _ = fs::remove_file(&self.path);
-        }
+fn map_file(directory: &DirectoryHandle, size_bytes: u64) -> io::Result<(MmapMut, InodeId)> {
+    let file = directory.open_file(STAGING_FILE_NAME, OFlags::RDWR | OFlags::CREATE)?;
+    let metadata = file.metadata()?;
+    if metadata.len() == 0 {
+        // A store to an unallocated page of a full tmpfs would raise SIGBUS.
+        fallocate(&file, FallocateFlags::empty(), 0, size_bytes)?;
     }
+    // SAFETY: the directory is private, and its lock excludes every other process that maps the file.
+    let memory = unsafe { MmapOptions::new().populate().map_mut(&file) }?;
+    Ok((memory, metadata.into()))
 }

@@ -25,6 +25,7 @@ mod local_cluster;
 mod managers;
 mod monitoring;
 mod nbd;
+mod node_files;
 mod overload;
 mod rebuild;
 mod recovery;

@@ -59,7 +59,7 @@ impl AsMut<[u8]> for Region {
 
 pub struct Arena {
     chunks: Vec<Arc<Chunk>>,
-    chunk_bytes: usize,
+    pub chunk_bytes: usize,
     /// The unallocated end of the chunk that is being filled.
     remainder: Option<Region>,
 }

@@ -52,9 +52,45 @@ struct State {
     arena: Arena,
     /// No list is empty, and each is in log order.
     stores: BTreeMap<StoreId, VecDeque<Entry>>,
+    /// A later process would not find the memory, so it takes no entry.
+    is_suspended: bool,
+    /// How often the memory was replaced.
+    generation: u64,
 }
 
 impl State {
+    fn recover_entries(arena: Arena, nonce: u64) -> Self {
+        let mut state = Self { arena, stores: BTreeMap::new(), is_suspended: false, generation: 0 };
+        for mut chunk in Vec::from_iter(std::iter::from_fn(|| state.arena.take_free_chunk())) {
+            loop {
+                let frame = FrameHeader::decode(nonce, chunk.as_ref());
+                let header_blocks = frame.as_ref().map_or(1, |frame| frame.data_offset.max(1));
+                let Some(header) = chunk.take_blocks(header_blocks as usize) else { break };
+                if let Some(mut frame) = frame
+                    && let Some(listed) = frame.entries.pop()
+                    && let Some(data) = chunk.take_blocks(listed.block_count.into())
+                {
+                    state.add_entry(listed, frame.checkpoint_log_number, header, data);
+                }
+            }
+        }
+        state
+    }
+
+    /// Copies the entries to `memory`, which is zeroed and has the size of the arena. Returns its state.
+    fn copy_entries<M>(&self, mut memory: M, nonce: u64) -> Self
+    where
+        M: DerefMut<Target = [u8]> + Send + Sync + 'static,
+    {
+        let chunk_bytes = self.arena.chunk_bytes;
+        let mut chunks = Vec::from_iter(memory.chunks_mut(chunk_bytes));
+        for Entry { header, data, .. } in self.stores.values().flatten() {
+            chunks[header.chunk_index].put_slice(header.as_ref());
+            chunks[header.chunk_index].put_slice(data);
+        }
+        Self::recover_entries(Arena::new(memory, chunk_bytes), nonce)
+    }
+
     fn add_entry(
         &mut self,
         listed: EntryHeader,
@@ -109,20 +145,7 @@ impl StagingRing {
         M: DerefMut<Target = [u8]> + Send + Sync + 'static,
     {
         let nonce = disk.0 as u64;
-        let mut state = State { arena: Arena::new(memory, chunk_bytes), stores: BTreeMap::new() };
-        for mut chunk in Vec::from_iter(std::iter::from_fn(|| state.arena.take_free_chunk())) {
-            loop {
-                let frame = FrameHeader::decode(nonce, chunk.as_ref());
-                let header_blocks = frame.as_ref().map_or(1, |frame| frame.data_offset.max(1));
-                let Some(header) = chunk.take_blocks(header_blocks as usize) else { break };
-                if let Some(mut frame) = frame
-                    && let Some(listed) = frame.entries.pop()
-                    && let Some(data) = chunk.take_blocks(listed.block_count.into())
-                {
-                    state.add_entry(listed, frame.checkpoint_log_number, header, data);
-                }
-            }
-        }
+        let state = State::recover_entries(Arena::new(memory, chunk_bytes), nonce);
         Self { state: Arc::new(Mutex::new(state)), nonce }
     }
 
@@ -135,14 +158,30 @@ impl StagingRing {
     #[must_use]
     pub fn reopen_copy(&self) -> Self {
         let state = self.state.lock();
-        let mut memory = vec![0; state.arena.count_blocks() * BLOCK_SIZE];
-        let chunk_bytes = memory.len() / state.arena.count_chunks();
-        let mut chunks = Vec::from_iter(memory.chunks_mut(chunk_bytes));
-        for Entry { header, data, .. } in state.stores.values().flatten() {
-            chunks[header.chunk_index].put_slice(header.as_ref());
-            chunks[header.chunk_index].put_slice(data);
-        }
-        Self::open(memory, chunk_bytes, DiskId(self.nonce.into()))
+        let copy = state.copy_entries(vec![0; state.arena.count_blocks() * BLOCK_SIZE], self.nonce);
+        Self { state: Arc::new(Mutex::new(copy)), nonce: self.nonce }
+    }
+
+    /// Stages no batch until [`Self::replace_memory`], so that stores acknowledge from their files.
+    pub fn suspend_staging(&self) {
+        self.state.lock().is_suspended = true;
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.state.lock().is_suspended
+    }
+
+    /// Moves the entries to `memory`, which is zeroed and as large as the previous one.
+    pub fn replace_memory<M>(&self, memory: M)
+    where
+        M: DerefMut<Target = [u8]> + Send + Sync + 'static,
+    {
+        let mut state = self.state.lock();
+        let moved =
+            State { generation: state.generation + 1, ..state.copy_entries(memory, self.nonce) };
+        let mut previous = std::mem::replace(&mut *state, moved);
+        drop(state);
+        previous.remove_stores(|_| true);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -167,7 +206,7 @@ impl StagingRing {
         state.stores.get(&store).into_iter().flatten().map(copy_entry).collect()
     }
 
-    /// Returns the copy of `data`, which is contiguous and block-aligned, or `None` for lack of space.
+    /// Returns the copy of `data`, which is contiguous and block-aligned, or `None` if the ring cannot take it.
     pub(crate) fn stage_batch<'a>(
         &self,
         listed: EntryHeader,
@@ -176,18 +215,21 @@ impl StagingRing {
     ) -> Option<Bytes> {
         let encoded = FrameHeader::encode_staged(self.nonce, &listed, checkpoint_log_number);
         let header_blocks = encoded.len().div_ceil(BLOCK_SIZE);
-        let mut region = {
+        let (mut region, generation) = {
             let mut state = self.state.lock();
+            if state.is_suspended || !state.has_quota(listed.get_store()) {
+                return None;
+            }
             let block_count = header_blocks + usize::from(listed.block_count);
-            state
-                .has_quota(listed.get_store())
-                .then(|| state.arena.allocate_blocks(block_count))??
+            (state.arena.allocate_blocks(block_count)?, state.generation)
         };
         let mut header = region.take_blocks(header_blocks)?;
         let mut destination = region.as_mut();
         data.for_each(|bytes| destination.put_slice(bytes));
         header.as_mut().put_slice(&encoded);
-        Some(self.state.lock().add_entry(listed, checkpoint_log_number, header, region))
+        let mut state = self.state.lock();
+        (state.generation == generation)
+            .then(|| state.add_entry(listed, checkpoint_log_number, header, region))
     }
 
     /// Frees the entries of `store` below `end`, which must be in its files.

@@ -216,6 +216,13 @@ fn a_bad_sector_makes_only_its_own_block_unreadable() {
         (0..BLOCK_COUNT).map(|block| get_content(block).filter(|_| block != unreadable_block));
     assert_eq!(driver.read_blocks(0..BLOCK_COUNT), Vec::from_iter(expected));
 
+    // The kernel would merge concurrent reads, and fail them together.
+    let read = StoreRequest::Read { tag: TAG, view: View::Head, range: 0..8 };
+    driver.store.handle_request(driver.now, read);
+    while driver.events.is_empty() && driver.run_step() {
+        assert!(driver.pending.is_empty(), "{:?}", driver.pending);
+    }
+
     // The page cache still has this block intact.
     let (file, bit_offset) = find_bytes(&driver.disk, KEY, &get_block(corrupt_block).bytes);
     driver.disk.flip_device_bit(KEY, file, bit_offset);
