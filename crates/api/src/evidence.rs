@@ -40,6 +40,9 @@ pub struct Evidence {
     /// The number of the replica's stores that a controller has opened, and that are neither empty nor damaged.
     #[serde(default)]
     pub fenced_store_count: u16,
+    /// See [`VolumeMarker::CleanStop`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_clean_stop: bool,
     /// Sent only while [`crate::Assignments::requested_copies`] lists the volume.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy: Option<Arc<RecordCopy>>,
@@ -53,7 +56,16 @@ impl Evidence {
         copy: Option<Arc<RecordCopy>>,
     ) -> Self {
         let version = copy.as_deref().map(RecordCopy::get_version).unwrap_or_default();
-        Self { volume, disk, kind, version, observed_stamp: None, fenced_store_count: 0, copy }
+        Self {
+            volume,
+            disk,
+            kind,
+            version,
+            observed_stamp: None,
+            fenced_store_count: 0,
+            is_clean_stop: false,
+            copy,
+        }
     }
 }
 
@@ -62,6 +74,9 @@ impl Evidence {
 #[serde(rename_all = "snake_case")]
 pub enum VolumeMarker {
     Assignment(Arc<RecordCopy>),
+    /// The volume is still assigned, and its controller has stopped. It acknowledged no write under a
+    /// later membership than this one.
+    CleanStop(Arc<RecordCopy>),
     /// The copy has no description.
     Departure(Arc<RecordCopy>),
     /// Holds the volume's last stamp.
@@ -78,6 +93,9 @@ impl VolumeMarker {
             |kind, copy: Option<&Arc<_>>| Evidence::from_copy(volume, disk, kind, copy.cloned());
         match self {
             Self::Assignment(copy) => build(EvidenceKind::Assignment, Some(copy)),
+            Self::CleanStop(copy) => {
+                Evidence { is_clean_stop: true, ..build(EvidenceKind::Assignment, Some(copy)) }
+            }
             Self::Departure(copy) => build(EvidenceKind::Departure, Some(copy)),
             &Self::Deletion(stamp) => Evidence {
                 version: RecordVersion { stamp, description: 0 },

@@ -1,9 +1,10 @@
 //! The bounded memory that a disk or a controller node has of its volumes.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use pipevol_api::{Evidence, VolumeMarker};
-use pipevol_protocol::{DiskId, VolumeId};
+use pipevol_protocol::{DiskId, RecordCopy, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// Beyond this, the oldest markers of volumes that have left are dropped.
@@ -21,8 +22,19 @@ impl VolumeMarkers {
         self.0.retain(|(other, _)| *other != volume);
         self.0.push_back((volume, marker));
         if self.0.len() > MAX_MARKER_COUNT {
-            let has_left = |(_, marker): &(_, _)| !matches!(marker, VolumeMarker::Assignment(_));
+            let has_left = |(_, marker): &(_, _)| {
+                !matches!(marker, VolumeMarker::Assignment(_) | VolumeMarker::CleanStop(_))
+            };
             self.0.iter().position(has_left).and_then(|index| self.0.remove(index));
+        }
+    }
+
+    /// `copy` is the last one of a controller that has synced and stopped.
+    pub fn record_clean_stop(&mut self, volume: VolumeId, copy: Arc<RecordCopy>) {
+        if let Some(VolumeMarker::Assignment(assigned)) = self.find_marker(volume)
+            && !assigned.get_version().is_unrecorded(&copy.membership, copy.description.version)
+        {
+            self.set_marker(volume, VolumeMarker::CleanStop(copy));
         }
     }
 
@@ -36,7 +48,7 @@ impl VolumeMarkers {
 
     pub(crate) fn end_assignments(&mut self, has_ended: impl Fn(VolumeId) -> bool) {
         for (volume, marker) in &mut self.0 {
-            if let VolumeMarker::Assignment(copy) = marker
+            if let VolumeMarker::Assignment(copy) | VolumeMarker::CleanStop(copy) = marker
                 && has_ended(*volume)
             {
                 *marker = VolumeMarker::for_departure(&copy.membership);

@@ -3,12 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use pipevol_api::{Assignments, VolumeAssignment};
 use pipevol_files::{encode_checked_json, load_checked_json, replace_private_file, sync_directory};
 use pipevol_io::ignore_not_found;
-use pipevol_protocol::{ClusterId, Epoch, Membership, VolumeId, VolumeSpec};
+use pipevol_protocol::{ClusterId, Epoch, Membership, RecordCopy, VolumeId, VolumeSpec};
 use pipevol_supervision::{AssignmentTracker, VolumeMarkers};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant, sleep_until};
@@ -62,9 +63,15 @@ impl AssignmentCache {
         self.contents.synced_epochs.get(&volume).copied()
     }
 
-    pub async fn store_synced_epochs(&mut self, epochs: impl Iterator<Item = (VolumeId, Epoch)>) {
+    pub async fn store_clean_stops(
+        &mut self,
+        records: impl Iterator<Item = (VolumeId, Arc<RecordCopy>)>,
+    ) {
         let mut contents = self.contents.clone();
-        contents.synced_epochs.extend(epochs);
+        for (volume, copy) in records {
+            contents.synced_epochs.insert(volume, copy.membership.epoch);
+            contents.markers.record_clean_stop(volume, copy);
+        }
         let is_attached = |id| contents.volumes.iter().any(|volume| volume.spec.id == id);
         contents.synced_epochs.retain(|volume, _| is_attached(*volume));
         self.write_contents(contents).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pipevol_api::{Assignments, AssignmentsVersion, NodeAgent, VolumeAssignment};
 use pipevol_io::lock_mutex;
-use pipevol_protocol::{Epoch, VolumeId};
+use pipevol_protocol::{RecordCopy, VolumeId};
 use pipevol_replication::HostEvidence;
 use pipevol_supervision::AssignmentTracker;
 use tokio::sync::mpsc;
@@ -54,7 +54,7 @@ pub struct Supervisor {
     pending_versions: PendingVersions,
     /// One entry for each element of `tasks`.
     volumes: BTreeMap<VolumeId, mpsc::UnboundedSender<VolumeUpdate>>,
-    tasks: JoinSet<(VolumeId, Option<Epoch>)>,
+    tasks: JoinSet<(VolumeId, Option<Arc<RecordCopy>>)>,
 }
 
 impl Supervisor {
@@ -97,7 +97,7 @@ impl Supervisor {
         }
         let exits = self.tasks.join_all().await.into_iter();
         self.cache
-            .store_synced_epochs(exits.filter_map(|(volume, epoch)| Some((volume, epoch?))))
+            .store_clean_stops(exits.filter_map(|(volume, copy)| Some((volume, copy?))))
             .await;
     }
 
@@ -160,17 +160,17 @@ impl Supervisor {
     }
 }
 
-/// Returns when `task` has ended, even by a panic, and a successor may start. The epoch is that of a clean stop.
+/// Returns when `task` has ended, even by a panic, and a successor may start. The record is that of a clean stop.
 async fn supervise_volume(
     volume: VolumeId,
     task: io::Result<VolumeTask>,
-) -> (VolumeId, Option<Epoch>) {
+) -> (VolumeId, Option<Arc<RecordCopy>>) {
     let result = match task {
         Ok(task) => tokio::spawn(task.run().in_current_span()).await.map_err(io::Error::other),
         Err(error) => Err(error),
     };
     match result {
-        Ok(StopCause::Requested { synced_epoch }) => return (volume, synced_epoch),
+        Ok(StopCause::Requested { synced_record }) => return (volume, synced_record),
         Ok(cause) => tracing::warn!(?cause, "the volume's controller stopped"),
         Err(error) => tracing::error!(%error, "the volume's controller failed"),
     }

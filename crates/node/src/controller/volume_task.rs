@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{EventKind, NodeEvent, VolumeAssignment, VolumeReport};
-use pipevol_protocol::{CommitOutcome, Epoch, OwnerId, VolumeEvent};
+use pipevol_protocol::{CommitOutcome, OwnerId, RecordCopy, VolumeEvent};
 use pipevol_replication::HostEvidence;
 use pipevol_supervision::{DriverAction, VolumeDriver};
 use tokio::sync::mpsc;
@@ -30,7 +30,7 @@ pub struct VolumeUpdate {
 
 #[derive(Debug)]
 pub enum StopCause {
-    Requested { synced_epoch: Option<Epoch> },
+    Requested { synced_record: Option<Arc<RecordCopy>> },
     OwnershipLost,
     ShardFailed,
 }
@@ -158,11 +158,11 @@ impl VolumeTask {
                 }
                 DriverAction::QueryFinished => {}
                 DriverAction::Stopped { was_requested: true } => {
-                    let synced_epoch = self
+                    let synced_record = self
                         .driver
                         .get_controller()
-                        .and_then(|controller| controller.get_synced_epoch());
-                    return ControlFlow::Break(StopCause::Requested { synced_epoch });
+                        .and_then(|controller| controller.get_synced_record());
+                    return ControlFlow::Break(StopCause::Requested { synced_record });
                 }
                 DriverAction::Stopped { .. } => {
                     return ControlFlow::Break(StopCause::OwnershipLost);

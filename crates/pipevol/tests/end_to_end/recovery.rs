@@ -336,3 +336,18 @@ fn manager_refuses_a_database_with_one_bad_bit() {
     fs::write(&path, image).unwrap();
     cluster.build_command("up --detach").expect_failure(&format!("{} is damaged", path.display()));
 }
+
+#[test]
+fn cleanly_stopped_volume_serves_without_a_member_that_died_after_its_report() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    cluster.run_command("metadata backup backup.json");
+    cluster.stop_node("controller-1").unwrap();
+    restore_backup(&cluster);
+    cluster.start_stopped_nodes();
+    cluster.run_command("metadata recover --dry-run");
+    cluster.kill_node("replica-3").unwrap();
+    recover_metadata(&cluster, "--skip-losses");
+    assert_pattern(&volume.uri, DATA, Pattern(1));
+}

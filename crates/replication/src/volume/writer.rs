@@ -6,9 +6,10 @@
 //! writes clears the flag once it has restored them. Any other owner fails the head's exports
 //! until the next detach. The manager refuses each of these commits from an old specification.
 
+use std::sync::Arc;
 use std::time::Instant;
 
-use pipevol_protocol::{BootId, Epoch, ExportId, Writer, WriterState};
+use pipevol_protocol::{BootId, Epoch, ExportId, RecordCopy, Writer, WriterState};
 
 use super::VolumeController;
 use super::context::VolumeContext;
@@ -17,7 +18,7 @@ use super::context::VolumeContext;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct HostEvidence {
     pub boot_id: Option<BootId>,
-    /// The last [`VolumeController::get_synced_epoch`] on this node.
+    /// The epoch of the last [`VolumeController::get_synced_record`] on this node.
     pub synced_epoch: Option<Epoch>,
 }
 
@@ -68,9 +69,11 @@ impl VolumeContext {
 }
 
 impl VolumeController {
-    /// After a stop that finished its sync: the epoch whose writes every member has on stable storage.
-    pub fn get_synced_epoch(&self) -> Option<Epoch> {
-        self.context.host.synced_epoch
+    /// After a stop that finished its sync: the last record of the epoch whose writes every member has on
+    /// stable storage.
+    pub fn get_synced_record(&self) -> Option<Arc<RecordCopy>> {
+        let is_synced = self.context.host.synced_epoch == Some(self.record_copy.membership.epoch);
+        is_synced.then(|| self.record_copy.clone())
     }
 
     /// Records that every member has synced every write: on this node, which needs no manager, and in

@@ -76,9 +76,18 @@ impl ControllerProcess {
             self.agent.request_heartbeat(&mut context.environment);
         }
         if task.has_exited() {
-            let epoch =
-                task.driver.get_controller().and_then(|controller| controller.get_synced_epoch());
-            context.synced_epochs.extend(epoch.map(|epoch| ((self.node, task.volume), epoch)));
+            if let Some(copy) =
+                task.driver.get_controller().and_then(|controller| controller.get_synced_record())
+            {
+                context.synced_epochs.insert((self.node, task.volume), copy.membership.epoch);
+                if self.is_stopping {
+                    context
+                        .controller_markers
+                        .entry(self.node)
+                        .or_default()
+                        .record_clean_stop(task.volume, copy);
+                }
+            }
             let restart_at = context.environment.read_clock(self.node) + RESTART_DELAY;
             self.restart_times.insert(task.volume, restart_at);
             self.tasks.remove(&owner);

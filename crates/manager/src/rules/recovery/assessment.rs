@@ -258,6 +258,16 @@ impl<'a> Assessment<'a> {
         claim.filter(|_| !has_successor && !self.is_deleted()).map(|claim| claim.node.as_str())
     }
 
+    /// Whether the owner of [`Self::membership`] has reported the last commit that it acted on.
+    pub fn is_last_commit_known(&self) -> bool {
+        let is_final = |claim: &Claim| {
+            claim.evidence.is_clean_stop
+                && claim.evidence.version.stamp.epoch == self.membership.epoch
+        };
+        self.find_serving_node().is_some()
+            || (self.iter_claims().any(is_final) && self.iter_other_stamps().next().is_none())
+    }
+
     pub fn is_serving_owner(&self, name: &str) -> bool {
         self.find_serving_node() == Some(name)
     }

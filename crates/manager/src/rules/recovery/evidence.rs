@@ -108,7 +108,13 @@ impl Claim {
 
     fn is_repeated_by(&self, evidence: &Evidence) -> bool {
         let get_fields = |evidence: &Evidence| {
-            (evidence.kind, evidence.version, evidence.observed_stamp, evidence.fenced_store_count)
+            (
+                evidence.kind,
+                evidence.version,
+                evidence.observed_stamp,
+                evidence.fenced_store_count,
+                evidence.is_clean_stop,
+            )
         };
         get_fields(&self.evidence) == get_fields(evidence)
             && (evidence.copy.is_none() || self.evidence.copy.is_some())

@@ -123,9 +123,7 @@ impl Assessment<'_> {
             membership.healthy_set = if others.is_empty() { forked } else { others };
         }
 
-        // A serving controller has reported its last commit.
-        let holders =
-            self.list_holders().into_iter().filter(|_| self.find_serving_node().is_none());
+        let holders = self.list_holders().into_iter().filter(|_| !self.is_last_commit_known());
         let is_placed = |disk: &DiskId| {
             membership.healthy_set.contains(disk)
                 || self.description.is_some_and(|description| description.is_placed(*disk))
