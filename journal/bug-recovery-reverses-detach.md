@@ -10,6 +10,6 @@ and its old credential worked.
 **Fix.** A detach is refused in recovery mode. It was allowed only so that a volume without any data could be deleted, so
 that deletion now needs no detach, unless the volume still serves.
 
-**Tests.** `detach_is_refused_while_a_recovery_could_reverse_it` (manager).
+**Tests.** `detach_is_refused_while_a_recovery_could_reverse_it` (manager), which failed with the detach allowed.
 
 **Cost.** The runbook's step for such a volume changes.

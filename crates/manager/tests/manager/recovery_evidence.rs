@@ -105,3 +105,14 @@ fn newer_record_on_an_unused_duplicate_disk_is_a_loss() {
     let loss = fleet.recover_metadata().remove(0).loss;
     assert!(loss.as_ref().is_some_and(|loss| loss.contains("unused disk of r1")), "{loss:?}");
 }
+
+#[test]
+fn unrecorded_volume_without_a_readable_store_can_be_given_up() {
+    let mut fleet = create_fleet(1);
+    fleet.keeps_frozen_volumes = true;
+    fleet.record_copies.clear();
+    fleet.replace_metadata(Records::new());
+    assert!(fleet.recover_metadata()[0].loss.is_some());
+    fleet.manager.validate_backup(fleet.now).unwrap();
+    assert_eq!(fleet.manager.get_node("r0").unwrap().disks[0].orphans.len(), 1);
+}

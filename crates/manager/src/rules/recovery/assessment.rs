@@ -276,10 +276,15 @@ impl<'a> Assessment<'a> {
         let missing_members = self.list_missing_members();
         let has_member =
             self.membership.healthy_set.iter().any(|disk| !missing_members.contains(disk));
-        let has_vanished = self.iter_stores().next().is_none()
-            && self.list_conflicting_nodes().is_empty()
-            && (self.record.is_none()
-                || missing_members.iter().all(|disk| self.is_inspected(disk)));
+        // No deletion can name a volume without a record, so its unreadable stores do not keep it.
+        let has_vanished = self.list_conflicting_nodes().is_empty()
+            && match self.record {
+                None => self.list_holders().is_empty(),
+                Some(_) => {
+                    self.iter_stores().next().is_none()
+                        && missing_members.iter().all(|disk| self.is_inspected(disk))
+                }
+            };
         match self.record {
             _ if self.is_deleted() || (has_vanished && !has_member) => RecoveryAction::Remove,
             _ if self.description.is_none()

@@ -109,7 +109,7 @@ impl Assessment<'_> {
         match action {
             RecoveryAction::Wait => return None,
             RecoveryAction::Remove if !self.is_deleted() => {
-                return Some("the volume, of which no node reports a replica".into());
+                return Some("the volume, of which no node reports a readable replica".into());
             }
             RecoveryAction::Remove => {
                 let mut members = self.list_holders();

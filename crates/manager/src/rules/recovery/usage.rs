@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use pipevol_api::RecoveryAction;
 use pipevol_protocol::{DiskId, VolumeId};
 
 use super::assessment::Assessment;
@@ -50,7 +49,7 @@ impl Manager {
                 !disks.contains(disk) && members.contains(disk) && self.disks[disk].is_usable()
             });
             let mut removed = members.iter().chain(&holders).filter(|disk| disks.contains(disk));
-            assessment.get_action() != RecoveryAction::Remove
+            !assessment.is_deleted()
                 && removed.any(|disk| {
                     self.is_protected_disk(*disk)
                         && (!has_other_member || assessment.has_forked_store(*disk))
