@@ -224,7 +224,10 @@ class FaultCluster(TemporaryCluster):
     def capture_metadata(self):
         """Kills the managers, and returns a copy of the metadata store's files."""
         with self._stop_metadata_store() as directory:
-            return self._capture_directory(directory)
+            image = self._capture_directory(directory)
+        # The copy stands for an image of the file system, which a manager cannot notice.
+        (image / "metadata.identity").unlink(missing_ok=True)
+        return image
 
     def replace_metadata(self, source):
         """Kills the managers, and installs a backup, a copy of the files, or nothing for None."""

@@ -90,6 +90,8 @@ fn copied_manager_directory_promotes_no_stale_replica() {
     cluster.run_command("volume set db --max-iops 1000000");
     cluster.kill_all_nodes().unwrap();
     cluster.restore_disk_image("manager-1");
+    // The copy stands for an image of the file system, which the manager cannot notice by itself.
+    fs::remove_file(cluster.get_data_dir("manager-1").join("metadata.identity")).unwrap();
     cluster.run_command("up --detach --only manager-1,controller-2,replica-1,replica-2");
     cluster.start_nodes(&["controller-1"]).unwrap();
     assert_waits_for_replica(&volume, "replica-3");
