@@ -166,7 +166,7 @@ fn lost_mark_on_an_intact_version_is_excused_only_by_damage_to_its_slot() -> Che
     let scan = inspect_images(images, |inspector| inspector.scan_store(disk, KEY)).unwrap();
     let entry = scan.entries.into_values().next().unwrap();
     let mark = LostMark::Versions(vec![entry.key]);
-    let corrupt_entry = ScanEntry { is_corrupt: true, ..entry };
+    let corrupt_entry = ScanEntry { is_corrupt: true, has_read_error: false, ..entry };
     let link = observe_scan(&mut simulation, disk, vec![corrupt_entry], Vec::new())?;
     let segment = FileId { kind: FileKind::Segment, number: 0 };
     for (slot, expected) in [(1, Some(CheckerKind::Erasure)), (0, None)] {
