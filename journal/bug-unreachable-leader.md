@@ -15,12 +15,18 @@ eviction could be committed, so a write failed with `EIO` after 30 s, beside two
 | The leader resigns when it hears from no node | Rejected on paper. Nodes on its own host still reach it. With dead standbys, each resignation starts a new term, which restarts the grace periods. |
 | The leader writes nothing for 5.5 s | Chosen. A running standby takes over by the usual rule. Otherwise the next transaction succeeds, and the term continues. |
 
-**Fix.** `Manager::may_be_isolated` needs fewer than half of the nodes in session, and a sign that a standby could do
+**Fix.** `Manager::may_be_isolated` needs fewer than half of the nodes of one role in session, and a sign that a standby could do
 better: no standby has a session, or one reports that nodes send their requests to it. Without the second condition, managers
 that are started before all nodes, as in an upgrade, would pass the leadership around. `lease_release.rs` has the timing.
 
 **Tests.** `standby_replaces_a_leader_that_reaches_only_etcd` and `standby_replaces_a_leader_that_only_managers_reach`.
 Without the fix, the write of each failed with `EIO`.
 
+**First attempt.** It counted both roles together. A model that tested the fix and did not write it cut off only the controller, and
+got `EIO` again: only controllers commit, and they can be the minority. `standby_replaces_a_leader_that_no_controller_reaches` shows that.
+
+**Still open.** A minority of controllers that reach only a standby stall after a replica's failure, as they do without a manager.
+A standby would have to forward their requests.
+
 **Cost.** While every standby and most nodes are really down, commits wait for up to 5.5 s, at intervals that grow from 20 s to 160 s.
-Two managers that reach neither each other nor half of the nodes alternate as the leader.
+Two managers that each lack half of one role alternate as the leader.

@@ -3,19 +3,24 @@
 use pipevol_api::NodeRole;
 
 use super::Manager;
+use super::state::Node;
 
 impl Manager {
-    /// Fewer than half of the controller and replica nodes have a session, and a standby may reach the others:
-    /// either no standby has a session, or nodes are sending their requests to one.
+    /// Fewer than half of the controller nodes, or of the replica nodes, have a session, and a standby may
+    /// reach the others: either no standby has a session, or nodes are sending their requests to one.
     pub fn may_be_isolated(&self) -> bool {
-        let others = self.nodes.values();
-        let (standbys, nodes): (Vec<_>, Vec<_>) = others
-            .filter(|node| !node.record.is_removed() && node.record.name != self.options.name)
-            .partition(|node| node.record.role == NodeRole::Manager);
+        let iter_nodes = |role| {
+            self.nodes.values().filter(move |Node { record, .. }| {
+                record.role == role && !record.is_removed() && record.name != self.options.name
+            })
+        };
         // A node that is refused for its version has reached this leader.
-        let reached = nodes.iter().filter(|node| node.session.is_some() || node.refusal.is_some());
+        let is_reached = |node: &&Node| node.session.is_some() || node.refusal.is_some();
+        let lacks_half =
+            |role| 2 * iter_nodes(role).filter(is_reached).count() < iter_nodes(role).count();
+        let standbys = Vec::from_iter(iter_nodes(NodeRole::Manager));
         let sessions = Vec::from_iter(standbys.iter().filter_map(|node| node.session.as_ref()));
-        2 * reached.count() < nodes.len()
+        (lacks_half(NodeRole::Controller) || lacks_half(NodeRole::Replica))
             && !standbys.is_empty()
             && (sessions.is_empty()
                 || sessions.iter().any(|session| session.receives_node_requests))

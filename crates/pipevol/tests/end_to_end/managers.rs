@@ -195,6 +195,11 @@ fn standby_replaces_a_leader_that_only_managers_reach() {
 }
 
 #[test]
+fn standby_replaces_a_leader_that_no_controller_reaches() {
+    check_replacement_of_unreachable_leader(|node| node.starts_with("controller"));
+}
+
+#[test]
 fn eviction_works_after_the_loss_of_an_etcd_member_and_the_leader() {
     let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports(6).unwrap());
     let mut members = start_etcd_members(directory.path(), &ports[..3], &ports[3..]);
