@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use pipevol_api::{NodeRole, load_config};
 use rustix::process::{Resource, Signal, getpid, getrlimit, kill_process};
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
 use crate::signals::listen_for_stop_signal;
 
@@ -61,8 +62,24 @@ fn expand_descriptor_table() -> io::Result<()> {
     Ok(rustix::io::fcntl_dupfd_cloexec(io::stderr(), size as i32 - 1).map(drop)?)
 }
 
+/// Keeps this process's memory allocations from waiting for the writeback of a file system that is mounted on
+/// one of its own volumes. Later threads inherit the state, and the loss of the capability.
+fn become_io_flusher() -> io::Result<()> {
+    if let Err(error) = rustix::process::configure_io_flusher_behavior(true) {
+        tracing::info!(%error, "mounting a volume on this host needs CAP_SYS_RESOURCE and Linux 5.6");
+        return Ok(());
+    }
+    // The capability would also let stores exceed quotas.
+    let mut sets = capabilities(None)?;
+    for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
+        set.remove(CapabilitySet::SYS_RESOURCE);
+    }
+    Ok(set_capabilities(None, sets)?)
+}
+
 fn run_daemon(role: NodeRole, arguments: &Arguments) -> Result<()> {
     tracing::info!(%role, version = env!("CARGO_PKG_VERSION"), "starting");
+    become_io_flusher()?;
     expand_descriptor_table()?;
     let stop_signal = listen_for_stop_signal()?;
     let shutdown = async {

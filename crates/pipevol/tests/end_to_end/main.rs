@@ -19,6 +19,7 @@ mod documented_proxy;
 mod export_names;
 mod fleet;
 mod harness;
+mod host_mounts;
 mod integrity;
 mod journal;
 mod local_cluster;

@@ -1,0 +1,89 @@
+"""Runs the scripts that expected_failures.toml lists, and compares each result with its entry."""
+
+import argparse
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.options import add_binary_option, add_option, parse_count
+
+DIRECTORY = Path(__file__).resolve().parent
+TIMEOUT_S = 400
+# The scripts use fixed ports and mount file systems. Their processes end with the PID namespace.
+ISOLATION_COMMAND = [
+    *("unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc", "sh", "-c"),
+    'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2; "$@"; exit $?',
+    "sh",
+]
+
+
+@dataclass(frozen=True)
+class ExpectedFailure:
+    command: str
+    failure_pattern: str
+    is_intermittent: bool = False
+
+    def find_mismatch(self, exit_code, output):
+        """Returns how the result differs from the expected one, or None."""
+        if exit_code == 0:
+            return None if self.is_intermittent else "it passes; if the bug is fixed, remove its entry"
+        # An uncaught exception also exits with 1.
+        if exit_code != 1 or "Traceback (most recent call last)" in output:
+            return f"its set-up failed with exit_code={exit_code}"
+        if not re.search(self.failure_pattern, output):
+            return f"its output does not match failure_pattern={self.failure_pattern!r}"
+        return None
+
+
+def run_script(command, binary):
+    """Returns the exit code and the output."""
+    script, *arguments = command.split()
+    with tempfile.TemporaryDirectory(dir="/var/tmp", ignore_cleanup_errors=True) as test_directory:
+        result = subprocess.run(
+            ["timeout", "--signal=KILL", str(TIMEOUT_S), *ISOLATION_COMMAND]
+            + [sys.executable, "-B", DIRECTORY / script, *arguments],
+            env={**os.environ, "PIPEVOL_BINARY": binary, "PIPEVOL_TEST_DIRECTORY": test_directory},
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            errors="replace",
+        )
+    return result.returncode, result.stdout
+
+
+def check_test(test, binary):
+    start_time = time.monotonic()
+    exit_code, output = run_script(test.command, binary)
+    mismatch = test.find_mismatch(exit_code, output)
+    outcome = "failed as expected" if exit_code else "did not show its intermittent bug"
+    outcome = f"UNEXPECTED: {mismatch}\n{output}" if mismatch else outcome
+    print(f"{test.command} ({time.monotonic() - start_time:.0f} s): {outcome}", flush=True)
+    return mismatch is None
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="test-known-bugs", description=__doc__)
+    add_binary_option(parser)
+    add_option(parser, "--jobs", parse_count, 2, "the number of concurrent tests")
+    parser.add_argument("filters", nargs="*", metavar="TEXT", help="run only commands with this text")
+    options = parser.parse_args()
+    entries = tomllib.loads((DIRECTORY / "expected_failures.toml").read_text())["tests"]
+    tests = [ExpectedFailure(**entry) for entry in entries]
+    tests = [test for test in tests if any(text in test.command for text in options.filters or [""])]
+    if not tests:
+        parser.error(f"no command contains one of {options.filters}")
+    with ThreadPoolExecutor(options.jobs) as pool:
+        results = list(pool.map(lambda test: check_test(test, options.binary), tests))
+    print(f"{results.count(True)} passed, {results.count(False)} failed")
+    return int(not all(results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
