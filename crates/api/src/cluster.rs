@@ -254,6 +254,9 @@ pub struct Event {
     pub actor: Option<String>,
     /// For an audit event, the request's idempotency key.
     pub request_id: Option<String>,
+    /// For an audit event, an opaque id of the volume, snapshot or export that the request returns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub result_id: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]

@@ -123,8 +123,8 @@ impl Checker {
         self.complete_with_old_zeros(id, result, |_| false)
     }
 
-    /// As [`Checker::complete`], but does not record a block that has a zero sector and for which `may_be_old`
-    /// holds. Its zeros would otherwise prove that a concurrent zero request has taken effect.
+    /// As [`Checker::complete`], but a block for which `may_be_old` holds may have any whole version. It is not
+    /// recorded if it has a zero sector, which would otherwise prove that a concurrent zero request has taken effect.
     pub fn complete_with_old_zeros(
         &mut self,
         id: OperationId,
@@ -148,7 +148,7 @@ impl Checker {
                 self.check_data(invocation, &data, may_be_old)?;
             }
             (Request::BlockStatus { .. }, Output::Extents(extents), _) => {
-                self.check_extents(invocation, extents)?;
+                self.check_extents(invocation, extents, may_be_old)?;
             }
             (
                 Request::Write { is_durable, .. } | Request::Zero { is_durable, .. },
@@ -295,9 +295,13 @@ impl Checker {
                 }
                 Some(bounds) => {
                     let head = self.volumes.entry(invocation.volume).or_default();
-                    head.check_block(part.block, &observation, bounds)
+                    let result = head.check_block(part.block, &observation, bounds);
+                    if may_be_old(part.block) { Ok(()) } else { result }
                 }
-                None => self.check_snapshot_block(invocation, part.block, &observation),
+                None => {
+                    let result = self.check_snapshot_block(invocation, part.block, &observation);
+                    if may_be_old(part.block) { Ok(()) } else { result }
+                }
             });
             result.map_err(|anomaly| invocation.report_anomaly(part.block, anomaly))?;
         }
@@ -319,6 +323,7 @@ impl Checker {
         &mut self,
         invocation: Invocation,
         extents: &[Extent],
+        may_be_old: impl Fn(u64) -> bool,
     ) -> Result<(), Violation> {
         let (head, now) = self.begin_event(invocation.volume);
         let bounds = head.end_read(invocation.id, now);
@@ -337,7 +342,7 @@ impl Checker {
                     let zeros = Observation { sectors: part.sectors, values };
                     self.check_snapshot_block(invocation, block, &zeros).is_ok()
                 };
-                if !may_be_zero {
+                if !may_be_zero && !may_be_old(block) {
                     return Err(invocation.report_anomaly(block, ReadAnomaly::FalseHole));
                 }
             }

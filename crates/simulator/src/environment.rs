@@ -30,6 +30,8 @@ pub struct NetworkFaults {
     pub delay: Duration,
     /// The probability that a mutation frame to the node passes the preceding one.
     pub reorder_probability: f64,
+    /// A link to the node opens, and then stalls for this long at each store request, as with a wrong MTU.
+    pub store_request_delay: Duration,
 }
 
 pub(crate) struct Host {
@@ -160,7 +162,10 @@ impl Environment {
     }
 
     pub fn send_delayed_message(&mut self, route: Route, message: Message, delay: Duration) {
-        let due_time = self.now + delay;
+        let mut due_time = self.now + delay;
+        if let Message::Request(Frame { message: Request::Store(_), .. }) = message {
+            due_time += self.hosts[&route.to.node].network_faults.store_request_delay;
+        }
         let queue = self.queues.entry(route).or_default();
         queue.push_back((due_time, message));
         let length = queue.len();

@@ -64,6 +64,22 @@ impl VolumeRecord {
 }
 
 impl Volume {
+    /// An export that its controller reports as not listening, and why. The head's comes first.
+    pub(super) fn find_listener_failure(&self) -> Option<(View, String)> {
+        let failures = self.record.exports.iter().filter_map(|ExportRecord { spec, .. }| {
+            let ExportState::Failed { reason } = self.get_export_state(spec.id)? else {
+                return None;
+            };
+            let message = format!(
+                "no client can connect to {} on node {}: {reason}. It listens as soon as that is \
+                 fixed; or detach it, and attach it with other options",
+                spec.name, self.record.controller
+            );
+            Some((spec.view, message))
+        });
+        failures.min_by_key(|(view, _)| *view != View::Head)
+    }
+
     fn get_export_state(&self, id: ExportId) -> Option<&ExportState> {
         Some(
             &self.observation.as_ref()?.report.exports.iter().find(|export| export.id == id)?.state,

@@ -156,7 +156,7 @@ impl Manager {
     /// Accepts a command, or changes nothing. After [`ErrorCode::Pending`], try again later.
     pub fn handle_command(&mut self, now: Instant, command: &Command) -> Result<(), ApiError> {
         let message = command.operation.to_string();
-        match command.request_id.as_ref().and_then(|id| self.event_log.find_request(id)) {
+        match self.find_audit_event(command).map(|event| &event.message) {
             Some(executed) if *executed == message => return Ok(()),
             Some(executed) => {
                 return Err(ErrorCode::InvalidArgument.with_message(format!("the {REQUEST_ID_HEADER} was used for another request ({executed}); use a new one")));
@@ -187,6 +187,7 @@ impl Manager {
             node,
             actor: Some(command.actor.clone()),
             request_id: command.request_id.clone(),
+            result_id: self.find_result_id(&command.operation),
             ..self.build_event(now, EventKind::Audit, None, None, message)
         };
         self.event_log.append_event(event, &mut self.write_queue);

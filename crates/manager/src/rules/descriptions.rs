@@ -141,6 +141,10 @@ impl Manager {
             if is_serving { VolumeState::Degraded } else { VolumeState::Unavailable }
         } else if volume.record.has_failed_export() || self.is_below_min_replicas(&volume.record) {
             VolumeState::Unavailable
+        } else if let Some((view, _)) = volume.find_listener_failure()
+            && volume.is_available()
+        {
+            if view == View::Head { VolumeState::Unavailable } else { VolumeState::Degraded }
         } else if self.is_healthy(volume) {
             VolumeState::Healthy
         } else if volume.is_available() {
@@ -192,9 +196,12 @@ impl Manager {
         if let Some((reason, outage)) = status.reason.as_ref().zip(status.outage.as_ref()) {
             return format!("{reason}; {}", self.advise_on_outage(record, outage));
         }
-        let mut reasons = vec![status.reason.clone().unwrap_or_else(|| {
-            format!("fewer than {} replicas are healthy", record.replica_count)
-        })];
+        let mut reasons = Vec::from_iter(volume.find_listener_failure().map(|(_, reason)| reason));
+        if reasons.is_empty() || !self.is_healthy(volume) {
+            reasons.push(status.reason.clone().unwrap_or_else(|| {
+                format!("fewer than {} replicas are healthy", record.replica_count)
+            }));
+        }
         for id in record.iter_disks() {
             let disk = &self.disks[&id];
             let node = &disk.record.node;

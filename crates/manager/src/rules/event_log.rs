@@ -16,9 +16,9 @@ pub(super) struct EventLog {
     events: BTreeMap<u64, Event>,
     audit_ids: VecDeque<u64>,
     other_ids: VecDeque<u64>,
-    /// The message of each audit event, by request id. An audit event is stored atomically with
+    /// The id of each audit event, by request id. An audit event is stored atomically with
     /// its request's effect, so any later leader recognizes a repeated request.
-    executed_requests: BTreeMap<String, String>,
+    executed_requests: BTreeMap<String, u64>,
     counts: Vec<(EventKind, u64)>,
 }
 
@@ -45,13 +45,13 @@ impl EventLog {
         self.events.last_key_value().map_or(1, |(id, _)| id + 1)
     }
 
-    pub fn find_request(&self, request_id: &str) -> Option<&String> {
-        self.executed_requests.get(request_id)
+    pub fn find_request(&self, request_id: &str) -> Option<&Event> {
+        self.events.get(self.executed_requests.get(request_id)?)
     }
 
     pub fn insert_event(&mut self, event: Event) {
         if let Some(request_id) = &event.request_id {
-            self.executed_requests.insert(request_id.clone(), event.message.clone());
+            self.executed_requests.insert(request_id.clone(), event.id);
         }
         self.get_ids_mut(event.kind).push_back(event.id);
         self.events.insert(event.id, event);

@@ -2,6 +2,7 @@
 
 mod assignments;
 mod attachment;
+mod command_results;
 mod commands;
 mod controller_placement;
 mod copies;
@@ -345,6 +346,7 @@ impl Manager {
             message,
             actor: None,
             request_id: None,
+            result_id: None,
         }
     }
 }

@@ -268,12 +268,13 @@ async fn execute_command(operator: Operator, operation: Operation) -> Reply<Outc
         actor: operator.actor.clone(),
         operation,
     };
-    let mut is_accepted = false;
+    let (mut is_accepted, mut result_id) = (false, None);
     let advance_command = |rules: &mut Manager, now| {
         if !is_accepted {
             rules.handle_command(now, &command)?;
-            is_accepted = true;
+            (is_accepted, result_id) = (true, rules.get_accepted_result_id(&command));
         }
+        rules.require_same_result(&command.operation, result_id.as_deref())?;
         rules.get_outcome(now, &command.operation)
     };
     let Json(mut outcome) = operator.poll_rules(advance_command).await?;

@@ -25,6 +25,7 @@ use super::vhost_server::VhostServer;
 /// For each export. A connection counts until its last request has completed.
 pub const MAX_CONNECTION_COUNT: usize = 64;
 const BIND_RETRY_DELAY: Duration = Duration::from_millis(500);
+const SOCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct NegotiatedClient {
     pub export: ExportSpec,
@@ -98,7 +99,8 @@ impl ExportSet {
 struct Export {
     spec: ExportSpec,
     socket_path: PathBuf,
-    socket_mode: u32,
+    socket_dir: SocketDirectory,
+    socket_check_timer: Pin<Box<Sleep>>,
     listener: Result<Listener, ListenerFailure>,
     credential: TlsCredential,
     server: Server,
@@ -124,8 +126,9 @@ impl From<String> for ListenerFailure {
 impl Export {
     fn open(spec: ExportSpec, set: &ExportSet) -> Self {
         let (socket_path, credential) = (set.build_socket_path(&spec), set.credential.clone());
-        let socket_mode = set.socket_dir.socket_mode;
-        let listener = bind_listener(&spec, &socket_path, socket_mode, &credential);
+        let (socket_dir, socket_check_timer) =
+            (set.socket_dir.clone(), Box::pin(sleep(SOCKET_CHECK_INTERVAL)));
+        let listener = bind_listener(&spec, &socket_path, &socket_dir, &credential);
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
         let server = match spec.frontend {
             Frontend::Nbd => {
@@ -133,7 +136,15 @@ impl Export {
             }
             Frontend::VhostUserBlk => Server::Vhost(VhostServer::new(spec.clone(), permits)),
         };
-        let export = Self { spec, socket_path, socket_mode, listener, credential, server };
+        let export = Self {
+            spec,
+            socket_path,
+            socket_dir,
+            socket_check_timer,
+            listener,
+            credential,
+            server,
+        };
         tracing::info!(state = ?export.build_report(set.volume).state, "export added");
         export
     }
@@ -165,6 +176,16 @@ impl Export {
                 return client.map(Some);
             }
             self.listener = match &mut self.listener {
+                Ok(listener @ Listener::Unix(..))
+                    if self.socket_check_timer.as_mut().poll(context).is_ready() =>
+                {
+                    self.socket_check_timer.set(sleep(SOCKET_CHECK_INTERVAL));
+                    if !listener.is_unlinked() {
+                        continue;
+                    }
+                    tracing::warn!(path = ?self.socket_path, "socket file was removed; binding it again");
+                    bind_listener(&self.spec, &self.socket_path, &self.socket_dir, &self.credential)
+                }
                 Ok(listener) => match std::task::ready!(listener.poll_accept(context)) {
                     Ok(socket) => {
                         self.server.add_connection(socket, volume_size_bytes);
@@ -175,7 +196,7 @@ impl Export {
                 },
                 Err(failure) => {
                     std::task::ready!(failure.retry_timer.as_mut().poll(context));
-                    bind_listener(&self.spec, &self.socket_path, self.socket_mode, &self.credential)
+                    bind_listener(&self.spec, &self.socket_path, &self.socket_dir, &self.credential)
                 }
             };
             return Poll::Ready(None);
@@ -206,12 +227,12 @@ pub fn acquire_permit(permits: Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
 fn bind_listener(
     spec: &ExportSpec,
     socket_path: &Path,
-    socket_mode: u32,
+    socket_dir: &SocketDirectory,
     credential: &TlsCredential,
 ) -> Result<Listener, ListenerFailure> {
     Ok(match (spec.frontend, spec.listen) {
         (Frontend::Nbd, None) | (Frontend::VhostUserBlk, _) => {
-            Listener::bind_unix(socket_path.into(), socket_mode).map_err(|error| {
+            socket_dir.bind_socket(socket_path).map_err(|error| {
                 format!("cannot listen on {socket_path:?} in the controller's socket_dir: {error}")
             })
         }

@@ -1,16 +1,21 @@
 //! The listening socket of an export, and its URI.
 
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use pipevol_io::lock_mutex;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixSocket, UnixStream};
 
+use crate::directory::lock_directory;
+
+const LOCK_FILE_NAME: &str = "sockets.lock";
 const LISTEN_BACKLOG: u32 = 128;
 /// The bytes to escape in the path and in a query value of a URI.
 const ESCAPED_BYTES: &AsciiSet =
@@ -20,23 +25,50 @@ const ESCAPED_BYTES: &AsciiSet =
 pub struct SocketDirectory {
     /// Absolute.
     pub path: PathBuf,
-    pub socket_mode: u32,
+    allows_group: bool,
+    /// Proves that an existing socket file is stale.
+    lock_file: Arc<Mutex<File>>,
 }
 
 impl SocketDirectory {
     pub fn open(path: &Path, allows_group: bool) -> io::Result<Self> {
-        const GROUP_SEARCH: u32 = 0o010;
-        let mode = fs::metadata(path)?.permissions().mode();
-        if allows_group && mode & GROUP_SEARCH == 0 {
-            fs::set_permissions(path, Permissions::from_mode(mode | GROUP_SEARCH))?;
+        let lock_file = Arc::new(Mutex::new(lock_socket_directory(path, allows_group)?));
+        Ok(Self { path: std::path::absolute(path)?, allows_group, lock_file })
+    }
+
+    /// Creates and locks the directory again if it was deleted.
+    pub fn bind_socket(&self, socket_path: &Path) -> io::Result<Listener> {
+        let mut lock_file = lock_mutex(&self.lock_file);
+        if !is_file_at(&self.path.join(LOCK_FILE_NAME), get_file_id(&lock_file.metadata()?)) {
+            *lock_file = lock_socket_directory(&self.path, self.allows_group)?;
         }
-        let socket_mode = if allows_group { 0o660 } else { 0o600 };
-        Ok(Self { path: std::path::absolute(path)?, socket_mode })
+        Listener::bind_unix(socket_path.into(), if self.allows_group { 0o660 } else { 0o600 })
     }
 }
 
+fn lock_socket_directory(path: &Path, allows_group: bool) -> io::Result<File> {
+    const GROUP_SEARCH: u32 = 0o010;
+    let lock_file = lock_directory(path, LOCK_FILE_NAME)?;
+    let mode = fs::metadata(path)?.permissions().mode();
+    if allows_group && mode & GROUP_SEARCH == 0 {
+        fs::set_permissions(path, Permissions::from_mode(mode | GROUP_SEARCH))?;
+    }
+    Ok(lock_file)
+}
+
+/// A device and an inode.
+type FileId = (u64, u64);
+
+fn get_file_id(metadata: &Metadata) -> FileId {
+    (metadata.dev(), metadata.ino())
+}
+
+fn is_file_at(path: &Path, file_id: FileId) -> bool {
+    fs::metadata(path).is_ok_and(|metadata| get_file_id(&metadata) == file_id)
+}
+
 pub enum Listener {
-    Unix(UnixListener, PathBuf),
+    Unix(UnixListener, PathBuf, FileId),
     /// Has the scheme and the authority of the URI.
     Tcp(TcpListener, String),
 }
@@ -55,7 +87,13 @@ impl Listener {
         socket.bind(&path)?;
         // Nobody can connect before `listen`.
         fs::set_permissions(&path, Permissions::from_mode(mode))?;
-        Ok(Self::Unix(socket.listen(LISTEN_BACKLOG)?, path))
+        let file_id = get_file_id(&fs::metadata(&path)?);
+        Ok(Self::Unix(socket.listen(LISTEN_BACKLOG)?, path, file_id))
+    }
+
+    /// Whether the socket file was deleted or replaced, so that no client can connect.
+    pub fn is_unlinked(&self) -> bool {
+        matches!(self, Self::Unix(_, path, file_id) if !is_file_at(path, *file_id))
     }
 
     /// `tls_names` are those of the node's certificate, if the export requires TLS.
@@ -72,7 +110,7 @@ impl Listener {
 
     pub fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<ClientSocket>> {
         match self {
-            Self::Unix(listener, _) => {
+            Self::Unix(listener, ..) => {
                 listener.poll_accept(context).map_ok(|(socket, _)| ClientSocket::Unix(socket))
             }
             Self::Tcp(listener, _) => {
@@ -84,7 +122,7 @@ impl Listener {
     pub fn format_nbd_uri(&self, export_name: &str) -> String {
         let name = percent_encode(export_name.as_bytes(), ESCAPED_BYTES);
         match self {
-            Self::Unix(_, path) => {
+            Self::Unix(_, path, _) => {
                 let path = percent_encode(path.as_os_str().as_bytes(), ESCAPED_BYTES);
                 format!("nbd+unix:///{name}?socket={path}")
             }
@@ -107,7 +145,9 @@ fn find_certified_address(listen: SocketAddr, tls_names: &[String]) -> io::Resul
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        if let Self::Unix(_, path) = self {
+        if let Self::Unix(_, path, file_id) = self
+            && is_file_at(path, *file_id)
+        {
             // A file that stays behind refuses connections, and the next bind replaces it.
             let _ = fs::remove_file(path);
         }

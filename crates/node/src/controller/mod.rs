@@ -82,9 +82,7 @@ pub async fn run_controller(
     let ControllerConfig { data_dir, socket_dir, node, cluster, .. } = &config;
     let _data_lock = lock_directory(data_dir, "lock")
         .map_err(|cause| ControllerError::Directory { path: data_dir.clone(), cause })?;
-    // This lock proves that an existing socket file is stale.
-    let (_socket_lock, socket_dir) = lock_directory(socket_dir, "sockets.lock")
-        .and_then(|lock| Ok((lock, SocketDirectory::open(socket_dir, config.socket_group_access)?)))
+    let socket_dir = SocketDirectory::open(socket_dir, config.socket_group_access)
         .map_err(|cause| ControllerError::Directory { path: socket_dir.clone(), cause })?;
 
     let mut shard_limits = ShardLimits::default();

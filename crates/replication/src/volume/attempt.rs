@@ -72,6 +72,8 @@ pub(super) struct ReplicaTracker {
     /// of another history, so it is not rebuilt.
     pub unrecorded_stamp: Option<RecordStamp>,
     pub joined_at: Option<Instant>,
+    /// It was working when a delayed commit removed it from the healthy set.
+    pub was_removed_late: bool,
 }
 
 impl ReplicaTracker {

@@ -98,6 +98,22 @@ impl Committer {
         });
     }
 
+    /// The member that the request removes, if it is due to be sent again.
+    pub fn find_repeated_removal(&self, now: Instant) -> Option<DiskId> {
+        let proposal = self.proposal.as_ref()?;
+        let is_due = proposal.failure_count > 0 && proposal.send_at? <= now;
+        let mut members = self.membership.healthy_set.iter().copied();
+        members.find(|disk| is_due && !proposal.request.membership.healthy_set.contains(disk))
+    }
+
+    /// Sends an unchanged membership instead. An earlier request may still succeed, and either settles both.
+    pub fn withdraw_proposal(&mut self) {
+        let request = self.build_request(self.membership.clone());
+        if let Some(proposal) = &mut self.proposal {
+            proposal.request = request;
+        }
+    }
+
     /// Whether the commit waits for the manager to recover the record.
     pub fn is_recovering(&self) -> bool {
         self.proposal.as_ref().is_some_and(|proposal| proposal.is_recovering)

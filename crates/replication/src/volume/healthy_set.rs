@@ -88,7 +88,7 @@ impl VolumeController {
 
     /// Whether, in every shard, another member has synced the writes that the shard no longer keeps.
     /// Otherwise a power loss on the remaining members would lose those writes.
-    fn is_removable(&self, disk: DiskId) -> bool {
+    pub(super) fn is_removable(&self, disk: DiskId) -> bool {
         self.context.shard_statuses.iter().all(|status| {
             let is_current =
                 status.members.iter().all(|other| self.context.committer.is_member(*other));
@@ -97,7 +97,7 @@ impl VolumeController {
     }
 
     /// How many members must remain when one that still answers is evicted.
-    fn get_slow_eviction_quorum(&self) -> usize {
+    pub(super) fn get_slow_eviction_quorum(&self) -> usize {
         usize::from(self.context.spec.min_replica_count).max(2)
     }
 
@@ -119,6 +119,7 @@ impl VolumeController {
 
     pub(super) fn advance_serving(&mut self, now: Instant) {
         self.report_full_member();
+        self.withdraw_obsolete_removal(now);
         self.update_writer(now);
         self.erasure_guard.expire_checks(&mut self.context);
         let tracked = self.context.trackers.keys().copied();
@@ -143,6 +144,11 @@ impl VolumeController {
         self.has_probed_manager &= has_blocked_trim;
         if !self.context.committer.is_idle() {
             return;
+        }
+        if self.take_wrong_removal(now) {
+            tracing::debug!("late commit has kept only dead members");
+            self.take_over_again(now);
+            return self.advance(now);
         }
         if has_blocked_trim {
             return self.drop_blocked_writes(now);
@@ -199,6 +205,7 @@ impl VolumeController {
         if !matches!(self.phase, Phase::Serving) {
             return;
         }
+        self.record_late_removal(now, previous);
         for disk in healthy_set.iter().filter(|disk| !previous.healthy_set.contains(disk)) {
             let mut stores = self
                 .context
@@ -347,7 +354,8 @@ impl VolumeController {
             }
             // The manager withdraws an admission that is not used in time, and admits another.
             Stage::Opened if replica.directive == ReplicaDirective::RebuildDeferred => return,
-
+            // The target would become incomplete, and no source could complete it.
+            Stage::Opened if self.get_status().outage.is_some() => return,
             // A rebuild can start with a catalog change, which would stall I/O behind a clone.
             Stage::Opened if self.intent.is_none() => (Stage::Rebuilding, Command::Rebuild(disk)),
             // Every member that completes an intent must have executed it.

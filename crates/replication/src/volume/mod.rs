@@ -9,6 +9,7 @@ mod context;
 mod erasure_guard;
 mod healthy_set;
 mod intents;
+mod late_removal;
 mod queries;
 mod selection;
 mod status;
@@ -84,6 +85,8 @@ pub struct VolumeController {
     has_full_member: bool,
     /// A commit was proposed since a shard first reported a blocked trim.
     has_probed_manager: bool,
+    /// When a commit that had waited last removed a working member.
+    late_removal_at: Option<Instant>,
 }
 
 impl VolumeController {
@@ -110,6 +113,7 @@ impl VolumeController {
             has_reported_outage: false,
             has_full_member: false,
             has_probed_manager: false,
+            late_removal_at: None,
         };
         controller.advance(now);
         controller
@@ -200,7 +204,7 @@ impl VolumeController {
                 if self.context.handle_attempt_step(now, shard, disk, attempt, step)
                     && let Phase::TakingOver(takeover) = phase
                 {
-                    takeover.handle_failed_attempt(now, &mut self.context);
+                    takeover.handle_failed_attempt(now, &mut self.context, disk);
                 }
             }
             (Report::MemberFailed { disk, failure, responsive }, Phase::Serving, _) => {

@@ -9,6 +9,8 @@ use crate::exchange::OpenedSummary;
 pub(super) struct ObservedReplica {
     pub disk: DiskId,
     pub is_member: bool,
+    /// See [`super::attempt::ReplicaTracker::was_removed_late`].
+    pub was_removed_late: bool,
     /// See [`pipevol_protocol::Membership::awaited_replicas`].
     pub is_awaited: bool,
     /// Its node has answered the last attempt with a disk error.
@@ -84,6 +86,10 @@ pub(super) fn select_healthy_set(
             .filter(move |candidate| is_current(&candidate.store, watermarks.get(index)))
             .filter(move |candidate| candidate.is_member == is_member)
     };
+    let replaces_members = |Candidate { disk, store, .. }| {
+        store.has_acknowledged_writes
+            && replicas.iter().any(|replica| replica.disk == disk && replica.was_removed_late)
+    };
     let may_omit_members = (0..shard_count).all(|index| {
         let count_members = |least| {
             iter_current(index, true).filter(|member| member.store.continuity >= least).count()
@@ -94,6 +100,8 @@ pub(super) fn select_healthy_set(
             || count_members(Continuity::ProcessCrash) >= 2
             || (has_served
                 && iter_current(index, true).any(|member| member.store.has_acknowledged_writes))
+            || (iter_current(index, true).next().is_none()
+                && iter_current(index, false).any(replaces_members))
     });
     // A store that does not open proves as little as a damaged one. Its error may pass, so it is
     // given up only for two others.

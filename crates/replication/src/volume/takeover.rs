@@ -4,6 +4,7 @@
 //! trusts the metadata. It stops when it meets a commit that the metadata lacks, and the manager
 //! recovers the record.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
@@ -20,6 +21,9 @@ use super::selection::{
 };
 use crate::exchange::{Command, Failure, ReconcilePlan, ShardStatus};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
+
+/// A member that has failed this many reconciliations is treated as unreached.
+const MAX_RECONCILIATION_FAILURE_COUNT: u32 = 2;
 
 enum Step {
     Acquiring { start_at: Instant },
@@ -44,6 +48,7 @@ pub(super) struct Takeover {
     replaced_stores: BTreeSet<(DiskId, ShardIndex)>,
     /// See [`ObservedReplica::is_blocked`].
     blocked_replicas: BTreeSet<DiskId>,
+    reconciliation_failure_counts: BTreeMap<DiskId, u32>,
     /// The members for which this epoch has set [`Membership::may_lack_writes`]. Only they can refute it:
     /// an adopted replica, or one that an earlier epoch has confirmed, looks complete but may lack writes.
     unproven_members: Vec<DiskId>,
@@ -61,6 +66,7 @@ impl Takeover {
             unreadable_sources,
             replaced_stores,
             blocked_replicas: BTreeSet::new(),
+            reconciliation_failure_counts: BTreeMap::new(),
             unproven_members: Vec::new(),
         }
     }
@@ -105,8 +111,14 @@ impl Takeover {
         }
     }
 
-    pub fn handle_failed_attempt(&mut self, now: Instant, context: &mut VolumeContext) {
+    pub fn handle_failed_attempt(
+        &mut self,
+        now: Instant,
+        context: &mut VolumeContext,
+        disk: DiskId,
+    ) {
         if matches!(self.step, Step::Reconciling { .. }) {
+            *self.reconciliation_failure_counts.entry(disk).or_default() += 1;
             let full = context
                 .trackers
                 .iter()
@@ -206,7 +218,8 @@ impl Takeover {
         let (replicas, shard_count) =
             (observe_replicas(context, &self.blocked_replicas), context.spec.shard_count.into());
         let Membership { watermarks, writer, may_lack_writes, .. } = &context.committer.membership;
-        let selection = select_healthy_set(&replicas, watermarks, shard_count, self.has_served());
+        let selection = select_healthy_set(&replicas, watermarks, shard_count, self.has_served())
+            .map(|selected| self.select_without_failing_members(context).unwrap_or(selected));
         let is_proven = selection.as_ref().is_ok_and(|selected| {
             let mut members = selected.clone();
             members.retain(|disk| match may_lack_writes {
@@ -255,6 +268,23 @@ impl Takeover {
             }
             Err(error) => self.step = Step::Fencing { started_at, error: Some(error) },
         }
+    }
+
+    /// Leaves out the members that open and then fail each reconciliation, as far as the others suffice.
+    fn select_without_failing_members(&self, context: &VolumeContext) -> Option<BTreeSet<DiskId>> {
+        let mut failing = Vec::from_iter(&self.reconciliation_failure_counts);
+        failing.retain(|(_, count)| **count >= MAX_RECONCILIATION_FAILURE_COUNT);
+        failing.sort_by_key(|(_, count)| Reverse(**count));
+        let mut replicas = observe_replicas(context, &self.blocked_replicas);
+        let (watermarks, shard_count) =
+            (&context.committer.membership.watermarks, context.spec.shard_count.into());
+        let selections = failing.into_iter().map_while(|(disk, _)| {
+            if let Some(replica) = replicas.iter_mut().find(|replica| replica.disk == *disk) {
+                replica.stores = None;
+            }
+            select_healthy_set(&replicas, watermarks, shard_count, self.has_served()).ok()
+        });
+        selections.last()
     }
 
     /// A salvage that finds no data ends, since it would otherwise select the first replica that
@@ -310,13 +340,15 @@ impl Takeover {
         let committed =
             BTreeSet::from_iter(context.committer.membership.healthy_set.iter().copied());
         if selected != committed {
-            return propose_healthy_set(
-                now,
-                context,
-                &committed,
-                &selected,
-                &self.blocked_replicas,
-            );
+            return propose_healthy_set(now, context, &committed, &selected, |disk| {
+                if self.blocked_replicas.contains(disk) {
+                    Failure::Full
+                } else if self.reconciliation_failure_counts.contains_key(disk) {
+                    Failure::Unresponsive
+                } else {
+                    Failure::Regressed
+                }
+            });
         }
         let damaged = list_damaged_stores(context);
         if damaged.is_empty() {
@@ -498,6 +530,10 @@ fn observe_replicas(context: &VolumeContext, blocked: &BTreeSet<DiskId>) -> Vec<
         ObservedReplica {
             disk,
             is_member: context.committer.is_member(disk),
+            was_removed_late: context
+                .trackers
+                .get(&disk)
+                .is_some_and(|tracker| tracker.was_removed_late),
             is_awaited,
             has_disk_error: matches!(
                 failure,
@@ -515,7 +551,7 @@ fn propose_healthy_set(
     context: &mut VolumeContext,
     committed: &BTreeSet<DiskId>,
     selected: &BTreeSet<DiskId>,
-    blocked: &BTreeSet<DiskId>,
+    get_failure: impl Fn(&DiskId) -> Failure,
 ) {
     if !selected.is_subset(committed) {
         tracing::debug!("takeover adopts a replica from outside the healthy set");
@@ -524,8 +560,7 @@ fn propose_healthy_set(
         let tracker = context.get_tracker(*disk);
         if tracker.attempt.as_ref().is_some_and(|attempt| attempt.stage == Stage::Opened) {
             tracing::debug!("takeover evicts a member that it reached");
-            tracker.last_failure =
-                Some(if blocked.contains(disk) { Failure::Full } else { Failure::Regressed });
+            tracker.last_failure = Some(get_failure(disk));
         } else {
             tracing::debug!("takeover evicts an unreached or empty member");
         }

@@ -72,6 +72,7 @@ pub(super) fn check_error(
     let is_deleted = matches!(invocation.view, View::Snapshot(id)
         if checkers.deletion_times.get(&(invocation.volume, id))
             .is_some_and(|time| *time < invocation.invoked_at));
+    let may_be_given_up = allowances.old_data && checkers.history.may_need_lost_data(invocation);
     let is_explained = match (error, invocation.request) {
         (OperationError::TimedOut, _) => true,
         (OperationError::NoSpace, Request::Write { .. } | Request::Zero { .. }) => {
@@ -80,7 +81,7 @@ pub(super) fn check_error(
         // It has passed the revocation checker.
         (OperationError::Revoked, _) => true,
         (OperationError::DataLost, Request::Flush) => false,
-        (OperationError::DataLost, _) if allowances.old_data || is_deleted => true,
+        (OperationError::DataLost, _) if may_be_given_up || is_deleted => true,
         (OperationError::DataLost, _) if has_unreadable_block => {
             allowances.unreadable_blocks
                 || healthy_sets.any(|members| members.iter().all(is_unreadable))

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pipevol_checker::{Checker, ReadAnomaly, Request, Violation};
+use pipevol_checker::{Checker, Request};
 use pipevol_protocol::{ExportId, OperationResult, OwnerId, VolumeId};
 
 use super::loss_model::LossModel;
@@ -17,6 +17,13 @@ struct RewrittenBlocks {
     loss_ended_at: Time,
     /// By export, because a revert replaces both the export and the blocks.
     acknowledgement_times: BTreeMap<(ExportId, u64), Time>,
+}
+
+impl RewrittenBlocks {
+    fn is_rewritten(&self, invocation: &Invocation, block: u64) -> bool {
+        let time = self.acknowledgement_times.get(&(invocation.export, block));
+        time.is_some_and(|time| *time < invocation.invoked_at)
+    }
 }
 
 #[derive(Default)]
@@ -51,26 +58,24 @@ impl HistoryChecker {
                 acknowledgement_times.entry((export, block)).or_insert(now);
             }
         }
-        let is_rewritten = |block| {
-            is_owner
-                && acknowledgement_times
-                    .get(&(export, block))
-                    .is_some_and(|time| *time < invoked_at)
+        let blocks = &self.rewritten_blocks[&volume];
+        let may_be_old =
+            |block| allows_old_data && !(is_owner && blocks.is_rewritten(invocation, block));
+        let result = self.model.complete_with_old_zeros(id, result, may_be_old);
+        result.or_else(|violation| CheckerKind::History.report_violation(violation.to_string()))
+    }
+
+    /// Whether `invocation` overlaps the last loss, or needs a block that was not written since.
+    pub(super) fn may_need_lost_data(&self, invocation: &Invocation) -> bool {
+        let blocks = &self.rewritten_blocks[&invocation.volume];
+        let bytes = invocation.request.get_byte_range();
+        let is_replaced = |block| {
+            matches!(invocation.request, Request::Write { .. } | Request::Zero { .. })
+                && (bytes.start.div_ceil(BLOCK_BYTES)..bytes.end / BLOCK_BYTES).contains(&block)
         };
-        let may_be_old = |block| allows_old_data && !is_rewritten(block);
-        match self.model.complete_with_old_zeros(id, result, may_be_old) {
-            Err(Violation::Read { anomaly, block, .. })
-                if may_be_old(block)
-                    && !matches!(
-                        anomaly,
-                        ReadAnomaly::Corrupt { .. } | ReadAnomaly::Misdirected { .. }
-                    ) =>
-            {
-                Ok(())
-            }
-            Err(violation) => CheckerKind::History.report_violation(violation.to_string()),
-            Ok(()) => Ok(()),
-        }
+        invocation.invoked_at <= blocks.loss_ended_at
+            || (bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES))
+                .any(|block| !is_replaced(block) && !blocks.is_rewritten(invocation, block))
     }
 
     pub(super) fn abandon_operation(&mut self, invocation: &Invocation) {

@@ -1,7 +1,7 @@
 //! A client never reads data that is older than its own acknowledged write, flushed or not.
 //!
 //! The history checker allows a rollback after a power loss, a salvage or a lossy recovery. Only a new
-//! client may see it: the export of one that survives must fail.
+//! client may see it: the export of one that survives must fail. No client may see a torn block.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,6 +9,7 @@ use std::ops::Range;
 use pipevol_checker::{OperationId, Request, SECTOR_SIZE, Value};
 use pipevol_protocol::{ExportId, OperationResult, Output, View, VolumeId, VolumeSpec};
 
+use super::observations::BLOCK_BYTES;
 use super::{CheckResult, CheckerKind, Invocation};
 use crate::message::NodeId;
 
@@ -112,14 +113,18 @@ fn check_read(
     let overlapping = Vec::from_iter(mutations.iter().rev().filter(|(_, mutation)| {
         mutation.bytes.start < bytes.end && bytes.start < mutation.bytes.end
     }));
-    for (offset, value) in bytes.step_by(SECTOR_SIZE as usize).zip(Value::decode_sectors(data)) {
+    let sectors =
+        Vec::from_iter(bytes.step_by(SECTOR_SIZE as usize).zip(Value::decode_sectors(data)));
+    for block in sectors.chunk_by(|first, second| first.0 / BLOCK_BYTES == second.0 / BLOCK_BYTES) {
+        check_whole_block(&overlapping, read, block)?;
+    }
+    for (offset, value) in sectors {
         let mut versions =
             overlapping.iter().filter(|(_, mutation)| mutation.bytes.contains(&offset));
-        let own_mutation = versions
-            .clone()
-            .find(|(_, mutation)| mutation.client == client && mutation.precedes(read.id));
+        let own_mutation =
+            versions.find(|(_, mutation)| mutation.client == client && mutation.precedes(read.id));
         if let Some((id, _)) = own_mutation
-            && !versions.any(|(_, mutation)| mutation.value == value && !mutation.precedes(**id))
+            && !may_follow(&overlapping, offset, value, **id)
         {
             return CheckerKind::Revocation.report_violation(format!(
                 "{read:?} returned {value} at offset {offset}, which is older than mutation {id} \
@@ -128,4 +133,37 @@ fn check_read(
         }
     }
     Ok(())
+}
+
+/// No loss keeps a write in some of its sectors of a block, and undoes it in others.
+fn check_whole_block(
+    mutations: &[(&OperationId, &MutationRecord)],
+    read: &Invocation,
+    sectors: &[(u64, Value)],
+) -> CheckResult {
+    for run in sectors.chunk_by(|first, second| first.1 == second.1) {
+        let write = mutations.iter().find(|(id, _)| run[0].1 == Value::Write(**id));
+        let Some((id, write)) = write else { continue };
+        let mut covered = sectors.iter().filter(|(offset, _)| write.bytes.contains(offset));
+        if let Some((offset, value)) =
+            covered.find(|(offset, value)| !may_follow(mutations, *offset, *value, **id))
+        {
+            return CheckerKind::History.report_violation(format!(
+                "{read:?} returned a torn block: {value} at offset {offset}, beside the data of the later write {id}"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Whether the sector at `offset` may hold `value` once the mutation `id` has taken effect.
+fn may_follow(
+    mutations: &[(&OperationId, &MutationRecord)],
+    offset: u64,
+    value: Value,
+    id: OperationId,
+) -> bool {
+    mutations.iter().any(|(_, mutation)| {
+        mutation.value == value && mutation.bytes.contains(&offset) && !mutation.precedes(id)
+    })
 }

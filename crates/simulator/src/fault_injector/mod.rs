@@ -404,7 +404,10 @@ impl FaultInjector {
 
     fn set_delay(&self, cluster: &mut Cluster, node: NodeId, delay: Duration) {
         let reorder_probability = self.config.reorder_probability;
-        cluster.set_network_faults(node, NetworkFaults { delay, reorder_probability });
+        cluster.set_network_faults(
+            node,
+            NetworkFaults { delay, reorder_probability, ..Default::default() },
+        );
     }
 
     fn sample_duration(&mut self) -> Duration {

@@ -7,6 +7,7 @@ mod data_path;
 mod failed_exports;
 mod fencing;
 mod full_disks;
+mod late_evictions;
 mod old_metadata;
 mod overload;
 mod read_load;

@@ -1,0 +1,34 @@
+//! An export listens, or its volume says why it does not.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+
+use pipevol_protocol::VolumeState;
+
+use crate::harness::*;
+
+#[test]
+fn export_listens_again_after_its_socket_directory_is_deleted() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    write_pattern(&volume.uri, 0..BLOCK_BYTES, Pattern(1));
+    let (_, socket_path) = volume.uri.split_once("socket=").unwrap();
+    fs::remove_dir_all(Path::new(socket_path).parent().unwrap()).unwrap();
+    wait_until(|| read_block(&volume.uri, 0).map(drop), Result::is_ok).unwrap();
+    assert_pattern(&volume.uri, 0..BLOCK_BYTES, Pattern(1));
+}
+
+#[test]
+fn volume_is_unavailable_while_another_program_has_its_port() {
+    let cluster = TestCluster::start();
+    let export = cluster.create_export(ExportKind::Tcp);
+    let volume = cluster.attach_volume(&export.name);
+    cluster.kill_node("controller-1").unwrap();
+    let bind_port = || TcpListener::bind(("127.0.0.1", export.get_port().unwrap()));
+    let listener = wait_until(bind_port, Result::is_ok);
+    cluster.start_stopped_nodes();
+    assert_eq!(volume.wait_for_reason("cannot listen").state, VolumeState::Unavailable);
+    drop(listener);
+    volume.wait_for_state(VolumeState::Healthy);
+}
