@@ -193,6 +193,20 @@ impl Environment {
         }
     }
 
+    /// Ends the delay of the assignments in transit.
+    pub fn deliver_assignments(&mut self) {
+        let mut routes = BTreeSet::new();
+        for (route, queue) in &mut self.queues {
+            for (due_time, message) in queue {
+                if matches!(message, Message::Assignments(_)) && *due_time > self.now {
+                    *due_time = self.now;
+                    routes.insert(*route);
+                }
+            }
+        }
+        routes.into_iter().for_each(|route| self.schedule_event(self.now, Event::Delivery(route)));
+    }
+
     pub fn discard_messages(&mut self, is_discarded: impl Fn(&Route) -> bool) {
         self.queues.retain(|route, _| !is_discarded(route));
     }

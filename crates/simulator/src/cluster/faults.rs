@@ -339,6 +339,7 @@ impl Cluster {
     /// Ends every temporary fault, and starts every node.
     pub fn remove_all_faults(&mut self) {
         self.set_commit_faults(CommitFaults::default());
+        self.context.environment.deliver_assignments();
         self.remove_cuts(&Vec::from_iter(self.context.environment.cuts.iter().copied()));
         for node in self.list_replica_nodes() {
             self.set_disk_faults(node, DiskFaults::default());
