@@ -33,8 +33,9 @@ impl VolumeRecord {
         let name = &self.name;
         format!(
             "unflushed writes may be lost, so the export of {name} fails every request; no flushed \
-             data is lost, except by a salvage. Stop its client, run `pipevol volume detach {name}`, \
-             attach it again, and start the client as after a power loss"
+             data is lost, except by a salvage or a lossy recovery. Stop its client, run \
+             `pipevol volume detach {name}`, attach it again, and start the client as after a \
+             power loss"
         )
     }
 
