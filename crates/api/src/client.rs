@@ -112,6 +112,14 @@ impl Client {
         client.send_empty(Method::POST, &format_volume_path(volume, "/verify")?).await
     }
 
+    pub async fn accept_loss(
+        &self,
+        volume: &str,
+        request: &crate::AcceptLossRequest,
+    ) -> Result<(), ApiError> {
+        self.send_json(Method::POST, &format_volume_path(volume, "/accept-loss")?, request).await
+    }
+
     pub async fn salvage_volume(&self, volume: &str) -> Result<VolumeInfo, ApiError> {
         self.send_empty(Method::POST, &format_volume_path(volume, "/salvage")?).await
     }

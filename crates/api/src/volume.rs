@@ -53,6 +53,14 @@ pub struct UpdateVolumeRequest {
     pub max_inflight: Option<u32>,
 }
 
+/// Lets the replicas that are kept for a volume's unreadable blocks be erased.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AcceptLossRequest {
+    /// Must equal the count in the volume's `reason`.
+    pub block_count: u64,
+}
+
 /// An absent limit means unlimited. A present one is never 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VolumeLimits {

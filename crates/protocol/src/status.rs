@@ -37,6 +37,26 @@ pub struct VolumeStatus {
     /// The snapshots that any shard holds, in ascending order. Empty until a takeover completes.
     #[serde(default)]
     pub snapshots: Vec<SnapshotId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention: Option<Retention>,
+}
+
+/// Replicas that are not erased or overwritten, because the members may need their data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub disks: Vec<DiskId>,
+    /// Absent if some member returns every block.
+    pub loss: Option<BlockLoss>,
+    pub reason: String,
+}
+
+/// The blocks that no member returned intact in one check.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockLoss {
+    /// A block counts once, in however many snapshots it is lost.
+    pub block_count: u64,
+    /// Volume byte offsets of the first few, in ascending order.
+    pub offsets: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +83,7 @@ pub struct ReplicaStatus {
     pub state: ReplicaState,
     /// Present while the replica is rebuilding.
     pub rebuild_percent: Option<u8>,
-    /// The replica is retiring and no member, and a member that stays has been checked.
+    /// The replica is retiring and no member, and a current check shows that the members need none of its data.
     #[serde(default)]
     pub is_erasable: bool,
     pub statistics: ReplicaStatistics,

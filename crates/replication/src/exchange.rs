@@ -1,5 +1,6 @@
 //! Messages between the state machines of one controller. Drivers only carry them.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -309,10 +310,14 @@ pub(crate) struct CheckSummary {
     pub version_count: u64,
     pub mismatch_count: u64,
     pub repaired_count: u64,
-    /// Some member still lacks data of which another has an intact copy, or has not synced its repairs.
-    pub has_failed_repair: bool,
-    /// A version is marked as lost on every member, and another replica may have its data.
-    pub has_lost_data: bool,
+    /// The members that still lack data of which another has an intact copy, or have not synced their repairs.
+    pub incomplete_members: BTreeSet<DiskId>,
+    /// The blocks with a version that no member returned intact.
+    pub lost_block_count: u64,
+    /// The first few of them, in ascending order.
+    pub lost_blocks: Vec<BlockIndex>,
+    /// The members whose device failed the read of such a version, which may be intact there.
+    pub unread_members: BTreeSet<DiskId>,
     /// The first few mismatches.
     pub mismatch_blocks: Vec<BlockIndex>,
 }

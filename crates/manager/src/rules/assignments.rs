@@ -183,6 +183,7 @@ impl Manager {
                 true => 0,
                 false => self.volumes[&record.id].salvage_count,
             },
+            accepted_loss: self.volumes[&record.id].accepted_loss.clone(),
         }
     }
 }

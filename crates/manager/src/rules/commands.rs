@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    ApiError, AttachRequest, Attachment, CreateVolumeRequest, DiskInfo, DrainProgress, ErrorCode,
-    Event, EventKind, FaultSettings, MaintenanceRequest, NodeInfo, REQUEST_ID_HEADER,
-    RecoverRequest, RecoveryPlan, SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
+    AcceptLossRequest, ApiError, AttachRequest, Attachment, CreateVolumeRequest, DiskInfo,
+    DrainProgress, ErrorCode, Event, EventKind, FaultSettings, MaintenanceRequest, NodeInfo,
+    REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan, SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
 };
 use pipevol_protocol::VolumeId;
 use serde::Serialize;
@@ -64,6 +64,7 @@ pub enum VolumeAction {
     Attach(AttachRequest),
     Detach,
     Salvage,
+    AcceptLoss(AcceptLossRequest),
     Delete,
 }
 

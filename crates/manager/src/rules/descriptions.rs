@@ -225,6 +225,7 @@ impl Manager {
             }
         }
         reasons.extend(volume.placement_refusal.clone());
+        reasons.extend(volume.describe_retention());
         reasons.join("; ")
     }
 
@@ -246,7 +247,8 @@ impl Manager {
             state,
             reason: (state != VolumeState::Healthy)
                 .then(|| self.explain_volume_state(volume))
-                .or_else(|| self.recovery.explain_state(self.get_view(), record.id)),
+                .or_else(|| self.recovery.explain_state(self.get_view(), record.id))
+                .or_else(|| volume.describe_retention()),
             eviction_count: record.membership.eviction_count,
             uri: record.find_export(View::Head).and_then(|export| export.uri.clone()),
             controller: record.controller.clone(),

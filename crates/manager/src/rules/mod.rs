@@ -29,6 +29,7 @@ mod recovery;
 mod repair;
 mod replica_placement;
 mod reservations;
+mod retention;
 mod salvage;
 mod sessions;
 mod snapshots;

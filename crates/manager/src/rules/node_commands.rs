@@ -49,7 +49,9 @@ impl Manager {
         let volume = &self.volumes[&id];
         let unavailability = self.require_available(self.swept_at, volume).err();
         let unavailability = unavailability.filter(|error| error.code != ErrorCode::Pending);
-        volume.placement_refusal.clone().or(unavailability.map(|error| error.message))
+        let obstacle =
+            volume.placement_refusal.clone().or(unavailability.map(|error| error.message));
+        obstacle.or_else(|| self.describe_retained_drain(volume))
     }
 
     pub(super) fn execute_node_action(

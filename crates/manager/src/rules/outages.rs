@@ -21,10 +21,19 @@ impl Manager {
             | ReplicaOutageKind::FlushedWritesUnreached
                 if disks.iter().all(|disk| self.disks[disk].is_reachable()) =>
             {
-                return format!(
+                let advice = format!(
                     "the manager reaches {node_list}, so check the disk there and the network from \
                      {}, and erase nothing; the volume resumes by itself",
                     record.controller
+                );
+                if outage.kind == ReplicaOutageKind::FlushedWritesUnreached {
+                    return advice;
+                }
+                let removals =
+                    disks.iter().map(|id| self.disks[id].record.format_command("remove"));
+                return format!(
+                    "{advice}. Only if that disk has failed for good, stop the client and run {}",
+                    Vec::from_iter(removals).join(" and ")
                 );
             }
             ReplicaOutageKind::UnflushedWritesUnreached => {

@@ -12,6 +12,7 @@ use pipevol_protocol::{DiskId, ReplicaDirective, VolumeId};
 use super::Manager;
 use super::placement::Urgency;
 use super::records::{DeletionCause, NodeMode, ReplicaRecord, VolumeRecord};
+use super::state::Volume;
 
 /// Bounds the time for which one pass delays commits and heartbeats.
 const MAX_REPAIRS_PER_PASS: usize = 256;
@@ -167,23 +168,29 @@ impl Manager {
     }
 
     /// Even a stale replica may have the only intact copy of a block, until the controller has checked
-    /// a member that stays.
+    /// the members. One on a lost disk is dropped without a permit, so it is judged if it returns.
     fn remove_surplus_replicas(&mut self, now: Instant, id: VolumeId) {
-        let volume = &self.volumes[&id];
-        let mut disks = self.list_surplus_replicas(&volume.record);
-        disks.retain(|disk| {
-            volume.get_replica_status(*disk).is_some_and(|status| status.is_erasable)
-        });
-        for disk in disks {
+        for disk in self.list_removable_replicas(&self.volumes[&id]) {
             self.reconfigure_volume(now, id, |record| {
                 record.replicas.retain(|replica| replica.disk != disk)
             });
             self.create_tombstone(now, disk, id, DeletionCause::Surplus);
+            self.permit_deletion(now, disk, id);
             let node = self.disks[&disk].record.node.clone();
             let name = &self.volumes[&id].record.name;
             let message = format!("volume {name} no longer needs its replica on node {node}");
             self.record_event(now, EventKind::ReplicaRemoved, Some(id), Some(&node), message);
         }
+    }
+
+    pub(super) fn list_removable_replicas(&self, volume: &Volume) -> Vec<DiskId> {
+        let mut disks = self.list_surplus_replicas(&volume.record);
+        disks.retain(|disk| {
+            let is_erasable =
+                volume.get_replica_status(*disk).is_some_and(|status| status.is_erasable);
+            volume.is_serving_from_record() && (is_erasable || self.disks[disk].record.is_lost)
+        });
+        disks
     }
 
     /// A degraded volume keeps its stale replicas, which may still return or be salvaged. If its

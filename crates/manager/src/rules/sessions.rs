@@ -441,10 +441,8 @@ impl Manager {
             self.record_export_states(id);
             self.clear_ended_salvage(id);
             self.name_unlisted_snapshots(now, id);
-            if self.volumes[&id]
-                .get_status()
-                .is_some_and(|status| status.replicas.iter().any(|replica| replica.is_erasable))
-            {
+            self.clear_accepted_loss(id);
+            if !self.list_removable_replicas(&self.volumes[&id]).is_empty() {
                 self.repair_volume(now, id);
             }
         }

@@ -9,7 +9,8 @@ use pipevol_api::{
     VolumeReport,
 };
 use pipevol_protocol::{
-    DiskId, Membership, ReplicaStatus, VolumeDescription, VolumeId, VolumeState, VolumeStatus,
+    BlockLoss, DiskId, Membership, ReplicaStatus, VolumeDescription, VolumeId, VolumeState,
+    VolumeStatus,
 };
 
 use super::Manager;
@@ -158,6 +159,8 @@ pub(super) struct Volume {
     pub salvage_count: u64,
     /// See [`pipevol_protocol::VolumeSpec::salvage_candidates`].
     pub salvage_candidates: Vec<DiskId>,
+    /// See [`pipevol_protocol::VolumeSpec::accepted_loss`]. Like a salvage, it ends with the term.
+    pub accepted_loss: Option<BlockLoss>,
     /// Why a replica that the volume needs cannot be placed.
     pub placement_refusal: Option<String>,
     /// Why the latest attach failed.
@@ -297,6 +300,7 @@ impl Manager {
             data_bytes: 0,
             last_available_at: now,
             assignments_counter: 0,
+            accepted_loss: None,
             placement_refusal: None,
             export_failure: None,
         };

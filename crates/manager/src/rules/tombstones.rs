@@ -1,32 +1,47 @@
 //! Deletes stores. A store without a tombstone is never deleted, so empty or old metadata costs no
 //! data.
+//!
+//! The store of a live volume also needs a [`Permit`] from that volume's controller. A store that
+//! outlasts its permit is placed again, as a surplus replica, so that the controller judges it again.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{ReplicaDeletion, VolumeMarker};
-use pipevol_protocol::{DiskId, VolumeId};
+use pipevol_protocol::{DiskId, Epoch, VolumeId};
 
 use super::Manager;
 use super::records::{DeletionCause, TombstoneRecord, VolumeRecord};
-use super::state::{Disk, Node};
+use super::state::{Disk, Node, Volume};
 
 /// A tombstone lasts until its store has been absent for this long, because a controller that is
 /// cut off from the managers creates the store again with each `Open`.
 const RETENTION: Duration = Duration::from_secs(600);
 /// After this long the tombstones of an absent disk are dropped. Its stores are then orphans.
 const MAX_AGE_MS: u64 = 30 * 24 * 3_600_000;
+const PERMIT_LIFETIME: Duration = Duration::from_secs(120);
+/// A node makes one attempt for each order to delete the store of a live volume.
+const ORDER_REPEAT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The controller has found that these members need no data of the store.
+struct Permit {
+    epoch: Epoch,
+    members: Vec<DiskId>,
+    expires_at: Instant,
+    repeat_at: Instant,
+}
 
 pub(super) struct Tombstone {
     record: TombstoneRecord,
     /// Not stored: each leader must see for itself that the volume is healthy elsewhere.
     is_ordered: bool,
+    permit: Option<Permit>,
     deleted_since: Option<Instant>,
 }
 
 impl Tombstone {
     pub fn new(record: TombstoneRecord) -> Self {
-        Self { record, is_ordered: false, deleted_since: None }
+        Self { record, is_ordered: false, permit: None, deleted_since: None }
     }
 
     /// Whether the metadata has had a record of the volume. If it has none now, the volume was deleted.
@@ -54,6 +69,18 @@ impl Manager {
         self.order_deletion_if_safe(disk, volume);
     }
 
+    /// Call this when the controller reports the replica as erasable, in a status of the current membership.
+    pub(super) fn permit_deletion(&mut self, now: Instant, disk: DiskId, id: VolumeId) {
+        let membership = &self.volumes[&id].record.membership;
+        self.get_tombstone_mut(disk, id).permit = Some(Permit {
+            epoch: membership.epoch,
+            members: membership.healthy_set.clone(),
+            expires_at: now + PERMIT_LIFETIME,
+            repeat_at: now + ORDER_REPEAT_INTERVAL,
+        });
+        self.order_deletion_if_safe(disk, id);
+    }
+
     pub(super) fn remove_tombstone(&mut self, disk: DiskId, volume: VolumeId) {
         if let Some(tombstone) = self.tombstones.remove(&(disk, volume)) {
             self.write_queue.delete_record(&tombstone.record);
@@ -63,7 +90,7 @@ impl Manager {
     /// The volumes may be degraded by the time that the disk returns.
     pub(super) fn withdraw_deletions(&mut self, disk: DiskId) {
         for (_, tombstone) in self.tombstones.range_mut(get_disk_range(disk)) {
-            tombstone.is_ordered = false;
+            (tombstone.is_ordered, tombstone.permit) = (false, None);
         }
     }
 
@@ -90,6 +117,7 @@ impl Manager {
         tombstones
             .filter(|((disk, volume), tombstone)| {
                 tombstone.is_ordered
+                    && self.is_deletion_permitted(*disk, *volume)
                     && self.disks[disk].reports_store(*volume)
                     && !self.recovery.keeps_store(self.get_view(), *disk, *volume)
             })
@@ -137,6 +165,7 @@ impl Manager {
                 self.remove_tombstone(disk, volume);
             } else {
                 self.order_deletion_if_safe(disk, volume);
+                self.retry_deletion(now, disk, volume);
             }
             if self.disks[&disk].is_reachable() && self.blocked_volumes.remove(&volume) {
                 self.queue_repair(volume);
@@ -162,35 +191,80 @@ impl Manager {
         sources.flat_map(VolumeRecord::iter_pending_clones).any(|pending| pending == clone)
     }
 
+    fn is_deletion_permitted(&self, disk: DiskId, id: VolumeId) -> bool {
+        let Some(volume) = self.volumes.get(&id) else { return true };
+        let membership = &volume.record.membership;
+        self.tombstones[&(disk, id)].permit.as_ref().is_some_and(|permit| {
+            self.swept_at < permit.expires_at
+                && (permit.epoch, &permit.members) == (membership.epoch, &membership.healthy_set)
+                && self.disks[&disk].is_usable()
+                && self.is_healthy(volume)
+        })
+    }
+
+    /// Whether the volume is healthy, and its controller reports on the current record.
+    fn is_settled(&self, volume: &Volume) -> bool {
+        self.is_healthy(volume)
+            && volume.is_serving_from_record()
+            && self.nodes[&volume.record.controller].has_applied(volume.assignments_counter)
+    }
+
+    fn is_store_deletable(&self, disk: DiskId, id: VolumeId) -> bool {
+        self.disks[&disk].reports_store(id)
+            && self.get_disk_node(disk).has_inspected_stores()
+            && !self.recovery.keeps_store(self.get_view(), disk, id)
+            && !self.is_clone_in_progress(disk, id)
+    }
+
     fn order_deletion_if_safe(&mut self, disk: DiskId, id: VolumeId) {
-        if self.recovery.keeps_store(self.get_view(), disk, id)
-            || !self.get_disk_node(disk).has_inspected_stores()
-        {
-            self.get_tombstone_mut(disk, id).is_ordered = false;
-            return;
-        }
-        if self.tombstones[&(disk, id)].is_ordered || !self.disks[&disk].reports_store(id) {
-            return;
-        }
-        if self.is_clone_in_progress(disk, id) {
-            return;
-        }
-        let is_safe = self.volumes.get(&id).is_none_or(|volume| {
-            self.is_healthy(volume)
-                && volume.is_serving_from_record()
-                && self.nodes[&volume.record.controller].has_applied(volume.assignments_counter)
-        });
-        let node = self.get_disk_node(disk);
-        let (name, has_applied_all) = (node.record.name.clone(), node.has_applied_all());
+        let is_permitted = self.is_deletion_permitted(disk, id);
         let tombstone = self.get_tombstone_mut(disk, id);
+        tombstone.permit.take_if(|_| !is_permitted);
+        let had_order = tombstone.is_ordered;
+        if !self.disks[&disk].reports_store(id) {
+            return;
+        }
+        let is_safe = is_permitted
+            && self.is_store_deletable(disk, id)
+            && (had_order || self.volumes.get(&id).is_none_or(|volume| self.is_settled(volume)));
+        if is_safe != had_order {
+            self.notify_node(&self.disks[&disk].record.node.clone());
+        }
         // A node that has applied assignments without the order will not act on an earlier one.
-        let was_ordered = is_safe || (tombstone.record.was_ordered && !has_applied_all);
+        let node = self.get_disk_node(disk);
+        let is_withdrawn = node.has_applied_all() && node.has_inspected_stores();
+        let tombstone = self.get_tombstone_mut(disk, id);
+        let was_ordered = is_safe || (tombstone.record.was_ordered && !is_withdrawn);
         tombstone.is_ordered = is_safe;
         if std::mem::replace(&mut tombstone.record.was_ordered, was_ordered) != was_ordered {
             self.write_queue.put_record(&self.tombstones[&(disk, id)].record);
         }
-        if is_safe {
-            self.notify_node(&name);
+    }
+
+    /// Repeats the order for the store of a live volume, or asks the controller for a new permit.
+    fn retry_deletion(&mut self, now: Instant, disk: DiskId, id: VolumeId) {
+        if !self.disks[&disk].is_usable() || !self.is_store_deletable(disk, id) {
+            return;
+        }
+        if let Some(permit) = &mut self.get_tombstone_mut(disk, id).permit {
+            if permit.repeat_at <= now {
+                permit.repeat_at = now + ORDER_REPEAT_INTERVAL;
+                self.notify_node(&self.disks[&disk].record.node.clone());
+            }
+        } else if let Some(volume) = self.volumes.get(&id)
+            && !self.is_warming_up()
+            && self.is_settled(volume)
+            && volume.get_replica_status(disk).is_none()
+            && !self.is_reuse_blocked(&volume.record, disk)
+        {
+            tracing::debug!("store without a permit is placed again before its deletion");
+            self.place_replica(
+                now,
+                id,
+                disk,
+                "to check the others before its old store is deleted",
+            );
+            self.queue_repair(id);
         }
     }
 

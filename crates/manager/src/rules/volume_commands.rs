@@ -108,6 +108,7 @@ impl Manager {
             VolumeAction::Attach(request) => self.attach_view(now, id, View::Head, request)?,
             VolumeAction::Detach => self.detach_view(id, View::Head),
             VolumeAction::Salvage => self.salvage_volume(now, id)?,
+            VolumeAction::AcceptLoss(request) => self.accept_loss(id, request.block_count)?,
             VolumeAction::Delete => self.delete_volume(now, id)?,
         }
         Ok(())
@@ -137,7 +138,7 @@ impl Manager {
                 self.require_available(now, volume)?;
                 Outcome::Volume(self.describe_volume(volume).into())
             }
-            VolumeAction::Delete => Outcome::Done,
+            VolumeAction::AcceptLoss(_) | VolumeAction::Delete => Outcome::Done,
         })
     }
 

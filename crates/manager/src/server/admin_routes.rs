@@ -90,6 +90,9 @@ fn add_volume_routes(router: &mut DocumentedRouter) {
         &route("POST", "/salvage"),
         |names, _| names.with_volume_action(VolumeAction::Salvage),
     );
+    router.add_command::<_, ()>("acceptLoss", &route("POST", "/accept-loss"), |names, request| {
+        names.with_volume_action(VolumeAction::AcceptLoss(request))
+    });
 }
 
 fn add_snapshot_routes(router: &mut DocumentedRouter) {

@@ -174,6 +174,7 @@ fn build_volume_report() -> VolumeReport {
         state: VolumeState::Healthy,
         reason: None,
         outage: None,
+        retention: None,
         revision: Revision(0),
         replicas: vec![replica],
     };

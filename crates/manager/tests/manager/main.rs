@@ -4,6 +4,7 @@ mod agent;
 mod capacity;
 mod copies;
 mod daemon;
+mod deletion_orders;
 mod disks;
 mod enforcement;
 mod etcd_cluster;

@@ -210,7 +210,8 @@ fn is_urgent_change(old: &VolumeReport, new: &VolumeReport) -> bool {
             .iter()
             .map(|replica| (replica.disk, replica.state, replica.is_erasable))
             .collect();
-        (status.state, &status.reason, status.revision, replicas, exports, query_results)
+        let reasons = (&status.reason, &status.retention);
+        (status.state, reasons, status.revision, replicas, exports, query_results)
     });
     old != new
 }

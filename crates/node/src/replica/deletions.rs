@@ -2,13 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use pipevol_api::{NodeAgent, ReplicaDeletion};
+use pipevol_api::{NodeAgent, ReplicaDeletion, VolumeMarker};
 use pipevol_protocol::{DiskId, VolumeId};
 use tokio::task::JoinSet;
 
 use super::disk_monitor::DiskMonitor;
 use super::run_blocking;
+
+/// An order for a live volume expires if a hung disk delays the start of its execution for this long.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) fn is_volume_live(order: &ReplicaDeletion) -> bool {
+    matches!(order.marker, Some(VolumeMarker::Departure(_)))
+}
 
 #[derive(Default)]
 pub(super) struct RunningDeletions {
@@ -36,9 +44,10 @@ impl RunningDeletions {
     ) {
         let replica = (order.disk, order.volume);
         self.orders.insert(replica);
+        let deadline = is_volume_live(&order).then(|| Instant::now() + ORDER_TIMEOUT);
         self.tasks.spawn(async move {
             shutdown.await;
-            (replica, delete_replica(monitor, order, agent).await)
+            (replica, delete_replica(monitor, order, deadline, agent).await)
         });
     }
 
@@ -63,6 +72,7 @@ impl RunningDeletions {
 async fn delete_replica(
     monitor: Arc<DiskMonitor>,
     order: ReplicaDeletion,
+    deadline: Option<Instant>,
     agent: NodeAgent,
 ) -> bool {
     let ReplicaDeletion { volume, marker, .. } = order;
@@ -75,15 +85,20 @@ async fn delete_replica(
         let store_marker =
             |marker: &_| disk.directory.markers.store_marker(volume, marker, &reporter);
         let unstored_marker = marker.filter(|marker| !store_marker(marker));
+        if deadline.is_some_and(|deadline| deadline < Instant::now()) {
+            tracing::info!(%volume, "a deletion order expired, and waits for the manager to repeat it");
+            return Ok(false);
+        }
         disk.directory.witnesses.delete_volume(volume)?;
         disk.directory.disk.delete_volume(volume)?;
         // A full disk has room for the marker now.
         unstored_marker.as_ref().map(store_marker);
-        disk.refresh_report(&reporter)
+        disk.refresh_report(&reporter).map(|()| true)
     });
     let result = deleted.await;
     match &result {
-        Ok(()) => tracing::info!(%volume, disk = %monitor.directory.id, "deleted a replica"),
+        Ok(false) => {}
+        Ok(true) => tracing::info!(%volume, disk = %monitor.directory.id, "deleted a replica"),
         Err(error) => {
             monitor.report_error(
                 &agent,
@@ -94,5 +109,5 @@ async fn delete_replica(
     }
     // Stores that were full can continue.
     monitor.request_measurement();
-    result.is_ok()
+    result.unwrap_or(false)
 }

@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::ReplicaError;
-use super::deletions::RunningDeletions;
+use super::deletions::{RunningDeletions, is_volume_live};
 use super::disk_opener::OpenedDisk;
 use super::disk_set::{DiskChange, DiskSet};
 use super::link_authorization::authorize_link;
@@ -176,7 +176,7 @@ impl ReplicaHost {
         }
         self.disks.start_additions(&assignments.disk_additions);
         self.assignments = assignments;
-        self.start_deletions();
+        self.start_deletions(false);
         self.report_applied_version();
     }
 
@@ -197,11 +197,15 @@ impl ReplicaHost {
         }
     }
 
-    /// Starts each deletion that is ordered and not running.
-    pub fn start_deletions(&mut self) {
+    /// Starts each deletion that is ordered and not running. A live volume may need its store again by
+    /// the time of a retry, so only the manager repeats such an order.
+    pub fn start_deletions(&mut self, is_retry: bool) {
         for deletion @ &ReplicaDeletion { disk, volume, .. } in &self.assignments.deletions {
             let Some(monitor) = self.disks.find_disk(disk).cloned() else { continue };
-            if self.running_deletions.contains(disk, volume) || monitor.get_fault().is_some() {
+            if self.running_deletions.contains(disk, volume)
+                || monitor.get_fault().is_some()
+                || (is_retry && is_volume_live(deletion))
+            {
                 continue;
             }
             let shards =

@@ -111,7 +111,7 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
                 host.apply_assignments(latest.unwrap_or_default());
             }
             () = host.report_next_change() => {}
-            _ = retry_timer.tick() => host.start_deletions(),
+            _ = retry_timer.tick() => host.start_deletions(true),
             () = staging_changed.notified() => host.report_staging_state(),
             () = space_measured.notified() => host.refresh_shards(),
         }

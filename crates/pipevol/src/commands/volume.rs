@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use pipevol::units::{format_size, parse_duration, parse_size};
 use pipevol_api::{
-    AttachRequest, Attachment, Client, CreateVolumeRequest, DEFAULT_REPLICA_COUNT, FailureDomain,
-    Frontend, UpdateVolumeRequest,
+    AcceptLossRequest, AttachRequest, Attachment, Client, CreateVolumeRequest,
+    DEFAULT_REPLICA_COUNT, FailureDomain, Frontend, UpdateVolumeRequest,
 };
 use pipevol_protocol::VolumeState;
 
@@ -112,6 +112,16 @@ Examples:
     #[command(after_help = "Example:\n  pipevol volume salvage db")]
     Salvage {
         name: String,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Give up a volume's unreadable blocks, so that the replicas that are kept for them can be erased
+    #[command(after_help = "Example:\n  pipevol volume accept-loss db --blocks 3")]
+    AcceptLoss {
+        name: String,
+        /// Number of unreadable blocks, as `pipevol volume show` reports it
+        #[arg(long, value_name = "N")]
+        blocks: u64,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -267,6 +277,10 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
         Command::Salvage { name, confirmation } => {
             salvage_volume(&name, confirmation, client, context).await
         }
+        Command::AcceptLoss { name, blocks, confirmation } => {
+            let request = AcceptLossRequest { block_count: blocks };
+            accept_loss(&name, request, confirmation, client, context).await
+        }
         Command::Delete { name, confirmation } => {
             delete_volume(&name, confirmation, client, context).await
         }
@@ -378,6 +392,21 @@ async fn salvage_volume(
     ))?;
     let volume = show_progress(format!("Salvaging {name}"), client.salvage_volume(name)).await?;
     context.print_change(&volume, &format!("Salvaged volume {name}; check the file system on it"))
+}
+
+async fn accept_loss(
+    name: &str,
+    request: AcceptLossRequest,
+    confirmation: Confirmation,
+    client: &Client,
+    context: &Context,
+) -> Result<()> {
+    let blocks = format_count(request.block_count as usize, "block");
+    confirmation.confirm(&format!(
+        "Give up {blocks} of volume {name}? The replicas that may have the only copy are erased."
+    ))?;
+    client.accept_loss(name, &request).await?;
+    context.print_message(&format!("Accepted the loss of {blocks} of volume {name}"))
 }
 
 async fn delete_volume(

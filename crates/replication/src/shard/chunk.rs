@@ -261,10 +261,8 @@ impl Chunk {
         let plan = match self.mode {
             Mode::Rebuild { target, exact_prefix } => {
                 self.stamp_target(context, target);
-                let is_lost = |entry: &ScanEntry| entry.content.is_lost();
-                let has_lost_range = !scans[0].lost_ranges.is_empty();
-                results.has_lost_data |= has_lost_range;
-                if (has_lost_range || scans[0].entries.iter().any(is_lost))
+                results.has_lost_data |= !scans[0].lost_ranges.is_empty();
+                if scans[0].has_lost_marks()
                     && !std::mem::replace(&mut self.scans_all_members, true)
                 {
                     return State::Waiting { until: context.now };
@@ -413,21 +411,44 @@ impl Chunk {
         summary.mismatch_count += mismatch_count.saturating_sub(self.unrepaired_count);
         summary.repaired_count += self.unrepaired_count.saturating_sub(mismatch_count);
         self.unrepaired_count = mismatch_count;
-        summary.has_lost_data |= damage.has_lost_data;
-        summary.has_failed_repair |=
-            damage.has_divergence || scans.iter().any(|scan| scan.token.is_none());
-        let has_lost_range = scans.iter().any(|scan| !scan.lost_ranges.is_empty());
-        if (mismatch_count == 0 && !has_lost_range) || damage.has_divergence {
-            return None;
+        let expected = (mismatch_count > 0 || scans.iter().any(Scan::has_lost_marks)).then(|| {
+            let mut expected = Scan::merge(scans);
+            expected.lost_ranges = expected.list_unreadable_ranges(context.catalog);
+            expected
+        });
+        let mut corrections = Vec::from_iter(scans.iter().map(|scan| {
+            let expected = expected.as_ref().filter(|_| !damage.has_divergence)?;
+            find_correction(expected, scan, context.catalog)
+        }));
+        if self.mode != Mode::Verify && self.scan_count <= MAX_REPAIR_ROUND_COUNT {
+            // The replicas take turns, so that one whose repairs fail does not use up the rounds.
+            let indexes = (0..scans.len()).map(|index| (index + self.scan_count - 1) % scans.len());
+            let plan = (indexes.filter(|index| scans[*index].token.is_some()))
+                .find_map(|index| Some((index, corrections[index].take()?)));
+            if plan.is_some() {
+                return plan;
+            }
         }
-        let mut expected = Scan::merge(scans);
-        expected.lost_ranges = expected.list_unreadable_ranges(context.catalog);
-        let plan = scans.iter().enumerate().find_map(|(index, scan)| {
-            Some((index, find_correction(&expected, scan, context.catalog)?))
-        })?;
-        let may_repair = self.mode != Mode::Verify && self.scan_count <= MAX_REPAIR_ROUND_COUNT;
-        summary.has_failed_repair |= !may_repair;
-        may_repair.then_some(plan)
+        let expected = expected.unwrap_or_default();
+        let lost_blocks = expected.list_lost_blocks(context.catalog);
+        for ((link, scan), correction) in links.iter().zip(scans).zip(corrections) {
+            let Some(index) = context.replicas.find_by_link(*link) else { continue };
+            let disk = context.replicas.peers[index].disk;
+            if correction.is_some() || damage.has_divergence || scan.token.is_none() {
+                summary.incomplete_members.insert(disk);
+            }
+            if !lost_blocks.is_empty() && scan.has_unread_data(&expected) {
+                summary.unread_members.insert(disk);
+            }
+        }
+        summary.lost_block_count +=
+            lost_blocks.iter().map(|range| range.end - range.start).sum::<u64>();
+        summary
+            .lost_blocks
+            .extend(lost_blocks.into_iter().flatten().take(MAX_LISTED_MISMATCH_COUNT));
+        summary.lost_blocks.sort_unstable();
+        summary.lost_blocks.truncate(MAX_LISTED_MISMATCH_COUNT);
+        None
     }
 
     fn advance_copy(

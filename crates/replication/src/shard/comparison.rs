@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use pipevol_protocol::{
     BlockIndex, BlockRange, Catalog, Content, LostRange, RepairToken, ScanEntry, Sequence,
-    VersionKey,
+    VersionKey, append_range,
 };
 use smallvec::SmallVec;
 
@@ -147,8 +147,9 @@ impl Scan {
         let mut has_inherited = false;
         for entry in &mut self.entries {
             if let Content::LostData(checksum) = entry.content
-                && let Ok(index) = target.entries.binary_search_by_key(&entry.key, |own| own.key)
-                && target.entries[index].content == Content::Data(checksum)
+                && target
+                    .find_entry(entry.key)
+                    .is_some_and(|own| own.content == Content::Data(checksum))
             {
                 (entry.content, has_inherited) = (Content::Data(checksum), true);
             }
@@ -168,21 +169,65 @@ impl Scan {
     /// The lost ranges, except those in which every block has been written or trimmed again.
     pub fn list_unreadable_ranges(&self, catalog: &Catalog) -> Vec<LostRange> {
         let is_unreadable = |range: &&LostRange| {
-            let blocks = self
-                .find_entries(&range.blocks)
-                .chunk_by(|entry, next| entry.key.block == next.key.block);
-            let readable = blocks.filter(|versions| {
-                let generations = (versions.iter().map(|entry| entry.key.generation))
-                    .chain(range.trimmed_generations.iter().copied());
-                // A store marks an older version as lost if the range may have had a later one.
-                versions.iter().all(|entry| !entry.content.is_lost())
-                    && catalog
-                        .iter_views()
-                        .all(|view| catalog.has_ancestor_in(view, generations.clone()))
-            });
-            range.blocks.start + (readable.count() as u64) < range.blocks.end
+            let readable_count = self.iter_readable_blocks(range, catalog).count() as u64;
+            range.blocks.start + readable_count < range.blocks.end
         };
         self.lost_ranges.iter().filter(is_unreadable).cloned().collect()
+    }
+
+    fn iter_readable_blocks(
+        &self,
+        range: &LostRange,
+        catalog: &Catalog,
+    ) -> impl Iterator<Item = BlockIndex> {
+        let blocks = self
+            .find_entries(&range.blocks)
+            .chunk_by(|entry, next| entry.key.block == next.key.block);
+        let readable = blocks.filter(|versions| {
+            let generations = (versions.iter().map(|entry| entry.key.generation))
+                .chain(range.trimmed_generations.iter().copied());
+            // A store marks an older version as lost if the range may have had a later one.
+            versions.iter().all(|entry| !entry.content.is_lost())
+                && catalog
+                    .iter_views()
+                    .all(|view| catalog.has_ancestor_in(view, generations.clone()))
+        });
+        readable.map(|versions| versions[0].key.block)
+    }
+
+    pub fn has_lost_marks(&self) -> bool {
+        !self.lost_ranges.is_empty() || self.entries.iter().any(|entry| entry.content.is_lost())
+    }
+
+    /// The blocks that some view cannot read, in ascending and disjoint ranges.
+    pub fn list_lost_blocks(&self, catalog: &Catalog) -> Vec<BlockRange> {
+        let entries =
+            self.entries.iter().filter(|entry| entry.is_corrupt || entry.content.is_lost());
+        let mut ranges = Vec::from_iter(entries.map(|entry| entry.key.block..entry.key.block + 1));
+        for range in &self.lost_ranges {
+            let mut start = range.blocks.start;
+            for end in self.iter_readable_blocks(range, catalog).chain([range.blocks.end]) {
+                ranges.extend((start < end).then_some(start..end));
+                start = end + 1;
+            }
+        }
+        ranges.sort_by_key(|range| range.start);
+        let mut merged = Vec::new();
+        ranges.into_iter().for_each(|range| append_range(&mut merged, range));
+        merged
+    }
+
+    /// Whether a read error, and not a checksum, keeps this replica from returning data that `expected` lacks.
+    pub fn has_unread_data(&self, expected: &Self) -> bool {
+        let is_needed = |entry: &ScanEntry| {
+            expected.find_entry(entry.key).is_some_and(|merged| merged.is_corrupt)
+        };
+        self.token.is_none()
+            || self.entries.iter().any(|entry| entry.has_read_error && is_needed(entry))
+    }
+
+    fn find_entry(&self, key: VersionKey) -> Option<&ScanEntry> {
+        Some(&self.entries[self.entries.binary_search_by_key(&key, |entry| entry.key).ok()?])
     }
 
     fn find_entries(&self, blocks: &BlockRange) -> &[ScanEntry] {
@@ -294,8 +339,6 @@ pub(super) struct Damage {
     pub mismatch_blocks: Vec<BlockIndex>,
     /// Intact indexes disagree. No damage explains that, so no replica is known to be right.
     pub has_divergence: bool,
-    /// See [`crate::exchange::CheckSummary::has_lost_data`].
-    pub has_lost_data: bool,
 }
 
 pub(super) fn find_damage(scans: &[Scan], catalog: &Catalog) -> Damage {
@@ -304,8 +347,6 @@ pub(super) fn find_damage(scans: &[Scan], catalog: &Catalog) -> Damage {
         damage.version_count += 1;
         if row.iter().all(|entry| *entry == row[0] && entry.is_some_and(|entry| !entry.is_corrupt))
         {
-            damage.has_lost_data |=
-                row[0].is_some_and(|entry| matches!(entry.content, Content::LostData(_)));
             continue;
         }
         damage.mismatch_blocks.push(key.block);

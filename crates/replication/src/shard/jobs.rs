@@ -318,7 +318,7 @@ impl ShardController {
                 self.replicas.outbox.send_report(Report::SourcesUnreadable(sources));
             }
             Purpose::Check(check) if is_finished => {
-                self.jobs.needs_urgent_scrub |= summary.has_failed_repair;
+                self.jobs.needs_urgent_scrub |= !summary.incomplete_members.is_empty();
                 self.replicas
                     .outbox
                     .send_report(Report::Checked { check, summary: std::mem::take(summary) });

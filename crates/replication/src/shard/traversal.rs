@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BLOCK_LIMIT, BlockIndex, BlockRange, Lineage, Sequence, StoreReply, StoreRequest, append_range,
+    BLOCK_LIMIT, BlockIndex, BlockRange, DiskId, Lineage, Sequence, StoreReply, StoreRequest,
+    append_range,
 };
 
 use super::chunk::{Chunk, ChunkResults, Context, Mode};
@@ -32,7 +33,7 @@ pub(super) struct Traversal {
     chunk_interval: Duration,
     next_chunk_at: Instant,
     pub results: ChunkResults,
-    sync_queries: Option<Vec<QueryKey>>,
+    sync_queries: Option<(Vec<DiskId>, Vec<QueryKey>)>,
 }
 
 impl Traversal {
@@ -114,17 +115,23 @@ impl Traversal {
     /// reads. Returns whether that has ended.
     pub fn advance_final_sync(&mut self, context: &mut Context) -> bool {
         let Context { now, job, ref mut replicas, .. } = *context;
+        let mut members = Vec::from_iter(replicas.iter_members().map(|peer| peer.disk));
         if self.sync_queries.is_none() {
             self.sync_queries = replicas.list_member_links().map(|links| {
-                replicas.broadcast_query(now, &links, job, |tag| StoreRequest::Checkpoint { tag })
+                let build_request = |tag| StoreRequest::Checkpoint { tag };
+                (members.clone(), replicas.broadcast_query(now, &links, job, build_request))
             });
         }
-        match self.sync_queries.as_ref().map(|queries| replicas.poll_queries(queries)) {
-            Some(QueryOutcome::Pending) => return false,
-            Some(QueryOutcome::Answered(replies))
-                if replies.iter().all(|reply| *reply == StoreReply::Done) => {}
-            _ => self.results.summary.has_failed_repair = true,
+        if let Some((disks, queries)) = &self.sync_queries {
+            match replicas.poll_queries(queries) {
+                QueryOutcome::Pending => return false,
+                QueryOutcome::Answered(replies) => members.retain(|member| {
+                    !disks.iter().zip(&replies).any(|answer| answer == (member, &StoreReply::Done))
+                }),
+                QueryOutcome::Interrupted => {}
+            }
         }
+        self.results.summary.incomplete_members.extend(members);
         true
     }
 

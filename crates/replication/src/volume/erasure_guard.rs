@@ -1,38 +1,52 @@
-//! Lets a copy be erased only after a member that stays was read, or written in full, during the same
-//! operation. Otherwise undetected damage there could make the departing copy the only intact one.
-//! If the members have lost data, the departing copy must itself have been checked as a member.
+//! Decides whether a copy may be erased: retired, deleted or emptied.
+//!
+//! That takes a check during the same operation, which reads every block on the members and repairs
+//! them from each other. If they lack a block, a copy that may have it stays until an operator accepts
+//! the loss. No result outlives the controller, because the next check finds the same lost marks.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::DiskId;
+use pipevol_protocol::{BlockLoss, DiskId, Retention};
 
+use super::attempt::Stage;
 use super::context::VolumeContext;
 use crate::exchange::{Check, CheckSummary, Command, Failure};
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
-const MAX_RETRY_DOUBLING_COUNT: u32 = 12;
+const MAX_RETRY_DOUBLING_COUNT: u32 = 4;
+/// A refusal is reported after this many checks, so that a brief error does not fail a drain command.
+const REPORTED_CHECK_COUNT: u32 = 3;
+const MAX_LISTED_OFFSET_COUNT: usize = 8;
 
-/// Data that no member could read in this many checks is lost, and not behind a transient error.
-const MAX_UNREADABLE_CHECK_COUNT: u32 = 3;
+#[derive(Default)]
+struct CheckResult {
+    /// The replicas that were members during the whole check.
+    members: BTreeSet<DiskId>,
+    /// See [`CheckSummary::incomplete_members`].
+    incomplete_members: BTreeSet<DiskId>,
+    /// See [`CheckSummary::unread_members`].
+    unread_members: BTreeSet<DiskId>,
+    loss: Option<BlockLoss>,
+}
 
 struct RunningCheck {
-    /// The replicas that have been members since it started.
-    members: BTreeSet<DiskId>,
+    started_at: Instant,
     report_count: u16,
-    has_unreadable_data: bool,
+    result: CheckResult,
 }
 
 #[derive(Default)]
 pub(super) struct ErasureGuard {
+    /// The members that the last check left complete. Empty once that check is outdated.
     checked_members: BTreeSet<DiskId>,
-    /// The replicas that were members during a whole check, whether or not they still are.
-    compared_replicas: BTreeSet<DiskId>,
-    has_unreadable_data: bool,
+    last_result: CheckResult,
     running: Option<RunningCheck>,
+    refused_replicas: BTreeSet<DiskId>,
     has_surplus: bool,
     last_check_id: u64,
-    unreadable_check_count: u32,
+    /// The consecutive checks that found a loss or an incomplete member.
+    failed_check_count: u32,
     retry_at: Option<Instant>,
 }
 
@@ -45,77 +59,122 @@ impl ErasureGuard {
         departing: DiskId,
         remaining: &[DiskId],
     ) -> bool {
-        let is_lost =
-            context.find_replica(departing).is_some_and(|replica| replica.directive.is_lost());
-        let is_checked = remaining.iter().any(|disk| self.checked_members.contains(disk))
-            && (is_lost || !self.needs_comparison(departing));
-        if !is_checked
-            && self.running.is_none()
-            && context.check_deadline(now, self.retry_at.unwrap_or(now))
+        // A complete member is not exchanged for one that fails to return what was copied to it.
+        let is_needed = self.checked_members.contains(&departing)
+            && remaining.iter().any(|disk| self.last_result.incomplete_members.contains(disk));
+        if remaining.iter().any(|disk| self.checked_members.contains(disk))
+            && !is_needed
+            && !self.may_have_lost_block(context, departing)
         {
+            self.refused_replicas.remove(&departing);
+            return true;
+        }
+        self.refused_replicas.insert(departing);
+        if self.running.is_none() && context.check_deadline(now, self.retry_at.unwrap_or(now)) {
             tracing::debug!("members are checked before a copy is erased");
             let members = context.committer.membership.healthy_set.iter().copied().collect();
-            self.running =
-                Some(RunningCheck { members, report_count: 0, has_unreadable_data: false });
+            let result = CheckResult { members, ..CheckResult::default() };
+            self.running = Some(RunningCheck { started_at: now, report_count: 0, result });
             self.last_check_id += 1;
             context
                 .broadcast_command(Command::StartCheck(Check::BeforeErasure(self.last_check_id)));
         }
-        is_checked
+        false
     }
 
+    /// `lost_offsets` are the volume byte offsets of [`CheckSummary::lost_blocks`].
     pub fn handle_result(
         &mut self,
         now: Instant,
         id: u64,
         summary: &CheckSummary,
+        lost_offsets: Vec<u64>,
         shard_count: u16,
     ) {
         let Some(check) = self.running.as_mut().filter(|_| id == self.last_check_id) else {
             return;
         };
         check.report_count += 1;
-        check.has_unreadable_data |=
-            summary.has_lost_data || summary.repaired_count < summary.mismatch_count;
-        if summary.has_failed_repair {
-            check.members.clear();
-            self.retry_at = Some(now + RETRY_DELAY);
+        check.result.incomplete_members.extend(&summary.incomplete_members);
+        check.result.unread_members.extend(&summary.unread_members);
+        if summary.lost_block_count > 0 {
+            let loss = check.result.loss.get_or_insert_default();
+            loss.block_count += summary.lost_block_count;
+            loss.offsets.extend(lost_offsets);
+            loss.offsets.sort_unstable();
+            loss.offsets.truncate(MAX_LISTED_OFFSET_COUNT);
         }
-        if let Some(check) = self.running.take_if(|check| check.report_count == shard_count) {
-            self.unreadable_check_count += u32::from(check.has_unreadable_data);
-            if check.has_unreadable_data {
-                let doubling_count =
-                    self.unreadable_check_count.saturating_sub(MAX_UNREADABLE_CHECK_COUNT);
-                self.retry_at =
-                    Some(now + RETRY_DELAY * (1 << doubling_count.min(MAX_RETRY_DOUBLING_COUNT)));
+        let finished = self.running.take_if(|check| check.report_count == shard_count);
+        let Some(RunningCheck { started_at, result, .. }) = finished else { return };
+        let has_failed = result.loss.is_some() || !result.incomplete_members.is_empty();
+        self.failed_check_count = if has_failed { self.failed_check_count + 1 } else { 0 };
+        let delay = match self.failed_check_count.checked_sub(REPORTED_CHECK_COUNT) {
+            Some(count) => {
+                RETRY_DELAY.max(now - started_at) * (1 << count.min(MAX_RETRY_DOUBLING_COUNT))
             }
-            if !check.has_unreadable_data
-                || self.unreadable_check_count >= MAX_UNREADABLE_CHECK_COUNT
-            {
-                self.has_unreadable_data = check.has_unreadable_data;
-                self.compared_replicas.extend(&check.members);
-                self.checked_members.extend(check.members);
-            }
-        }
+            None => RETRY_DELAY,
+        };
+        self.retry_at = has_failed.then_some(now + delay);
+        self.checked_members = &result.members - &result.incomplete_members;
+        self.last_result = result;
     }
 
-    /// Whether `replica` may have data that the members have lost. It must then join before it departs.
-    pub fn needs_comparison(&self, replica: DiskId) -> bool {
-        self.has_unreadable_data && !self.compared_replicas.contains(&replica)
+    /// Whether the members lack a block whose loss no operator has accepted, and the last check did not
+    /// read that block on `replica`.
+    pub fn may_have_lost_block(&self, context: &VolumeContext, replica: DiskId) -> bool {
+        let CheckResult { members, unread_members, loss, .. } = &self.last_result;
+        loss.is_some()
+            && *loss != context.spec.accepted_loss
+            && (!members.contains(&replica) || unread_members.contains(&replica))
+    }
+
+    pub fn get_retention(&self, context: &VolumeContext) -> Option<Retention> {
+        let is_rebuilding = |disk| {
+            context.get_attempt(disk).is_some_and(|attempt| attempt.stage >= Stage::Rebuilding)
+        };
+        let refused = self.refused_replicas.iter().copied();
+        let disks = Vec::from_iter(
+            refused.filter(|disk| context.find_replica(*disk).is_some() && !is_rebuilding(*disk)),
+        );
+        if disks.is_empty() || self.failed_check_count < REPORTED_CHECK_COUNT {
+            return None;
+        }
+        let has_loss = disks.iter().any(|disk| self.may_have_lost_block(context, *disk));
+        let loss = self.last_result.loss.clone().filter(|_| has_loss);
+        let incomplete = Vec::from_iter(self.last_result.incomplete_members.iter().copied());
+        let cause = match &loss {
+            Some(BlockLoss { block_count, offsets }) => format!(
+                "it may have the only copy of {block_count} unreadable blocks, first at byte offsets {offsets:?}"
+            ),
+            None if incomplete.is_empty() => return None,
+            None => format!(
+                "the replica on {} fails to store or return some blocks; check that disk and its free space",
+                context.join_node_names(&incomplete)
+            ),
+        };
+        let reason =
+            format!("the replica on {} is kept, because {cause}", context.join_node_names(&disks));
+        Some(Retention { disks, loss, reason })
     }
 
     pub fn handle_damage(&mut self, summary: &CheckSummary) {
-        self.has_unreadable_data |= summary.repaired_count < summary.mismatch_count;
+        if self.last_result.loss.is_none() && summary.repaired_count < summary.mismatch_count {
+            self.checked_members.clear();
+        }
     }
 
-    pub fn handle_join(&mut self, member: DiskId, is_full_copy: bool) {
-        self.checked_members.extend(is_full_copy.then_some(member));
-        self.retry_at = None;
+    /// A new member is read back before it replaces a copy. After a loss, retiring replicas join in order
+    /// to be read, and two of them would outdate each other's check without end.
+    pub fn handle_join(&mut self) {
+        if self.last_result.loss.is_none() {
+            self.checked_members.clear();
+        }
+        (self.failed_check_count, self.retry_at) = (0, None);
     }
 
     pub fn forget_member(&mut self, member: DiskId) {
         self.checked_members.remove(&member);
-        self.running.iter_mut().for_each(|check| _ = check.members.remove(&member));
+        self.running.iter_mut().for_each(|check| _ = check.result.members.remove(&member));
     }
 
     /// A check counts for one period with a surplus replica, or else with a stale one that must be
@@ -134,12 +193,10 @@ impl ErasureGuard {
 
     /// A later erasure needs a new check.
     pub fn end_operation(&mut self, context: &mut VolumeContext) {
-        self.checked_members.clear();
-        self.compared_replicas.clear();
-        (self.unreadable_check_count, self.has_unreadable_data, self.retry_at) = (0, false, None);
-        if self.running.take().is_some() {
-            context
-                .broadcast_command(Command::CancelCheck(Check::BeforeErasure(self.last_check_id)));
+        let Self { has_surplus, last_check_id, .. } = *self;
+        if self.running.is_some() {
+            context.broadcast_command(Command::CancelCheck(Check::BeforeErasure(last_check_id)));
         }
+        *self = Self { has_surplus, last_check_id, ..Self::default() };
     }
 }

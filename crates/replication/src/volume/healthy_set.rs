@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    DiskId, Membership, Position, Refusal, ReplicaDirective, ReplicaSpec, StoreError,
-    VolumeEventKind, VolumeState,
+    DiskId, Membership, Refusal, ReplicaDirective, ReplicaSpec, StoreError, VolumeEventKind,
+    VolumeState,
 };
 
 use super::attempt::{Attempt, Stage};
@@ -207,16 +207,7 @@ impl VolumeController {
         }
         self.record_late_removal(now, previous);
         for disk in healthy_set.iter().filter(|disk| !previous.healthy_set.contains(disk)) {
-            let mut stores = self
-                .context
-                .get_attempt(*disk)
-                .into_iter()
-                .flat_map(|attempt| &attempt.stores)
-                .flatten();
-            // The first part of a resumed copy may be from an earlier operation.
-            let is_full_copy =
-                stores.all(|store| store.is_complete && store.rank == Position::default());
-            self.erasure_guard.handle_join(*disk, is_full_copy);
+            self.erasure_guard.handle_join();
             let tracker = self.context.get_tracker(*disk);
             (tracker.attempt, tracker.last_failure, tracker.joined_at) = (None, None, Some(now));
             let message = format!(
@@ -331,7 +322,9 @@ impl VolumeController {
     fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {
         let disk = replica.disk;
         match replica.directive {
-            ReplicaDirective::Retiring if self.erasure_guard.needs_comparison(disk) => {
+            ReplicaDirective::Retiring
+                if self.erasure_guard.may_have_lost_block(&self.context, disk) =>
+            {
                 self.open_target(now, replica)
             }
             ReplicaDirective::Retiring | ReplicaDirective::Lost | ReplicaDirective::Replaced => {

@@ -130,6 +130,12 @@ impl VolumeController {
                 self.context.redial_replica(disk);
             }
         }
+        // A store that returns is judged by a check that starts after its return.
+        let is_present = |replica: &ReplicaSpec| !replica.directive.is_lost();
+        let mut present = spec.replicas.iter().filter(|replica| is_present(replica));
+        if present.any(|replica| !self.context.find_replica(replica.disk).is_some_and(is_present)) {
+            self.erasure_guard.end_operation(&mut self.context);
+        }
         if spec.salvage_count > self.context.spec.salvage_count
             && let Phase::TakingOver(takeover) = &mut self.phase
         {
@@ -224,7 +230,8 @@ impl VolumeController {
             }
             (Report::IntentDurable, _, Some(intent)) => intent.durable_count += 1,
             (Report::Checked { check: Check::BeforeErasure(id), summary }, ..) => {
-                self.erasure_guard.handle_result(now, id, &summary, shard_count);
+                let lost_offsets = self.to_volume_offsets(shard, &summary.lost_blocks);
+                self.erasure_guard.handle_result(now, id, &summary, lost_offsets, shard_count);
                 if summary.mismatch_count > 0 {
                     self.handle_damage(now, shard, &summary);
                 }
@@ -348,7 +355,7 @@ impl VolumeController {
     fn update_erasable_replicas(&mut self, now: Instant) {
         let VolumeContext { spec, committer, .. } = &self.context;
         let retired = spec.replicas.iter().filter(|replica| {
-            matches!(replica.directive, ReplicaDirective::Retiring | ReplicaDirective::Replaced)
+            replica.directive == ReplicaDirective::Retiring
                 && !committer.may_be_member(replica.disk)
                 && matches!(self.phase, Phase::Serving)
         });

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use pipevol_protocol::{ShardIndex, SnapshotId, VerifyReport, VolumeEventKind};
+use pipevol_protocol::{BlockIndex, ShardIndex, SnapshotId, VerifyReport, VolumeEventKind};
 
 use super::{VolumeAction, VolumeController};
 use crate::exchange::{Check, CheckSummary, Command};
@@ -93,7 +93,7 @@ impl VolumeController {
     }
 
     pub(super) fn handle_verified(&mut self, shard: ShardIndex, id: u64, summary: CheckSummary) {
-        let offsets = self.list_mismatch_offsets(shard, &summary);
+        let offsets = self.to_volume_offsets(shard, &summary.mismatch_blocks);
         let update = |report: &mut VerifyReport| {
             let counts = [report.replica_count].into_iter().chain(summary.min_replica_count);
             report.replica_count = counts.filter(|count| *count > 0).min().unwrap_or(0);
@@ -128,17 +128,26 @@ impl VolumeController {
         summary: &CheckSummary,
     ) {
         let CheckSummary { mismatch_count, repaired_count, .. } = *summary;
-        let offset =
-            self.list_mismatch_offsets(shard, summary).first().copied().unwrap_or_default();
+        let blocks = if summary.lost_block_count > 0 {
+            &summary.lost_blocks
+        } else {
+            &summary.mismatch_blocks
+        };
+        let offset = self.to_volume_offsets(shard, blocks).first().copied().unwrap_or_default();
         let (kind, advice) = if repaired_count >= mismatch_count {
             (
                 VolumeEventKind::CorruptionRepaired,
                 "`pipevol volume stats` shows which disk to check",
             )
+        } else if summary.lost_block_count == 0 {
+            (
+                VolumeEventKind::RebuildFailed,
+                "the others are intact on another replica, and `pipevol volume stats` shows which disk to replace",
+            )
         } else {
             (
                 VolumeEventKind::DataLost,
-                "the others have no intact copy, so write them again or restore a backup",
+                "the others have no readable copy, so write them again or restore a backup",
             )
         };
         if self
@@ -154,9 +163,9 @@ impl VolumeController {
         }
     }
 
-    fn list_mismatch_offsets(&self, shard: ShardIndex, summary: &CheckSummary) -> Vec<u64> {
-        let blocks = summary.mismatch_blocks.iter();
+    pub(super) fn to_volume_offsets(&self, shard: ShardIndex, blocks: &[BlockIndex]) -> Vec<u64> {
         blocks
+            .iter()
             .map(|block| self.context.get_striping().to_volume_offset(shard, block * BLOCK_BYTES))
             .collect()
     }

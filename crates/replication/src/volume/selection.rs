@@ -13,8 +13,6 @@ pub(super) struct ObservedReplica {
     pub was_removed_late: bool,
     /// See [`pipevol_protocol::Membership::awaited_replicas`].
     pub is_awaited: bool,
-    /// Its node has answered the last attempt with a disk error.
-    pub has_disk_error: bool,
     /// A reconciliation has failed because its disk is full.
     pub is_blocked: bool,
     /// Absent if the replica has not answered. A store is absent if it is damaged or its disk is lost.
@@ -103,13 +101,9 @@ pub(super) fn select_healthy_set(
             || (iter_current(index, true).next().is_none()
                 && iter_current(index, false).any(replaces_members))
     });
-    // A store that does not open proves as little as a damaged one. Its error may pass, so it is
-    // given up only for two others.
-    let has_two_members = (0..shard_count).all(|index| iter_current(index, true).count() >= 2);
-    let is_needed = |replica: &ObservedReplica| {
-        let may_omit = may_omit_members || (replica.has_disk_error && has_two_members);
-        replica.is_awaited || (replica.is_member && !may_omit)
-    };
+    // A member with a disk error is awaited like a silent one, because the error may pass.
+    let is_needed =
+        |replica: &ObservedReplica| replica.is_awaited || (replica.is_member && !may_omit_members);
     let unreached =
         replicas.iter().filter(|replica| is_needed(replica) && replica.stores.is_none());
     let unreached = Vec::from_iter(unreached.map(|replica| replica.disk));

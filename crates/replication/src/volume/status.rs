@@ -46,6 +46,7 @@ impl VolumeController {
             unrecorded_stamp: self.context.find_unrecorded_stamp(),
             replicas: replicas.collect(),
             snapshots: BTreeSet::from_iter(snapshots.copied()).into_iter().collect(),
+            retention: self.erasure_guard.get_retention(&self.context),
         }
     }
 

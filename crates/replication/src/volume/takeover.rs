@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use pipevol_protocol::{
     CatalogChange, Checksum, Continuity, DiskId, Fence, Intent, IntentAction, Membership, Position,
-    Refusal, ShardIndex, StoreError, VolumeEventKind,
+    ShardIndex, VolumeEventKind,
 };
 
 use super::attempt::{ReplicaTracker, Stage};
@@ -526,7 +526,6 @@ fn observe_replicas(context: &VolumeContext, blocked: &BTreeSet<DiskId>) -> Vec<
             _ => is_lost.then(|| vec![None; context.spec.shard_count.into()]),
         };
         let is_awaited = context.committer.membership.awaited_replicas.contains(&disk);
-        let failure = context.trackers.get(&disk).and_then(|tracker| tracker.last_failure.as_ref());
         ObservedReplica {
             disk,
             is_member: context.committer.is_member(disk),
@@ -535,10 +534,6 @@ fn observe_replicas(context: &VolumeContext, blocked: &BTreeSet<DiskId>) -> Vec<
                 .get(&disk)
                 .is_some_and(|tracker| tracker.was_removed_late),
             is_awaited,
-            has_disk_error: matches!(
-                failure,
-                Some(Failure::Refused(Refusal::Store(StoreError::Io(_))))
-            ),
             is_blocked: blocked.contains(&disk),
             stores,
         }

@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use pipevol_protocol::{
-    BlockIndex, Checksum, Continuity, DiskId, Epoch, Membership, OpenedShard, OwnerId, Position,
-    Request, Revision, ShardKey, StoreRequest, VolumeId,
+    BlockIndex, Checksum, Continuity, DiskId, Membership, OpenedShard, OwnerId, Position, Request,
+    Revision, ShardKey, StoreRequest, VolumeId,
 };
 use pipevol_store::disk::{FileId, FileKind};
 
@@ -87,8 +87,6 @@ pub(super) struct DiskRecord {
 struct StoreRecord {
     sync_failed_at: Option<Time>,
     continuity_ended_at: Option<Time>,
-    /// The last epoch in which the store answered with a disk error.
-    disk_error_epoch: Option<Epoch>,
     /// When the store last opened without a flush whose marker a power loss had undone.
     flush_torn_at: Option<Time>,
     /// When the store sent the `Opened` that a controller last confirmed.
@@ -425,27 +423,6 @@ impl LossModel {
         if Some(&rank) >= watermark && store.witnessed_at <= rebooted_at {
             store.passed_watermark_at = Some(now);
         }
-    }
-
-    pub(super) fn record_disk_error(&mut self, link: LinkKey) {
-        self.stores.entry((link.disk, link.key)).or_default().disk_error_epoch = Some(link.epoch);
-    }
-
-    /// Whether a takeover may give up `disk` for a disk error. It needs two others, and records the possible loss.
-    pub(super) fn is_given_up_for_disk_error(
-        &self,
-        observations: &Observations,
-        volume: VolumeId,
-        disk: DiskId,
-    ) -> bool {
-        observations.get_membership(volume).is_some_and(|membership| {
-            let has_error =
-                |key| self.get_store(disk, key).disk_error_epoch == Some(membership.epoch);
-            membership.may_lack_writes
-                && !is_serving(membership)
-                && membership.healthy_set.len() >= 2
-                && observations.iter_shards(volume).any(has_error)
-        })
     }
 
     pub(super) fn record_opened_arrival(&mut self, now: Time, link: LinkKey) {

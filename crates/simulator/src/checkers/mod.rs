@@ -27,8 +27,8 @@ use pipevol_api::{Assignments, RecoveryPlan};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
     CatalogChange, Checksum, Content, DiskId, ExportId, Membership, Mutation, Operation,
-    OperationResult, OwnerId, Refusal, Response, ShardKey, SnapshotId, StoreError, StoreRequest,
-    StoreResponse, View, VolumeId,
+    OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, StoreResponse, View,
+    VolumeId,
 };
 use rand::Rng;
 
@@ -37,7 +37,7 @@ use self::erasure::{LostMark, OperationTimes};
 use self::history::HistoryChecker;
 pub(crate) use self::inspector::{InspectedHost, Inspector};
 pub(crate) use self::loss_model::DiskFault;
-use self::loss_model::{Loss, LossModel};
+use self::loss_model::LossModel;
 use self::metadata::MetadataChecker;
 pub(crate) use self::observations::LinkKey;
 use self::observations::Observations;
@@ -240,8 +240,6 @@ impl Checkers {
             self.losses.record_opened(self.now, &self.observations, link, opened);
             self.revocation.record_opened(&self.observations, link, opened);
             self.update_allowances(link.key.volume, false);
-        } else if let Response::Refused(Refusal::Store(StoreError::Io(_))) = response {
-            self.losses.record_disk_error(link);
         } else if let Response::Store(StoreResponse::Progress(progress)) = response {
             let is_sole_member = self.observations.list_members(link.key.volume) == [link.disk];
             let store = (link.disk, link.key);
@@ -364,17 +362,7 @@ impl Checkers {
         if membership.salvage_count != previous.salvage_count || !is_successor {
             self.history.forget_rewritten_blocks(self.now, volume);
         }
-        let is_given_up = |disk: &DiskId| {
-            self.losses.is_given_up_for_disk_error(&self.observations, volume, *disk)
-        };
-        let may_lack_writes = |disk: &DiskId| {
-            self.observations
-                .iter_shards(volume)
-                .any(|key| self.losses.get_loss(*disk, key) > Loss::None)
-        };
-        let is_excused = !self.losses.is_informed_eviction(&self.observations, volume)
-            || (removed.clone().any(is_given_up)
-                && removed.clone().all(|disk| is_given_up(disk) || may_lack_writes(disk)));
+        let is_excused = !self.losses.is_informed_eviction(&self.observations, volume);
         self.update_allowances(volume, is_excused);
         let has_new_members = added.count() > 0 || !observations::is_serving(previous);
         if is_serving && has_new_members && self.random.random_bool(self.inspection_probability) {

@@ -34,6 +34,8 @@ pub struct DiskFaults {
     pub reverses_stalled_requests: bool,
     pub read_error_probability: f64,
     pub fails_index_reads: bool,
+    /// For the reads of segments alone.
+    pub data_read_error_probability: f64,
     pub write_error_probability: f64,
     pub sync_error_probability: f64,
     /// Exactly one sync fails, after this many others.
@@ -338,6 +340,11 @@ impl VirtualDisk {
                 if faults.fails_index_reads && file.kind == FileKind::Index =>
             {
                 (false, 1.0, Some(DiskFault::DamagedIndex))
+            }
+            DiskOperation::Read { file, .. } if file.kind == FileKind::Segment => {
+                let probability =
+                    faults.read_error_probability.max(faults.data_read_error_probability);
+                (false, probability, Some(DiskFault::ReadError))
             }
             DiskOperation::Read { .. } => {
                 (false, faults.read_error_probability, Some(DiskFault::ReadError))

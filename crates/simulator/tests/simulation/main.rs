@@ -4,6 +4,7 @@
 mod damage_recovery;
 mod data_loss;
 mod data_path;
+mod erasure;
 mod failed_exports;
 mod fencing;
 mod full_disks;

@@ -489,7 +489,7 @@ fn replaced_replica_restores_a_lost_block_before_its_store_is_deleted() -> Check
 }
 
 /// Flips one bit in each slot of the first shard that holds `block`.
-fn damage_block(simulation: &mut Simulation, node: NodeId, block: &[u8]) {
+pub fn damage_block(simulation: &mut Simulation, node: NodeId, block: &[u8]) {
     let files = simulation.cluster.get_disk(node).files.clone();
     for info in files.list_files(FIRST_SHARD) {
         let bytes = files.read_file(FIRST_SHARD, info.file).unwrap_or_default();

@@ -1,6 +1,7 @@
-//! One member with a faulty disk does not block the takeover of two intact ones.
+//! When a member with a faulty disk delays a takeover.
 
 use pipevol_checker::Request;
+use pipevol_manager::rules::NodeAction;
 use pipevol_replication::STRIPE_BYTES;
 
 use crate::support::*;
@@ -23,26 +24,29 @@ fn lagging_member_on_a_full_disk_is_evicted_by_the_takeover() -> CheckResult {
 }
 
 #[test]
-fn member_whose_store_does_not_open_is_given_up_only_for_two_others() -> CheckResult {
-    let mut simulation = start_used_volume(ClusterConfig::default())?;
-    let expected = write_durable_block(&mut simulation)?;
-    simulation.cut_all_power()?;
-    for node in &REPLICAS[..2] {
+fn takeover_waits_for_a_member_with_a_disk_error_until_it_opens_or_is_removed() -> CheckResult {
+    for is_removed in [false, true] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let expected = write_durable_block(&mut simulation)?;
+        simulation.cut_all_power()?;
         let faults = DiskFaults { read_error_probability: 1.0, ..Default::default() };
-        simulation.cluster.set_disk_faults(*node, faults);
+        simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+        simulation.start_nodes(&simulation.cluster.list_nodes());
+        simulation.assert_unavailable()?;
+        if is_removed {
+            simulation.execute_command(AdminRequest::Node(REPLICAS[0], NodeAction::Remove))?;
+        } else {
+            simulation.cluster.kill_node(REPLICAS[0])?;
+            simulation.cluster.remove_all_faults();
+        }
+        assert_eq!(simulation.read_block(0)?, expected);
+        assert_eq!(simulation.get_eviction_count(), u64::from(is_removed));
     }
-    simulation.start_nodes(&simulation.cluster.list_nodes());
-    simulation.assert_unavailable()?;
-    simulation.cluster.kill_node(REPLICAS[1])?;
-    simulation.cluster.set_disk_faults(REPLICAS[1], DiskFaults::default());
-    simulation.cluster.start_node(REPLICAS[1]);
-    simulation.wait_for_members(&REPLICAS[1..])?;
-    assert_eq!(simulation.read_block(0)?, expected);
-    simulation.check_recovery()
+    Ok(())
 }
 
 #[test]
-fn proven_member_that_opens_during_the_commit_of_a_possible_loss_keeps_the_export() -> CheckResult {
+fn proven_member_that_opens_after_a_disk_error_keeps_the_export() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
     [CONTROLLER, REPLICAS[0]]
         .into_iter()
@@ -51,13 +55,11 @@ fn proven_member_that_opens_during_the_commit_of_a_possible_loss_keeps_the_expor
     let faults = DiskFaults { read_error_probability: 1.0, ..Default::default() };
     simulation.cluster.set_disk_faults(REPLICAS[0], faults);
     simulation.start_nodes(&simulation.cluster.list_nodes());
-    simulation.run_for(SECOND)?;
+    simulation.run_for(10 * SECOND)?;
+    assert!(!simulation.cluster.get_membership(VOLUME).may_lack_writes);
     simulation
         .cluster
         .set_commit_faults(CommitFaults { lost_reply_probability: 1.0, ..Default::default() });
-    simulation.wait_until(10 * SECOND, "a possible loss", |simulation| {
-        simulation.cluster.get_membership(VOLUME).may_lack_writes
-    })?;
     simulation.cluster.set_disk_faults(REPLICAS[0], DiskFaults::default());
     simulation.run_for(SECOND)?;
     simulation.cluster.remove_all_faults();

@@ -278,6 +278,7 @@ impl Fleet {
         });
         VolumeReport {
             status: VolumeStatus {
+                retention: None,
                 unrecorded_stamp: None,
                 snapshots: Vec::new(),
                 state,

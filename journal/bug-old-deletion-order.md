@@ -1,0 +1,18 @@
+# An old deletion order erased the last copy
+
+**Found by** a model that tested the fleet commands and did not write the code.
+
+**Symptom.** A faulty disk's replica was replaced, and the members were lost later. When the disk recovered, its node
+deleted the store, and a salvage found nothing.
+
+**Cause.** The manager never judged an order again, and the node retried it every 5 s.
+
+**Fix.** The order for a live volume needs a permit from a check. The permit ends with a disk fault, a lost session, a
+change of the members or of the leader, an unhealthy volume, or after two minutes. The node makes one attempt for each
+assignment, and abandons it if the disk delays its start by 5 s. The manager repeats a valid order.
+
+A node that is paused with an order in its socket can still execute it late. Closing that needs a deadline that both clocks share.
+
+**Test.** `store_on_a_recovered_disk_is_kept_until_its_volume_is_healthy`, which fails without the permit.
+
+**Cost.** A deletion after a disk's return waits for a read of the members.
