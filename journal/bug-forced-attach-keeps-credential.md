@@ -9,6 +9,6 @@ still opened the export.
 
 **Fix.** A forced attach that asks for a credential always creates a new export.
 
-**Test.** `forced_attach_with_tls_revokes_the_earlier_credential`.
+**Test.** `forced_attach_with_tls_revokes_the_earlier_credential` failed with the fix reverted.
 
 **Cost and limits.** Repeating that command disconnects the clients. Without `--force` it stays idempotent.

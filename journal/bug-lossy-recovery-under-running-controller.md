@@ -10,8 +10,8 @@ salvaged.
 
 **Fix.** The rewrite that gives up writes sets `min_export` itself.
 
-**Test.** `recovery_from_a_stale_replica_fails_the_export_of_a_running_controller`. Its first version passed on the old
-code; it now holds back every commit until the recovery. The simulator's revocation checker had to learn that an
-accepted plan with a loss explains one revocation.
+**Test.** `recovery_from_a_stale_replica_fails_the_export_of_a_running_controller` failed with the fix reverted. Its
+first version passed on the old code; it now holds back every commit until the recovery. The simulator's revocation
+checker had to learn that an accepted plan with a loss explains one revocation.
 
 **Cost and limits.** None beyond the failed export.

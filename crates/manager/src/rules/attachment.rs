@@ -128,19 +128,17 @@ impl Manager {
                 record.name
             )));
         }
+        // It gets a new id, so that no request that waits on the old node runs if the volume returns.
+        let moved_head = record.find_export(View::Head).filter(|_| is_moving && view != View::Head);
+        let specs =
+            Vec::from_iter(moved_head.map(|head| head.spec.clone()).into_iter().chain([spec]));
+        specs.iter().try_for_each(|spec| self.require_free_address(&controller, id, spec))?;
         if is_moving {
             self.move_controller(now, id, controller, "an attach request chose that node");
         }
         self.get_volume_mut(id).export_failure = None;
         self.update_volume(id, |record| {
-            // No request that waits on the old node may run if the volume returns there.
-            if let Some(head) = record.find_export(View::Head)
-                && is_moving
-                && view != View::Head
-            {
-                record.replace_export(head.spec.clone());
-            }
-            record.replace_export(spec);
+            specs.into_iter().for_each(|spec| record.replace_export(spec))
         });
         self.notify_controller(id);
         Ok(())
@@ -197,8 +195,8 @@ impl Manager {
         }
     }
 
-    /// Stores new URIs, and undoes each attach whose export failed before it ever listened. An export that
-    /// has replaced another stays, because only an operator's detach shows that the client has stopped.
+    /// Stores new URIs, and undoes each attach whose export failed before it ever listened. A head's export
+    /// that has replaced another stays, because only an operator's detach shows that the client has stopped.
     pub(super) fn record_export_states(&mut self, id: VolumeId) {
         for index in (0..self.volumes[&id].record.exports.len()).rev() {
             let volume = self.get_volume_mut(id);
@@ -212,7 +210,8 @@ impl Manager {
                     self.notify_controller(id);
                 }
                 Some(ExportState::Failed { reason })
-                    if export.uri.is_none() && export.replaced_export.is_none() =>
+                    if export.uri.is_none()
+                        && (export.spec.view != View::Head || export.replaced_export.is_none()) =>
                 {
                     let view = export.spec.view;
                     volume.export_failure = Some(reason.clone());

@@ -85,9 +85,7 @@ impl Manager {
         self.record_event(now, EventKind::ControllerMoved, Some(id), Some(&node), message);
         self.reconfigure_volume(now, id, |record| {
             record.controller = node;
-            for export in &mut record.exports {
-                (export.uri, export.replaced_export) = (None, Some(export.get_first_id()));
-            }
+            record.exports.iter_mut().for_each(|export| export.uri = None);
         });
     }
 }

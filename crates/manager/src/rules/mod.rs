@@ -12,6 +12,7 @@ mod disk_states;
 mod disks;
 mod enforcement;
 mod event_log;
+mod export_addresses;
 mod export_ports;
 mod isolation;
 mod joins;

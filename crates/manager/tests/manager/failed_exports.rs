@@ -71,3 +71,30 @@ fn forced_attach_with_tls_revokes_the_earlier_credential() {
     });
     assert!(exports[0] == exports[1] && exports[1] < exports[2], "{exports:?}");
 }
+
+#[test]
+fn forced_attach_does_not_compete_for_the_address_of_another_export() {
+    let (mut fleet, export) = create_attached_fleet();
+    fleet.create_volume("other", 3).unwrap();
+    let build_request = |address: &str| {
+        let (node, listen) = (Some("c0".into()), address.parse().ok());
+        VolumeAction::Attach(AttachRequest {
+            node,
+            listen,
+            tls: true,
+            force: true,
+            ..Default::default()
+        })
+    };
+    fleet.change_volume("other", build_request("127.0.0.1:10809")).unwrap();
+    for address in ["127.0.0.1:10809", "0.0.0.0:10809", "[::]:10809"] {
+        let result = fleet.change_volume("db", build_request(address));
+        assert_refused(result, FailedPrecondition, "in use by the export of other");
+    }
+    let volumes = &fleet.nodes["c0"].assignments.volumes;
+    let volume = volumes.iter().find(|volume| volume.name == "db").unwrap();
+    assert_eq!(volume.spec.head_export, Some(export));
+    for address in ["127.0.0.2:10809", "127.0.0.1:10810", "0.0.0.0:10810"] {
+        fleet.change_volume("db", build_request(address)).unwrap();
+    }
+}

@@ -190,3 +190,24 @@ fn cleanly_stopped_export_survives_a_recovery_without_an_unrelated_node() -> Che
     assert!(simulation.read_block(0)? == expected);
     Ok(())
 }
+
+#[test]
+fn recovery_that_removes_the_export_is_no_detach() -> CheckResult {
+    let mut simulation = start_remote_export()?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.execute_request(build_write(1))?.unwrap();
+    simulation.cut_all_power()?;
+    simulation.cluster.restore_metadata(Records::new())?;
+    simulation.start_nodes(&REPLICAS);
+    simulation.start_nodes(&[NodeId::Manager, OTHER_CONTROLLER]);
+    simulation.run_for(10 * SECOND)?;
+    recover_metadata(&mut simulation, true)?;
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!(simulation.cluster.iter_clients().count(), 0);
+    let error =
+        simulation.execute_admin_request(AdminRequest::for_attach(VOLUME, None))?.unwrap_err();
+    assert!(error.message.contains("fails every request"), "{error}");
+    simulation.restore_export(VOLUME)?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
