@@ -268,12 +268,6 @@ impl Store {
         self.context.superblock.borrow().current.witness_id
     }
 
-    /// A sole member has no peer that could tell damage to its last flush from a torn tail, so its flushes
-    /// also wait for their durable marker.
-    pub fn set_sole_member(&mut self, is_sole_member: bool) {
-        self.context.log.borrow_mut().awaits_marker = is_sole_member;
-    }
-
     pub fn get_fence(&self) -> Fence {
         self.accepted.fence
     }

@@ -288,7 +288,6 @@ impl ReplicaShard {
             Request::Store(StoreRequest::SetRecordCopy(copy)) => {
                 if copy != self.get_store().get_record_copy() {
                     self.get_store().handle_request(now, StoreRequest::SetRecordCopy(copy));
-                    self.update_member_count();
                     self.publish_summary();
                 }
             }
@@ -406,11 +405,6 @@ impl ReplicaShard {
         let (progress, fence) = (self.get_store().get_progress(), self.get_store().get_fence());
         let durable = self.is_confirmed.then_some(progress.durable);
         self.continuity.record_progress(fence.epoch, progress.held, durable);
-    }
-
-    fn update_member_count(&mut self) {
-        let record_copy = self.get_store().get_record_copy().decode().unwrap_or_default();
-        self.get_store().set_sole_member(record_copy.membership.healthy_set.len() <= 1);
     }
 
     fn publish_summary(&mut self) {

@@ -103,7 +103,6 @@ impl ReplicaShard {
         let witness_id = self.get_store().get_witness_id();
         self.continuity.handle_recovery(witness_id, stored_fence.epoch, held);
         (self.accepted_fence, self.previous_epoch) = (stored_fence, stored_fence.epoch);
-        self.update_member_count();
         self.publish_summary();
         if let Some(Session { link, fence, .. }) = self.session {
             match check_fence(stored_fence, fence) {

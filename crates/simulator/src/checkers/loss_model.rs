@@ -16,7 +16,6 @@ use pipevol_store::disk::{FileId, FileKind};
 
 use super::Invocation;
 use super::observations::{LinkKey, Observations, get_complete_position, is_serving};
-use super::unmarked_flushes::UnmarkedFlushes;
 use crate::environment::Time;
 
 /// What one shard has received, its volume controller knows after this long.
@@ -87,8 +86,6 @@ pub(super) struct DiskRecord {
 struct StoreRecord {
     sync_failed_at: Option<Time>,
     continuity_ended_at: Option<Time>,
-    /// When the store last opened without a flush whose marker a power loss had undone.
-    flush_torn_at: Option<Time>,
     /// When the store sent the `Opened` that a controller last confirmed.
     confirmed_at: Option<Time>,
     /// When the store last proved that it had received a confirmation, which starts its witness.
@@ -121,7 +118,7 @@ pub(crate) struct Allowances {
     pub unreadable_blocks: bool,
     /// Reads may return any earlier version: the volume was salvaged, or its only copy was rolled
     /// back, across a reboot, to a point above the watermark while no controller was alive. An old image
-    /// does that, and so does a torn flush: see [`UnmarkedFlushes`].
+    /// does that.
     pub old_data: bool,
 }
 
@@ -143,7 +140,6 @@ struct VolumeRecord {
 
 #[derive(Default)]
 pub(crate) struct LossModel {
-    pub unmarked_flushes: UnmarkedFlushes,
     unwritten_blocks: BTreeMap<(DiskId, ShardKey), Vec<(BlockIndex, Checksum)>>,
     disks: BTreeMap<DiskId, DiskRecord>,
     stores: BTreeMap<(DiskId, ShardKey), StoreRecord>,
@@ -323,11 +319,7 @@ impl LossModel {
         let adopted_at = volume.adoption_times.get(&disk).copied();
         // The link that confirms an adopted replica was opened before the adoption.
         let is_adopted = adopted_at.is_some() && store.confirmed_at.is_none();
-        if record.has_damaged_metadata
-            || record.replaced_at >= confirmed_at
-            || is_adopted
-            || store.flush_torn_at > confirmed_at
-        {
+        if record.has_damaged_metadata || record.replaced_at >= confirmed_at || is_adopted {
             Loss::Flushed
         } else if record.unsynced_lost_at.max(store.sync_failed_at) >= confirmed_at
             || (store.continuity_ended_at >= confirmed_at && self.may_have_damaged_tail(disk, key))
@@ -352,11 +344,9 @@ impl LossModel {
         let record = self.disks.entry(disk).or_default();
         match fault {
             DiskFault::PowerLoss => {
-                self.unmarked_flushes.record_power_loss(disk);
                 (record.unsynced_lost_at, record.rebooted_at) = (Some(now), Some(now))
             }
             DiskFault::Wipe | DiskFault::OldImage => {
-                self.unmarked_flushes.forget_disk(disk);
                 // An image can bring back damage that was repaired since.
                 (record.replaced_at, record.damaged_at) =
                     (Some(now), record.damaged_at.and(Some(now)));
@@ -402,22 +392,7 @@ impl LossModel {
         let membership = observations.get_membership(link.key.volume);
         let watermark =
             membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
-        let position = opened.state.position;
-        // An empty store, or one with a gap in its log, knows of its loss.
-        let is_undetected =
-            position > Position::default() && opened.continuity == Continuity::Unproven;
-        let torn_positions = (self.unmarked_flushes.record_opened((link.disk, link.key), position))
-            .filter(|range| {
-                is_undetected
-                    && range.contains(&position)
-                    && self.may_have_damaged_tail(link.disk, link.key)
-            });
         let store = self.stores.entry((link.disk, link.key)).or_default();
-        if let Some(positions) = torn_positions {
-            tracing::debug!("damage has torn a flush whose marker a power loss undid");
-            store.flush_torn_at = Some(now);
-            store.destroyed_position = store.destroyed_position.max(positions.end);
-        }
         store.is_unproven =
             opened.continuity == Continuity::Unproven && store.confirmed_at.is_some();
         if Some(&rank) >= watermark && store.witnessed_at <= rebooted_at {
@@ -534,11 +509,8 @@ impl LossModel {
             let passes_watermark = |disk: &DiskId| {
                 let store = self.get_store(*disk, key);
                 let replaced_at = self.get_disk(*disk).replaced_at;
-                let is_old_image = replaced_at.is_some()
-                    && (store.confirmed_at..store.passed_watermark_at).contains(&replaced_at);
-                is_old_image
-                    || (store.confirmed_at < store.flush_torn_at
-                        && store.flush_torn_at <= store.passed_watermark_at)
+                replaced_at.is_some()
+                    && (store.confirmed_at..store.passed_watermark_at).contains(&replaced_at)
             };
             let loss = healthy_set.iter().map(|disk| self.get_loss(*disk, key)).min();
             lacks_writes |= loss > Some(Loss::None);

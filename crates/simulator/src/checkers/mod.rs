@@ -18,7 +18,6 @@ mod revocation;
 mod staleness;
 #[cfg(test)]
 mod tests;
-mod unmarked_flushes;
 mod unreadable;
 
 use std::collections::BTreeMap;
@@ -27,8 +26,7 @@ use pipevol_api::{Assignments, RecoveryPlan};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
     CatalogChange, Checksum, Content, DiskId, ExportId, Membership, Mutation, Operation,
-    OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, StoreResponse, View,
-    VolumeId,
+    OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, View, VolumeId,
 };
 use rand::Rng;
 
@@ -240,15 +238,6 @@ impl Checkers {
             self.losses.record_opened(self.now, &self.observations, link, opened);
             self.revocation.record_opened(&self.observations, link, opened);
             self.update_allowances(link.key.volume, false);
-        } else if let Response::Store(StoreResponse::Progress(progress)) = response {
-            let is_sole_member = self.observations.list_members(link.key.volume) == [link.disk];
-            let store = (link.disk, link.key);
-            self.losses.unmarked_flushes.record_report(
-                self.now,
-                store,
-                progress.durable,
-                is_sole_member,
-            );
         }
     }
 

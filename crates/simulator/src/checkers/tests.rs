@@ -310,13 +310,10 @@ fn unwritten_block_excuses_no_other_damage() -> CheckResult {
 }
 
 #[test]
-fn lost_flush_is_excused_only_by_damage_and_a_power_loss_before_its_marker() -> CheckResult {
-    for (delay_ms, is_damaged, lost_write_count, expected) in [
-        (0, true, 1, Loss::Flushed),
-        (11, true, 1, Loss::Unflushed),
-        (0, false, 1, Loss::Unflushed),
-        (0, true, 2, Loss::Unflushed),
-    ] {
+fn lost_flush_is_not_excused_by_damage_and_a_power_loss() -> CheckResult {
+    for (delay_ms, is_damaged, lost_write_count) in
+        [(0, true, 1), (11, true, 1), (0, false, 1), (0, true, 2)]
+    {
         let mut simulation = start_volume()?;
         let write = Request::Write { offset: 0, length: BLOCK_SIZE as u64, is_durable: true };
         simulation.execute_requests(VOLUME, View::Head, &[write])?;
@@ -337,7 +334,7 @@ fn lost_flush_is_excused_only_by_damage_and_a_power_loss_before_its_marker() -> 
         let (space, damage_count, known_stamps) = Default::default();
         let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
         checkers.observe_sent_response(link, &Response::Opened(opened.into()));
-        assert_eq!(checkers.losses.get_loss(disk, KEY), expected);
+        assert_eq!(checkers.losses.get_loss(disk, KEY), Loss::Unflushed);
     }
     Ok(())
 }

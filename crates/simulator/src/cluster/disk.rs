@@ -20,9 +20,6 @@ use crate::environment::{Environment, Time};
 use crate::message::{Machine, Message, NodeId, Route};
 use crate::random::{Random, RandomExt};
 
-/// The journal must start the write of a flush's marker within this time.
-const MAX_MARKER_DELAY: Duration = Duration::from_millis(10);
-
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskFaults {
     pub extra_latency: Duration,
@@ -145,13 +142,6 @@ fn group_by_key(
     groups
 }
 
-fn is_marker_write(operation: &DiskOperation) -> bool {
-    matches!(
-        operation,
-        DiskOperation::WriteDurably { file: FileId { kind: FileKind::Journal, number: 0 | 1 }, .. }
-    )
-}
-
 pub(super) struct VirtualDisk {
     pub image: DiskImage,
     pub loses_released_space: bool,
@@ -171,10 +161,6 @@ pub(super) struct VirtualDisk {
     journal_requests: BTreeMap<u64, (ShardKey, DiskRequestId)>,
     /// The syncs and commits whose results the stores have not received, each with the blocks that it dropped.
     unanswered_syncs: BTreeMap<(ShardKey, DiskRequestId), Vec<Checksum>>,
-    /// The start of the last write of the journal's markers, unless it has succeeded.
-    marker_write_started_at: Option<Time>,
-    /// The start of the last one that has succeeded.
-    marked_until: Time,
 }
 
 impl VirtualDisk {
@@ -194,8 +180,6 @@ impl VirtualDisk {
             journal_timer,
             journal_requests,
             unanswered_syncs: BTreeMap::new(),
-            marker_write_started_at: None,
-            marked_until: Time::ZERO,
         }
     }
 
@@ -220,16 +204,6 @@ impl VirtualDisk {
         {
             context.checkers.observe_fault(self.image.id, DiskFault::EndedContinuity(key));
         }
-    }
-
-    pub fn close_journal(&mut self, context: &mut Context) {
-        let marked_until = match self.marker_write_started_at.take() {
-            _ if !context.config.store_tuning.uses_journal => Time::MAX,
-            Some(_) => self.marked_until,
-            None => self.marked_until.max(context.environment.now.saturating_sub(MAX_MARKER_DELAY)),
-        };
-        context.checkers.losses.unmarked_flushes.record_process_end(self.image.id, marked_until);
-        self.journal = None;
     }
 
     pub fn recover_journal(&mut self, environment: &Environment) {
@@ -299,8 +273,6 @@ impl VirtualDisk {
             && (request.operation.is_sync() || request.operation.is_journal_commit())
         {
             self.unanswered_syncs.insert((key, request.id), Vec::new());
-        } else if is_marker_write(&request.operation) {
-            self.marker_write_started_at = Some(environment.now);
         }
         if let DiskOperation::Journal(operation) = request.operation {
             self.journal_requests.insert(id, (key, request.id));
@@ -370,9 +342,6 @@ impl VirtualDisk {
             self.image.update_deallocated_space(&request, &result);
             if result.is_ok() {
                 self.image.record_success(id, &request);
-                let started_at =
-                    self.marker_write_started_at.take_if(|_| is_marker_write(&request.operation));
-                self.marked_until = started_at.unwrap_or(self.marked_until);
             }
             // The sync of a file that a fault has deleted fails too. A file that the store itself has removed,
             // or never created, excuses nothing.

@@ -88,7 +88,7 @@ impl ReplicaNode {
     pub fn end_process(&mut self, context: &mut Context) -> Vec<Route> {
         let Some(process) = self.process.take() else { return Vec::new() };
         self.disk.interrupt_requests(&mut context.environment.random, |_| true);
-        self.disk.close_journal(context);
+        self.disk.journal = None;
         process.links.into_values().chain([process.agent.route]).collect()
     }
 

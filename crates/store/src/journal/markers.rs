@@ -4,13 +4,15 @@ use std::time::{Duration, Instant};
 
 use super::format::MARKER_FILE_COUNT;
 
-/// The most time from a change of a marker to the start of its write.
+/// The time from the write of one file to that of the other, for which no flush waits.
 const WRITE_DELAY: Duration = Duration::from_millis(8);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// `T` identifies a request that waits for its marker.
 pub struct MarkerSchedule<T> {
     pub next_file: u64,
+    /// The last write failed.
+    pub has_failed: bool,
     write_count: u64,
     /// Every file gets the latest markers, so that the loss of one rolls nothing back.
     outdated_file_count: u64,
@@ -24,12 +26,19 @@ impl<T> MarkerSchedule<T> {
     pub fn new() -> Self {
         let (next_file, outdated_file_count, deadline, waiters, covered_waiters) =
             Default::default();
-        Self { next_file, write_count: 0, outdated_file_count, deadline, waiters, covered_waiters }
+        Self {
+            next_file,
+            has_failed: false,
+            write_count: 0,
+            outdated_file_count,
+            deadline,
+            waiters,
+            covered_waiters,
+        }
     }
 
-    pub fn record_change(&mut self, now: Instant) {
+    pub fn record_change(&mut self) {
         self.outdated_file_count = MARKER_FILE_COUNT;
-        self.deadline.get_or_insert(now + WRITE_DELAY);
     }
 
     pub fn add_waiter(&mut self, now: Instant, waiter: T) {
@@ -60,12 +69,15 @@ impl<T> MarkerSchedule<T> {
 
     /// Returns the waiters to answer. A failed write is repeated on the same file, so the other stays intact.
     pub fn finish_write(&mut self, now: Instant, is_success: bool) -> Vec<T> {
+        let mut answered = self.covered_waiters.take().unwrap_or_default();
+        self.has_failed = !is_success;
         if is_success {
             self.next_file = (self.next_file + 1) % MARKER_FILE_COUNT;
         } else {
             (self.outdated_file_count, self.deadline) =
                 (MARKER_FILE_COUNT, Some(now + RETRY_DELAY));
+            answered.append(&mut self.waiters);
         }
-        self.covered_waiters.take().unwrap_or_default()
+        answered
     }
 }

@@ -26,11 +26,12 @@ use self::format::{
 };
 use self::jobs::JobQueue;
 use self::markers::MarkerSchedule;
-use self::request::{JournalEntry, JournalId, JournalOperation, NewEntry, NewMarker};
+use self::request::{JournalEntry, JournalId, JournalOperation, NewEntry};
 pub use self::request::{JournalRequest, JournalTail};
 pub use self::scan::BlockingDirectory;
 use self::segments::SegmentTable;
 use crate::disk::{DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult};
+use crate::log::record::LogPosition;
 use crate::slot::SLOT_BYTES;
 
 /// Stands for the journal's directory.
@@ -82,7 +83,7 @@ struct Commit<T> {
     token: T,
     store: StoreId,
     entries: Vec<NewEntry>,
-    marker: Option<NewMarker>,
+    marker: Option<LogPosition>,
 }
 
 impl<T> Commit<T> {
@@ -183,6 +184,7 @@ impl<T> Journal<T> {
             Some(Purpose::WriteFrame(frame)) => self.finish_frame(now, frame, result.err()),
             Some(Purpose::WriteMarkers) => {
                 let waiters = self.markers.finish_write(now, result.is_ok());
+                let result = result.map_err(|_| DiskError::NoSpace);
                 self.completions.extend(waiters.into_iter().map(|token| (token, result.clone())));
             }
             Some(Purpose::CheckMarkers { token, number, version }) => {
@@ -244,7 +246,9 @@ impl<T> Journal<T> {
     fn admit_commit(&mut self, now: Instant, commit: Commit<T>) {
         let size = commit.get_size();
         self.pending_data_blocks += size.data_blocks;
-        if commit.entries.is_empty() {
+        if self.markers.has_failed {
+            self.finish_commit(now, commit, Some(DiskError::NoSpace));
+        } else if commit.entries.is_empty() {
             self.finish_commit(now, commit, None);
         } else if size.count_blocks() > self.tuning.max_frame_blocks
             || self.pending_data_blocks > self.tuning.max_data_blocks
@@ -315,11 +319,9 @@ impl<T> Journal<T> {
     fn finish_commit(&mut self, now: Instant, commit: Commit<T>, error: Option<DiskError>) {
         self.pending_data_blocks -= commit.get_size().data_blocks;
         if let (Some(marker), None) = (commit.marker, &error) {
-            self.entries.advance_marker(commit.store, marker.position);
-            self.markers.record_change(now);
-            if marker.is_awaited {
-                return self.markers.add_waiter(now, commit.token);
-            }
+            self.entries.advance_marker(commit.store, marker);
+            self.markers.record_change();
+            return self.markers.add_waiter(now, commit.token);
         }
         self.completions.push_back((commit.token, error.map_or(Ok(DiskOutput::Done), Err)));
     }

@@ -28,11 +28,13 @@ pub(crate) enum JournalOperation {
     Load {
         start: LogPosition,
     },
-    /// Makes `entries` durable, and then advances the store's marker. It fails at once with
-    /// [`crate::disk::DiskError::NoSpace`] if they exceed the journal's free space or its budget for data.
+    /// Makes `entries` durable, and then the store's marker. It fails with
+    /// [`crate::disk::DiskError::NoSpace`] if they exceed the journal's free space or its budget for data,
+    /// or if the marker cannot be written. The store then syncs its own files.
     Commit {
         entries: Vec<NewEntry>,
-        marker: Option<NewMarker>,
+        /// The records below it, and their data, are durable once `entries` are.
+        marker: Option<LogPosition>,
     },
     Read(JournalExtent),
     /// Reads marker file `number` from the device, and rewrites it if it is damaged.
@@ -57,14 +59,6 @@ impl NewEntry {
     pub fn count_blocks(&self) -> u16 {
         (self.data.len() / BLOCK_SIZE) as u16
     }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct NewMarker {
-    /// The records below it, and their data, are durable.
-    pub position: LogPosition,
-    /// The request is answered only once the marker is durable too.
-    pub is_awaited: bool,
 }
 
 /// Consecutive blocks of one journal segment.

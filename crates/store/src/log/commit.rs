@@ -1,5 +1,6 @@
 //! Makes held batches durable in one round of syncs. The disk's journal takes their records, and their data
-//! if it is small. Otherwise the segments that have the data are synced at the same time.
+//! if it is small. Otherwise the segments that have the data are synced at the same time. A second sync
+//! records the durable marker, without which recovery would take damage to these batches for a torn tail.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,7 @@ use crate::Result;
 use crate::context::Context;
 use crate::directory::build_io_error;
 use crate::disk::{DiskError, FileId};
-use crate::journal::request::{JournalOperation, NewEntry, NewMarker};
+use crate::journal::request::{JournalOperation, NewEntry};
 use crate::scheduler::Completion;
 
 /// A store whose own files no longer sync releases no entry, so it must stop occupying the journal.
@@ -38,12 +39,10 @@ pub async fn commit_batches(context: &Context, target: BatchEnd) -> Result<()> {
     Ok(())
 }
 
-/// Returns false if the journal has no room.
+/// Returns false if the journal has no room, or cannot write its markers.
 async fn try_commit(context: &Context, target: BatchEnd, location: DataLocation) -> Result<bool> {
     let (entries, files) = context.log.borrow_mut().plan_commit(target, location);
-    let build_marker =
-        || NewMarker { position: target.log, is_awaited: context.log.borrow().awaits_marker };
-    let marker = files.is_empty().then(build_marker);
+    let marker = files.is_empty().then_some(target.log);
     let commit = start_journal_request(context, JournalOperation::Commit { entries, marker });
     if location == DataLocation::Segments {
         context.log.borrow_mut().writeback.start_group(context.directory(), WritebackScope::Data);
@@ -55,12 +54,8 @@ async fn try_commit(context: &Context, target: BatchEnd, location: DataLocation)
         return Ok(false);
     }
     if marker.is_none() {
-        let marker = build_marker();
-        let operation = JournalOperation::Commit { entries: Vec::new(), marker: Some(marker) };
-        let completion = start_journal_request(context, operation);
-        if marker.is_awaited {
-            return await_commit(completion).await;
-        }
+        let operation = JournalOperation::Commit { entries: Vec::new(), marker: Some(target.log) };
+        return await_commit(start_journal_request(context, operation)).await;
     }
     Ok(true)
 }

@@ -90,8 +90,6 @@ pub struct Log {
     file_sync_targets: BTreeSet<BatchNumber>,
     /// The files whose preallocated space a power loss could take back.
     pub unsynced_allocations: BTreeSet<FileId>,
-    /// See [`crate::Store::set_sole_member`].
-    pub awaits_marker: bool,
 }
 
 impl Log {

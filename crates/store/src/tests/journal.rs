@@ -24,13 +24,12 @@ fn is_store_change(operation: &DiskOperation) -> bool {
     matches!(operation, DiskOperation::Write { file, .. } | DiskOperation::Sync { file } if file.kind != FileKind::Journal)
 }
 
-/// Blocks 1 and 2 are flushed. A sole member loses power at once, and any other after its markers' delay.
-fn commit_to_journal_and_lose_power(is_sole_member: bool) -> (MemoryDisk, StoreOptions) {
+/// Blocks 1 and 2 are flushed. The power fails at once, or after both marker files are written.
+fn commit_to_journal_and_lose_power(is_immediate: bool) -> (MemoryDisk, StoreOptions) {
     let mut driver = Driver::open_staging_store();
-    driver.store.set_sole_member(is_sole_member);
     driver.is_stalled = is_store_change;
     assert!(commit_blocks(&mut driver, 1..2) && commit_blocks(&mut driver, 2..3));
-    if !is_sole_member {
+    if !is_immediate {
         driver.run_for(Duration::from_millis(20));
     }
     driver.disk.lose_power(&mut SmallRng::seed_from_u64(0));
@@ -48,40 +47,54 @@ fn find_in_journal(disk: &MemoryDisk, bytes: &[u8]) -> (FileId, u64) {
 }
 
 #[test]
-fn small_commit_is_one_durable_write_to_the_journal() {
+fn small_commit_writes_only_a_frame_and_a_marker() {
     let mut driver = Driver::open_staging_store();
     driver.io_counts = Default::default();
     driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { .. });
     assert!(commit_blocks(&mut driver, 1..2));
-    assert_eq!(driver.io_counts.map(|counts| counts.write_count), [0, 0, 0, 0, 1]);
+    assert_eq!(driver.io_counts.map(|counts| counts.write_count), [0, 0, 0, 0, 2]);
     driver.is_stalled = DiskOperation::is_sync;
     assert!(!commit_blocks(&mut driver, 2..3));
 }
 
 #[test]
-fn large_commit_writes_its_data_once_and_needs_one_round_of_syncs() {
+fn large_commit_writes_its_data_once_and_needs_one_round_of_syncs_before_its_marker() {
     let mut driver = Driver::open_staging_store();
     (driver.io_counts, driver.is_stalled) = (Default::default(), DiskOperation::is_sync);
     assert!(!commit_blocks(&mut driver, 1..8));
-    for request in std::mem::take(&mut driver.pending) {
-        driver.complete_request(request);
+    for _ in 0..2 {
+        assert!(driver.store.get_progress().durable < driver.store.get_state().position);
+        for request in std::mem::take(&mut driver.pending) {
+            driver.complete_request(request);
+        }
+        driver.collect_outputs();
     }
-    driver.collect_outputs();
     assert_eq!(driver.store.get_progress().durable, driver.store.get_state().position);
     let [.., segment_bytes, journal_bytes] = driver.io_counts.map(|counts| counts.written_bytes);
-    assert_eq!([segment_bytes, journal_bytes], [7 * 4096, 2 * 4096]);
+    assert_eq!([segment_bytes, journal_bytes], [7 * 4096, 4 * 4096]);
 }
 
 #[test]
 fn damaged_block_of_a_flush_never_passes_for_a_torn_tail() {
-    for is_sole_member in [false, true] {
-        let (mut disk, options) = commit_to_journal_and_lose_power(is_sole_member);
+    for is_immediate in [false, true] {
+        let (mut disk, options) = commit_to_journal_and_lose_power(is_immediate);
         let (file, bit_offset) = find_in_journal(&disk, &get_block(1).bytes);
         disk.flip_bit(JOURNAL_KEY, file, bit_offset);
         let mut driver = Driver::open(disk, options).unwrap();
         assert_eq!(driver.read_blocks(0..3), [get_content(0), None, get_content(2)]);
         assert!(driver.store.get_progress().damage_count > 0);
     }
+}
+
+#[test]
+fn flush_whose_marker_cannot_be_written_is_marked_in_the_superblock() {
+    let mut driver = Driver::open_staging_store();
+    driver.is_failing = |operation| matches!(operation, DiskOperation::WriteDurably { file, .. } if file.number < 2);
+    assert!(commit_blocks(&mut driver, 1..2) && commit_blocks(&mut driver, 2..3));
+    driver.disk.lose_power(&mut SmallRng::seed_from_u64(0));
+    driver.disk.delete_file(JOURNAL_KEY, find_in_journal(&driver.disk, &get_block(1).bytes).0);
+    let options = StoreOptions { staging_ring: None, ..driver.options };
+    assert_has_flushed_blocks(&mut Driver::open(driver.disk, options).unwrap());
 }
 
 #[test]
