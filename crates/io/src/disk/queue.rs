@@ -320,6 +320,13 @@ impl PendingRequest {
         self.deliver_result(result.map_err(|error| convert_error(&error)));
     }
 
+    pub fn fail_transfer(&mut self, transfer: &Transfer, error: io::Error) {
+        if transfer.is_durable {
+            self.shared.files.handle_failed_sync(transfer.file);
+        }
+        self.complete_with(Err(error));
+    }
+
     pub fn deliver_result(&mut self, result: DiskResult) {
         self.is_completed = true;
         lock_mutex(&self.shared.completions).push((self.id, result));

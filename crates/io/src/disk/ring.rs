@@ -88,6 +88,11 @@ impl RingTransfer {
     fn handle_result(self, result: i32) {
         let Self { mut request, file, transfer } = self;
         if usize::try_from(result) == Ok(transfer.length) {
+            if transfer.is_durable
+                && let Err(error) = file.check_linked()
+            {
+                return request.fail_transfer(&transfer, error);
+            }
             return request.complete_with(Ok(match transfer.memory {
                 Memory::Destination(mut buffer) => {
                     // SAFETY: the buffer was empty, and the kernel has read `length` bytes into it.
@@ -105,7 +110,7 @@ impl RingTransfer {
             None | Some(Errno::AGAIN | Errno::INTR | Errno::CANCELED) => {
                 request.transfer_on_worker(transfer);
             }
-            Some(errno) => request.complete_with(Err(errno.into())),
+            Some(errno) => request.fail_transfer(&transfer, errno.into()),
         }
     }
 }

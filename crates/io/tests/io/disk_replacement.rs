@@ -38,3 +38,23 @@ fn device_read_does_not_return_a_deleted_segment_that_is_still_open() {
         assert_eq!(driver.execute_operation(read).err(), Some(DiskError::NotFound));
     }
 }
+
+#[test]
+fn durable_write_to_a_deleted_file_fails_and_the_next_one_creates_it() {
+    for engine in list_engines() {
+        let options = pipevol_io::DiskOptions { engine: Some(engine), ..DEFAULT_OPTIONS };
+        let (driver, file) =
+            (DiskDriver::start(create_device_directory(), options), build_segment_id(0));
+        let buffers = vec![vec![1; BLOCK_SIZE].into()].into();
+        let write = DiskOperation::WriteDurably { file, offset: 0, buffers };
+        driver.execute_operation(write.clone()).unwrap();
+        fs::remove_file(driver.get_path(file)).unwrap();
+        assert_eq!(
+            driver.execute_operation(write.clone()).err(),
+            Some(DiskError::NotFound),
+            "{engine:?}"
+        );
+        driver.execute_operation(write).unwrap();
+        assert!(driver.get_path(file).exists());
+    }
+}

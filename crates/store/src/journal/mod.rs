@@ -233,7 +233,12 @@ impl<T> Journal<T> {
         }
         if self.markers.poll_write(now) {
             let write = self.build_marker_write(self.markers.next_file);
-            self.jobs.start_job(Purpose::WriteMarkers, vec![write]);
+            // After a deletion, this write creates the file.
+            let directory_sync = self.markers.has_failed.then_some(DiskOperation::SyncDirectory);
+            self.jobs.start_job(
+                Purpose::WriteMarkers,
+                std::iter::once(write).chain(directory_sync).collect(),
+            );
         }
         if let Some(number) = self.segments.poll_creation(now) {
             self.create_segment(number);
