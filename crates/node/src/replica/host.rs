@@ -22,6 +22,7 @@ use super::deletions::{RunningDeletions, is_volume_live};
 use super::disk_opener::OpenedDisk;
 use super::disk_set::{DiskChange, DiskSet};
 use super::link_authorization::authorize_link;
+use super::mount_instance::find_mount_instance;
 use super::shard_task::{ShardMessage, ShardTask, SummarySender};
 
 pub(super) struct ReplicaHost {
@@ -132,6 +133,10 @@ impl ReplicaHost {
         }
         let monitor = self.disks.find_disk(disk).ok_or(io::ErrorKind::NotFound)?.clone();
         let witness = monitor.directory.witnesses.open_witness(key)?;
+        if let Some(witness) = &witness {
+            let mount_instance = find_mount_instance(&monitor.directory.handle);
+            lock_mutex(witness).set_mount_instance(mount_instance);
+        }
         let config = ReplicaShardConfig {
             key,
             tuning: monitor.store_tuning.clone(),

@@ -14,6 +14,7 @@ mod disk_set;
 mod host;
 mod link_authorization;
 mod marker_file;
+mod mount_instance;
 mod shard_task;
 mod space_reserve;
 mod staging_file;

@@ -7,6 +7,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -27,6 +28,8 @@ struct Record {
     slots: [[AtomicU64; 4]; 2],
     /// It changes last, so that an old position never has a new id.
     id: AtomicU64,
+    /// See [`super::mount_instance`]. It is 0 if unknown.
+    mount_instance: AtomicU64,
 }
 
 /// The lowest bit is `slot_index`, and the others are a checksum. A position that damage has lowered
@@ -68,7 +71,7 @@ impl WitnessFile {
     }
 
     pub fn load_witness(&self) -> Witness {
-        let Record { selector, slots, id } = self.get_record();
+        let Record { selector, slots, id, .. } = self.get_record();
         let selector = selector.load(Ordering::Acquire);
         let index = (selector & 1) as usize;
         let words = slots[index].each_ref().map(|word| word.load(Ordering::Acquire));
@@ -81,6 +84,23 @@ impl WitnessFile {
         });
         let id = WitnessId(id.load(Ordering::Acquire));
         Witness { id, held: (held.epoch != Epoch(0)).then_some(held), durable }
+    }
+
+    /// A device that was unmounted may have lost its write cache although the host kept running. The witness then
+    /// proves no unsynced write, as after a reboot.
+    pub fn set_mount_instance(&mut self, mount_instance: Option<NonZeroU64>) {
+        let (witness, current) = (self.load_witness(), mount_instance.map_or(0, NonZeroU64::get));
+        let previous = self.get_record().mount_instance.load(Ordering::Acquire);
+        if previous != 0
+            && previous != current
+            && witness.held.is_some_and(|held| held.sequence != witness.durable.sequence)
+        {
+            tracing::warn!(
+                "a store with unsynced writes was mounted again, which counts as a power loss"
+            );
+            self.store_witness(Witness { held: None, ..witness });
+        }
+        self.get_record().mount_instance.store(current, Ordering::Release);
     }
 
     pub fn store_witness(&mut self, Witness { id, held, durable }: Witness) {
@@ -113,6 +133,27 @@ pub(super) mod tests {
         held: Some(Position { sequence: Sequence(9), ..POSITION }),
         durable: POSITION,
     };
+
+    #[test]
+    fn witness_proves_no_unsynced_write_after_its_disk_was_mounted_again() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let handle = DirectoryHandle::open(directory.path()).unwrap();
+        let open_witness = |mount_instance| {
+            let mut file = WitnessFile::open(&handle, "witness").unwrap();
+            file.set_mount_instance(NonZeroU64::new(mount_instance));
+            file
+        };
+        let synced = Witness { held: Some(POSITION), ..WITNESS };
+        for (stored, previous, current, expected) in [
+            (WITNESS, 1, 2, Witness { held: None, ..WITNESS }),
+            (WITNESS, 1, 1, WITNESS),
+            (WITNESS, 0, 1, WITNESS),
+            (synced, 1, 2, synced),
+        ] {
+            open_witness(previous).store_witness(stored);
+            assert_eq!(open_witness(current).load_witness(), expected);
+        }
+    }
 
     #[test]
     fn fuzzed_witness_file_opens_and_takes_a_new_position() {
