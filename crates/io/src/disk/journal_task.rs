@@ -1,13 +1,15 @@
 //! Runs the [`Journal`] of one disk.
 
+use std::ffi::OsString;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{ShardKey, VolumeId};
-use pipevol_store::disk::{DiskError, DiskOperation, DiskResult, FileInfo};
+use pipevol_store::disk::{DiskError, DiskOperation, DiskResult, FileId, FileInfo};
 use pipevol_store::journal::{BlockingDirectory, JOURNAL_KEY, Journal, JournalRequest};
 
 use super::queue::{DiskQueue, PendingRequest, convert_error};
-use super::store_files::{StoreFiles, list_store_directory};
+use super::store_files::StoreFiles;
 use super::{JOURNAL_DIRECTORY_NAME, ignore_not_found};
 use crate::event_loop::{Task, Turn};
 
@@ -60,9 +62,21 @@ impl Task for JournalTask {
 
 impl BlockingDirectory for StoreFiles {
     fn list_journal_files(&mut self) -> Result<Vec<FileInfo>, DiskError> {
-        let files =
-            ignore_not_found(list_store_directory(&self.disk.directory, JOURNAL_DIRECTORY_NAME));
-        files.map(Option::unwrap_or_default).map_err(|error| convert_error(&error))
+        let directory = &self.disk.directory;
+        let names = ignore_not_found(directory.list_directory(JOURNAL_DIRECTORY_NAME));
+        let describe_file = |name: OsString| {
+            let file = FileId::from_file_name(name.to_str()?)?;
+            // One damaged inode must not hide the other files. The scan reads a file of unknown size to its end.
+            let status = directory.stat_file(Path::new(JOURNAL_DIRECTORY_NAME).join(name));
+            let size_bytes = status.map_or(u64::MAX, |status| status.st_size as u64);
+            Some(FileInfo { file, size_bytes, allocated_bytes: 0, link_count: 1 })
+        };
+        Ok(names
+            .map_err(|error| convert_error(&error))?
+            .into_iter()
+            .flatten()
+            .filter_map(describe_file)
+            .collect())
     }
 
     fn execute_operation(&mut self, operation: DiskOperation) -> DiskResult {

@@ -30,7 +30,9 @@ use self::request::{JournalEntry, JournalId, JournalOperation, NewEntry};
 pub use self::request::{JournalRequest, JournalTail};
 pub use self::scan::BlockingDirectory;
 use self::segments::SegmentTable;
-use crate::disk::{DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult};
+use crate::disk::{
+    DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileId,
+};
 use crate::log::record::LogPosition;
 use crate::slot::SLOT_BYTES;
 
@@ -104,6 +106,8 @@ pub struct Journal<T> {
     tuning: JournalTuning,
     id: Option<JournalId>,
     segments: SegmentTable,
+    /// See [`JournalTail::unopened_segment`].
+    unopened_segment: Option<(FileId, DiskError)>,
     entries: EntryTable,
     markers: MarkerSchedule<T>,
     /// What was last written to each marker file, or nothing if that is unknown.
@@ -122,6 +126,7 @@ impl<T> Journal<T> {
             tuning,
             id: None,
             segments: SegmentTable::new(tuning, random_seed),
+            unopened_segment: None,
             entries: EntryTable::default(),
             markers: MarkerSchedule::new(),
             marker_contents: Default::default(),
@@ -144,7 +149,15 @@ impl<T> Journal<T> {
         let output = match request.operation {
             JournalOperation::Load { start } => {
                 let (entries, durable_marker) = self.entries.load_tail(store, start);
-                DiskOutput::Tail(JournalTail { id: self.id, entries, durable_marker }.into())
+                DiskOutput::Tail(
+                    JournalTail {
+                        id: self.id,
+                        entries,
+                        durable_marker,
+                        unopened_segment: self.unopened_segment.clone(),
+                    }
+                    .into(),
+                )
             }
             JournalOperation::Commit { entries, marker } => {
                 return self.admit_commit(now, Commit { token, store, entries, marker });

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use pipevol_protocol::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::{DiskError, FileId};
 use crate::log::record::LogPosition;
 
 /// Random, and replaced each time that a store has opened. The journal and the staging ring can therefore
@@ -85,4 +86,6 @@ pub struct JournalTail {
     pub(crate) entries: Vec<JournalEntry>,
     /// The log was flushed at least up to here.
     pub(crate) durable_marker: LogPosition,
+    /// A segment that may have further entries. It is neither reused nor removed.
+    pub(crate) unopened_segment: Option<(FileId, DiskError)>,
 }

@@ -44,9 +44,14 @@ impl<T> Journal<T> {
         let has_durable_names =
             files.is_empty() || try_operation(directory, DiskOperation::SyncDirectory);
         let mut has_markers = [false; MARKER_FILE_COUNT as usize];
+        let mut unopened_files = Vec::new();
         for FileInfo { file, size_bytes, .. } in files {
             let is_synced = try_operation(directory, DiskOperation::Sync { file });
-            directory.execute_operation(DiskOperation::DropCache { file })?;
+            if let Err(error) = directory.execute_operation(DiskOperation::DropCache { file }) {
+                tracing::error!(file = file.to_file_name(), %error, "cannot open a file of the journal");
+                unopened_files.push((file, error));
+                continue;
+            }
             let block_count = (size_bytes / SLOT_BYTES).min(MAX_FILE_BLOCKS) as u32;
             let (bytes, is_readable) = read_file(file.number, block_count, directory)?;
             if file.number < MARKER_FILE_COUNT {
@@ -59,6 +64,16 @@ impl<T> Journal<T> {
                 journal.segments.add_segment(now, file.number, is_reusable);
                 journal.load_frames(file.number, &bytes);
             }
+        }
+        // Only the markers tell which stores need a segment that did not open.
+        let unopened_marker =
+            unopened_files.iter().find(|(file, _)| file.number < MARKER_FILE_COUNT);
+        match unopened_marker {
+            Some((_, error)) if unopened_files.len() > 1 || journal.id.is_none() => {
+                return Err(error.clone());
+            }
+            Some(_) => {}
+            None => journal.unopened_segment = unopened_files.pop(),
         }
         // The next write must not tear the only intact file.
         journal.markers.next_file = has_markers[0].into();

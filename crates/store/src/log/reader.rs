@@ -9,7 +9,7 @@ use super::record::{LogOperation, LogPosition, get_log_files};
 use crate::Result;
 use crate::context::Context;
 use crate::damage::retry_read;
-use crate::directory::{AbsentFile, Directory, ReadSource};
+use crate::directory::{AbsentFile, Directory, ReadSource, build_io_error};
 use crate::disk::{DiskOperation, FileId};
 use crate::envelope::{HEADER_BYTES, OpenedEnvelope, Structure};
 use crate::index::entry::Location;
@@ -61,6 +61,8 @@ pub struct LogReader<'a> {
     pub durable_marker: LogPosition,
     min_log_end: LogPosition,
     journal_entries: Vec<JournalEntry>,
+    /// Why `journal_entries` may be incomplete.
+    journal_error: Option<StoreError>,
     pub staged_entries: Vec<StagedEntry>,
     buffers: [FileBuffer; 2],
     uncached_files: BTreeSet<FileId>,
@@ -87,6 +89,12 @@ impl<'a> LogReader<'a> {
             durable_marker: superblock.durable_marker.max(tail.durable_marker),
             min_log_end: superblock.min_log_end,
             journal_entries: tail.entries,
+            journal_error: tail.unopened_segment.map(|(file, error)| {
+                build_io_error(
+                    &format!("open journal/{} at the node's start", file.to_file_name()),
+                    &error,
+                )
+            }),
             staged_entries: Vec::new(),
             buffers: Default::default(),
             uncached_files: BTreeSet::new(),
@@ -152,12 +160,20 @@ impl<'a> LogReader<'a> {
         }
     }
 
+    /// Call before giving up flushed data, which a segment that did not open may still have.
+    pub fn check_journal_complete(&self) -> Result<()> {
+        self.journal_error.clone().map_or(Ok(()), Err)
+    }
+
     /// A read error may pass, so it must not end the chain if the other file cannot stand in.
     fn check_end(&self) -> Result<()> {
         let mut errors = self.buffers.iter().filter_map(|buffer| buffer.error.clone());
         let tolerated_count = usize::from(self.position >= self.durable_marker);
         if let Some(error) = errors.nth(tolerated_count) {
             return Err(error);
+        }
+        if self.position < self.durable_marker {
+            self.check_journal_complete()?;
         }
         if self.position < self.min_log_end {
             let LogPosition { number, offset } = self.position;

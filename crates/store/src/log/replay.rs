@@ -172,6 +172,7 @@ impl<'a> Replay<'a> {
                 if retry_read(context, result, verify_again).await? == Some(true) {
                     self.unsynced_files.insert(get_segment_file(location));
                 } else if is_witnessed || record.start < self.reader.durable_marker {
+                    self.reader.check_journal_complete()?;
                     self.outcome.has_damaged_block = true;
                 } else {
                     tracing::debug!("store recovery ended at a record with torn data");

@@ -191,6 +191,53 @@ fn scan_outlasts_a_short_read_error_and_gives_nothing_up_in_a_long_one() {
     }
 }
 
+/// Fails every operation on one file.
+struct DirectoryWithBadFile<'a>(&'a mut MemoryDisk, FileId);
+
+impl BlockingDirectory for DirectoryWithBadFile<'_> {
+    fn list_journal_files(&mut self) -> Result<Vec<FileInfo>, DiskError> {
+        self.0.list_journal_files()
+    }
+
+    fn execute_operation(&mut self, operation: DiskOperation) -> DiskResult {
+        match operation {
+            DiskOperation::Read { file, .. }
+            | DiskOperation::Sync { file }
+            | DiskOperation::DropCache { file }
+                if file == self.1 =>
+            {
+                Err(DiskError::Device)
+            }
+            _ => self.0.execute_operation(operation),
+        }
+    }
+
+    fn sleep(&mut self, _: Duration) {}
+}
+
+#[test]
+fn file_that_does_not_open_stops_only_a_store_that_needs_it_and_loses_nothing() {
+    let (crashed, options) = commit_to_journal_and_lose_power(false);
+    let segment = find_in_journal(&crashed, &get_block(1).bytes).0;
+    let synced = Driver::open(crashed.clone(), options.clone()).unwrap().disk;
+    let marker = FileId { number: 0, ..segment };
+    for (disk, file, is_needed) in
+        [(&crashed, segment, true), (&crashed, marker, false), (&synced, segment, false)]
+    {
+        let mut driver = Driver::new(disk.clone(), options.clone());
+        let directory = &mut DirectoryWithBadFile(&mut driver.disk, file);
+        driver.journal =
+            Journal::recover(JournalTuning::tiny(), driver.now, 0, &[KEY.volume], directory)
+                .unwrap();
+        let result = driver.take_reply();
+        if is_needed {
+            assert!(result.unwrap_err().to_string().contains(&file.to_file_name()));
+            driver = Driver::open(driver.disk, driver.options).unwrap();
+        }
+        assert_has_flushed_blocks(&mut driver);
+    }
+}
+
 #[test]
 fn flushes_continue_in_the_files_of_a_store_whose_journal_cannot_grow() {
     let mut driver = Driver::open_staging_store();
