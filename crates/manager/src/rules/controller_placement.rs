@@ -40,6 +40,9 @@ impl Manager {
     ) -> Result<String, ApiError> {
         let Some(name) = &request.node else {
             let current = &self.nodes[&record.controller];
+            if current.record.is_removed() {
+                return self.placement.choose_controller();
+            }
             let should_move = match record.exports.is_empty() {
                 true => !current.accepts_volumes(),
                 false => request.force && !current.is_up(),

@@ -198,7 +198,10 @@ impl Manager {
     }
 
     fn find_attachment(&self, node: &Node) -> Option<String> {
-        let export = node.volumes.iter().flat_map(|id| &self.volumes[id].record.exports).next()?;
+        // A volume in recovery mode cannot be detached. Its recovery ends the exports of a removed node.
+        let volumes =
+            node.volumes.iter().filter(|id| node.is_up() || !self.recovery.is_recovering(**id));
+        let export = volumes.flat_map(|id| &self.volumes[id].record.exports).next()?;
         Some(format!(
             "{} is attached on the node; detach it, or attach it to another node with --force",
             export.spec.name

@@ -80,3 +80,43 @@ fn salvage_is_refused_while_an_earlier_controller_may_serve() {
     fleet.change_node("c0", NodeAction::Remove).unwrap();
     fleet.submit_operation(salvage).unwrap();
 }
+
+#[test]
+fn recovery_gives_up_no_member_while_its_controller_may_serve() {
+    let mut fleet = create_fleet();
+    fleet.stop_node("r0");
+    fleet.start_node("r1");
+    fleet.add_node("c1", NodeRole::Controller, 0);
+    fleet.restore_backup(fleet.records.clone());
+    let accepted_loss_digest =
+        fleet.manager.get_recovery_plan(fleet.now, None).unwrap().loss_digest;
+    let request = RecoverRequest { accepted_loss_digest, preferred_node: None };
+    let result = fleet.submit_operation(Operation::RecoverMetadata(request));
+    assert_refused(result, FailedPrecondition, "`pipevol node remove c0`");
+    fleet.change_node("c0", NodeAction::Remove).unwrap();
+    fleet.recover_metadata();
+    assert_eq!(fleet.get_volume("db").controller, "c1");
+}
+
+#[test]
+fn restored_volume_is_not_deleted_while_its_controller_may_serve() {
+    let mut fleet = create_fleet();
+    fleet.stop_node("r0");
+    fleet.restore_backup(fleet.records.clone());
+    let deletion = fleet.change_volume("db", VolumeAction::Delete);
+    assert_refused(deletion, FailedPrecondition, "`pipevol node remove c0`");
+    fleet.change_node("c0", NodeAction::Remove).unwrap();
+    fleet.change_volume("db", VolumeAction::Delete).unwrap();
+}
+
+#[test]
+fn attach_records_no_export_on_a_removed_node() {
+    let mut fleet = create_fleet();
+    fleet.change_volume("db", VolumeAction::Detach).unwrap_err();
+    fleet.change_node("c0", NodeAction::Remove).unwrap();
+    let attach = VolumeAction::Attach(Default::default());
+    assert_refused(fleet.change_volume("db", attach.clone()), PlacementRefused, "no controller");
+    fleet.add_node("c1", NodeRole::Controller, 0);
+    fleet.run_seconds(1);
+    fleet.change_volume("db", attach).unwrap();
+}

@@ -50,6 +50,19 @@ impl Manager {
                 "the losses differ from the accepted ones, so nothing was changed; run `pipevol metadata recover` again",
             ));
         }
+        for volume in plan
+            .volumes
+            .iter()
+            .filter(|volume| volume.loss.is_some() && accepted_loss_digest.is_some())
+        {
+            let assessment =
+                self.recovery.assess_volume(self.get_view(), volume.id, preferred_node.as_deref());
+            if volume.action != RecoveryAction::Remove
+                && !assessment.list_missing_members().is_empty()
+            {
+                self.require_reporting_controllers(&assessment, "give up members of")?;
+            }
+        }
         let names = self.recovery.resolve_names(self.get_view(), preferred_node.as_deref());
         self.recovery.deferred_volumes.clear();
         for name in &plan.unrecorded_nodes {
