@@ -28,3 +28,15 @@ fn copied_manager_directory_is_noticed_while_every_node_that_knows_better_is_dow
         assert_pattern(&cluster.attach_volume("db").uri, 0..MIB, Pattern(2));
     }
 }
+
+#[test]
+fn changed_permissions_of_the_manager_directory_start_no_recovery() {
+    let cluster = TestCluster::start();
+    cluster.create_volume();
+    cluster.kill_nodes(&["manager-1", "replica-1"]).unwrap();
+    build_command("chmod", "--recursive u+r")
+        .arg(cluster.get_data_dir("manager-1"))
+        .expect_success();
+    cluster.run_command("up --detach --only manager-1");
+    assert_eq!(pipevol::block_on(cluster.client.get_status()).unwrap().recovering_volume_count, 0);
+}
