@@ -248,6 +248,8 @@ fn loss_is_accepted_only_as_it_was_shown_and_the_mode_outlasts_the_leader() {
         FailedPrecondition,
         "losses differ",
     );
+    fleet.start_node("c0");
+    fleet.run_seconds(1);
     assert_eq!(fleet.recover_metadata()[0].missing_members, ["r0"]);
     assert_eq!(fleet.manager.count_recovering_volumes(), 0);
 }

@@ -87,6 +87,7 @@ fn empty_store_of_the_first_release_is_a_missing_member() {
     backup.values_mut().for_each(|value| *value = value.replace(&current, &old));
     fleet.record_copies.clear();
     fleet.fences.insert(get_disk_id(&fleet, "r0"), Epoch(1));
+    fleet.start_node("c0");
     fleet.restore_backup(backup);
     assert_eq!(fleet.recover_metadata()[0].loss.as_deref(), Some("any writes that are only on r1"));
 }

@@ -935,9 +935,8 @@ fn recovery_that_gives_up_writes_fails_the_export_of_a_cleanly_stopped_controlle
     simulation.run_for(10 * SECOND)?;
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(backup)?;
-    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager]);
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
     recover_metadata(&mut simulation, true)?;
-    simulation.cluster.start_node(CONTROLLER);
     replace_revoked_export(&mut simulation)?;
     assert!(simulation.read_block(0)? == expected);
     Ok(())
