@@ -91,6 +91,8 @@ pub(crate) enum Change {
         block: BlockIndex,
         offset: usize,
         bytes: Bytes,
+        /// It is an unaligned end of a trim, which may use the reserve of a full disk.
+        is_trim_edge: bool,
     },
 }
 

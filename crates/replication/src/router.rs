@@ -144,7 +144,7 @@ impl<C> RequestRouter<C> {
             }
             _ if range.is_empty() => self.complete_request(key),
             Operation::Write { data, is_durable, .. } => {
-                self.split_write(key, range.start, data, is_durable);
+                self.split_write(key, range.start, data, is_durable, false);
             }
             Operation::Zero { is_durable, .. } => self.split_zero(key, range, is_durable),
             Operation::Read { .. } => self.split_read(key, range),
@@ -248,13 +248,20 @@ impl<C> RequestRouter<C> {
         })
     }
 
-    fn split_write(&mut self, key: RequestKey, mut offset: u64, mut data: Bytes, is_durable: bool) {
+    fn split_write(
+        &mut self,
+        key: RequestKey,
+        mut offset: u64,
+        mut data: Bytes,
+        is_durable: bool,
+        is_trim_edge: bool,
+    ) {
         while !data.is_empty() {
             let (shard, block) = self.striping.locate_block(offset);
             let (remaining, in_block) = (data.len() as u64, offset % BLOCK_BYTES);
             let change = if in_block > 0 || remaining < BLOCK_BYTES {
                 let bytes = data.split_to(remaining.min(BLOCK_BYTES - in_block) as usize);
-                Change::Partial { block, offset: in_block as usize, bytes }
+                Change::Partial { block, offset: in_block as usize, bytes, is_trim_edge }
             } else {
                 let length = clamp_to_stripe(offset, round_down(remaining));
                 let data = BlockData::new(data.split_to(length as usize));
@@ -268,8 +275,14 @@ impl<C> RequestRouter<C> {
     fn split_zero(&mut self, key: RequestKey, range: Range<u64>, is_durable: bool) {
         let start = range.start.next_multiple_of(BLOCK_BYTES).min(range.end);
         let end = round_down(range.end).max(start);
-        self.split_write(key, range.start, get_zeros((start - range.start) as usize), is_durable);
-        self.split_write(key, end, get_zeros((range.end - end) as usize), is_durable);
+        self.split_write(
+            key,
+            range.start,
+            get_zeros((start - range.start) as usize),
+            is_durable,
+            true,
+        );
+        self.split_write(key, end, get_zeros((range.end - end) as usize), is_durable, true);
         for (shard, blocks) in self.striping.split_by_shard(start..end) {
             let change = Change::Whole(Mutation::Trim(blocks));
             self.submit_change(key, shard, change, is_durable);

@@ -98,6 +98,9 @@ impl Export {
 
 /// Provides the private memory into which the data of a write is copied.
 pub trait PayloadAllocator {
+    /// A write of any other range fails without a copy.
+    fn is_writable(&self, offset: u64, length: u64) -> bool;
+
     /// Passes `fill` an empty buffer with a capacity of at least `length`, and returns its contents.
     fn build_payload(&self, length: usize, fill: impl FnOnce(&mut BytesMut)) -> Bytes;
 }
@@ -149,6 +152,9 @@ pub(super) fn decode_request(
         }
         (VIRTIO_BLK_T_OUT, length, 0) => {
             let offset = validate_transfer(header.sector, length)?;
+            if !allocator.is_writable(offset, length) {
+                return Err(Status::IoError);
+            }
             let data = allocator.build_payload(length as usize, |buffer| {
                 memory.append_bytes(&chain.readable, HEADER_BYTES, buffer);
             });

@@ -16,10 +16,11 @@ use vm_memory::ByteValued;
 
 use super::inflight::InflightRegion;
 use super::memory::{GuestMemory, MAX_REGION_COUNT};
+use super::notifier::check_eventfd;
 use super::queue::{Queue, QueueConfig, QueueSettings};
 use super::ring::RingLayout;
 use super::worker::{QueueHandle, QueueWorker, share_queue};
-use super::{Export, Message, ProtocolError, check_value};
+use super::{Export, MappingQuota, Message, ProtocolError, check_value};
 
 pub const MAX_QUEUE_COUNT: usize = 64;
 const MAX_QUEUE_SIZE: u32 = 1024;
@@ -112,6 +113,11 @@ impl Device {
         }
     }
 
+    /// Shares the limit on mapped memory with other connections. Call it before the first message.
+    pub fn set_mapping_quota(&mut self, quota: MappingQuota) {
+        self.memory.quota = quota;
+    }
+
     /// Returns the reply. It waits only for the outstanding requests of the queues that it stops.
     /// Call `start_queues` next, or `abort_queues` if this call fails or is cancelled.
     pub async fn handle_message(
@@ -200,7 +206,12 @@ impl Device {
             FrontendReq::SET_INFLIGHT_FD => {
                 self.stop_queues().await?;
                 let (layout, file) = (message.take_field()?, message.take_file()?);
-                self.inflight = Some(InflightRegion::map_file(layout, file, &self.memory.fault)?);
+                self.inflight = Some(InflightRegion::map_file(
+                    layout,
+                    file,
+                    &self.memory.fault,
+                    &self.memory.quota,
+                )?);
             }
             FrontendReq::SET_MEM_TABLE => {
                 self.stop_queues().await?;
@@ -239,6 +250,7 @@ impl Device {
         // The kernel drops a passed descriptor if this process has too many. The guest would then
         // wait for interrupts forever, so only the flag can say that there is no eventfd.
         let eventfd = (payload & NO_EVENTFD_FLAG == 0).then(|| message.take_file()).transpose()?;
+        eventfd.iter().try_for_each(check_eventfd)?;
         match request {
             // Without a kick eventfd, an idle queue would have to be polled.
             FrontendReq::SET_VRING_KICK => {

@@ -10,7 +10,7 @@ use std::io;
 use rustix::fs::{MemfdFlags, memfd_create};
 use vhost::vhost_user::message::VhostUserInflight;
 
-use super::mapping::{FaultFlag, SharedMemory};
+use super::mapping::{FaultFlag, MappingQuota, SharedMemory};
 use super::{ProtocolError, check_value};
 
 /// `QueueRegionSplit`. Version 0 means that the log is not in use.
@@ -48,11 +48,12 @@ impl InflightRegion {
         layout: VhostUserInflight,
         file: File,
         fault: &FaultFlag,
+        quota: &MappingQuota,
     ) -> Result<Self, ProtocolError> {
         let (size_bytes, log_bytes) = (layout.mmap_size, compute_log_bytes(layout.queue_size));
         let expected_bytes = u64::from(layout.num_queues) * log_bytes as u64;
         check_value("size of the inflight region", size_bytes, size_bytes == expected_bytes)?;
-        let memory = SharedMemory::map_file(file, layout.mmap_offset, size_bytes, fault)?;
+        let memory = SharedMemory::map_file(file, layout.mmap_offset, size_bytes, fault, quota)?;
         Ok(Self { memory, max_queue_size: layout.queue_size })
     }
 
@@ -118,6 +119,11 @@ impl InflightLog {
         self.memory.store_value(self.locate_field(head, COUNTER_OFFSET), self.next_counter);
         self.memory.store_value(self.locate_field(head, IS_INFLIGHT_OFFSET), 1_u8);
         self.next_counter = self.next_counter.wrapping_add(1);
+    }
+
+    /// Undoes the latest [`Self::record_request`].
+    pub fn remove_request(&self, head: u16) {
+        self.memory.store_value(self.locate_field(head, IS_INFLIGHT_OFFSET), 0_u8);
     }
 
     /// Adds `head` to the batch that the next update of the used index publishes.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicBool, Ordering, fence};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, fence};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 
 use bytes::BytesMut;
@@ -19,10 +19,13 @@ use vm_memory::{
     AtomicAccess, ByteValued, Bytes, FileOffset, MmapRegion, VolatileMemory, VolatileSlice,
 };
 
+use super::memory::{MAX_MEMORY_BYTES, MAX_REGION_COUNT};
 use super::{ProtocolError, QueueError, check_value};
 
 /// A quarter of a 47-bit address space, so that clients cannot make an allocation fail.
 const MAX_PROCESS_MAPPED_BYTES: u64 = 32 << 40;
+/// The memory of the largest guest, with each of its regions rounded to pages of 1 GiB.
+const MAX_EXPORT_MAPPED_BYTES: u64 = MAX_MEMORY_BYTES + ((MAX_REGION_COUNT as u64) << 30);
 
 /// The length and the flag of each mapping, by address. No thread accesses a mapping while it holds
 /// this lock, so the handler of a fault can take it.
@@ -44,11 +47,16 @@ impl FaultFlag {
     }
 }
 
-struct Mapping(MmapRegion);
+/// The bytes that all connections of one export have mapped.
+#[derive(Clone, Default)]
+pub struct MappingQuota(Arc<AtomicU64>);
+
+struct Mapping(MmapRegion, MappingQuota);
 
 impl Drop for Mapping {
     fn drop(&mut self) {
         lock_mappings().remove(&self.0.as_ptr().addr());
+        self.1.0.fetch_sub(self.0.size() as u64, Ordering::Relaxed);
     }
 }
 
@@ -66,6 +74,7 @@ impl SharedMemory {
         offset: u64,
         length: u64,
         fault: &FaultFlag,
+        quota: &MappingQuota,
     ) -> Result<Self, ProtocolError> {
         // Only tmpfs and hugetlbfs have seals. A page fault on any other file could block the thread.
         rustix::fs::fcntl_get_seals(&file).map_err(|_| {
@@ -80,6 +89,13 @@ impl SharedMemory {
 
         install_fault_handler();
         let mut mappings = lock_mappings();
+        let export_bytes = quota.0.load(Ordering::Relaxed) + mapped_bytes;
+        let is_within_quota = export_bytes <= MAX_EXPORT_MAPPED_BYTES;
+        check_value(
+            "total bytes of the memory of this export's clients",
+            export_bytes,
+            is_within_quota,
+        )?;
         let total_bytes = mappings.values().fold(mapped_bytes, |sum, entry| sum + entry.0 as u64);
         let is_within_limit = total_bytes <= MAX_PROCESS_MAPPED_BYTES;
         check_value("total bytes of all clients' memory", total_bytes, is_within_limit)?;
@@ -88,7 +104,8 @@ impl SharedMemory {
                 .map_err(io::Error::other)?;
         exclude_from_core_dumps(region.as_ptr().cast(), region.size()).map_err(io::Error::from)?;
         mappings.insert(region.as_ptr().addr(), (region.size(), fault.clone()));
-        let mapping = Arc::new(Mapping(region));
+        quota.0.fetch_add(region.size() as u64, Ordering::Relaxed);
+        let mapping = Arc::new(Mapping(region, quota.clone()));
         Ok(Self { mapping, start: start as usize, length: length as usize })
     }
 

@@ -7,11 +7,11 @@ use smallvec::SmallVec;
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::ByteValued;
 
-use super::mapping::{FaultFlag, SharedMemory};
+use super::mapping::{FaultFlag, MappingQuota, SharedMemory};
 use super::{ProtocolError, check_value};
 
 pub(super) const MAX_REGION_COUNT: usize = 256;
-const MAX_MEMORY_BYTES: u64 = 4 << 40;
+pub(super) const MAX_MEMORY_BYTES: u64 = 4 << 40;
 
 #[derive(Clone)]
 struct Region {
@@ -26,6 +26,7 @@ pub(super) struct GuestMemory {
     /// Sorted by guest address.
     regions: Vec<Region>,
     pub fault: FaultFlag,
+    pub quota: MappingQuota,
 }
 
 /// A range within one region of a [`GuestMemory`].
@@ -58,7 +59,13 @@ impl GuestMemory {
         self.regions.push(Region {
             guest_address: guest_phys_addr,
             client_address: user_addr,
-            memory: SharedMemory::map_file(file, mmap_offset, memory_size, &self.fault)?,
+            memory: SharedMemory::map_file(
+                file,
+                mmap_offset,
+                memory_size,
+                &self.fault,
+                &self.quota,
+            )?,
         });
         self.regions.sort_by_key(|region| region.guest_address);
         Ok(())

@@ -23,6 +23,7 @@ use std::io;
 
 pub use block::{Export, PayloadAllocator};
 pub use device::{Device, MAX_QUEUE_COUNT, StartedQueue};
+pub use mapping::MappingQuota;
 pub use message::{Message, MessageReader};
 pub use queue::{GuestRequest, Queue, ReplyContext};
 pub use worker::QueueWorker;

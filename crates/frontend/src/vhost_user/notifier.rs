@@ -19,6 +19,16 @@ thread_local! {
     static CONTEXT: RefCell<Option<AioContext>> = const { RefCell::new(None) };
 }
 
+/// The thread of a queue polls and closes `file`, and either could block on another kind of file. So
+/// could `fstat`.
+pub(super) fn check_eventfd(file: &File) -> io::Result<()> {
+    let target = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+    match target.as_os_str() == "anon_inode:[eventfd]" {
+        true => Ok(()),
+        false => Err(io::Error::other(format!("a queue needs an eventfd, but got {target:?}"))),
+    }
+}
+
 pub(super) fn signal_eventfd(eventfd: &File) -> io::Result<()> {
     CONTEXT.with_borrow_mut(|context| match context {
         Some(context) => context.submit_empty_read(eventfd),

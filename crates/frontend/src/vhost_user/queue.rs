@@ -56,6 +56,7 @@ pub struct Queue {
     inflight: Option<InflightLog>,
     /// The heads of the requests that an earlier connection took and did not complete.
     recovered_heads: std::vec::IntoIter<u16>,
+    is_last_request_recovered: bool,
     outstanding_count: usize,
     has_unpublished_completions: bool,
     /// The last interrupt may have been lost with a process or with an eventfd.
@@ -85,6 +86,7 @@ impl Queue {
             rings,
             inflight,
             recovered_heads: recovered_heads.unwrap_or_default().into_iter(),
+            is_last_request_recovered: false,
             outstanding_count: 0,
             has_unpublished_completions: false,
             needs_interrupt: true,
@@ -120,6 +122,7 @@ impl Queue {
     fn take_head(&mut self) -> Result<Option<u16>, QueueError> {
         let recovered_head = self.recovered_heads.next();
         if recovered_head.is_some() || !self.settings.is_enabled {
+            self.is_last_request_recovered |= recovered_head.is_some();
             return Ok(recovered_head);
         }
         let available_index = self.rings.get_next_available();
@@ -133,7 +136,26 @@ impl Queue {
         if let Some(log) = &mut self.inflight {
             log.record_request(head);
         }
+        self.is_last_request_recovered = false;
         Ok(Some(head))
+    }
+
+    /// Whether the queue takes new requests. Otherwise the client may be waiting for it to drain.
+    pub fn is_enabled(&self) -> bool {
+        self.settings.is_enabled
+    }
+
+    /// Returns the latest request to the available ring if it came from there, and `withdraw` cancels it.
+    pub fn return_last_request(&mut self, withdraw: impl FnOnce() -> Option<ReplyContext>) {
+        if !self.is_last_request_recovered
+            && let Some(context) = withdraw()
+        {
+            if let Some(log) = &self.inflight {
+                log.remove_request(context.head);
+            }
+            self.rings.set_next_available(self.rings.get_next_available().wrapping_sub(1));
+            self.outstanding_count -= 1;
+        }
     }
 
     #[cold]

@@ -273,6 +273,10 @@ pub fn take_signal_count(mut eventfd: &File) -> u64 {
 pub struct HeapAllocator;
 
 impl PayloadAllocator for HeapAllocator {
+    fn is_writable(&self, _offset: u64, _length: u64) -> bool {
+        true
+    }
+
     fn build_payload(&self, length: usize, fill: impl FnOnce(&mut BytesMut)) -> Bytes {
         assert!(length <= 32 << 20, "a request allocated {length} bytes");
         let mut buffer = BytesMut::with_capacity(length);

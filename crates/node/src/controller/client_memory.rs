@@ -3,6 +3,7 @@
 //! A small request is admitted while the connection is below its limit. A large one needs a reservation
 //! first, and stays in the socket until it has one.
 
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use super::memory_budget::MemoryAccount;
@@ -47,6 +48,11 @@ impl ClientMemory {
             stall: None,
             next_check_at: None,
         }
+    }
+
+    /// See [`MemoryAccount::set_waker`].
+    pub fn set_waker(&mut self, waker: Waker) {
+        self.account.set_waker(waker);
     }
 
     /// Whether a connection that holds `used_bytes` may read another request.

@@ -21,7 +21,7 @@ use super::memory_budget::{MemoryAccount, MemoryShare};
 use super::nbd_task::NbdTask;
 use super::pipeline::{ClientInput, ClientSettings, Pipeline, PipelineConfig, SharedCounters};
 use super::shard_task::{ShardConfig, ShardInput, ShardTask};
-use super::vhost_queue_task::VhostQueueTask;
+use super::vhost_queue_task::{CopyPause, VhostQueueTask};
 
 /// How long a client of a removed export has to receive its outstanding replies.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,6 +54,7 @@ pub struct DataPath {
     last_client: ClientId,
     settings: ClientSettings,
     client_memory: Arc<MemoryShare>,
+    copy_pause: CopyPause,
     closed_client_counters: IoCounters,
 }
 
@@ -72,6 +73,7 @@ impl DataPath {
             last_client: ClientId::default(),
             settings: build_settings(assignment, None),
             client_memory: MemoryShare::new(&context.memory_budget.clients),
+            copy_pause: CopyPause::default(),
             closed_client_counters: IoCounters::default(),
         };
         let shard_memory = MemoryShare::new(&context.memory_budget.shards);
@@ -142,6 +144,7 @@ impl DataPath {
                         queue,
                         connection,
                         Pipeline::new(context, mailbox, config),
+                        self.copy_pause.clone(),
                         span,
                     )
                 })

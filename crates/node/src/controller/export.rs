@@ -175,6 +175,9 @@ impl Export {
             if client.is_ready() {
                 return client.map(Some);
             }
+            if let Server::Vhost(server) = &mut self.server {
+                std::task::ready!(server.poll_capacity(context));
+            }
             self.listener = match &mut self.listener {
                 Ok(listener @ Listener::Unix(..))
                     if self.socket_check_timer.as_mut().poll(context).is_ready() =>

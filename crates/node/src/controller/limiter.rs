@@ -62,6 +62,8 @@ pub struct ClientLimiter {
     client: ClientId,
     waker: Waker,
     inflight_count: usize,
+    /// The volume's count then omits `inflight_count`.
+    is_unresponsive: bool,
 }
 
 impl ClientLimiter {
@@ -72,22 +74,44 @@ impl ClientLimiter {
         inflight_count: usize,
     ) -> Self {
         lock_mutex(&volume.state).inflight_count += inflight_count;
-        Self { volume, client, waker, inflight_count }
+        Self { volume, client, waker, inflight_count, is_unresponsive: false }
     }
 
-    /// A request is charged after its admission, so any length passes any limit.
-    pub fn admit_request(&mut self, now: Instant, payload_bytes: u64) -> Admission {
+    /// The requests of a connection that may be dead count only against that connection.
+    pub fn set_unresponsive(&mut self, is_unresponsive: bool) {
+        if std::mem::replace(&mut self.is_unresponsive, is_unresponsive) != is_unresponsive {
+            let mut state = lock_mutex(&self.volume.state);
+            match is_unresponsive {
+                true => state.inflight_count -= self.inflight_count,
+                false => state.inflight_count += self.inflight_count,
+            }
+            state.wake_first_waiter();
+        }
+    }
+
+    /// A request is charged after its admission, so any length passes any limit. One that `is_urgent`
+    /// is charged without waiting.
+    pub fn admit_request(
+        &mut self,
+        now: Instant,
+        payload_bytes: u64,
+        is_urgent: bool,
+    ) -> Admission {
         let VolumeLimits { max_iops, max_bandwidth_bytes, max_inflight } = self.volume.limits;
+        let is_full = |count: usize| max_inflight.is_some_and(|limit| count >= limit as usize);
+        if self.is_unresponsive && is_full(self.inflight_count) {
+            self.withdraw_request();
+            return Admission::Deferred(None);
+        }
         let mut state = lock_mutex(&self.volume.state);
         if state.waiters.iter().all(|(client, _)| *client != self.client) {
             state.waiters.push_back((self.client, self.waker.clone()));
         }
-        let is_full = max_inflight.is_some_and(|limit| state.inflight_count >= limit as usize);
-        if is_full || state.waiters[0].0 != self.client {
+        if !is_urgent && (is_full(state.inflight_count) || state.waiters[0].0 != self.client) {
             return Admission::Deferred(None);
         }
         let retry_at = state.allowed_at.into_iter().max().filter(|allowed_at| now < *allowed_at);
-        if retry_at.is_some() {
+        if !is_urgent && retry_at.is_some() {
             return Admission::Deferred(retry_at);
         }
         let charges = [(1, max_iops), (payload_bytes, max_bandwidth_bytes)];
@@ -97,8 +121,8 @@ impl ClientLimiter {
             *allowed_at = now - credit + cost.unwrap_or_default();
         }
         self.inflight_count += 1;
-        state.inflight_count += 1;
-        state.waiters.pop_front();
+        state.inflight_count += usize::from(!self.is_unresponsive);
+        state.waiters.retain(|(client, _)| *client != self.client);
         state.wake_first_waiter();
         Admission::Granted
     }
@@ -113,7 +137,9 @@ impl ClientLimiter {
     pub fn release_requests(&mut self, request_count: usize) {
         let mut state = lock_mutex(&self.volume.state);
         self.inflight_count -= request_count;
-        state.inflight_count -= request_count;
+        if !self.is_unresponsive {
+            state.inflight_count -= request_count;
+        }
         state.wake_first_waiter();
     }
 }
@@ -146,7 +172,7 @@ mod tests {
             let mut clients = create_clients(limits, start).map(|client| (client, 0_u32));
             for now in (0..10_000).map(|step| start + Duration::from_micros(100 * step)) {
                 for (client, request_count) in &mut clients {
-                    while client.admit_request(now, payload_bytes) == Admission::Granted {
+                    while client.admit_request(now, payload_bytes, false) == Admission::Granted {
                         *request_count += 1;
                     }
                 }
@@ -162,12 +188,12 @@ mod tests {
         let now = Instant::now();
         let limits = VolumeLimits { max_inflight: Some(1), ..VolumeLimits::default() };
         let [mut first, mut second] = create_clients(limits, now);
-        assert_eq!(first.admit_request(now, 0), Admission::Granted);
-        assert_eq!(second.admit_request(now, 0), Admission::Deferred(None));
+        assert_eq!(first.admit_request(now, 0, false), Admission::Granted);
+        assert_eq!(second.admit_request(now, 0, false), Admission::Deferred(None));
         first.release_requests(1);
-        assert_eq!(first.admit_request(now, 0), Admission::Deferred(None));
-        assert_eq!(second.admit_request(now, 0), Admission::Granted);
+        assert_eq!(first.admit_request(now, 0, false), Admission::Deferred(None));
+        assert_eq!(second.admit_request(now, 0, false), Admission::Granted);
         drop(second);
-        assert_eq!(first.admit_request(now, 0), Admission::Granted);
+        assert_eq!(first.admit_request(now, 0, false), Admission::Granted);
     }
 }

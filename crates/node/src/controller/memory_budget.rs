@@ -5,13 +5,19 @@
 //! Each account has a minimum outside the pool, and each volume may always have one request, so none
 //! can stop another. See journal/memory-budget.md.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::task::Waker;
 use std::time::Duration;
+
+use pipevol_io::lock_mutex;
 
 pub const DEFAULT_BUDGET_BYTES: u64 = 1 << 30;
 /// Each account may use this much outside the budget, so no volume stops another's ordinary requests.
 const MIN_ACCOUNT_BYTES: u64 = 2 << 20;
+/// The limit while another account of the volume waits. One more unreserved request adds no charge.
+const YIELDING_ACCOUNT_BYTES: u64 = MIN_ACCOUNT_BYTES / 4;
 /// Usage is charged in these steps, so that a request seldom writes to shared memory.
 const CHARGE_STEP_BYTES: u64 = 1 << 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,13 +75,20 @@ impl MemoryPool {
 pub struct MemoryShare {
     pool: Arc<MemoryPool>,
     used_bytes: AtomicU64,
-    /// The accounts whose latest request was refused.
+    /// The accounts whose latest request was refused, in order of arrival. The address of a waker identifies one.
+    waiters: Mutex<VecDeque<Arc<Waker>>>,
+    /// The length of `waiters`.
     waiter_count: AtomicU64,
 }
 
 impl MemoryShare {
     pub fn new(pool: &Arc<MemoryPool>) -> Arc<Self> {
-        Arc::new(Self { pool: pool.clone(), used_bytes: 0.into(), waiter_count: 0.into() })
+        Arc::new(Self {
+            pool: pool.clone(),
+            used_bytes: 0.into(),
+            waiters: Mutex::default(),
+            waiter_count: 0.into(),
+        })
     }
 }
 
@@ -85,11 +98,22 @@ pub struct MemoryAccount {
     share: Arc<MemoryShare>,
     charged_bytes: u64,
     is_waiting: bool,
+    waker: Arc<Waker>,
 }
 
 impl MemoryAccount {
     pub fn new(share: &Arc<MemoryShare>) -> Self {
-        Self { share: share.clone(), charged_bytes: 0, is_waiting: false }
+        Self {
+            share: share.clone(),
+            charged_bytes: 0,
+            is_waiting: false,
+            waker: Waker::noop().clone().into(),
+        }
+    }
+
+    /// `waker` is woken when this account becomes the first waiter. Call it before the first request.
+    pub fn set_waker(&mut self, waker: Waker) {
+        self.waker = waker.into();
     }
 
     /// The most that this account may use now. It is below the usage after other volumes have grown.
@@ -101,9 +125,10 @@ impl MemoryAccount {
         MIN_ACCOUNT_BYTES + doubled_bytes.saturating_sub(used_bytes.load(Relaxed)) / 2
     }
 
-    /// Reads no shared memory while `used_bytes` is below the account's minimum.
+    /// Reads no shared memory while `used_bytes` is below [`YIELDING_ACCOUNT_BYTES`].
     pub fn is_below_limit(&self, used_bytes: u64) -> bool {
-        used_bytes < MIN_ACCOUNT_BYTES || used_bytes < self.get_limit_bytes()
+        used_bytes < YIELDING_ACCOUNT_BYTES
+            || (!self.has_other_waiter() && used_bytes < self.get_limit_bytes())
     }
 
     pub fn has_charge(&self) -> bool {
@@ -115,15 +140,18 @@ impl MemoryAccount {
         self.share.waiter_count.load(Relaxed) > u64::from(self.is_waiting)
     }
 
-    /// Sets the usage if `used_bytes` is within the limit, or if the volume has no charge. Otherwise the
-    /// account counts as waiting.
+    /// Sets the usage if no other account has waited longer, and `used_bytes` is within the limit or the
+    /// volume has no charge. Otherwise the account waits, once its own client has released its charge.
     pub fn request_usage(&mut self, used_bytes: u64) -> bool {
-        let is_granted =
-            used_bytes <= self.get_limit_bytes() || self.share.used_bytes.load(Relaxed) == 0;
+        let mut waiters = lock_mutex(&self.share.waiters);
+        let is_granted = waiters.front().is_none_or(|first| Arc::ptr_eq(first, &self.waker))
+            && (used_bytes <= self.get_limit_bytes() || self.share.used_bytes.load(Relaxed) == 0);
         if is_granted {
+            drop(waiters);
             self.set_usage(used_bytes);
             self.withdraw_request();
-        } else if !std::mem::replace(&mut self.is_waiting, true) {
+        } else if !self.has_charge() && !std::mem::replace(&mut self.is_waiting, true) {
+            waiters.push_back(self.waker.clone());
             self.share.waiter_count.fetch_add(1, Relaxed);
         }
         is_granted
@@ -131,7 +159,12 @@ impl MemoryAccount {
 
     fn withdraw_request(&mut self) {
         if std::mem::take(&mut self.is_waiting) {
+            let mut waiters = lock_mutex(&self.share.waiters);
+            waiters.retain(|waker| !Arc::ptr_eq(waker, &self.waker));
             self.share.waiter_count.fetch_sub(1, Relaxed);
+            if let Some(first) = waiters.front() {
+                first.wake_by_ref();
+            }
         }
     }
 

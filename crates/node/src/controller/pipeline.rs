@@ -27,6 +27,8 @@ const MAX_REQUEST_COUNT: usize = 2048;
 const MAX_BUFFERED_BYTES: u64 = 16 << 20;
 /// The length of a block status reply is not known in advance.
 const BLOCK_STATUS_RESERVED_BYTES: u64 = 1 << 20;
+/// A connection that has owed a proof for this long may be dead, and must delay no other.
+const PROOF_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub enum ClientInput {
     Reply(ShardReply),
@@ -85,6 +87,10 @@ pub struct Pipeline<C> {
     batches: Vec<Vec<ShardInput>>,
     limiter: Option<ClientLimiter>,
     deferred: Option<DeferredRequest<C>>,
+    is_urgent: bool,
+    /// The latest proof that the connection is open, and when the next one is overdue.
+    open_at: Instant,
+    proof_deadline: Option<Instant>,
     breaker: CircuitBreaker,
     /// They fail in the next `advance`.
     rejected: Vec<(C, RequestSummary)>,
@@ -127,11 +133,15 @@ impl<C> Pipeline<C> {
             batches: config.shards.iter().map(|_| Vec::new()).collect(),
             limiter: None,
             deferred: None,
+            is_urgent: false,
+            open_at: config.open_at,
+            proof_deadline: None,
             breaker: CircuitBreaker::default(),
             rejected: Vec::new(),
             close_deadline: None,
             config,
         };
+        pipeline.config.memory.set_waker(context.get_waker().clone());
         pipeline.apply_settings();
         pipeline
     }
@@ -206,6 +216,9 @@ impl<C> Pipeline<C> {
 
     /// The client must not have closed the connection before `state.open_at`.
     pub fn handle_socket_state(&mut self, state: SocketState) {
+        if state.open_at > self.open_at {
+            (self.open_at, self.proof_deadline) = (state.open_at, None);
+        }
         self.router.handle_open_proof(state.open_at);
         if let Some(ended_before) = state.input_ended_before {
             self.router.handle_input_end(ended_before);
@@ -228,6 +241,26 @@ impl<C> Pipeline<C> {
         self.admit_request(now, (reply_context, summary), operation);
     }
 
+    /// Whether a write of this range could succeed.
+    pub fn is_writable(&self, offset: u64, length: u64) -> bool {
+        self.config.view == View::Head
+            && offset.saturating_add(length) <= self.config.settings.size_bytes
+    }
+
+    /// Cancels the latest request if the volume's limits have not admitted it yet.
+    pub fn withdraw_deferred_request(&mut self) -> Option<C> {
+        let (reply_context, summary) = self.deferred.take()?.context;
+        self.limiter.iter_mut().for_each(ClientLimiter::withdraw_request);
+        self.request_count -= 1;
+        self.reserved_bytes -= summary.get_reserved_bytes();
+        Some(reply_context)
+    }
+
+    /// See [`ClientLimiter::admit_request`].
+    pub fn set_urgent(&mut self, is_urgent: bool) {
+        self.is_urgent = is_urgent;
+    }
+
     fn admit_request(&mut self, now: Instant, context: (C, RequestSummary), operation: Operation) {
         let is_read = matches!(context.1.kind, RequestKind::Read | RequestKind::BlockStatus);
         if !self.breaker.admit_request(now, is_read) {
@@ -235,7 +268,7 @@ impl<C> Pipeline<C> {
             return self.rejected.push(context);
         }
         let admission = self.limiter.as_mut().map_or(Admission::Granted, |limiter| {
-            limiter.admit_request(now, context.1.get_payload_bytes())
+            limiter.admit_request(now, context.1.get_payload_bytes(), self.is_urgent)
         });
         match admission {
             Admission::Granted => {
@@ -253,6 +286,11 @@ impl<C> Pipeline<C> {
 
     /// Sends one batch of requests to each shard, and passes each result to `complete_request`.
     pub fn advance(&mut self, now: Instant, complete_request: impl FnMut(C, OperationResult)) {
+        if let Some(limiter) = &mut self.limiter {
+            let deadline = self.proof_deadline.unwrap_or(now + PROOF_TIMEOUT);
+            self.proof_deadline = self.router.get_proof_request().map(|_| deadline);
+            limiter.set_unresponsive(self.proof_deadline.is_some_and(|deadline| deadline <= now));
+        }
         if let Some(request) = self.deferred.take() {
             // `now` can be from the start of the turn in which the request arrived.
             let now = now.max(request.context.1.received_at);

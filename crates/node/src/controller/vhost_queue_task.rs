@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
@@ -10,7 +10,7 @@ use mio::Interest;
 use pipevol_frontend::vhost_user::{
     GuestRequest, PayloadAllocator, Queue, QueueError, QueueWorker, ReplyContext, StartedQueue,
 };
-use pipevol_io::{Context, Registration, Task, Turn, fill_pooled_buffer};
+use pipevol_io::{Context, Registration, Task, Turn, fill_pooled_buffer, lock_mutex};
 use pipevol_protocol::{BLOCK_SIZE, Operation};
 
 use super::connection_set::ConnectionHandle;
@@ -18,6 +18,12 @@ use super::pipeline::{ClientInput, Pipeline};
 
 /// About what an NBD connection reads in one turn. Every request counts as at least one block.
 const MAX_BYTES_PER_TURN: usize = 256 << 10;
+/// A turn that copies more than this starts a [`CopyPause`].
+const LONG_TURN_BYTES: usize = 2 << 20;
+
+/// The instant before which no queue of a volume takes a request. One write is copied in one turn, so
+/// the other volumes of an event loop would otherwise wait for the largest write of each queue.
+pub type CopyPause = Arc<Mutex<Option<Instant>>>;
 
 pub struct VhostQueueTask {
     /// Dropped before `worker`, whose drop lets the client start the queue again.
@@ -26,6 +32,7 @@ pub struct VhostQueueTask {
     worker: QueueWorker,
     /// Never read: each write to an eventfd is a new edge.
     _kick: Registration<File>,
+    pause: CopyPause,
     span: tracing::Span,
 }
 
@@ -35,11 +42,12 @@ impl VhostQueueTask {
         StartedQueue { worker, kick_eventfd }: StartedQueue,
         connection: Arc<ConnectionHandle>,
         pipeline: Pipeline<ReplyContext>,
+        pause: CopyPause,
         span: tracing::Span,
     ) -> io::Result<Self> {
         worker.set_waker(context.get_waker().clone());
         let kick = context.register_source(kick_eventfd, Interest::READABLE)?;
-        Ok(Self { pipeline, connection, worker, _kick: kick, span })
+        Ok(Self { pipeline, connection, worker, _kick: kick, pause, span })
     }
 }
 
@@ -51,10 +59,9 @@ impl Task for VhostQueueTask {
     }
 
     fn run_turn(&mut self) -> Turn {
-        match self
-            .worker
-            .run_turn(|queue| process_queue(queue, &mut self.pipeline, &self.connection))
-        {
+        match self.worker.run_turn(|queue| {
+            process_queue(queue, &mut self.pipeline, &self.connection, &self.pause)
+        }) {
             Ok(turn) => turn.unwrap_or(Turn::Exit),
             Err(error) => {
                 tracing::warn!(parent: &self.span, %error, "stopped a vhost-user-blk queue");
@@ -68,6 +75,7 @@ fn process_queue(
     queue: &mut Queue,
     pipeline: &mut Pipeline<ReplyContext>,
     connection: &ConnectionHandle,
+    pause: &CopyPause,
 ) -> Result<Turn, QueueError> {
     let now = Instant::now();
     if pipeline.needs_open_proof() || (pipeline.has_capacity(0) && queue.has_request()) {
@@ -78,14 +86,22 @@ fn process_queue(
         }
         pipeline.handle_socket_state(state);
     }
+    // The volume's limits must not delay a stop, and a guest must not evade them by stopping.
+    if !queue.is_enabled() {
+        queue.return_last_request(|| pipeline.withdraw_deferred_request());
+    }
+    pipeline.set_urgent(!queue.is_enabled());
     // Completions leave first, so that the guest works while its next requests are hashed.
     advance_pipeline(now, queue, pipeline)?;
-    if submit_requests(queue, pipeline)? {
+    let pause_end = lock_mutex(pause).filter(|pause_end| now < *pause_end);
+    if pause_end.is_none() && submit_requests(queue, pipeline, pause)? {
         advance_pipeline(now, queue, pipeline)?;
     }
     let close_deadline = pipeline.get_close_deadline();
     Ok(if close_deadline.is_some_and(|deadline| deadline <= now || pipeline.is_empty()) {
         Turn::Exit
+    } else if pause_end.is_some() {
+        Turn::Wait(pipeline.poll_timeout().into_iter().chain(pause_end).min())
     } else if pipeline.needs_open_proof()
         || (pipeline.has_capacity(0) && !queue.enable_kicks_if_empty())
     {
@@ -110,11 +126,12 @@ fn advance_pipeline(
 fn submit_requests(
     queue: &mut Queue,
     pipeline: &mut Pipeline<ReplyContext>,
+    pause: &CopyPause,
 ) -> Result<bool, QueueError> {
-    let mut taken_bytes = 0;
+    let (started_at, mut taken_bytes) = (Instant::now(), 0);
     while taken_bytes < MAX_BYTES_PER_TURN
         && pipeline.has_capacity(0)
-        && let Some(request) = queue.take_request(&BufferPool)?
+        && let Some(request) = queue.take_request(&BufferPool(pipeline))?
     {
         taken_bytes += match &request {
             GuestRequest::Operation(_, Operation::Write { data, .. }) => data.len().max(BLOCK_SIZE),
@@ -125,12 +142,19 @@ fn submit_requests(
             pipeline.submit_request(Instant::now(), reply_context, operation);
         }
     }
+    if taken_bytes > LONG_TURN_BYTES {
+        *lock_mutex(pause) = Some(Instant::now() + started_at.elapsed() / 2);
+    }
     Ok(taken_bytes > 0)
 }
 
-struct BufferPool;
+struct BufferPool<'a>(&'a Pipeline<ReplyContext>);
 
-impl PayloadAllocator for BufferPool {
+impl PayloadAllocator for BufferPool<'_> {
+    fn is_writable(&self, offset: u64, length: u64) -> bool {
+        self.0.is_writable(offset, length)
+    }
+
     fn build_payload(&self, length: usize, fill: impl FnOnce(&mut BytesMut)) -> Bytes {
         fill_pooled_buffer(length, fill)
     }

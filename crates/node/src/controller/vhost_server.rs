@@ -1,18 +1,24 @@
 //! The control connections of one vhost-user-blk export. Each queue that they start becomes a client
 //! of the data path, like an NBD connection.
+//!
+//! Each connection has a thread, because closing a descriptor that a client has passed can block. So
+//! can closing its socket while that holds unread descriptors.
 
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use pipevol_api::ExportSpec;
-use pipevol_frontend::vhost_user::{self, Device, MAX_QUEUE_COUNT, MessageReader, ProtocolError};
+use pipevol_frontend::vhost_user::{
+    self, Device, MAX_QUEUE_COUNT, MappingQuota, MessageReader, ProtocolError,
+};
 use pipevol_protocol::View;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::Interest;
 use tokio::net::UnixStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
@@ -34,6 +40,9 @@ pub struct VhostServer {
     /// Bounded by the queue permits.
     started_queues: mpsc::UnboundedReceiver<NegotiatedClient>,
     connection_permits: Arc<Semaphore>,
+    mapping_quota: MappingQuota,
+    /// Completes when the socket of the latest refused connection is closed.
+    pending_close: Option<oneshot::Receiver<()>>,
 }
 
 /// What the connections of one export share.
@@ -57,7 +66,14 @@ impl VhostServer {
             queue_permits: Arc::new(Semaphore::new(MAX_QUEUE_COUNT)),
             started_queues: queue_sender,
         };
-        Self { export, volume_size_bytes, started_queues, connection_permits }
+        Self {
+            export,
+            volume_size_bytes,
+            started_queues,
+            connection_permits,
+            mapping_quota: MappingQuota::default(),
+            pending_close: None,
+        }
     }
 
     pub fn set_volume_size(&self, size_bytes: u64) {
@@ -69,17 +85,39 @@ impl VhostServer {
         self.started_queues.poll_recv(context).map(|queue| queue.expect("the server has a sender"))
     }
 
+    /// Ready when [`Self::add_connection`] may be called, which bounds the number of threads.
+    pub fn poll_capacity(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if let Some(pending_close) = &mut self.pending_close {
+            let _ = ready!(Pin::new(pending_close).poll(context));
+            self.pending_close = None;
+        }
+        Poll::Ready(())
+    }
+
     pub fn add_connection(&mut self, socket: UnixStream) {
-        let Some(permit) = acquire_permit(self.connection_permits.clone()) else { return };
+        let Some(permit) = acquire_permit(self.connection_permits.clone()) else {
+            let (sender, receiver) = oneshot::channel();
+            self.pending_close = Some(receiver);
+            return spawn_thread(move || drop((socket, sender)));
+        };
         let mut export = self.export.clone();
-        let device = Device::new(vhost_user::Export {
+        let mut device = Device::new(vhost_user::Export {
             size_bytes: export.get_size(),
             name: export.spec.name.clone(),
             is_read_only: export.spec.view != View::Head,
         });
+        device.set_mapping_quota(self.mapping_quota.clone());
         let connection =
             Connection { device, socket: socket.into(), handle: None, export, _permit: permit };
-        tokio::spawn(connection.run().in_current_span());
+        let (runtime, task) =
+            (tokio::runtime::Handle::current(), connection.run().in_current_span());
+        spawn_thread(move || runtime.block_on(task));
+    }
+}
+
+fn spawn_thread(function: impl FnOnce() + Send + 'static) {
+    if let Err(error) = std::thread::Builder::new().name("vhost-control".into()).spawn(function) {
+        tracing::warn!(%error, "cannot start the thread of a vhost-user connection");
     }
 }
 

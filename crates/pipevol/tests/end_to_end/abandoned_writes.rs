@@ -6,7 +6,7 @@ use std::net::{Shutdown, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use pipevol_bench::{BlockClient, Command, CommandKind, Recorder, WorkloadOptions};
-use pipevol_frontend::nbd::wire::{CMD_WRITE, Greeting};
+use pipevol_frontend::nbd::wire::{CMD_READ, CMD_WRITE, Greeting};
 use pipevol_protocol::View;
 
 use crate::harness::*;
@@ -310,4 +310,24 @@ fn late_handshake_on_a_single_connection_export_loses_to_a_later_connection() {
         let mut reader = successor.unwrap_or_else(|| BlockClient::connect(&export.uri).unwrap());
         assert!(reader.read_at(0, 4096).unwrap() == NEW_BLOCK, "old data on {kind:?}");
     }
+}
+
+#[test]
+fn writes_of_a_dead_connection_do_not_hold_the_inflight_limit() {
+    let cluster = TestCluster::start();
+    let export = cluster.create_export(ExportKind::Tcp);
+    cluster.run_command("volume set tcp --max-inflight 2 --io-timeout 10m");
+    let mut client = RawClient::connect(&export.uri);
+    // The unread reply fills the client's receive window, so it acknowledges no later probe.
+    client.send_request(CMD_READ, 0, 0, 12 * MIB as u32);
+    client.receive_reply();
+    write_new_block(&export);
+    (0..3).for_each(|_| client.send_request(CMD_WRITE, OLD_BYTE.into(), 0, 4096));
+    wait_until(
+        || cluster.build_command("volume stats tcp").expect_json(),
+        |statistics| statistics["counters"]["inflight_count"] == 2,
+    );
+    let mut other = export.connect_client();
+    other.queue_write(MIB, 4096, 3);
+    assert!(other.wait_for_completion());
 }

@@ -17,6 +17,7 @@ mod disk_ownership;
 mod disks;
 mod documented_proxy;
 mod export_names;
+mod fairness;
 mod fleet;
 mod harness;
 mod host_mounts;

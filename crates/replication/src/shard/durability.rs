@@ -78,6 +78,10 @@ impl Durability {
         self.memory_block_count = block_count;
     }
 
+    pub fn is_below_memory_limit(&self, block_count: u64) -> bool {
+        block_count < self.memory_block_count
+    }
+
     pub fn has_capacity(&self, uncommitted_block_count: u64) -> bool {
         self.retained_block_count < self.max_retained_block_count
             && self.retained_block_count + uncommitted_block_count < self.memory_block_count

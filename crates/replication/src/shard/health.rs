@@ -336,7 +336,13 @@ impl ShardController {
         }
         let link = peer.get_open_link().filter(|_| self.phase == Phase::Serving)?;
         let is_slow = match (peer.role, peer.detector.get_verdict()) {
-            (Role::Target, _) => link.unheld_block_count > self.limits.max_target_lag_block_count,
+            (Role::Target, _) => {
+                let delays_writes = peer.held < self.log.committed_sequence()
+                    && !self.durability.is_below_memory_limit(link.unheld_block_count);
+                let is_late = |kind| link.waits.get_duration(kind) >= SLOW_TIMEOUT;
+                link.unheld_block_count > self.limits.max_target_lag_block_count
+                    || (delays_writes && (is_late(WaitKind::Write) || is_late(WaitKind::Backlog)))
+            }
             (Role::Candidate, verdict) => verdict.is_some(),
             (_, verdict) => verdict.is_some() && self.has_waiting_request(),
         };

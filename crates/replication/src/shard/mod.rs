@@ -250,7 +250,9 @@ impl ShardController {
 
     /// The bytes of the admitted mutations that this shard keeps.
     pub fn get_memory_bytes(&self) -> u64 {
-        (self.durability.retained_block_count() + self.count_uncommitted_blocks()) * BLOCK_BYTES
+        let block_count = self.durability.retained_block_count() + self.count_uncommitted_blocks();
+        // Both are the latest mutations, and share their buffers.
+        block_count.max(self.count_target_lag_blocks()) * BLOCK_BYTES
     }
 
     /// No change is admitted while [`Self::get_memory_bytes`] is at `limit_bytes`, which must be positive.

@@ -49,7 +49,7 @@ impl QueuedChange {
                 let blocks = get_range(mutation);
                 blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES
             }
-            Change::Partial { block, offset, bytes } => {
+            Change::Partial { block, offset, bytes, .. } => {
                 let start = block * BLOCK_BYTES + *offset as u64;
                 start..start + bytes.len() as u64
             }

@@ -11,6 +11,7 @@ use super::ShardController;
 use super::confirmation::Round;
 use super::log::{LogEntry, get_range};
 use super::outbox::RequestKind;
+use super::peer::Role;
 use super::reads::{ReadKey, Reader};
 use super::write_fence::{QueuedChange, Verdict};
 use crate::exchange::{Change, ClientId, ReadKind, ShardOutput, get_zeros};
@@ -50,12 +51,19 @@ impl ShardController {
         self.log.data_block_count() + self.merging_change_count as u64
     }
 
+    /// The most blocks that the send queue of a rebuild's target may hold. No commit waits for them.
+    pub(super) fn count_target_lag_blocks(&self) -> u64 {
+        let targets = self.replicas.peers.iter().filter(|peer| peer.role == Role::Target);
+        targets.filter_map(|peer| Some(peer.link.as_ref()?.unheld_block_count)).max().unwrap_or(0)
+    }
+
     /// Sequences queued changes, as far as the limits and the replicas' space allow.
     pub(super) fn admit_changes(&mut self, now: Instant) {
         let is_full = self.replicas.iter_required().any(|peer| peer.is_full);
         while self.log.entry_count() + self.merging_change_count < self.limits.max_mutation_count
             && self.count_uncommitted_blocks() < self.limits.max_block_count
             && self.durability.has_capacity(self.count_uncommitted_blocks())
+            && self.durability.is_below_memory_limit(self.count_target_lag_blocks())
             && let Some(queued) =
                 self.write_fence.poll_released(now).or_else(|| self.queued_changes.pop_front())
         {
@@ -81,9 +89,11 @@ impl ShardController {
                     // The full replica is about to be evicted.
                     return self.queued_changes.push_front(queued);
                 }
-                tracing::debug!("write refused for lack of space");
-                self.replicas.outbox.send_reply(queued.requester, Err(OperationError::NoSpace));
-                continue;
+                if !matches!(queued.change, Change::Partial { is_trim_edge: true, .. }) {
+                    tracing::debug!("write refused for lack of space");
+                    self.replicas.outbox.send_reply(queued.requester, Err(OperationError::NoSpace));
+                    continue;
+                }
             }
             self.admit_change(now, queued);
         }
@@ -195,14 +205,21 @@ impl ShardController {
         changes: impl IntoIterator<Item = QueuedChange>,
     ) {
         for QueuedChange { requester, change, is_durable, .. } in changes {
-            let Change::Partial { block, offset, bytes } = change else { continue };
+            let Change::Partial { block, offset, bytes, is_trim_edge } = change else { continue };
             match &mut contents {
                 Ok(contents) => {
                     let mut merged = BytesMut::from(&contents[..]);
                     merged[offset..offset + bytes.len()].copy_from_slice(&bytes);
                     *contents = merged.freeze();
-                    let data = BlockData::new(contents.clone());
-                    let mutation = Mutation::Write { first_block: block, data };
+                    // A trim is admitted on full disks, so it must not allocate a block of zeros.
+                    let mutation = if is_trim_edge && *contents == get_zeros(BLOCK_SIZE) {
+                        Mutation::Trim(block..block + 1)
+                    } else {
+                        Mutation::Write {
+                            first_block: block,
+                            data: BlockData::new(contents.clone()),
+                        }
+                    };
                     self.sequence_mutation(LogEntry {
                         mutation,
                         requester: Some(requester),

@@ -228,8 +228,10 @@ impl VolumeController {
         let tracker = self.context.get_tracker(disk);
         let healthy_time = tracker.joined_at.map_or(Duration::MAX, |joined_at| now - joined_at);
         let decay_count = healthy_time.div_duration_f32(FLAP_DECAY_PERIOD) as u32;
+        // After the second eviction as slow, the rebuild delay must be long enough to detect short pauses.
+        let added_count = if tracker.last_failure == Some(Failure::Slow) { 2 } else { 1 };
         tracker.flap_count =
-            (tracker.flap_count.saturating_sub(decay_count) + 1).min(MAX_FLAP_COUNT);
+            (tracker.flap_count.saturating_sub(decay_count) + added_count).min(MAX_FLAP_COUNT);
         tracker.failure_count = 0;
         let failure = tracker.last_failure.get_or_insert(Failure::Disconnected);
 

@@ -2,7 +2,7 @@
 
 #[allow(dead_code, reason = "the frontend's tests use the other items")]
 #[path = "../../../../frontend/tests/vhost_user/guest.rs"]
-mod scripted;
+pub mod scripted;
 
 use std::io::{ErrorKind, Write};
 use std::os::unix::net::UnixStream;
@@ -14,7 +14,7 @@ use super::wait_until;
 
 /// Starts its queue at the available index, as cloud-hypervisor does.
 pub struct TestGuest {
-    guest: Guest,
+    pub guest: Guest,
     pub socket: UnixStream,
 }
 

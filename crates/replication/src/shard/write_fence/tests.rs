@@ -163,7 +163,12 @@ fn slow_proof_is_outdated_only_by_an_overlapping_write() {
 fn released_partial_write_keeps_its_priority_until_it_is_sequenced() {
     let mut fixture = Fixture::new();
     assert!(fixture.try_admit(NEW, build_trim(0..1)));
-    let partial = Change::Partial { block: 0, offset: 9, bytes: Bytes::from_static(&[1]) };
+    let partial = Change::Partial {
+        block: 0,
+        offset: 9,
+        bytes: Bytes::from_static(&[1]),
+        is_trim_edge: false,
+    };
     assert!(!fixture.try_admit(OLD, partial));
     assert!(!fixture.try_admit(NEW, build_trim(0..1)));
     fixture.prove_open(OLD);

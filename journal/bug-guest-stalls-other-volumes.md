@@ -1,0 +1,13 @@
+# A guest's large writes delayed other volumes by seconds
+
+A model that tested the frontends, and did not write the code, filled 64 queues with writes of 31.5 MiB past the end of the disk.
+The median latency of another volume rose to 5.4 s.
+
+**Cause.** The payload was copied before its range was checked, and each queue copied one such write in each round of the event loop.
+
+**Fix.** The range and the export's mode are checked first. For valid writes, a turn that copies more than 2 MiB stops all queues of
+its volume from taking requests for half as long as it took.
+
+**Test.** `guest_write_past_the_end_is_not_copied`, which fails on release 0.4.0. The pause has no test in the suite.
+
+**Cost.** Writes above 2 MiB get at most two thirds of an event loop. A write that is refused before its copy is not in `volume stats`.
