@@ -18,10 +18,16 @@ at the I/O timeout. Another such model saw evictions after a burst of 96,000 sma
 - Each link has a window of at most 1,024 blocks (`shard/read_window.rs`), in which an attempt counts until that link answers it.
   Reads wait in the controller, retries first, then hedges.
 - A window shrinks while its latency is above 250 ms and twice that of another member. With a fixed window, a disk of 40 reads/s
-  would have 25 s of reads in front of a sync. The rule is relative, because a latency that all disks share need not be a queue.
+  would have 25 s of reads in front of a sync. It grows only below 250 ms, and always shrinks above 600 ms.
 - Before three times the mean latency, only a nearly idle member gets a hedge.
 - A query is timed from the answer to the oldest one before it. Answers to later queries do not count, so one read that hangs is
   still detected after 5 s. Whether the *peers* are prompt is still judged by age; otherwise the change would add evictions.
+
+## What the first fix missed
+
+Its rule was only relative, because a latency that all disks share need not be a queue. A model that attacked the fix saturated three
+equal disks of 500 reads/s and hung one. The controller's own reads kept the other two from counting as prompt, so it was not evicted
+in 60 s, and flushes failed. `reads_that_saturate_equally_slow_disks_do_not_delay_an_eviction` covers that.
 
 ## Tests
 
@@ -33,5 +39,6 @@ In two runs of the original scan, none was evicted. The client read 6,728 blocks
 
 ## Cost
 
-A shard has at most 1,024 small reads in flight on each member, where a store ran up to 4,096. On saturated disks, a read on a
+A shard has at most 1,024 small reads in flight on each member, where a store ran up to 4,096. On disks that
+need over 600 ms for any read, it has 16. On saturated disks, a read on a
 hung member waits three times the mean latency for its hedge, instead of 100 ms.

@@ -7,8 +7,10 @@ use std::time::Duration;
 const MIN_BLOCK_COUNT: u64 = 16;
 const INITIAL_BLOCK_COUNT: u64 = 256;
 const MAX_BLOCK_COUNT: u64 = 1024;
-/// A window shrinks while its latency is above this, and above twice that of another member.
+/// A window grows only up to this latency. Above it, it shrinks if another member is twice as fast.
 const TARGET_LATENCY: Duration = Duration::from_millis(250);
+/// Above this it always shrinks. A member whose disk hangs is evicted only while another one is prompt.
+const MAX_LATENCY: Duration = Duration::from_millis(600);
 
 pub(super) struct ReadWindow {
     inflight_block_count: u64,
@@ -64,10 +66,14 @@ impl ReadWindow {
         latency: Duration,
         peer_latency: Option<Duration>,
     ) {
-        if peer_latency.is_some_and(|other| latency > TARGET_LATENCY.max(2 * other)) {
+        if latency > MAX_LATENCY
+            || peer_latency.is_some_and(|other| latency > TARGET_LATENCY.max(2 * other))
+        {
             self.limit_block_count =
                 self.limit_block_count.min(self.inflight_block_count - block_count);
-        } else if 2 * self.inflight_block_count >= self.limit_block_count {
+        } else if latency <= TARGET_LATENCY
+            && 2 * self.inflight_block_count >= self.limit_block_count
+        {
             self.limit_block_count += block_count;
         }
         self.limit_block_count = self.limit_block_count.clamp(MIN_BLOCK_COUNT, MAX_BLOCK_COUNT);

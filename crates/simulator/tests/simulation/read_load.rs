@@ -78,3 +78,14 @@ fn disk_that_hangs_under_read_load_delays_no_read_until_its_eviction() -> CheckR
     assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
     simulation.check_recovery()
 }
+
+#[test]
+fn reads_that_saturate_equally_slow_disks_do_not_delay_an_eviction() -> CheckResult {
+    let mut simulation = start_limited_disks([500, 500, 500])?;
+    run_reads(&mut simulation, 4096, 5 * SECOND)?;
+    let faults = DiskFaults { stalls_all_requests: true, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    run_reads(&mut simulation, 4096, 5800 * MILLISECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    simulation.check_recovery()
+}
