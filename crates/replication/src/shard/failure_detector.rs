@@ -156,6 +156,11 @@ impl FailureDetector {
         .min(PAUSE_BUDGET + SLOW_TIMEOUT);
     }
 
+    /// An earlier sign of the short pauses that evict a member.
+    pub fn has_frequent_pauses(&self) -> bool {
+        self.pause_time >= SLOW_TIMEOUT
+    }
+
     pub fn get_verdict(&self) -> Option<Verdict> {
         let expired = RULES.iter().zip(self.delays).filter(|(rule, delay)| *delay >= rule.timeout);
         let verdict = expired.map(|(rule, _)| rule.verdict).max();

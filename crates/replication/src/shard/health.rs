@@ -21,9 +21,9 @@ use crate::exchange::{
 };
 use crate::lineage::get_rank;
 use crate::timing::{
-    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, DEAD_TIMEOUT, DISK_PROBE_INTERVAL,
-    IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL,
-    SLOW_TIMEOUT, STATUS_INTERVAL, TAKEOVER_MEMBER_TIMEOUT,
+    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, CANDIDATE_PING_INTERVAL, DEAD_TIMEOUT,
+    DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL,
+    MIN_REDIAL_INTERVAL, SLOW_TIMEOUT, STATUS_INTERVAL, TAKEOVER_MEMBER_TIMEOUT,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -343,7 +343,11 @@ impl ShardController {
                 link.unheld_block_count > self.limits.max_target_lag_block_count
                     || (delays_writes && (is_late(WaitKind::Write) || is_late(WaitKind::Backlog)))
             }
-            (Role::Candidate, verdict) => verdict.is_some(),
+            (Role::Candidate, verdict) => {
+                verdict.is_some()
+                    || (peer.detector.has_frequent_pauses()
+                        && self.replicas.iter_members().count() >= 2)
+            }
             (_, verdict) => verdict.is_some() && self.has_waiting_request(),
         };
         if is_slow { Some(Failure::Slow) } else { peer.is_full.then_some(Failure::Full) }
@@ -378,7 +382,11 @@ impl ShardController {
             };
             // The answer tells a stalled disk from a stalled process.
             let is_stalled = link.waits.get_duration(WaitKind::Write) >= ACTIVE_CHECK_INTERVAL;
-            let interval = if is_stalled { ACTIVE_CHECK_INTERVAL } else { interval };
+            let interval = match peer.role {
+                Role::Candidate if self.phase == Phase::Serving => CANDIDATE_PING_INTERVAL,
+                _ if is_stalled => ACTIVE_CHECK_INTERVAL,
+                _ => interval,
+            };
             let is_due = link.answered_ping_at + interval <= now
                 || Some(link.answered_ping_at) < suspected_at;
             if needs_confirmation || is_due {
