@@ -298,7 +298,6 @@ pub struct ExportSpec {
     #[serde(default)]
     pub is_single_connection: bool,
     /// The NBD names to refuse, because a client of an earlier export on the same port may use them.
-    /// Only an assignment has them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ambiguous_names: Vec<String>,
 }

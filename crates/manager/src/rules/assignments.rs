@@ -36,7 +36,7 @@ impl Manager {
                 spec: self.build_spec(record),
                 membership: record.membership.clone(),
                 limits: record.limits,
-                exports: self.list_assigned_exports(record),
+                exports: record.exports.iter().map(|export| export.spec.clone()).collect(),
                 queries: node.list_queries(record.id),
             });
         Ok(Some(Assignments {

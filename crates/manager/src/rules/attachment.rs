@@ -263,7 +263,10 @@ fn build_export_spec(
         listen,
         requires_tls,
         is_single_connection,
-        ambiguous_names: Vec::new(),
+        ambiguous_names: inherited
+            .filter(|spec| spec.listen == listen && !requires_tls)
+            .map(|spec| spec.ambiguous_names.clone())
+            .unwrap_or_default(),
     };
     validate_export(&spec).map(|()| spec)
 }

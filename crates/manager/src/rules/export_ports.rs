@@ -4,7 +4,7 @@
 //! for good to the first volume or snapshot that was exported under it. That includes the empty name.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use pipevol_api::ExportSpec;
 use pipevol_protocol::{View, VolumeId};
@@ -18,8 +18,9 @@ const MAX_NAME_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ExportPortRecord {
-    /// The port, on the IP address of the controller node. Nodes on one machine share its loopback ports.
-    pub address: SocketAddr,
+    /// The IP address of the controller node, and the listening address. Nodes on one machine share its ports.
+    pub address: String,
+    /// The default volume id stands for an owner whose record was lost.
     owners: BTreeMap<String, (VolumeId, View)>,
 }
 
@@ -30,45 +31,36 @@ impl StoredRecord for ExportPortRecord {
 }
 
 impl Manager {
-    /// Gives each export of the volume `id` those of its names that have no owner yet.
+    /// Gives each export of the volume `id` those of its names that have no owner yet, and adds the others
+    /// to its `ambiguous_names`. Those stay with the export, also through a recovery of the metadata.
     pub(super) fn claim_export_names(&mut self, id: VolumeId) {
-        let record = &self.volumes[&id].record;
-        for spec in record.exports.iter().map(|export| &export.spec) {
-            let Some(address) = self.find_plaintext_port(record, spec) else { continue };
-            let port = self.export_ports.entry(address);
+        for index in 0..self.volumes[&id].record.exports.len() {
+            let record = &self.volumes[&id].record;
+            let mut spec = record.exports[index].spec.clone();
+            let Some(address) = self.find_plaintext_port(record, &spec) else { continue };
+            let port = self.export_ports.entry(address.clone());
             let port = port.or_insert(ExportPortRecord { address, owners: BTreeMap::new() });
-            for name in ["", &spec.name] {
-                if port.owners.len() < MAX_NAME_COUNT && !port.owners.contains_key(name) {
-                    port.owners.insert(name.into(), (id, spec.view));
+            for name in [String::new(), spec.name.clone()] {
+                let is_ambiguous = spec.ambiguous_names.contains(&name);
+                if port.owners.len() < MAX_NAME_COUNT && !port.owners.contains_key(&name) {
+                    let owner = if is_ambiguous { VolumeId::default() } else { id };
+                    port.owners.insert(name.clone(), (owner, spec.view));
                     self.write_queue.put_record(port);
                 }
+                if !is_ambiguous && port.owners.get(&name) != Some(&(id, spec.view)) {
+                    spec.ambiguous_names.push(name);
+                }
             }
+            self.get_volume_mut(id).record.exports[index].spec = spec;
         }
     }
 
-    /// The exports of `record`, as its controller must serve them.
-    pub(super) fn list_assigned_exports(&self, record: &VolumeRecord) -> Vec<ExportSpec> {
-        let mut specs = Vec::from_iter(record.exports.iter().map(|export| export.spec.clone()));
-        for spec in &mut specs {
-            let address = self.find_plaintext_port(record, spec);
-            let Some(port) = address.and_then(|address| self.export_ports.get(&address)) else {
-                continue;
-            };
-            let is_ambiguous = |name: &String| match port.owners.get(name) {
-                Some(owner) => *owner != (record.id, spec.view),
-                None => port.owners.len() >= MAX_NAME_COUNT,
-            };
-            spec.ambiguous_names =
-                [String::new(), spec.name.clone()].into_iter().filter(is_ambiguous).collect();
-        }
-        specs
-    }
-
-    fn find_plaintext_port(&self, record: &VolumeRecord, spec: &ExportSpec) -> Option<SocketAddr> {
-        let port = spec.listen.filter(|_| !spec.requires_tls)?.port();
-        Some(SocketAddr::new(
-            self.nodes.get(&record.controller)?.record.registration.address.ip(),
-            port,
-        ))
+    fn find_plaintext_port(&self, record: &VolumeRecord, spec: &ExportSpec) -> Option<String> {
+        let listen = spec.listen.filter(|_| !spec.requires_tls)?;
+        // A client of `localhost` tries both `::1` and `127.0.0.1`.
+        let ip = Some(listen.ip().to_canonical()).filter(|ip| ip.is_ipv4());
+        let listen = SocketAddr::new(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), listen.port());
+        let node = &self.nodes.get(&record.controller)?.record;
+        Some(format!("{}/{listen}", node.registration.address.ip()))
     }
 }

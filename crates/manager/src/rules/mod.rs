@@ -128,7 +128,7 @@ pub struct Manager {
     ending_rebuilds: BTreeMap<(VolumeId, DiskId), u64>,
 
     revocations: Revocations,
-    export_ports: BTreeMap<SocketAddr, export_ports::ExportPortRecord>,
+    export_ports: BTreeMap<String, export_ports::ExportPortRecord>,
     standby_addresses: BTreeMap<String, SocketAddr>,
     placement: Placement,
     /// The volumes whose placement must be checked again, by the size of their healthy set.
@@ -201,7 +201,9 @@ impl Manager {
                 self.index_node(&name);
             }
             Record::Revocation(record) => self.load_revocation(record),
-            Record::ExportPort(record) => _ = self.export_ports.insert(record.address, record),
+            Record::ExportPort(record) => {
+                _ = self.export_ports.insert(record.address.clone(), record)
+            }
             Record::Disk(record) => {
                 let id = record.id;
                 self.get_node_mut(&record.node).disks.insert(id);

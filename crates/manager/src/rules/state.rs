@@ -339,12 +339,12 @@ impl Manager {
         let previous_snapshots = record.snapshots.clone();
         update(record);
         record.description_version += 1;
+        self.claim_export_names(id);
         let record = &self.volumes[&id].record;
         self.write_queue.put_record(record);
         if record.snapshots != previous_snapshots {
             self.write_queue.put_record(&record.to_snapshot_list_record());
         }
-        self.claim_export_names(id);
     }
 
     /// Stores any change, and sends it to the volume's controller.

@@ -7,8 +7,12 @@ use serde_json::Value;
 use crate::fleet::Fleet;
 
 fn attach_new_volume(fleet: &mut Fleet, name: &str, tls: bool) {
+    attach_at_address(fleet, name, "127.0.0.1:10809", tls);
+}
+
+fn attach_at_address(fleet: &mut Fleet, name: &str, address: &str, tls: bool) {
     fleet.create_volume(name, 1).unwrap();
-    let listen = "127.0.0.1:10809".parse().ok();
+    let listen = address.parse().ok();
     let request = AttachRequest { listen, tls, multi_connection: true, ..Default::default() };
     fleet.change_volume(name, VolumeAction::Attach(request)).unwrap();
 }
@@ -47,4 +51,24 @@ fn export_without_a_port_record_claims_its_names_when_the_manager_starts() {
     fleet.change_volume("first", VolumeAction::Detach).unwrap();
     attach_new_volume(&mut fleet, "second", false);
     assert_eq!(get_assigned_export(&mut fleet).ambiguous_names, [""]);
+}
+
+#[test]
+fn export_keeps_refusing_a_name_after_the_port_record_is_lost() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    attach_new_volume(&mut fleet, "first", false);
+    fleet.change_volume("first", VolumeAction::Detach).unwrap();
+    attach_at_address(&mut fleet, "second", "[::1]:10809", false);
+    fleet.records.retain(|key, _| !key.starts_with("export-ports/"));
+    fleet.restart_manager();
+    assert_eq!(get_assigned_export(&mut fleet).ambiguous_names, [""]);
+}
+
+#[test]
+fn each_loopback_address_has_its_own_default_export() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    attach_new_volume(&mut fleet, "first", false);
+    fleet.change_volume("first", VolumeAction::Detach).unwrap();
+    attach_at_address(&mut fleet, "second", "127.0.0.2:10809", false);
+    assert!(get_assigned_export(&mut fleet).ambiguous_names.is_empty());
 }

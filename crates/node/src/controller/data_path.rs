@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{ExportSpec, IoCounters, VolumeAssignment};
 use pipevol_io::{EventLoopPool, Mailbox};
-use pipevol_protocol::{ExportId, ShardIndex, ShardKey, VolumeId};
+use pipevol_protocol::{ShardIndex, ShardKey, VolumeId};
 use pipevol_replication::{ClientId, ShardCommand, ShardReport};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
@@ -34,7 +34,7 @@ pub enum DataPathEvent {
 
 struct ClientHandle {
     mailbox: Mailbox<ClientInput>,
-    export_id: ExportId,
+    export: ExportSpec,
     counters: SharedCounters,
     is_draining: bool,
     _permit: OwnedSemaphorePermit,
@@ -156,7 +156,7 @@ impl DataPath {
         };
         let handle = ClientHandle {
             mailbox: mailbox.clone(),
-            export_id: export.id,
+            export,
             counters,
             is_draining: false,
             _permit: permit,
@@ -182,7 +182,7 @@ impl DataPath {
     pub fn retain_clients(&mut self, exports: &[ExportSpec]) {
         let deadline = Instant::now() + DRAIN_TIMEOUT;
         for client in self.clients.values_mut().filter(|client| !client.is_draining) {
-            if exports.iter().all(|export| export.id != client.export_id) {
+            if !exports.contains(&client.export) {
                 client.is_draining = true;
                 client.mailbox.send(ClientInput::Close { deadline });
             }
