@@ -48,6 +48,9 @@ pub struct Membership {
     /// room for another.
     #[serde(default)]
     pub failed_intent: IntentId,
+    /// It equals `failed_intent` if that was a clone for which a member had no space.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub no_space_intent: Option<IntentId>,
     pub salvage_count: u64,
     /// An acknowledged write may be lost, so each export of the head with a lower id fails every request.
     /// So does each export that follows one of those without a detach.

@@ -245,8 +245,26 @@ pub struct Progress {
 pub struct SpaceReport {
     /// Host space that the store's files occupy.
     pub used_bytes: u64,
-    /// The store can finish the writes that are in flight, and should be sent no more.
+    /// The store should be sent no more writes.
     pub is_full: bool,
+    pub shortage: SpaceShortage,
+    /// The store should be sent no trim or catalog change either.
+    pub lacks_log_space: bool,
+    /// The disk's reserve for metadata is gone too, so a repair would wait for space.
+    pub lacks_repair_space: bool,
+}
+
+/// How far a full store's lack of space has gone. Each level implies the previous ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SpaceShortage {
+    #[default]
+    None,
+    /// The disk has no space beyond its reserve for metadata.
+    Exhausted,
+    /// A request waits for space, so a late reply is no sign of a hung disk.
+    BlockedRequest,
+    /// A change or a clone waits for space, and the later changes with it. A new link drops them.
+    BlockedChange,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -26,6 +26,9 @@ pub struct VolumeStatus {
     pub state: VolumeState,
     /// Why the volume is not healthy, and what to do.
     pub reason: Option<String>,
+    /// The volume is degraded only by full disks, so its replicas may still move.
+    #[serde(default)]
+    pub lacks_only_space: bool,
     /// Present while the volume is unavailable for lack of replicas. The manager then adds the advice.
     pub outage: Option<ReplicaOutage>,
     /// The revision of the membership that this status reflects.

@@ -336,8 +336,16 @@ pub(crate) struct ShardStatus {
     pub sole_durable_member: Option<DiskId>,
     /// The shard serves, and the members hold every mutation that it kept from earlier epochs.
     pub has_restored_writes: bool,
-    /// A trim or a catalog change is behind a write for which a full member has no space.
+    /// A write, a repair or a clone has waited too long for space on a member. A new epoch drops it.
+    pub has_blocked_change: bool,
+    /// A trim or a catalog change is behind such a change, whose timeout is then shorter.
     pub has_blocked_trim: bool,
+    /// A member holds an unacknowledged mutation and has no space to undo it, so that epoch may evict it.
+    pub lacks_undo_space: bool,
+    /// See [`pipevol_protocol::SpaceShortage::Exhausted`].
+    pub has_exhausted_member: bool,
+    /// See [`pipevol_protocol::SpaceReport::lacks_log_space`].
+    pub lacks_log_space: bool,
     pub peers: Vec<PeerStatus>,
 }
 

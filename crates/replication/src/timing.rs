@@ -13,6 +13,8 @@ pub(crate) const PAUSE_BUDGET: Duration = Duration::from_secs(2);
 pub const DEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a write may wait for space ahead of a trim. It leaves the time to evict the full member.
 pub(crate) const BLOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a change may wait for space if no trim follows it. A node releases its reserve file sooner.
+pub(crate) const BLOCKED_CHANGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Precedes [`DEAD_TIMEOUT`] for a clone, whose cost grows with the store.
 pub(crate) const CLONE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a disconnected member may take to return, if no request waits for it.

@@ -192,22 +192,23 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         _ => return Err(format!("unknown distribution {distribution}").into()),
     };
     let (cache, now) = (IndexCache::new(budget_mib.parse::<u64>()? << 20), Instant::now());
-    let mut store = Store::open(
+    let space_budget = pipevol_store::SpaceBudget::default();
+    space_budget.start_measurement().record_result(
+        unlent_bytes + ((size_mib.parse::<u64>()? + lendable_mib.parse::<u64>()?) << 20),
+    );
+    let store = Store::open(
         StoreOptions {
             key: KEY,
             tuning,
             cache,
             maintenance_budget: Default::default(),
+            space_budget,
             discards_damaged: false,
             random_seed: 1,
             staging_ring: None,
             witness: None,
         },
         now,
-    );
-    store.set_available_bytes(
-        now,
-        unlent_bytes + ((size_mib.parse::<u64>()? + lendable_mib.parse::<u64>()?) << 20),
     );
     let (disk, last_sequence, totals, eviction_offset) = Default::default();
     let eviction_buffer = vec![1; EVICTION_BUFFER_BYTES];

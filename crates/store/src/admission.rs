@@ -19,6 +19,7 @@ use crate::index::entry::{Entry, Location};
 use crate::index::lookup::find_cached_location;
 use crate::index::lost::LostRanges;
 use crate::log::record::{Locations, LogOperation};
+use crate::log::reserve::{LogPressure, append_record_copy, get_log_pressure};
 use crate::log::sync::{request_file_sync, wait_until_synced, wait_until_written};
 use crate::maintenance::{
     MemtableLevel, get_memtable_level, request_checkpoint, wait_for_checkpoint,
@@ -46,12 +47,14 @@ enum Queued {
     Other(StoreRequest),
 }
 
-/// Requests wait here only while the memtable is full, a clone is unfinished or a call ran long.
+/// Requests wait here only while the memtable or the disk is full, a clone is unfinished or a call ran long.
 #[derive(Default)]
 pub struct Admission {
     queue: VecDeque<Queued>,
     /// The last call stopped only because it ran long.
     pub is_deferred: bool,
+    /// The next mutation would take space that is reserved for checkpoints or takeovers.
+    pub lacks_space: bool,
 }
 
 impl Admission {
@@ -68,14 +71,22 @@ impl Admission {
     }
 
     pub fn admit_requests(&mut self, context: &Rc<Context>, tasks: &mut Tasks) -> Result<()> {
-        let mut cost_ns = 0;
+        let mut cost_ns = append_record_copy(context);
+        self.lacks_space = false;
         while cost_ns < ADMISSION_NS
             && let Some(queued) = self.queue.front_mut()
             && tasks.len() < MAX_TASKS
             && is_admissible(context, queued)?
         {
             if let Queued::Mutations(mutations) = queued {
-                cost_ns += execute_mutations(context, mutations);
+                let writable_bytes = context.charge_growth();
+                self.lacks_space = count_data_bytes(mutations.as_slice().first()) > writable_bytes
+                    || context.log.borrow().pending_record_copy.is_some()
+                    || get_log_pressure(context) == LogPressure::Full;
+                if self.lacks_space {
+                    break;
+                }
+                cost_ns += execute_mutations(context, mutations, writable_bytes);
                 if mutations.len() > 0 {
                     continue;
                 }
@@ -85,7 +96,7 @@ impl Admission {
             }
         }
         self.is_deferred = cost_ns >= ADMISSION_NS && !self.queue.is_empty();
-        if self.is_stalled() && context.space_retries.borrow().is_blocked() {
+        if self.lacks_space || (self.is_stalled() && context.space_retries.borrow().is_blocked()) {
             self.admit_reads(context, tasks);
         }
         Ok(())
@@ -96,7 +107,9 @@ impl Admission {
     }
 
     /// Lets reads pass changes that wait for space. A read need not reflect a change that is not held.
+    /// Syncs of admitted mutations pass too.
     fn admit_reads(&mut self, context: &Rc<Context>, tasks: &mut Tasks) {
+        let admitted = context.log.borrow().appended.position.sequence;
         let mut follows_reset = false;
         for queued in std::mem::take(&mut self.queue) {
             follows_reset |= matches!(queued, Queued::Other(StoreRequest::Reset(_)));
@@ -105,6 +118,11 @@ impl Admission {
                     if !follows_reset && tasks.len() < MAX_TASKS =>
                 {
                     execute_request(context, tasks, read);
+                }
+                Queued::Other(sync @ StoreRequest::Sync { through })
+                    if !follows_reset && through <= admitted =>
+                {
+                    execute_request(context, tasks, sync);
                 }
                 queued => self.queue.push_back(queued),
             }
@@ -127,7 +145,14 @@ fn is_admissible(context: &Context, queued: &Queued) -> Result<bool> {
         return Err(StoreError::Io("the store has no segment numbers left".to_owned()));
     }
     let awaits_clone = may_change_snapshot && context.maintenance.borrow().clone_count > 0;
-    Ok(!awaits_clone && get_memtable_level(context) < MemtableLevel::Full)
+    // Every read waits for a takeover, so its reset cannot wait for a checkpoint that lacks space.
+    let is_urgent = matches!(queued, Queued::Other(StoreRequest::Reset(_)))
+        && context.space_retries.borrow().is_blocked();
+    Ok(!awaits_clone && (is_urgent || get_memtable_level(context) < MemtableLevel::Full))
+}
+
+fn count_data_bytes(mutation: Option<&Mutation>) -> u64 {
+    if let Some(Mutation::Write { data, .. }) = mutation { data.bytes.len() as u64 } else { 0 }
 }
 
 fn is_catalog_change(mutation: Option<&Mutation>) -> bool {
@@ -144,10 +169,15 @@ fn prefetch_writes(context: &Context, mutations: &[Mutation]) {
 }
 
 /// Executes mutations until their admission needs another check. Returns the estimated time.
-fn execute_mutations(context: &Context, mutations: &mut std::vec::IntoIter<Mutation>) -> usize {
+fn execute_mutations(
+    context: &Context,
+    mutations: &mut std::vec::IntoIter<Mutation>,
+    writable_bytes: u64,
+) -> usize {
     prefetch_writes(context, mutations.as_slice());
-    let mut cost_ns = 0;
+    let (mut cost_ns, mut data_bytes) = (0, 0);
     while let Some(mutation) = mutations.next() {
+        data_bytes += count_data_bytes(Some(&mutation));
         cost_ns += context.execute_operation(&match mutation {
             Mutation::Write { first_block, data } => {
                 context.space.borrow_mut().loan.record_write(data.checksums.len() as u64);
@@ -157,7 +187,11 @@ fn execute_mutations(context: &Context, mutations: &mut std::vec::IntoIter<Mutat
             Mutation::Trim(range) => LogOperation::Trim(clamp_range(&range)),
             Mutation::ChangeCatalog(change) => LogOperation::ChangeCatalog(change.into()),
         });
-        if cost_ns >= MUTATION_GROUP_NS || is_catalog_change(mutations.as_slice().first()) {
+        let next = mutations.as_slice().first();
+        if cost_ns >= MUTATION_GROUP_NS
+            || is_catalog_change(next)
+            || data_bytes + count_data_bytes(next) > writable_bytes
+        {
             break;
         }
     }
@@ -180,9 +214,9 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         StoreRequest::Mutate { .. } => unreachable!("mutations are queued separately"),
         StoreRequest::Discard => unreachable!("a discard is not queued"),
         StoreRequest::SetRecordCopy(copy) => {
-            if copy != context.contents.borrow().metadata.record_copy {
-                cost_ns += context.execute_operation(&LogOperation::SetRecordCopy(copy.0));
-            }
+            let has_changed = copy != context.contents.borrow().metadata.record_copy;
+            context.log.borrow_mut().pending_record_copy = has_changed.then_some(copy.0);
+            cost_ns += append_record_copy(context);
         }
         StoreRequest::ClearDamage { damage_count } => {
             let damage = context.contents.borrow().damage.clone();

@@ -91,7 +91,7 @@ async fn populate_directory(
     };
     let index = Index { partitions, segments, used_pages };
     let manifest = write_manifest(directory, 0, &Manifest { metadata, damage, index }).await?;
-    allocate_log(directory, LogPosition::at_start(0), &context.tuning).await?;
+    allocate_log(directory, LogPosition::at_start(0), context.tuning.log_reserve_bytes).await?;
     // The manifest's name is new, so this syncs the directory, with the links.
     directory.sync_files([get_manifest_files(0), get_log_files(0)].as_flattened()).await?;
     Ok(Superblock {

@@ -3,18 +3,19 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
-use pipevol_protocol::{ShardKey, SpaceReport};
+use pipevol_protocol::ShardKey;
 
 use crate::cache::{CacheClient, IndexCache};
 use crate::contents::StoreContents;
 use crate::damage::DamageTracker;
 use crate::directory::Directory;
-use crate::disk::{FileCopies, FileId};
+use crate::disk::{FileCopies, FileId, FileInfo};
 use crate::log::Log;
 use crate::log::record::LogOperation;
 use crate::maintenance::PendingMaintenance;
 use crate::scheduler::Scheduler;
 use crate::slot::SLOT_BYTES;
+use crate::space::budget::SpaceBudget;
 use crate::space::monitor::{Pressure, SpaceMonitor};
 use crate::space::pages::PageAllocator;
 use crate::space::policy::SpacePolicy;
@@ -27,6 +28,9 @@ use crate::tuning::StoreTuning;
 pub struct FileUsage {
     pub size_bytes: u64,
     pub allocated_bytes: u64,
+    /// The host space in the last listing. It may include blocks of the file system's own, so nothing
+    /// is staged on its account.
+    pub listed_bytes: u64,
 }
 
 /// The sizes of the superblock, manifest and log files, in whole pages.
@@ -37,6 +41,11 @@ pub struct MetadataFiles {
 }
 
 impl MetadataFiles {
+    pub fn observe_file(&mut self, info: &FileInfo) {
+        self.extend_file(info.file, info.size_bytes);
+        self.files.entry(info.file).or_default().listed_bytes = info.allocated_bytes;
+    }
+
     pub fn extend_file(&mut self, file: FileId, size_bytes: u64) {
         let size_bytes = size_bytes.next_multiple_of(SLOT_BYTES);
         let usage = self.record_allocation(file, size_bytes);
@@ -72,6 +81,7 @@ impl MetadataFiles {
         FileUsage {
             size_bytes: first.size_bytes.max(second.size_bytes),
             allocated_bytes: first.allocated_bytes.min(second.allocated_bytes),
+            listed_bytes: first.listed_bytes.min(second.listed_bytes),
         }
     }
 }
@@ -107,7 +117,12 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(key: ShardKey, tuning: StoreTuning, cache: IndexCache) -> Self {
+    pub fn new(
+        key: ShardKey,
+        tuning: StoreTuning,
+        cache: IndexCache,
+        space_budget: SpaceBudget,
+    ) -> Self {
         let cache = CacheClient::new(cache);
         Self {
             key,
@@ -119,7 +134,7 @@ impl Context {
             slots: RefCell::default(),
             pages: RefCell::default(),
             superblock: RefCell::default(),
-            space: RefCell::default(),
+            space: RefCell::new(SpaceMonitor::new(space_budget)),
             space_retries: RefCell::default(),
             damage: RefCell::default(),
             maintenance: RefCell::default(),
@@ -180,11 +195,22 @@ impl Context {
         decide(&SpacePolicy::new(&self.slots.borrow(), &self.tuning, is_space_low, loan_slots))
     }
 
-    pub fn get_space_report(&self) -> SpaceReport {
+    /// Charges the store's growth to the disk's budget. Returns the bytes that client writes may still take.
+    pub fn charge_growth(&self) -> u64 {
+        let (log, space) = (self.log.borrow(), &mut *self.space.borrow_mut());
+        let unwritten_count = log.appended.block_count - log.writeback.count_written_blocks();
+        space.charge_growth(self.slots.borrow().growth_count, unwritten_count);
+        space.get_writable_bytes(&self.tuning)
+    }
+
+    /// Whether the disk refuses a request, or has no space beyond its reserve for metadata.
+    pub fn is_disk_exhausted(&self) -> bool {
+        self.space_retries.borrow().is_blocked()
+            || self.space.borrow().get_writable_bytes(&self.tuning) == 0
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
         let slot_count = self.slots.borrow().resident_count + self.pages.borrow().resident_count;
-        SpaceReport {
-            used_bytes: slot_count * SLOT_BYTES + self.metadata_files.borrow().total_bytes,
-            is_full: self.get_pressure() == Pressure::Full,
-        }
+        slot_count * SLOT_BYTES + self.metadata_files.borrow().total_bytes
     }
 }

@@ -47,6 +47,7 @@ mod validation;
 pub use cache::IndexCache;
 pub use inspection::{Inspection, InspectionStep};
 pub use pacing::MaintenanceBudget;
+pub use space::budget::{SpaceBudget, SpaceMeasurement};
 pub use store::{Store, StoreEvent, StoreOptions};
 pub use superblock::WitnessId;
 pub use tuning::StoreTuning;

@@ -14,6 +14,7 @@ use crate::disk::{FileInfo, FileKind};
 use crate::journal::request::Incarnation;
 use crate::log::record::LogOperation;
 use crate::log::replay::{Replay, ReplayOutcome};
+use crate::log::reserve::find_unreserved_copy;
 use crate::log::sync::sync_all_batches;
 use crate::maintenance::request_checkpoint;
 use crate::manifest::read_manifest;
@@ -61,6 +62,9 @@ pub async fn open_store(context: &Context, options: StoreOptions) -> Result<()> 
         superblock = Superblock { is_rolled_back: true, durable_marker, ..superblock };
         superblock.write_durably(directory, context.key).await?;
     }
+    let unreserved_copy = recovered.and_then(|_| find_unreserved_copy(context, &files));
+    context.space_retries.borrow_mut().optional_file = unreserved_copy;
+    outcome.has_single_copy |= unreserved_copy.is_some();
     start_incarnation(context, superblock, &options).await?;
     // No record may follow before the first is durable, or two recoveries could fork the chain after it.
     if outcome.has_damaged_block {

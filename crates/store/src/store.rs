@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use pipevol_protocol::{
-    EncodedRecordCopy, Fence, Position, Progress, ShardKey, ShardState, StoreError, StoreRequest,
-    StoreResponse,
+    EncodedRecordCopy, Fence, Position, Progress, ShardKey, ShardState, SpaceReport, SpaceShortage,
+    StoreError, StoreRequest, StoreResponse,
 };
 
 use crate::admission::Admission;
@@ -16,12 +16,14 @@ use crate::directory::build_io_error;
 use crate::disk::{DiskOutput, DiskRequest, DiskRequestId, DiskResult};
 use crate::log::BatchEnd;
 use crate::log::commit::commit_batches;
-use crate::log::reserve::{extend_log_reserve, has_log_reserve};
+use crate::log::reserve::{LogPressure, extend_log_reserve, get_log_pressure, has_log_reserve};
 use crate::log::sync::sync_written_batches;
 use crate::maintenance::{needs_round, run_round};
 use crate::manifest::StoreMetadata;
 use crate::pacing::{MaintenanceBudget, Pacer};
 use crate::recovery::open_store;
+use crate::space::budget::SpaceBudget;
+use crate::space::monitor::Pressure;
 use crate::space::reserve::{extend_slot_reserve, poll_reserve_check};
 use crate::space::slots::prefetch_segment;
 use crate::staging::StagingRing;
@@ -37,6 +39,7 @@ pub struct StoreOptions {
     pub tuning: StoreTuning,
     pub cache: IndexCache,
     pub maintenance_budget: MaintenanceBudget,
+    pub space_budget: SpaceBudget,
     /// Replace the store with an empty one if its metadata is damaged.
     pub discards_damaged: bool,
     /// Makes the log of a new store differ from that of any other.
@@ -102,8 +105,12 @@ unsafe impl Send for Store {}
 impl Store {
     /// Starts recovery, which creates the store if it is absent.
     pub fn open(options: StoreOptions, now: Instant) -> Self {
-        let context =
-            Rc::new(Context::new(options.key, options.tuning.clone(), options.cache.clone()));
+        let context = Rc::new(Context::new(
+            options.key,
+            options.tuning.clone(),
+            options.cache.clone(),
+            options.space_budget.clone(),
+        ));
         let mut store = Self {
             context: context.clone(),
             tasks: Tasks::default(),
@@ -171,10 +178,8 @@ impl Store {
         self.advance(now);
     }
 
-    /// Reports the free space of the host file system.
-    pub fn set_available_bytes(&mut self, now: Instant, available_bytes: u64) {
-        let growth_slots = self.context.slots.borrow().growth_count;
-        self.context.space.borrow_mut().set_available_bytes(available_bytes, growth_slots);
+    /// Call this after each measurement of [`StoreOptions::space_budget`].
+    pub fn handle_space_change(&mut self, now: Instant) {
         self.advance(now);
     }
 
@@ -250,12 +255,34 @@ impl Store {
         self.accepted.record_copy.clone()
     }
 
-    /// Whether a change, and so every later sync of all changes, is waiting for free space.
+    /// Whether a change or a clone is waiting for free space. A takeover's requests would wait behind it.
     pub fn has_blocked_change(&self) -> bool {
         let writeback = &self.context.log.borrow().writeback;
+        let awaits_checkpoint =
+            self.admission.is_stalled() || self.context.maintenance.borrow().clone_count > 0;
         let is_blocked = (self.context.space_retries.borrow().iter_blocked())
-            .any(|id| writeback.find_group(id).is_some() || self.admission.is_stalled());
-        self.phase == Phase::Open && is_blocked
+            .any(|id| writeback.find_group(id).is_some() || awaits_checkpoint);
+        self.phase == Phase::Open && (is_blocked || self.admission.lacks_space)
+    }
+
+    fn get_space_report(&self) -> SpaceReport {
+        let context = &*self.context;
+        let is_waiting =
+            self.admission.lacks_space || context.space_retries.borrow().has_recent_refusal();
+        let shortage = match is_waiting {
+            true if self.has_blocked_change() => SpaceShortage::BlockedChange,
+            true => SpaceShortage::BlockedRequest,
+            false if context.is_disk_exhausted() => SpaceShortage::Exhausted,
+            false => SpaceShortage::None,
+        };
+        SpaceReport {
+            used_bytes: context.get_used_bytes(),
+            is_full: context.get_pressure() == Pressure::Full || shortage > SpaceShortage::None,
+            shortage,
+            lacks_repair_space: context.space_retries.borrow().is_blocked()
+                || context.space.borrow().lacks_repair_space(&context.tuning),
+            lacks_log_space: get_log_pressure(context) >= LogPressure::Low,
+        }
     }
 
     /// Whether recovery has found flushed records missing, and no `Reset` has followed.
@@ -273,7 +300,7 @@ impl Store {
     }
 
     pub fn get_progress(&self) -> Progress {
-        let (log, space) = (self.context.log.borrow(), self.context.get_space_report());
+        let (log, space) = (self.context.log.borrow(), self.get_space_report());
         let damage_count = self.context.contents.borrow().damage.count;
         Progress { held: log.held.position, durable: log.durable.position, space, damage_count }
     }
@@ -341,8 +368,8 @@ impl Store {
         if self.phase != Phase::Open {
             return;
         }
-        let growth_slots = context.slots.borrow().growth_count;
-        if context.space.borrow_mut().update_pressure(growth_slots, &context.tuning) {
+        context.charge_growth();
+        if context.space.borrow_mut().update_pressure(&context.tuning) {
             context.maintenance.borrow_mut().needs_space_check = true;
         }
         let log_end = context.log.borrow().appended.log;

@@ -37,6 +37,8 @@ pub struct StoreTuning {
     pub(crate) log_bytes: u64,
     /// The least preallocated space after the end of the log.
     pub(crate) log_reserve_bytes: u64,
+    /// That space also holds this many record copies, whose size grows with the snapshot count.
+    pub(crate) log_reserve_copy_count: u64,
     /// A trim up to this length becomes one entry per block, and forces no merge.
     pub(crate) short_trim_blocks: u32,
     pub(crate) page_entries: usize,
@@ -82,6 +84,7 @@ impl Default for StoreTuning {
             memtable_range_count: 1024,
             log_bytes: 16 << 20,
             log_reserve_bytes: 48 << 10,
+            log_reserve_copy_count: 20,
             short_trim_blocks: 255,
             page_entries: crate::index::page::MAX_PAGE_ENTRIES,
             partition_pages: 252,
@@ -121,6 +124,7 @@ impl StoreTuning {
             memtable_range_count: 8,
             log_bytes: 16 << 10,
             log_reserve_bytes: 6 << 10,
+            log_reserve_copy_count: 4,
             short_trim_blocks: 3,
             page_entries: 8,
             partition_pages: 8,

@@ -131,6 +131,14 @@ impl Manager {
     /// Both the controller and the record must say so, because each can be ahead of the other.
     pub(super) fn is_healthy(&self, volume: &Volume) -> bool {
         volume.get_status().is_some_and(|status| status.state == VolumeState::Healthy)
+            && self.has_all_copies(volume)
+    }
+
+    /// Whether the volume is healthy, or would be if none of its disks were full.
+    pub(super) fn has_all_copies(&self, volume: &Volume) -> bool {
+        volume
+            .get_status()
+            .is_some_and(|status| status.state == VolumeState::Healthy || status.lacks_only_space)
             && !self.recovery.is_recovering(volume.record.id)
             && self.count_confirmed_copies(volume) >= volume.record.replica_count.into()
     }

@@ -143,7 +143,7 @@ impl Manager {
         record.replicas.len() == usize::from(record.replica_count)
             && self.placement.accepts_replica(request, target)
             && !self.is_reuse_blocked(record, target)
-            && self.is_healthy(volume)
+            && self.has_all_copies(volume)
     }
 
     fn start_move(

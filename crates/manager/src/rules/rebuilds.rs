@@ -20,6 +20,8 @@ pub(super) struct Rebuild {
     was_admitted: bool,
     /// The total time for which the replica itself prevented its rebuild.
     failed_duration: Duration,
+    /// The disk had no store of the volume, so the whole copy needs space.
+    pub is_full_copy: bool,
 }
 
 /// For each node, the number of admitted rebuilds that write to it and that may read from it.
@@ -64,6 +66,7 @@ impl Manager {
                 active_at: now,
                 was_admitted: false,
                 failed_duration: Duration::ZERO,
+                is_full_copy: false,
             });
         }
     }
@@ -82,6 +85,7 @@ impl Manager {
     fn select_grace_period(&self, id: VolumeId, disk: DiskId) -> Duration {
         let record = &self.volumes[&id].record;
         match self.get_disk_node(disk).record.is_in_maintenance() {
+            _ if self.lacks_rebuild_space(id, disk) => Duration::ZERO,
             _ if self.disks[&disk].is_reachable() => self.get_replacement_grace(),
             _ if self.is_below_min_replicas(record) => Duration::ZERO,
             true if self.count_copies(record) >= 2 => Duration::MAX,

@@ -43,6 +43,9 @@ impl Manager {
     pub(super) fn reserve_space(&mut self, id: VolumeId, disk: DiskId) {
         let data_bytes = self.volumes[&id].data_bytes;
         self.get_disk_mut(disk).reservations.insert(id, data_bytes);
+        if let Some(rebuild) = self.rebuilds.get_mut(&(id, disk)) {
+            rebuild.is_full_copy = !self.disks[&disk].reports_store(id);
+        }
         self.rank_disk(disk);
     }
 
@@ -63,12 +66,19 @@ impl Manager {
         changed_disks.into_iter().for_each(|id| self.rank_disk(id));
     }
 
-    /// Whether a rebuild has not started, and its disk has filled too far for it to finish.
+    /// Whether the disk of a new replica has filled, or its volume has grown, too far for the rebuild to finish.
     pub(super) fn lacks_rebuild_space(&self, id: VolumeId, disk: DiskId) -> bool {
         self.disks[&disk].report.as_ref().is_some_and(|report| {
             let full_bytes = SpaceLimits::new(&self.options.policy, Some(report)).full_bytes;
-            !report.volumes.contains(&id)
-                && report.available_bytes.saturating_sub(full_bytes) < self.volumes[&id].data_bytes
+            let (volume, rebuild) = (&self.volumes[&id], self.rebuilds.get(&(id, disk)));
+            let missing_bytes = match rebuild {
+                _ if !report.volumes.contains(&id) => volume.data_bytes,
+                Some(rebuild) if rebuild.is_full_copy => {
+                    volume.estimate_missing_bytes(&self.disks[&disk])
+                }
+                _ => 0,
+            };
+            report.available_bytes.saturating_sub(full_bytes) < missing_bytes
         })
     }
 }

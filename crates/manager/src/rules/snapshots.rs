@@ -60,6 +60,18 @@ impl VolumeRecord {
         )))
     }
 
+    /// Fails if the latest intent that failed was a clone that lacked space.
+    fn require_clone_space(&self, clone_name: &str) -> Result<(), ApiError> {
+        if self.membership.no_space_intent != Some(self.membership.failed_intent) {
+            return Ok(());
+        }
+        Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "volume {clone_name} was not created, because a disk of volume {} has no free space; \
+             free some and clone again; `pipevol node delete-orphans` deletes what the attempt has left",
+            self.name
+        )))
+    }
+
     fn set_snapshot_lost(&mut self, id: SnapshotId, is_lost: bool) {
         let Some(snapshot) = self.snapshots.iter().find(|snapshot| snapshot.id == id) else {
             return;
@@ -160,7 +172,9 @@ impl Manager {
             }
             SnapshotAction::Clone { name: clone_name, .. } => {
                 if !self.volume_ids.contains_key(clone_name) {
-                    volume?.record.require_not_lost(name)?;
+                    let record = &volume?.record;
+                    record.require_not_lost(name)?;
+                    record.require_clone_space(clone_name)?;
                 }
                 self.get_creation_outcome(now, clone_name)
             }
@@ -184,7 +198,9 @@ impl Manager {
     fn apply_intent(&mut self, now: Instant, id: VolumeId, intent: Intent, epoch: Epoch) {
         let time_ms = self.get_unix_time_ms(now);
         let has_failed = self.volumes[&id].record.membership.failed_intent == intent.id;
+        let lacks_space = self.volumes[&id].record.membership.no_space_intent == Some(intent.id);
         self.update_volume(id, |record| match intent.action {
+            _ if lacks_space => {}
             IntentAction::ChangeCatalog(CreateSnapshot(refused)) if has_failed => {
                 record.snapshots.retain(|snapshot| snapshot.id != refused);
             }
@@ -208,7 +224,11 @@ impl Manager {
         });
         self.notify_controller(id);
         if let IntentAction::Clone { volume: clone, .. } = intent.action {
-            if has_failed && self.volumes.contains_key(&clone) {
+            let record = self.volumes.get(&clone).map(|volume| &volume.record);
+            // A clone that was recovered before its source is complete, and needs no space.
+            if has_failed
+                && record.is_some_and(|record| !lacks_space || record.clone_source.is_some())
+            {
                 // If this record is old, the clone exists and has data, so its stores stay.
                 self.remove_volume(clone);
             } else {

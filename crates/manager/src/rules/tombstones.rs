@@ -198,13 +198,13 @@ impl Manager {
             self.swept_at < permit.expires_at
                 && (permit.epoch, &permit.members) == (membership.epoch, &membership.healthy_set)
                 && self.disks[&disk].is_usable()
-                && self.is_healthy(volume)
+                && self.has_all_copies(volume)
         })
     }
 
-    /// Whether the volume is healthy, and its controller reports on the current record.
+    /// Whether the volume has all its copies, and its controller reports on the current record.
     fn is_settled(&self, volume: &Volume) -> bool {
-        self.is_healthy(volume)
+        self.has_all_copies(volume)
             && volume.is_serving_from_record()
             && self.nodes[&volume.record.controller].has_applied(volume.assignments_counter)
     }

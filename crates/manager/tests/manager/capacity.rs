@@ -103,6 +103,26 @@ fn queued_rebuild_does_not_start_on_a_disk_that_has_filled_meanwhile() {
 }
 
 #[test]
+fn started_rebuild_moves_on_when_the_data_proves_too_large_for_its_disk() {
+    let policy = ManagerPolicy { rebalancing: false, ..Default::default() };
+    let mut fleet = Fleet::with_policy(1, 2, 2, policy);
+    create_full_volumes(&mut fleet, 2, &[40]);
+    fleet.set_data_bytes("v0", GIB);
+    fleet.add_node("small", NodeRole::Replica, 2);
+    set_space(&mut fleet, "small", 30, 30);
+    fleet.run_seconds(1);
+    fleet.change_node("r0", NodeAction::Remove).unwrap();
+    while fleet.nodes["c0"].rebuilds.is_empty() {
+        fleet.run_step();
+    }
+    fleet.get_node_mut("c0").rebuilds.values_mut().for_each(|end_step| *end_step += 10_000);
+    fleet.set_data_bytes("v0", 40 * GIB);
+    fleet.add_node("large", NodeRole::Replica, 2);
+    fleet.run_seconds(15);
+    assert_eq!([fleet.count_stores("small"), fleet.count_stores("large")], [0, 1]);
+}
+
+#[test]
 fn rebalancing_and_a_drain_do_not_fill_a_new_disk() {
     let mut fleet = Fleet::new(1, 1, 1);
     // Clones share their data on the first disk, and would each take 10 GiB on another.

@@ -169,6 +169,7 @@ fn build_volume_report() -> VolumeReport {
         statistics: Default::default(),
     };
     let status = VolumeStatus {
+        lacks_only_space: false,
         unrecorded_stamp: None,
         snapshots: Vec::new(),
         state: VolumeState::Healthy,

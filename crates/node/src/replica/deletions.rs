@@ -91,6 +91,7 @@ async fn delete_replica(
         }
         disk.directory.witnesses.delete_volume(volume)?;
         disk.directory.disk.delete_volume(volume)?;
+        disk.space_budget.record_unlink();
         // A full disk has room for the marker now.
         unstored_marker.as_ref().map(store_marker);
         disk.refresh_report(&reporter).map(|()| true)

@@ -1,7 +1,7 @@
 //! Measures one disk's free space and inventory, for its stores and for the manager.
 
 use std::io;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,7 @@ use pipevol_api::{DiskFault, DiskReport, EventKind, NodeAgent, NodeEvent, NodeRe
 use pipevol_io::{is_memory_file_system, lock_mutex};
 use pipevol_protocol::VolumeId;
 use pipevol_replication::DirectoryLocks;
-use pipevol_store::{MaintenanceBudget, StoreTuning};
+use pipevol_store::{MaintenanceBudget, SpaceBudget, StoreTuning};
 use tokio::sync::Notify;
 
 use super::data_directory::DataDirectory;
@@ -30,9 +30,9 @@ pub(super) struct DiskMonitor {
     pub directory: DataDirectory,
     pub directory_locks: DirectoryLocks,
     pub maintenance_budget: MaintenanceBudget,
+    pub space_budget: SpaceBudget,
     pub store_tuning: StoreTuning,
     capacity_limit_bytes: Option<u64>,
-    available_bytes: AtomicU64,
     /// What the stores may still write before the next measurement.
     write_budget_bytes: AtomicI64,
     measurement_requested: Notify,
@@ -48,13 +48,15 @@ impl DiskMonitor {
         let mut store_tuning = StoreTuning::default().with_journal(directory.disk.uses_journal());
         store_tuning.unlent_bytes = (!is_memory_file_system(&directory.handle)?)
             .then_some(report.capacity_bytes / UNLENT_CAPACITY_DIVISOR);
+        let space_budget = SpaceBudget::default();
+        space_budget.start_measurement().record_result(report.available_bytes);
         Ok(Self {
             store_tuning,
             directory,
             maintenance_budget: MaintenanceBudget::default(),
             directory_locks: DirectoryLocks::default(),
             capacity_limit_bytes,
-            available_bytes: report.available_bytes.into(),
+            space_budget,
             write_budget_bytes: (get_tolerance_bytes(report.available_bytes) as i64).into(),
             measurement_requested: Notify::new(),
             report: report.into(),
@@ -83,10 +85,6 @@ impl DiskMonitor {
                 entry.fault = fault;
             }
         });
-    }
-
-    pub fn get_available_bytes(&self) -> u64 {
-        self.available_bytes.load(Ordering::Relaxed)
     }
 
     pub fn record_written_bytes(&self, byte_count: usize) {
@@ -124,9 +122,10 @@ impl DiskMonitor {
     /// Blocks.
     pub fn refresh_report(&self, agent: &NodeAgent) -> io::Result<()> {
         let mut report = self.report.lock().expect("a measurement panicked");
+        let measurement = self.space_budget.start_measurement();
         let measured = measure_disk(&self.directory, self.capacity_limit_bytes)?;
         let budget_bytes = get_tolerance_bytes(measured.available_bytes) as i64;
-        self.available_bytes.store(measured.available_bytes, Ordering::Relaxed);
+        measurement.record_result(measured.available_bytes);
         self.write_budget_bytes.store(budget_bytes, Ordering::Relaxed);
         let previous = std::mem::replace(&mut *report, measured);
         let update = |node: &mut NodeReport| {

@@ -143,6 +143,7 @@ impl ReplicaHost {
             staging_ring: monitor.directory.witnesses.staging_ring.clone(),
             cache: self.index_cache.clone(),
             maintenance_budget: monitor.maintenance_budget.clone(),
+            space_budget: monitor.space_budget.clone(),
             directory_locks: monitor.directory_locks.clone(),
             random_seed: rand::random(),
             witness: witness

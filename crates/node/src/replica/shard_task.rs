@@ -125,12 +125,8 @@ impl ShardTask {
         let timer = LinkTimer::for_replica(&self.context, scope);
         let entry = LinkEntry { link, timer, has_buffered_frames: false, close_deadline: None };
         self.links.insert(self.last_link_id, entry);
-        self.report_available_bytes(now);
+        self.shard.handle_space_change(now);
         self.shard.handle_request(now, self.last_link_id, frame);
-    }
-
-    fn report_available_bytes(&mut self, now: Instant) {
-        self.shard.set_available_bytes(now, self.monitor.get_available_bytes());
     }
 
     fn receive_requests(&mut self) {
@@ -226,7 +222,7 @@ impl Task for ShardTask {
     fn handle_message(&mut self, now: Instant, message: ShardMessage) {
         match message {
             ShardMessage::AddLink(stream, frame) => self.add_link(now, stream, *frame),
-            ShardMessage::Refresh => self.report_available_bytes(now),
+            ShardMessage::Refresh => self.shard.handle_space_change(now),
             ShardMessage::Inspect => self.shard.inspect_store(now),
             ShardMessage::CloseLinks => {
                 std::mem::take(&mut self.links)

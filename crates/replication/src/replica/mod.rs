@@ -14,7 +14,7 @@ use pipevol_protocol::{
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
 use pipevol_store::staging::StagingRing;
-use pipevol_store::{IndexCache, MaintenanceBudget, Store, StoreEvent, StoreTuning};
+use pipevol_store::{IndexCache, MaintenanceBudget, SpaceBudget, Store, StoreEvent, StoreTuning};
 
 use self::continuity::ContinuityTracker;
 pub use self::continuity::Witness;
@@ -34,6 +34,7 @@ pub struct ReplicaShardConfig {
     pub cache: IndexCache,
     pub staging_ring: Option<StagingRing>,
     pub maintenance_budget: MaintenanceBudget,
+    pub space_budget: SpaceBudget,
     pub directory_locks: DirectoryLocks,
     pub random_seed: u64,
     /// The last value of [`ReplicaAction::RecordWitness`], unless the host has rebooted since.
@@ -94,7 +95,6 @@ pub struct ReplicaShard {
     directory_lock: Option<DirectoryLock>,
     /// The target directories of the unfinished `Clone` requests, by store tag.
     clone_locks: BTreeMap<Tag, DirectoryLock>,
-    available_bytes: Option<u64>,
     /// Valid while the store is recovered. The store's own fence lags while a `SetFence` is queued.
     accepted_fence: Fence,
     /// The epoch of the fence before that one.
@@ -122,7 +122,6 @@ impl ReplicaShard {
             disk_request_count: 0,
             directory_lock: None,
             clone_locks: BTreeMap::new(),
-            available_bytes: None,
             accepted_fence: Fence::default(),
             previous_epoch: Epoch::default(),
             session: None,
@@ -181,11 +180,10 @@ impl ReplicaShard {
         self.unlock_abandoned_clones();
     }
 
-    /// Reports the free space of the host file system.
-    pub fn set_available_bytes(&mut self, now: Instant, available_bytes: u64) {
-        self.available_bytes = Some(available_bytes);
+    /// Call this after each measurement of [`ReplicaShardConfig::space_budget`].
+    pub fn handle_space_change(&mut self, now: Instant) {
         if let Some(store) = &mut self.store {
-            store.set_available_bytes(now, available_bytes);
+            store.handle_space_change(now);
         }
     }
 

@@ -84,15 +84,13 @@ impl ReplicaShard {
             discards_damaged,
             random_seed: self.config.random_seed,
             maintenance_budget: self.config.maintenance_budget.clone(),
+            space_budget: self.config.space_budget.clone(),
             staging_ring: self.config.staging_ring.clone(),
             witness: self.continuity.get_witness().get_held(),
         };
         // Recovery publishes the summary.
         self.inspector.cancel_inspection();
         self.store = Some(Store::open(options, now));
-        if let Some(available_bytes) = self.available_bytes {
-            self.set_available_bytes(now, available_bytes);
-        }
         Ok(())
     }
 

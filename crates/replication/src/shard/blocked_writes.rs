@@ -1,9 +1,10 @@
-//! Lets a trim or a catalog change pass the sequenced writes that wait for space on a full member.
+//! Ends the writes, repairs and clones that wait for space on a full member. Trims, catalog changes, scans
+//! and the reads of their blocks wait behind them.
 //!
 //! Mutations take effect in sequence order, so only a new epoch can do that. Its open drops the waiting
 //! writes on each member, and its reconciliation undoes them on the members that had the space.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{Mutation, OperationError, ShardState};
 
@@ -18,25 +19,39 @@ fn is_write(mutation: &Mutation) -> bool {
 }
 
 impl ShardController {
-    /// See [`crate::exchange::ShardStatus::has_blocked_trim`].
-    pub(super) fn has_blocked_trim(&self, now: Instant) -> bool {
+    /// Whether a change that a new epoch would drop has waited for space for `timeout`.
+    pub(super) fn has_blocked_change(&self, now: Instant, timeout: Duration) -> bool {
         let committed = self.log.committed_sequence();
         let is_blocked = |peer: &Peer| {
-            let link = peer.get_open_link().filter(|_| peer.is_full && peer.held == committed);
-            // The delay of its eviction starts with the suspicion, however long the write has waited.
-            link.zip(peer.suspicion.as_ref()).is_some_and(|(link, suspicion)| {
-                link.write_progress_at.max(suspicion.since) + BLOCKED_WRITE_TIMEOUT <= now
-            })
+            let link = peer.get_open_link().filter(|_| peer.held == committed);
+            let Some((link, blocked_since)) = link.zip(peer.blocked_since) else { return false };
+            // A new epoch repeats every mutation but the writes, and takes log space itself.
+            let is_droppable = !peer.lacks_log_space
+                || self.log.iter_after(committed).next().is_some_and(is_write);
+            is_droppable && link.write_progress_at.max(blocked_since) + timeout <= now
         };
-        let mut mutations = self.log.iter_after(committed);
-        let mut queued = self.queued_changes.iter().map(|queued| &queued.change);
         self.phase == Phase::Serving
             // A new epoch would repeat the writes up to `replay_end`, which may be acknowledged.
             && committed >= self.replay_end
             && self.replicas.iter_required().any(is_blocked)
-            && mutations.next().is_some_and(is_write)
-            && (!mutations.all(is_write)
+    }
+
+    /// See [`crate::exchange::ShardStatus::has_blocked_trim`].
+    pub(super) fn has_blocked_trim(&self, now: Instant) -> bool {
+        let mut queued = self.queued_changes.iter().map(|queued| &queued.change);
+        self.has_blocked_change(now, BLOCKED_WRITE_TIMEOUT)
+            && (!self.log.iter_after(self.log.committed_sequence()).all(is_write)
                 || queued.any(|change| matches!(change, Change::Whole(Mutation::Trim(_)))))
+    }
+
+    /// See [`crate::exchange::ShardStatus::lacks_undo_space`].
+    pub(super) fn lacks_undo_space(&self) -> bool {
+        let committed = self.log.committed_sequence();
+        self.replicas.iter_required().any(|peer| peer.lacks_repair_space && peer.held > committed)
+    }
+
+    pub(super) fn lacks_log_space(&self) -> bool {
+        self.replicas.iter_required().any(|peer| peer.lacks_log_space)
     }
 
     /// As [`Self::suspend`], but the unacknowledged writes fail, and the next epoch does not repeat them.

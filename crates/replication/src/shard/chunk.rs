@@ -319,6 +319,13 @@ impl Chunk {
                 }
                 State::Waiting { until: context.now }
             }
+            // The remaining rounds go to the other members.
+            Correction::CopyVersions(_)
+                if self.mode == Mode::Repair
+                    && context.replicas.defer_repair_if_exhausted(target) =>
+            {
+                State::Waiting { until: context.now }
+            }
             Correction::CopyVersions(mut differences) => {
                 live_mutations.iter().for_each(|live| live.exclude_from(&mut differences));
                 let members = context.replicas.list_member_links().unwrap_or_default();

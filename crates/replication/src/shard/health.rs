@@ -7,8 +7,8 @@
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    Continuity, DiskId, OpenedShard, Progress, Refusal, ReplicaStatistics, Request, StoreError,
-    StoreRequest,
+    Continuity, DiskId, OpenedShard, Progress, Refusal, ReplicaStatistics, Request, SpaceShortage,
+    StoreError, StoreRequest,
 };
 use smallvec::SmallVec;
 
@@ -21,9 +21,10 @@ use crate::exchange::{
 };
 use crate::lineage::get_rank;
 use crate::timing::{
-    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, CANDIDATE_PING_INTERVAL, DEAD_TIMEOUT,
-    DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL,
-    MIN_REDIAL_INTERVAL, SLOW_TIMEOUT, STATUS_INTERVAL, TAKEOVER_MEMBER_TIMEOUT,
+    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, BLOCKED_CHANGE_TIMEOUT, CANDIDATE_PING_INTERVAL,
+    DEAD_TIMEOUT, DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL,
+    MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT, STATUS_INTERVAL,
+    TAKEOVER_MEMBER_TIMEOUT,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -164,6 +165,7 @@ impl ShardController {
         let is_active = is_recent(self.last_request_at, now, STATUS_INTERVAL)
             || self.has_waiting_request()
             || suspected_at.is_some()
+            || self.jobs.is_cloning()
             || self.replicas.peers.iter().any(|peer| peer.role != Role::Member);
         self.send_pings(now, is_active, suspected_at);
         if suspected_at.is_some() {
@@ -233,7 +235,14 @@ impl ShardController {
             members: self.replicas.iter_members().map(|peer| peer.disk).collect(),
             sole_durable_member: self.find_sole_durable_member(),
             has_restored_writes: self.has_restored_writes(),
+            has_blocked_change: self.has_blocked_change(now, BLOCKED_CHANGE_TIMEOUT),
             has_blocked_trim: self.has_blocked_trim(now),
+            lacks_undo_space: self.lacks_undo_space(),
+            has_exhausted_member: self
+                .replicas
+                .iter_members()
+                .any(|peer| peer.shortage >= SpaceShortage::Exhausted),
+            lacks_log_space: self.lacks_log_space(),
             peers: peers.collect(),
         };
         if status != self.reported_status {
@@ -274,7 +283,7 @@ impl ShardController {
             false => Some(link.dialed_at),
         };
         // A full store holds its changes until it has space, and still serves reads.
-        if peer.is_full {
+        if peer.is_waiting_for_space() {
             return [link_start, None, None, None, None];
         }
         let write_start = (!link.unheld_frames.is_empty()).then_some(link.write_progress_at);
@@ -355,7 +364,9 @@ impl ShardController {
 
     /// Whether a reconciliation would finish sooner without `peer`, which waits for space.
     fn is_blocked_by_full_disk(&self, now: Instant, peer: &Peer) -> bool {
-        let Some(link) = peer.get_open_link().filter(|_| peer.is_full) else { return false };
+        let Some(link) = peer.get_open_link().filter(|_| peer.is_waiting_for_space()) else {
+            return false;
+        };
         let is_dispensable = peer.role == Role::Target
             || self.replicas.peers.iter().filter(|other| !other.is_full).count() >= 2;
         is_dispensable
@@ -398,7 +409,7 @@ impl ShardController {
     }
 
     /// Asks members for a sync while another's disk is in doubt. An idle member has no wait that could
-    /// show that it shares the stall.
+    /// show that it shares the stall. It also asks during a clone, whose own timeout is long.
     fn send_probes(&mut self, now: Instant) {
         for index in 0..self.replicas.peers.len() {
             let Some(link) = self.replicas.peers[index].get_member_link() else { continue };
@@ -413,8 +424,15 @@ impl ShardController {
                         && !is_recent(link.answered_probe_at, now, DISK_PROBE_INTERVAL))
             };
             let disk = self.replicas.peers[index].disk;
+            let is_due = self.jobs.is_cloning()
+                && !is_recent(link.answered_probe_at, now, DISK_PROBE_INTERVAL);
             if link.pending_probe_at.is_none()
-                && self.replicas.iter_required().filter(|other| other.disk != disk).any(needs_probe)
+                && (is_due
+                    || self
+                        .replicas
+                        .iter_required()
+                        .filter(|other| other.disk != disk)
+                        .any(needs_probe))
             {
                 let id = link.id;
                 self.replicas
@@ -486,7 +504,7 @@ impl ShardController {
             };
             // A full store completes no sync of the changes that wait for space.
             let has_disk_progress = !needs_disk_probe
-                || other.is_full
+                || other.is_waiting_for_space()
                 || link.answered_probe_at >= Some(suspicion.since);
             if is_usable && has_disk_progress && link.answered_ping_at >= suspicion.since {
                 responsive.push(other.disk);

@@ -170,7 +170,7 @@ impl JobTable {
         self.jobs.iter().filter(|(_, job)| job.get_purpose() == Some(expected)).count()
     }
 
-    fn is_cloning(&self) -> bool {
+    pub fn is_cloning(&self) -> bool {
         let mut jobs = self.jobs.iter().map(|(_, job)| job);
         jobs.any(|job| matches!(job, Job::Broadcast { broadcast: Broadcast::Clone { .. }, .. }))
     }

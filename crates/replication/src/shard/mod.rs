@@ -318,6 +318,9 @@ impl ShardController {
             self.jobs.request_urgent_scrub();
         }
         peer.record_progress(now, progress);
+        if !peer.lacks_repair_space && std::mem::take(&mut peer.has_deferred_repair) {
+            self.jobs.request_urgent_scrub();
+        }
     }
 
     fn handle_query_reply(

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{BlockIndex, DiskId, Progress, ReplicaLatencies, Sequence, ShardState};
+use pipevol_protocol::{
+    BlockIndex, DiskId, Progress, ReplicaLatencies, Sequence, ShardState, SpaceShortage,
+};
 
 use super::confirmation::Round;
 use super::failure_detector::{FailureDetector, WaitKind, Waits};
@@ -40,6 +42,12 @@ pub(super) struct Peer {
     pub held: Sequence,
     pub durable: Sequence,
     pub is_full: bool,
+    pub shortage: SpaceShortage,
+    /// Since when `shortage` is [`SpaceShortage::BlockedChange`].
+    pub blocked_since: Option<Instant>,
+    pub lacks_log_space: bool,
+    pub lacks_repair_space: bool,
+    pub has_deferred_repair: bool,
     pub used_bytes: u64,
     pub latencies: ReplicaLatencies,
     /// The round of the latest answered ping.
@@ -135,6 +143,11 @@ impl Peer {
             held: Sequence(0),
             durable: Sequence(0),
             is_full: false,
+            shortage: SpaceShortage::None,
+            blocked_since: None,
+            lacks_log_space: false,
+            lacks_repair_space: false,
+            has_deferred_repair: false,
             used_bytes: 0,
             latencies: ReplicaLatencies::default(),
             confirmed_round: Round(0),
@@ -161,6 +174,10 @@ impl Peer {
         self.get_open_link().filter(|_| self.role == Role::Member)
     }
 
+    pub fn is_waiting_for_space(&self) -> bool {
+        self.shortage >= SpaceShortage::BlockedRequest
+    }
+
     pub fn has_stalled_disk(&self) -> bool {
         // A ping to a paused process can be somewhat younger than its oldest request.
         let answers_pings =
@@ -180,6 +197,11 @@ impl Peer {
         }
         (self.held, self.durable) = (progress.held.sequence, progress.durable.sequence);
         (self.is_full, self.used_bytes) = (progress.space.is_full, progress.space.used_bytes);
+        (self.shortage, self.lacks_log_space) =
+            (progress.space.shortage, progress.space.lacks_log_space);
+        self.lacks_repair_space = progress.space.lacks_repair_space;
+        self.blocked_since = (self.shortage == SpaceShortage::BlockedChange)
+            .then(|| self.blocked_since.unwrap_or(now));
         self.damage_count = progress.damage_count;
         if let Some((_, sent_at)) = link.timed_write.take_if(|(last, _)| *last <= self.held) {
             self.latencies.write.record_sample(now - sent_at);

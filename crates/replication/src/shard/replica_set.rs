@@ -106,6 +106,15 @@ impl ReplicaSet {
         }
     }
 
+    /// Returns whether the replica must be sent no repair: one that waited for space would hold back
+    /// every trim. A scrub follows when it has space again.
+    pub fn defer_repair_if_exhausted(&mut self, link: LinkId) -> bool {
+        let Some(index) = self.find_by_link(link) else { return false };
+        let peer = &mut self.peers[index];
+        peer.has_deferred_repair = peer.lacks_repair_space;
+        peer.has_deferred_repair
+    }
+
     pub fn iter_required(&self) -> impl Iterator<Item = &Peer> {
         self.peers.iter().filter(|peer| peer.is_required())
     }

@@ -77,7 +77,10 @@ impl ShardController {
             if queued.requester.export != self.replicas.outbox.policy.writer_export {
                 return self.queued_changes.push_front(queued);
             }
-            if is_full && !matches!(queued.change, Change::Whole(Mutation::Trim(_))) {
+            if is_full
+                && (self.lacks_log_space()
+                    || !matches!(queued.change, Change::Whole(Mutation::Trim(_))))
+            {
                 let policy = &self.replicas.outbox.policy;
                 let has_space = |disk| {
                     let mut peers = self.replicas.peers.iter();

@@ -139,9 +139,11 @@ impl VolumeController {
             }
         }
         self.advance_intent(now);
-        let has_blocked_trim =
-            self.context.shard_statuses.iter().any(|status| status.has_blocked_trim);
-        self.has_probed_manager &= has_blocked_trim;
+        let statuses = self.context.shard_statuses.iter();
+        let may_evict = statuses.clone().any(|status| status.lacks_undo_space);
+        let has_blocked_change = (statuses.clone())
+            .any(|status| status.has_blocked_trim || (status.has_blocked_change && !may_evict));
+        self.has_probed_manager &= has_blocked_change;
         if !self.context.committer.is_idle() {
             return;
         }
@@ -150,7 +152,7 @@ impl VolumeController {
             self.take_over_again(now);
             return self.advance(now);
         }
-        if has_blocked_trim {
+        if has_blocked_change {
             return self.drop_blocked_writes(now);
         }
         let (membership, salvage_count) =
@@ -175,6 +177,7 @@ impl VolumeController {
             return self.propose_change(now, |_| {});
         }
         tracing::debug!("new epoch drops the writes that wait for space");
+        self.blocked_intent = self.intent.as_ref().map(|intent| intent.id);
         self.context.broadcast_command(Command::SuspendWithoutWrites);
         self.take_over_again(now);
         self.advance(now);
@@ -303,11 +306,12 @@ impl VolumeController {
         );
     }
 
-    fn iter_working_members(&self) -> impl Iterator<Item = &ReplicaSpec> {
+    /// A full member has every write, and serves reads.
+    pub(super) fn iter_working_members(&self) -> impl Iterator<Item = &ReplicaSpec> {
         self.context.spec.replicas.iter().filter(|replica| {
             !replica.directive.is_lost()
                 && self.context.committer.is_member(replica.disk)
-                && self.find_failure(replica.disk).is_none()
+                && matches!(self.find_failure(replica.disk), None | Some(Failure::Full))
         })
     }
 

@@ -20,7 +20,7 @@ enum NextStep {
 }
 
 pub(super) struct RunningIntent {
-    id: IntentId,
+    pub id: IntentId,
     next_step: NextStep,
     pub sequenced_count: u16,
     pub durable_count: u16,
@@ -61,7 +61,15 @@ impl VolumeController {
     }
 
     fn start_intent(&mut self, now: Instant, Intent { id, action }: Intent) {
-        match find_refusal_reason(&self.context.shard_statuses, action) {
+        let statuses = &self.context.shard_statuses;
+        // A clone that waited for space would hold back the snapshot deletions that free some.
+        let lacks_space = matches!(action, IntentAction::Clone { .. })
+            && (self.blocked_intent == Some(id)
+                || statuses.iter().any(|status| status.has_exhausted_member));
+        let space_reason = lacks_space.then_some("a member's disk has no free space");
+        match space_reason.or_else(|| find_refusal_reason(statuses, action)) {
+            // A running intent would stop the rebuild that moves the member to another disk.
+            None if statuses.iter().any(|status| status.lacks_log_space) => {}
             None => {
                 let (command, next_step) =
                     plan_first_step(&self.context.shard_statuses, id, action);
@@ -73,6 +81,7 @@ impl VolumeController {
                 tracing::warn!(volume = %self.context.spec.id, ?action, reason, "refused an intent");
                 self.propose_change(now, |membership| {
                     (membership.completed_intent, membership.failed_intent) = (id, id);
+                    membership.no_space_intent = lacks_space.then_some(id);
                 });
             }
             Some(_) => {}

@@ -22,8 +22,8 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
     CatalogChange, CommitOutcome, CommitRequest, DiskId, EncodedRecordCopy, ExportId, IntentAction,
-    Membership, OwnerId, RecordCopy, ReplicaDirective, ReplicaSpec, ShardIndex, SnapshotId,
-    VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
+    IntentId, Membership, OwnerId, RecordCopy, ReplicaDirective, ReplicaSpec, ShardIndex,
+    SnapshotId, VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
 };
 pub use queries::VerifyError;
 pub use writer::HostEvidence;
@@ -83,10 +83,12 @@ pub struct VolumeController {
     damage_event_times: BTreeMap<VolumeEventKind, Instant>,
     has_reported_outage: bool,
     has_full_member: bool,
-    /// A commit was proposed since a shard first reported a blocked trim.
+    /// A commit was proposed since a shard first reported a blocked change.
     has_probed_manager: bool,
     /// When a commit that had waited last removed a working member.
     late_removal_at: Option<Instant>,
+    /// The intent that was running when a new epoch last dropped such changes.
+    blocked_intent: Option<IntentId>,
 }
 
 impl VolumeController {
@@ -114,6 +116,7 @@ impl VolumeController {
             has_full_member: false,
             has_probed_manager: false,
             late_removal_at: None,
+            blocked_intent: None,
         };
         controller.advance(now);
         controller

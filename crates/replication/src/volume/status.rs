@@ -41,6 +41,7 @@ impl VolumeController {
         VolumeStatus {
             state,
             reason,
+            lacks_only_space: state == VolumeState::Degraded && self.has_all_copies(),
             outage: self.find_replica_outage(),
             revision: self.context.committer.membership.revision,
             unrecorded_stamp: self.context.find_unrecorded_stamp(),
@@ -161,6 +162,12 @@ impl VolumeController {
 
     fn is_member_dead(&self, disk: DiskId) -> bool {
         !matches!(self.find_failure(disk), None | Some(Failure::Slow | Failure::Full))
+    }
+
+    fn has_all_copies(&self) -> bool {
+        let members = &self.context.committer.membership.healthy_set;
+        self.context.spec.count_copies(members) >= self.context.spec.replica_count.into()
+            && self.iter_working_members().count() == members.len()
     }
 
     fn describe_degradation(&self) -> Option<String> {

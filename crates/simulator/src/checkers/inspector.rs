@@ -155,6 +155,7 @@ impl Inspector<'_> {
             tuning,
             cache,
             maintenance_budget: Default::default(),
+            space_budget: Default::default(),
             discards_damaged: false,
             random_seed: 0,
             staging_ring,

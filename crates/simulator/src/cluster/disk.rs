@@ -53,7 +53,7 @@ pub struct DiskImage {
     pub(super) deallocated_slots: BTreeSet<SlotAddress>,
     /// Likewise the logs, until their next allocation.
     pub(super) deallocated_logs: BTreeSet<(ShardKey, FileId)>,
-    /// A write to such a slot or log has got `ENOSPC` since the free space was last set.
+    /// A write to such a slot, or to a log with two such copies, has got `ENOSPC` since the free space was last set.
     pub(crate) lacks_deallocated_space: bool,
     /// The blocks whose writes have started and not succeeded.
     unwritten_blocks: BTreeMap<SlotAddress, Checksum>,
@@ -84,9 +84,11 @@ impl DiskImage {
             }
             (DiskOperation::Write { file, .. }, Err(DiskError::NoSpace)) => {
                 let slots = list_written_slots(request);
-                self.lacks_deallocated_space |=
-                    self.deallocated_logs.contains(&(request.key, *file))
-                        || slots.iter().any(|(slot, _)| self.deallocated_slots.contains(slot));
+                let other_copy = FileId { number: file.number ^ 2, ..*file };
+                self.lacks_deallocated_space |= [*file, other_copy]
+                    .iter()
+                    .all(|file| self.deallocated_logs.contains(&(request.key, *file)))
+                    || slots.iter().any(|(slot, _)| self.deallocated_slots.contains(slot));
             }
             _ => {}
         }

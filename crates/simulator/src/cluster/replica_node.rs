@@ -9,7 +9,7 @@ use pipevol_replication::{
     DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
 };
 use pipevol_store::staging::StagingRing;
-use pipevol_store::{IndexCache, MaintenanceBudget};
+use pipevol_store::{IndexCache, MaintenanceBudget, SpaceBudget};
 use pipevol_supervision::StoreInventory;
 use rand::Rng;
 
@@ -38,6 +38,7 @@ pub(super) struct ReplicaProcess {
 
     cache: IndexCache,
     maintenance_budget: MaintenanceBudget,
+    space_budget: SpaceBudget,
     directory_locks: DirectoryLocks,
     shards: BTreeMap<ShardKey, ReplicaShard>,
     /// The route to the controller of each link.
@@ -66,6 +67,7 @@ impl ReplicaNode {
 
             cache: IndexCache::new(context.config.index_cache_bytes),
             maintenance_budget: MaintenanceBudget::default(),
+            space_budget: SpaceBudget::default(),
             directory_locks: DirectoryLocks::default(),
             shards: BTreeMap::new(),
             links: BTreeMap::new(),
@@ -175,6 +177,7 @@ impl ReplicaNode {
                 cache: process.cache.clone(),
                 staging_ring: self.staging_rings.get(&self.disk.image.id).cloned(),
                 maintenance_budget: process.maintenance_budget.clone(),
+                space_budget: process.space_budget.clone(),
                 directory_locks: process.directory_locks.clone(),
                 random_seed: context.environment.random.random(),
                 witness: self
@@ -191,7 +194,9 @@ impl ReplicaNode {
         let Some(shard) = process.shards.get_mut(&key) else { return };
         let Context { environment, checkers, .. } = context;
         let (now, disk) = (environment.read_clock(self.node), self.disk.image.id);
-        shard.set_available_bytes(now, self.disk.image.files.get_available_bytes());
+        let available_bytes = self.disk.image.files.get_available_bytes();
+        process.space_budget.start_measurement().record_result(available_bytes);
+        shard.handle_space_change(now);
         if process.is_stopping {
             shard.stop(now);
         }
@@ -278,6 +283,7 @@ impl ReplicaNode {
         for key in files.list_directories().into_iter().filter(|key| key.volume == volume) {
             files.delete_directory(key);
         }
+        self.process.iter().for_each(|process| process.space_budget.record_unlink());
     }
 }
 

@@ -5,6 +5,7 @@ mod damage_recovery;
 mod data_loss;
 mod data_path;
 mod erasure;
+mod exhausted_disks;
 mod failed_exports;
 mod fencing;
 mod full_disks;

@@ -64,6 +64,8 @@ struct Batch {
 #[derive(Default)]
 pub struct Log {
     open: OpenBatch,
+    /// It waits for space in the log, and every later mutation waits for it.
+    pub pending_record_copy: Option<Bytes>,
     /// Absent during recovery, and on a disk without a ring.
     pub staging: Option<(StagingRing, StoreId)>,
     pub writeback: Writeback,

@@ -28,6 +28,10 @@ impl OpenBatch {
         self.record.is_empty()
     }
 
+    pub fn get_record_bytes(&self) -> usize {
+        self.record.len()
+    }
+
     pub fn is_full(&self) -> bool {
         self.switches_log
             || self.record.len() >= RECORD_BYTES

@@ -1,6 +1,7 @@
 //! Allocation and release of slots and index pages.
 
 pub mod bitmap;
+pub mod budget;
 pub mod loan;
 pub mod monitor;
 pub mod pages;

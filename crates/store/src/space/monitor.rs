@@ -1,8 +1,15 @@
-//! Tracks the host's free space between reports, and decides when the store is full.
+//! Charges the store's growth to the disk's budget, and decides when the store is full.
 
+use super::budget::{SpaceBudget, SpaceCharge};
 use super::loan::SpaceLoan;
 use crate::StoreTuning;
 use crate::slot::SLOT_BYTES;
+
+/// No client write takes the last part of [`StoreTuning::full_reserve_bytes`], which is that divided by
+/// this. The checkpoints that free space need it.
+const METADATA_RESERVE_DIVISOR: u64 = 4;
+/// Likewise for repairs.
+const REPAIR_RESERVE_DIVISOR: u64 = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pressure {
@@ -29,10 +36,13 @@ pub struct LoanSlots {
     pub kept_count: u64,
 }
 
-#[derive(Default)]
 pub struct SpaceMonitor {
-    /// The reported bytes, plus what the store had grown by before the report.
-    growth_limit_bytes: Option<u64>,
+    /// The growth whose writes have not completed.
+    charge: SpaceCharge,
+    charged_slot_count: u64,
+    /// Preallocated space that has been charged, and that the next growth uses.
+    pub preallocated_bytes: u64,
+    observed_unlink_count: u64,
     /// A checkpoint may rewrite the whole index before it frees any of it.
     pub index_bytes: u64,
     pub pressure: Pressure,
@@ -41,8 +51,43 @@ pub struct SpaceMonitor {
 }
 
 impl SpaceMonitor {
-    pub fn set_available_bytes(&mut self, available_bytes: u64, growth_slots: u64) {
-        self.growth_limit_bytes = Some(available_bytes.saturating_add(growth_slots * SLOT_BYTES));
+    pub fn new(budget: SpaceBudget) -> Self {
+        let (charged_slot_count, index_bytes, pressure, loan, lending) = Default::default();
+        let (observed_unlink_count, charge) = (budget.get_unlink_count(), SpaceCharge::new(budget));
+        Self {
+            charge,
+            charged_slot_count,
+            preallocated_bytes: 0,
+            observed_unlink_count,
+            index_bytes,
+            pressure,
+            loan,
+            lending,
+        }
+    }
+
+    pub fn get_budget(&self) -> &SpaceBudget {
+        &self.charge.budget
+    }
+
+    /// `growth_slots` is the store's total. At most `unwritten_slots` of them are not on the disk yet.
+    pub fn charge_growth(&mut self, growth_slots: u64, unwritten_slots: u64) {
+        let previous_count = std::mem::replace(&mut self.charged_slot_count, growth_slots);
+        let growth_bytes = (growth_slots - previous_count) * SLOT_BYTES;
+        self.charge.add_bytes(growth_bytes.saturating_sub(self.preallocated_bytes));
+        self.preallocated_bytes = self.preallocated_bytes.saturating_sub(growth_bytes);
+        self.charge.settle_excess(unwritten_slots * SLOT_BYTES);
+    }
+
+    /// The bytes that client writes may still take.
+    pub fn get_writable_bytes(&self, tuning: &StoreTuning) -> u64 {
+        let available_bytes = self.get_budget().get_available_bytes().unwrap_or(u64::MAX);
+        available_bytes.saturating_sub(tuning.full_reserve_bytes / METADATA_RESERVE_DIVISOR)
+    }
+
+    pub fn lacks_repair_space(&self, tuning: &StoreTuning) -> bool {
+        let min_bytes = tuning.full_reserve_bytes / REPAIR_RESERVE_DIVISOR;
+        self.get_budget().get_available_bytes().is_some_and(|bytes| bytes < min_bytes)
     }
 
     pub fn get_loan_slots(&self) -> LoanSlots {
@@ -54,9 +99,9 @@ impl SpaceMonitor {
     }
 
     /// Returns whether the store should return space.
-    pub fn update_pressure(&mut self, growth_slots: u64, tuning: &StoreTuning) -> bool {
-        let Some(growth_limit_bytes) = self.growth_limit_bytes else { return false };
-        let available_bytes = growth_limit_bytes.saturating_sub(growth_slots * SLOT_BYTES);
+    pub fn update_pressure(&mut self, tuning: &StoreTuning) -> bool {
+        let Some(available_bytes) = self.get_budget().get_available_bytes() else { return false };
+        let unlink_count = self.get_budget().get_unlink_count();
         let mut full_bytes = tuning.full_reserve_bytes + self.index_bytes;
         if self.pressure == Pressure::Full {
             full_bytes += tuning.full_reserve_bytes / 16;
@@ -74,5 +119,6 @@ impl SpaceMonitor {
         let lending = if pressure == Pressure::Normal { lending } else { Lending::Recalled };
         (std::mem::replace(&mut self.lending, lending) > lending)
             | (std::mem::replace(&mut self.pressure, pressure) < pressure)
+            | (std::mem::replace(&mut self.observed_unlink_count, unlink_count) < unlink_count)
     }
 }

@@ -19,7 +19,7 @@ pub async fn observe_files(context: &Context, files: &[FileInfo]) {
             FileKind::Index => context.pages.borrow_mut().observe_file(info),
             FileKind::Journal => {}
             FileKind::Manifest | FileKind::Log => {
-                context.metadata_files.borrow_mut().extend_file(info.file, info.size_bytes);
+                context.metadata_files.borrow_mut().observe_file(info);
             }
         }
         context.scheduler.charge_work(30).await;
@@ -86,6 +86,9 @@ async fn remove_segments(context: &Context, numbers: &[usize]) -> Result<()> {
     start_spare_release(context, numbers).await;
     let files = numbers.iter().map(|number| build_file_id(FileKind::Segment, *number));
     context.directory().remove_files(&files.collect::<Vec<_>>()).await?;
+    if numbers.iter().any(|number| context.slots.borrow().segments[*number].is_shared) {
+        context.space.borrow().get_budget().record_unlink();
+    }
     numbers.iter().for_each(|number| context.slots.borrow_mut().reset_segment(*number));
     Ok(())
 }
@@ -109,6 +112,7 @@ pub(super) async fn start_release(context: &Context, numbers: &[usize]) {
         .for_each(|number| context.slots.borrow_mut().segments[*number].is_releasing = true);
     context.slots.borrow_mut().close_unwritable_segments();
     context.scheduler.wait_until(|| !context.is_running(Job::SlotReserve)).await;
+    context.space.borrow_mut().preallocated_bytes = 0;
     numbers.iter().for_each(|number| context.slots.borrow_mut().segments[*number].allocated = 0..0);
 }
 

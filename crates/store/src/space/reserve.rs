@@ -1,5 +1,6 @@
 //! Allocates host space ahead of the slot allocator, because only a write that has its space is staged.
 
+use super::budget::SpaceCharge;
 use super::monitor::Pressure;
 use super::release::{build_punch, start_release};
 use crate::Result;
@@ -45,10 +46,15 @@ pub async fn extend_slot_reserve(context: &Context, slot_count: u32) -> Result<(
     while let Some((number, offsets)) = find_range() {
         let file = build_file_id(FileKind::Segment, number);
         let (offset, length) = to_byte_range(&offsets);
+        let mut charge = SpaceCharge::new(context.space.borrow().get_budget().clone());
+        let growth_bytes = context.slots.borrow().segments[number].estimate_growth_bytes(&offsets);
+        charge.add_bytes(growth_bytes);
+        context.space.borrow_mut().preallocated_bytes += growth_bytes;
         let request =
             context.directory().start_request(DiskOperation::Allocate { file, offset, length });
         if request.await.is_err() {
             tracing::debug!("store cannot allocate space for its next writes");
+            context.space.borrow_mut().preallocated_bytes = 0;
             break;
         }
         context.slots.borrow_mut().segments[number].record_allocation(offsets);

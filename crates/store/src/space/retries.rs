@@ -6,8 +6,11 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use foldhash::fast::FixedState;
 
 use crate::disk::{
-    DiskError, DiskOperation, DiskRequest, DiskRequestId, DiskResult, FileId, FileKind,
+    DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileId, FileKind,
 };
+
+/// A disk that has refused no request for this many retry intervals may hang.
+const MAX_UNANSWERED_RETRY_COUNT: u32 = 10;
 
 #[derive(Default)]
 pub struct SpaceRetries {
@@ -18,11 +21,20 @@ pub struct SpaceRetries {
     /// The blocked requests that are not in flight.
     waiting: VecDeque<DiskRequestId>,
     released_count: usize,
+    unanswered_retry_count: u32,
+    /// A copy of the log that has lost its reserve. Until its next allocation, a write to it that lacks
+    /// space is skipped, which leaves the record in the other copy only.
+    pub optional_file: Option<FileId>,
 }
 
 impl SpaceRetries {
     pub fn is_blocked(&self) -> bool {
         !self.blocked.is_empty()
+    }
+
+    /// Whether a request is blocked, and the disk still answers its retries.
+    pub fn has_recent_refusal(&self) -> bool {
+        self.is_blocked() && self.unanswered_retry_count <= MAX_UNANSWERED_RETRY_COUNT
     }
 
     pub fn iter_blocked(&self) -> impl Iterator<Item = DiskRequestId> {
@@ -46,7 +58,14 @@ impl SpaceRetries {
 
     /// Returns `None` if the request will be repeated.
     pub fn filter_result(&mut self, id: DiskRequestId, result: DiskResult) -> Option<DiskResult> {
-        if matches!(result, Err(DiskError::NoSpace)) && self.requests.contains_key(&id) {
+        if matches!(result, Err(DiskError::NoSpace))
+            && let Some(request) = self.requests.get(&id)
+        {
+            if matches!(request.operation, DiskOperation::Write { file, .. } if Some(file) == self.optional_file)
+            {
+                return self.filter_result(id, Ok(DiskOutput::Done));
+            }
+            self.unanswered_retry_count = 0;
             self.blocked.insert(id);
             self.waiting.push_back(id);
             return None;
@@ -60,6 +79,7 @@ impl SpaceRetries {
 
     /// Repeats one request. If it succeeds, the others follow.
     pub fn start_retry(&mut self) {
+        self.unanswered_retry_count = self.unanswered_retry_count.saturating_add(1);
         self.released_count = self.released_count.max(1).min(self.waiting.len());
     }
 

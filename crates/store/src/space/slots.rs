@@ -79,6 +79,12 @@ impl Segment {
         self.allocated.start <= offsets.start && offsets.end <= self.allocated.end
     }
 
+    /// The most host space that an allocation of `offsets` takes.
+    pub fn estimate_growth_bytes(&self, offsets: &Range<u32>) -> u64 {
+        let absent_count = self.length.max(offsets.end).saturating_sub(self.resident_count);
+        u64::from(absent_count.min(offsets.len() as u32)) * SLOT_BYTES
+    }
+
     pub fn record_allocation(&mut self, offsets: Range<u32>) {
         let Range { start, end } = self.allocated;
         let is_adjacent = offsets.start <= end && start <= offsets.end;

@@ -117,7 +117,7 @@ fn overwrite_on_disk(available_bytes: u64) -> (Driver, f64) {
         ..StoreTuning::default()
     };
     let mut driver = open_filled(128 * MIB, build_options(tuning, 256 * MIB));
-    driver.store.set_available_bytes(driver.now, available_bytes);
+    driver.set_available_bytes(available_bytes);
     for _ in 0..2 {
         driver.io_counts = Default::default();
         write_randomly(&mut driver, 128 * MIB, 256 * MIB, |driver| {
@@ -140,7 +140,7 @@ fn borrowed_space_lengthens_runs_and_returns_after_a_rest_or_when_the_disk_fills
         driver.run_for(Duration::from_secs(60));
         assert!(driver.disk.get_used_bytes() > 200 * MIB);
         if is_recalled {
-            driver.store.set_available_bytes(driver.now, GIB / 2);
+            driver.set_available_bytes(GIB / 2);
             driver.complete_requests();
         }
         driver.run_for(Duration::from_secs(if is_recalled { 1 } else { 600 }));
@@ -315,7 +315,7 @@ fn a_clone_copies_no_data_and_both_sides_return_shared_space() {
 fn a_full_store_finishes_its_writes_and_recovers_by_itself() {
     let mut driver = Driver::open(MemoryDisk::new(400 * MIB), get_default_options()).unwrap();
     let report_space = |driver: &mut Driver| {
-        driver.store.set_available_bytes(driver.now, driver.disk.get_available_bytes());
+        driver.set_available_bytes(driver.disk.get_available_bytes());
         driver.store.get_progress().space.is_full
     };
     assert!(!report_space(&mut driver));

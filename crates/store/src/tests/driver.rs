@@ -43,6 +43,7 @@ pub fn build_options(tuning: StoreTuning, budget_bytes: u64) -> StoreOptions {
         tuning,
         cache,
         maintenance_budget: Default::default(),
+        space_budget: Default::default(),
         discards_damaged: false,
         random_seed: 7,
         staging_ring: None,
@@ -146,6 +147,11 @@ impl Driver {
         }
         driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
         driver
+    }
+
+    pub fn set_available_bytes(&mut self, available_bytes: u64) {
+        self.options.space_budget.start_measurement().record_result(available_bytes);
+        self.store.handle_space_change(self.now);
     }
 
     pub fn collect_outputs(&mut self) {

@@ -279,6 +279,7 @@ impl Fleet {
         VolumeReport {
             status: VolumeStatus {
                 retention: None,
+                lacks_only_space: false,
                 unrecorded_stamp: None,
                 snapshots: Vec::new(),
                 state,
