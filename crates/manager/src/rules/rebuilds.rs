@@ -20,8 +20,8 @@ pub(super) struct Rebuild {
     was_admitted: bool,
     /// The total time for which the replica itself prevented its rebuild.
     failed_duration: Duration,
-    /// The disk had no store of the volume, so the whole copy needs space.
-    pub is_full_copy: bool,
+    /// The last reported usage of a new replica. Absent if its disk already had a store of the volume.
+    pub copied_bytes: Option<u64>,
 }
 
 /// For each node, the number of admitted rebuilds that write to it and that may read from it.
@@ -66,7 +66,7 @@ impl Manager {
                 active_at: now,
                 was_admitted: false,
                 failed_duration: Duration::ZERO,
-                is_full_copy: false,
+                copied_bytes: None,
             });
         }
     }
@@ -85,7 +85,6 @@ impl Manager {
     fn select_grace_period(&self, id: VolumeId, disk: DiskId) -> Duration {
         let record = &self.volumes[&id].record;
         match self.get_disk_node(disk).record.is_in_maintenance() {
-            _ if self.lacks_rebuild_space(id, disk) => Duration::ZERO,
             _ if self.disks[&disk].is_reachable() => self.get_replacement_grace(),
             _ if self.is_below_min_replicas(record) => Duration::ZERO,
             true if self.count_copies(record) >= 2 => Duration::MAX,
@@ -113,8 +112,11 @@ impl Manager {
                 && !self.has_exceeded_grace_period(id, disk)
         });
         for key @ (id, disk) in Vec::from_iter(failing.map(|(key, _)| *key)) {
+            // A replica that does not fit has no data that would make it worth waiting for.
+            let skipped_duration =
+                self.lacks_rebuild_space(id, disk).then(|| self.get_replacement_grace());
             self.rebuilds.get_mut(&key).expect("a failing rebuild exists").failed_duration +=
-                SWEEP_INTERVAL;
+                SWEEP_INTERVAL + skipped_duration.unwrap_or_default();
             if self.has_exceeded_grace_period(id, disk) {
                 self.queue_repair(id);
             }

@@ -44,14 +44,17 @@ impl Manager {
         let data_bytes = self.volumes[&id].data_bytes;
         self.get_disk_mut(disk).reservations.insert(id, data_bytes);
         if let Some(rebuild) = self.rebuilds.get_mut(&(id, disk)) {
-            rebuild.is_full_copy = !self.disks[&disk].reports_store(id);
+            rebuild.copied_bytes = (!self.disks[&disk].reports_store(id)).then_some(0);
         }
         self.rank_disk(disk);
     }
 
     pub(super) fn update_reservations(&mut self) {
         let mut reservations = BTreeMap::<DiskId, BTreeMap<VolumeId, u64>>::new();
-        for (id, disk) in self.rebuilds.keys() {
+        for ((id, disk), rebuild) in &mut self.rebuilds {
+            let status = self.volumes[id].get_replica_status(*disk);
+            let used_bytes = status.map_or(0, |status| status.statistics.used_bytes);
+            rebuild.copied_bytes = rebuild.copied_bytes.map(|bytes| bytes.max(used_bytes));
             let missing_bytes = self.volumes[id].estimate_missing_bytes(&self.disks[disk]);
             reservations.entry(*disk).or_default().insert(*id, missing_bytes);
         }
@@ -70,14 +73,12 @@ impl Manager {
     pub(super) fn lacks_rebuild_space(&self, id: VolumeId, disk: DiskId) -> bool {
         self.disks[&disk].report.as_ref().is_some_and(|report| {
             let full_bytes = SpaceLimits::new(&self.options.policy, Some(report)).full_bytes;
-            let (volume, rebuild) = (&self.volumes[&id], self.rebuilds.get(&(id, disk)));
-            let missing_bytes = match rebuild {
-                _ if !report.volumes.contains(&id) => volume.data_bytes,
-                Some(rebuild) if rebuild.is_full_copy => {
-                    volume.estimate_missing_bytes(&self.disks[&disk])
-                }
-                _ => 0,
+            let copied_bytes = match report.volumes.contains(&id) {
+                true => self.rebuilds.get(&(id, disk)).and_then(|rebuild| rebuild.copied_bytes),
+                false => Some(0),
             };
+            let data_bytes = self.volumes[&id].data_bytes;
+            let missing_bytes = copied_bytes.map_or(0, |bytes| data_bytes.saturating_sub(bytes));
             report.available_bytes.saturating_sub(full_bytes) < missing_bytes
         })
     }
