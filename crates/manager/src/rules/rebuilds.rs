@@ -112,9 +112,9 @@ impl Manager {
                 && !self.has_exceeded_grace_period(id, disk)
         });
         for key @ (id, disk) in Vec::from_iter(failing.map(|(key, _)| *key)) {
-            // A replica that does not fit has no data that would make it worth waiting for.
-            let skipped_duration =
-                self.lacks_rebuild_space(id, disk).then(|| self.get_replacement_grace());
+            // A full disk does not recover by waiting, and the volume's writes may be failing.
+            let skipped_duration = (self.lacks_rebuild_space(id, disk) || self.is_disk_full(disk))
+                .then(|| self.get_replacement_grace());
             self.rebuilds.get_mut(&key).expect("a failing rebuild exists").failed_duration +=
                 SWEEP_INTERVAL + skipped_duration.unwrap_or_default();
             if self.has_exceeded_grace_period(id, disk) {

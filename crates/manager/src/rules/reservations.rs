@@ -69,6 +69,13 @@ impl Manager {
         changed_disks.into_iter().for_each(|id| self.rank_disk(id));
     }
 
+    pub(super) fn is_disk_full(&self, disk: DiskId) -> bool {
+        self.disks[&disk].report.as_ref().is_some_and(|report| {
+            report.available_bytes
+                < SpaceLimits::new(&self.options.policy, Some(report)).resume_bytes
+        })
+    }
+
     /// Whether the disk of a new replica has filled, or its volume has grown, too far for the rebuild to finish.
     pub(super) fn lacks_rebuild_space(&self, id: VolumeId, disk: DiskId) -> bool {
         self.disks[&disk].report.as_ref().is_some_and(|report| {

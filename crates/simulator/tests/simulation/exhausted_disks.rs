@@ -277,3 +277,16 @@ fn volume_whose_members_are_all_full_moves_to_disks_with_space() -> CheckResult 
     }
     Ok(())
 }
+
+#[test]
+fn member_that_was_evicted_as_full_is_replaced_without_a_grace_period() -> CheckResult {
+    let mut config = ClusterConfig { replica_node_count: 4, ..Default::default() };
+    config.manager_policy.replacement_grace_ms = 60_000;
+    config.manager_policy.min_available_bytes = config.store_tuning.full_reserve_bytes;
+    let mut simulation = start_used_volume(config)?;
+    let full_node = simulation.cluster.list_member_nodes(VOLUME)[0];
+    simulation.cluster.limit_free_space(full_node, FULL_BYTES);
+    let mut others = simulation.cluster.list_replica_nodes();
+    others.retain(|node| *node != full_node);
+    simulation.wait_for_members(&others)
+}

@@ -4,6 +4,9 @@ use pipevol_api::{DiskReport, ManagerPolicy};
 
 use super::Urgency;
 
+/// A store stays full up to about this part above its reserve, for its index and its hysteresis.
+const FULL_MARGIN_DIVISOR: u64 = 8;
+
 /// All but the last are amounts of free space.
 #[derive(Clone, Copy)]
 pub(in crate::rules) struct SpaceLimits {
@@ -11,6 +14,8 @@ pub(in crate::rules) struct SpaceLimits {
     pub move_bytes: u64,
     min_free_bytes: u64,
     pub full_bytes: u64,
+    /// Below this, a store that was full may still refuse writes.
+    pub resume_bytes: u64,
     max_provisioned_bytes: u64,
 }
 
@@ -25,7 +30,18 @@ impl SpaceLimits {
                 .map(|percent| convert_percent(percent.into()).max(full_bytes));
         let max_provisioned_bytes =
             policy.max_provisioned_percent.map_or(u64::MAX, convert_percent);
-        Self { warning_bytes, move_bytes, min_free_bytes, full_bytes, max_provisioned_bytes }
+        let resume_bytes =
+            full_bytes.max(reserve_bytes.saturating_add(reserve_bytes / FULL_MARGIN_DIVISOR));
+        let [warning_bytes, move_bytes] =
+            [warning_bytes, move_bytes].map(|bytes| bytes.max(resume_bytes));
+        Self {
+            warning_bytes,
+            move_bytes,
+            min_free_bytes,
+            full_bytes,
+            resume_bytes,
+            max_provisioned_bytes,
+        }
     }
 
     /// The free space that must remain after a placement.
