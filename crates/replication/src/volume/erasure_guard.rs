@@ -169,6 +169,10 @@ impl ErasureGuard {
         if self.last_result.loss.is_none() {
             self.checked_members.clear();
         }
+        self.reset_backoff();
+    }
+
+    pub fn reset_backoff(&mut self) {
         (self.failed_check_count, self.retry_at) = (0, None);
     }
 

@@ -111,6 +111,9 @@ impl VolumeController {
             self.context.spec.count_copies(&others) < self.get_slow_eviction_quorum()
         });
         let was_full = std::mem::replace(&mut self.has_full_member, full_member.is_some());
+        if was_full && full_member.is_none() {
+            self.erasure_guard.reset_backoff();
+        }
         if let Some(disk) = full_member.filter(|_| !was_full) {
             let message = describe_full_disk(&self.context.get_node_name(disk));
             self.context.emit_event(VolumeEventKind::VolumeFull, message);
