@@ -14,6 +14,7 @@ the journal refuses commits until a marker write succeeds. The simulator's allow
 `flush_whose_marker_cannot_be_written_is_marked_in_the_superblock` fail without the wait.
 
 **Cost.** A second, serial sync in each flush, which the stores of a disk share. Reads and writes do not wait for it.
+The median flush takes about 45% longer; [docs/performance.md](../docs/performance.md#the-flush-marker) has each run.
 
 **What remains.** For up to 8 ms only one of the two marker files has the flush, in two copies. Losing that whole file as well
 brings the old result back.
