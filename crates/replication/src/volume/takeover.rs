@@ -221,12 +221,15 @@ impl Takeover {
         let selection = select_healthy_set(&replicas, watermarks, shard_count, self.has_served())
             .map(|selected| self.select_without_failing_members(context).unwrap_or(selected));
         let is_proven = selection.as_ref().is_ok_and(|selected| {
-            let mut members = selected.clone();
-            members.retain(|disk| match may_lack_writes {
-                true => self.unproven_members.contains(disk),
-                false => context.committer.is_member(*disk),
-            });
-            has_acknowledged_writes(&replicas, &members, watermarks, self.has_served())
+            let Membership { healthy_set, awaited_replicas, .. } = &context.committer.membership;
+            let members = if *may_lack_writes { &self.unproven_members } else { healthy_set };
+            let have_every_write = |disks: &[DiskId]| {
+                let disks = disks.iter().copied().filter(|disk| selected.contains(disk)).collect();
+                has_acknowledged_writes(&replicas, &disks, watermarks, self.has_served())
+            };
+            // After a recovery, a member that has lost power may have forgotten the eviction of the others.
+            have_every_write(members)
+                && (awaited_replicas.is_empty() || members.chunks(1).all(have_every_write))
         });
         let has_unrecorded_loss = writer.is_some() && !may_lack_writes && !is_proven;
         let has_refuted_loss = !self.unproven_members.is_empty() && *may_lack_writes && is_proven;

@@ -108,7 +108,8 @@ impl RevocationChecker {
         let has_unjustified_flag = match (previous.may_lack_writes, membership.may_lack_writes) {
             (false, true) => membership.healthy_set.iter().all(is_proven),
             // One proven member suffices, but only the last commit shows whether the takeover could use it.
-            (true, false) if is_serving(membership) => {
+            // After a recovery that awaits replicas, that member may have been evicted.
+            (true, false) if is_serving(membership) && previous.awaited_replicas.is_empty() => {
                 let mut commits = observations.list_commits(volume).iter().rev().skip(1);
                 commits.find(|(_, commit)| !commit.may_lack_writes).is_some_and(|(_, unflagged)| {
                     let is_kept = |disk: &&DiskId| unflagged.healthy_set.contains(disk);
