@@ -206,4 +206,10 @@ pub struct VerifyReport {
     pub mismatch_count: u64,
     /// Volume byte offsets of the first few mismatches.
     pub mismatch_offsets: Vec<u64>,
+    /// Blocks with a version that no replica returned intact.
+    pub lost_block_count: u64,
+    /// Volume byte offsets of the first few of those.
+    pub lost_offsets: Vec<u64>,
+    /// The nodes of the replicas that were healthy at the start, and could not be read in full.
+    pub unread_nodes: Vec<String>,
 }

@@ -308,7 +308,8 @@ pub(crate) enum Failure {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct CheckSummary {
-    pub min_replica_count: Option<usize>,
+    /// The members that every range was compared on. It is absent until the first comparison.
+    pub compared_members: Option<BTreeSet<DiskId>>,
     pub version_count: u64,
     pub mismatch_count: u64,
     pub repaired_count: u64,

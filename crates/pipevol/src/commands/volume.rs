@@ -346,16 +346,39 @@ async fn verify_volume(name: &str, client: &Client, context: &Context) -> Result
     let report = show_progress(format!("Verifying {name}"), client.verify_volume(name)).await?;
     let replicas = format_count(report.replica_count, "healthy replica");
     let blocks = format_count(report.block_count as usize, "block");
-    let outcome = if report.mismatch_count == 0 { "identical" } else { "different" };
+    let problems = list_verification_problems(&report);
+    let outcome = match report.mismatch_count {
+        0 if problems.is_empty() => "identical",
+        0 => "not fully readable",
+        _ => "different",
+    };
     context.print_change(&report, &format!("Compared {blocks} on {replicas}: {outcome}"))?;
     ensure!(
-        report.mismatch_count == 0,
-        "volume {name} has {} with a mismatch or a checksum error, first at byte offsets {:?}; see \
-         `pipevol events --volume {name}` for repairs, then verify again",
-        format_count(report.mismatch_count as usize, "block"),
-        report.mismatch_offsets
+        problems.is_empty(),
+        "volume {name} has {}; see `pipevol events --volume {name}` for repairs, then verify again",
+        problems.join(", and ")
     );
     Ok(())
+}
+
+fn list_verification_problems(report: &pipevol_protocol::VerifyReport) -> Vec<String> {
+    let mut problems = Vec::new();
+    for (block_count, offsets, problem) in [
+        (report.mismatch_count, &report.mismatch_offsets, "a mismatch or a checksum error"),
+        (report.lost_block_count, &report.lost_offsets, "no readable copy"),
+    ] {
+        if block_count > 0 {
+            let blocks = format_count(block_count as usize, "block");
+            problems.push(format!("{blocks} with {problem}, first at byte offsets {offsets:?}"));
+        }
+    }
+    problems.extend(
+        report
+            .unread_nodes
+            .iter()
+            .map(|node| format!("a replica on {node} that could not be read")),
+    );
+    problems
 }
 
 async fn wait_until_healthy(

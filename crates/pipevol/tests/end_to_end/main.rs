@@ -43,4 +43,5 @@ mod space;
 mod stage_latency;
 mod takeover;
 mod timeouts;
+mod verification;
 mod vhost_user;

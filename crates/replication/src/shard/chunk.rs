@@ -5,7 +5,7 @@
 //! since the scan is skipped, because the mutation reaches both. The chunk ends only when a scan
 //! finds nothing to copy, so every copy is verified. Identical ranges then stay identical.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
@@ -402,8 +402,14 @@ impl Chunk {
         let damage = find_damage(scans, context.catalog);
         let mismatch_count = damage.mismatch_blocks.len() as u64;
         if self.scan_count == 1 {
-            let replica_count = summary.min_replica_count.unwrap_or(usize::MAX).min(links.len());
-            summary.min_replica_count = Some(replica_count);
+            let peers = context.replicas.peers.iter();
+            let compared = peers
+                .filter(|peer| peer.get_open_link().is_some_and(|link| links.contains(&link.id)));
+            let compared = BTreeSet::from_iter(compared.map(|peer| peer.disk));
+            summary
+                .compared_members
+                .get_or_insert_with(|| compared.clone())
+                .retain(|disk| compared.contains(disk));
             summary.version_count += damage.version_count;
             summary.mismatch_blocks.extend(damage.mismatch_blocks);
             summary.mismatch_blocks.truncate(MAX_LISTED_MISMATCH_COUNT);

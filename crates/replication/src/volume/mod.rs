@@ -32,7 +32,7 @@ use self::committer::{Committer, Settlement};
 use self::context::VolumeContext;
 use self::erasure_guard::ErasureGuard;
 use self::intents::RunningIntent;
-use self::queries::Aggregates;
+use self::queries::{Aggregates, Verification};
 use self::takeover::Takeover;
 use crate::exchange::{Check, ClientPolicy, Command, Report, ShardCommand, ShardReport};
 use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL};
@@ -78,7 +78,7 @@ pub struct VolumeController {
     erasure_guard: ErasureGuard,
     erasable_replicas: Vec<DiskId>,
     intent: Option<RunningIntent>,
-    verifications: Aggregates<VerifyReport>,
+    verifications: Aggregates<Verification>,
     usage_queries: Aggregates<BTreeMap<SnapshotId, u64>>,
     damage_event_times: BTreeMap<VolumeEventKind, Instant>,
     has_reported_outage: bool,

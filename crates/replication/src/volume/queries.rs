@@ -1,9 +1,9 @@
 //! Combines the results of the shards: verification, snapshot usage and damage reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use pipevol_protocol::{BlockIndex, ShardIndex, SnapshotId, VerifyReport, VolumeEventKind};
+use pipevol_protocol::{BlockIndex, DiskId, ShardIndex, SnapshotId, VerifyReport, VolumeEventKind};
 
 use super::{VolumeAction, VolumeController};
 use crate::exchange::{Check, CheckSummary, Command};
@@ -23,6 +23,14 @@ pub(super) struct Aggregate<T> {
     is_started: bool,
     report_count: u16,
     value: T,
+}
+
+#[derive(Default)]
+pub(super) struct Verification {
+    report: VerifyReport,
+    /// The members when the shards were told to start.
+    initial_members: BTreeSet<DiskId>,
+    unread_members: BTreeSet<DiskId>,
 }
 
 pub(super) type Aggregates<T> = BTreeMap<u64, Aggregate<T>>;
@@ -71,6 +79,12 @@ impl VolumeController {
     }
 
     pub(super) fn start_queued_queries(&mut self) {
+        for verification in self.verifications.values_mut().filter(|other| !other.is_started) {
+            verification
+                .value
+                .initial_members
+                .extend(&self.context.committer.membership.healthy_set);
+        }
         let verifications =
             take_unstarted(&mut self.verifications).map(Check::Verify).map(Command::StartCheck);
         // A usage query reads the whole index, so they run one at a time.
@@ -94,16 +108,29 @@ impl VolumeController {
 
     pub(super) fn handle_verified(&mut self, shard: ShardIndex, id: u64, summary: CheckSummary) {
         let offsets = self.to_volume_offsets(shard, &summary.mismatch_blocks);
-        let update = |report: &mut VerifyReport| {
-            let counts = [report.replica_count].into_iter().chain(summary.min_replica_count);
-            report.replica_count = counts.filter(|count| *count > 0).min().unwrap_or(0);
-            report.block_count += summary.version_count;
-            report.mismatch_count += summary.mismatch_count;
-            report.mismatch_offsets.extend(offsets);
-        };
-        if let Some(report) =
+        let lost_offsets = self.to_volume_offsets(shard, &summary.lost_blocks);
+        let update =
+            |Verification { report, initial_members, unread_members }: &mut Verification| {
+                if let Some(compared) = &summary.compared_members {
+                    let counts = [report.replica_count, compared.len()];
+                    report.replica_count =
+                        counts.into_iter().filter(|count| *count > 0).min().unwrap_or(0);
+                    unread_members.extend(initial_members.difference(compared));
+                }
+                report.block_count += summary.version_count;
+                report.mismatch_count += summary.mismatch_count;
+                report.mismatch_offsets.extend(offsets);
+                report.lost_block_count += summary.lost_block_count;
+                report.lost_offsets.extend(lost_offsets);
+            };
+        if let Some(Verification { mut report, unread_members, .. }) =
             update_aggregate(&mut self.verifications, id, self.context.spec.shard_count, update)
         {
+            // A member that a move has retired was replaced by one that was read.
+            if report.replica_count < self.context.spec.replica_count.into() {
+                report.unread_nodes =
+                    unread_members.iter().map(|disk| self.context.get_node_name(*disk)).collect();
+            }
             self.context.actions.push_back(VolumeAction::Verified { id, result: Ok(report) });
         }
     }

@@ -23,3 +23,4 @@ mod store;
 mod support;
 mod takeover_outages;
 mod unaligned_trims;
+mod verification;

@@ -7,13 +7,12 @@ use std::path::PathBuf;
 use pipevol::block_on;
 use pipevol_api::VolumeInfo;
 use pipevol_bench::{ClientGroup, Recorder, WorkloadOptions};
-use pipevol_protocol::{ReplicaState, ReplicaStatistics, View, VolumeId, VolumeState};
+use pipevol_protocol::{
+    ReplicaState, ReplicaStatistics, VerifyReport, View, VolumeId, VolumeState,
+};
 use rustix::io::Errno;
 
-use super::{
-    BLOCK_BYTES, CommandAssertions, MIB, TestCluster, assert_contains, assert_errno, read_block,
-    wait_until,
-};
+use super::{BLOCK_BYTES, MIB, TestCluster, assert_contains, assert_errno, read_block, wait_until};
 
 /// The checked load uses the volume below this offset, and patterns may use the rest.
 pub const LOAD_BYTES: u64 = 4 * MIB;
@@ -90,7 +89,12 @@ impl TestVolume<'_> {
         let count_replicas = || {
             let expected_count = self.wait_for_state(VolumeState::Healthy).replica_count;
             let mut verify = self.cluster.build_command(&format!("volume verify {}", self.name));
-            (verify.expect_json()["replica_count"].clone(), expected_count)
+            let output = verify.arg("--json").output().unwrap();
+            let report: VerifyReport =
+                serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+            assert_eq!((report.mismatch_count, report.lost_block_count), (0, 0), "{output:?}");
+            assert_eq!(output.status.success(), report.unread_nodes.is_empty(), "{output:?}");
+            (report.replica_count, usize::from(expected_count))
         };
         wait_until(count_replicas, |(verified, expected)| verified == expected);
     }
