@@ -20,3 +20,5 @@ minimum and the members reach a shard in two commands, and between them it would
 
 **Cost.** A volume with two replicas in one rack, as after a moved disk, is `degraded` until another rack is eligible, and
 its writes wait if that takes it below `--min-replicas`.
+
+**What remains.** A controller still releases an unflushed write once two members have synced it, even if they share a host.

@@ -14,3 +14,5 @@ salvage until then.
 **Tests.** `salvage_is_refused_while_an_earlier_controller_may_serve` (manager), which failed before the fix.
 
 **Cost.** After the loss of an attached volume's controller host, a salvage needs `node remove` for it first.
+
+**What remains.** A newer replica that returns after a salvage was accepted is still overwritten.
