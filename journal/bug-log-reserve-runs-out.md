@@ -24,6 +24,8 @@ make the reserve last longer, but needs a new store format.
 `snapshot_deletions_on_full_disks_leave_the_log_space_for_a_restart` and `trims_on_full_disks_leave_the_log_space_for_many_restarts`
 in the simulator's scenarios. Without the fix, a deletion and a trim timed out.
 
+On real disks, the reads now succeed in all three cases. The script with trims still reports a failure: trim 2,394 of 20,000 got `ENOSPC`.
+
 ## Cost and limits
 
 On a disk without a free byte, trims get half of the reserve instead of all of it, and then `ENOSPC`. A store with hundreds of

@@ -16,6 +16,7 @@ flight at any level. Freeing a slot takes a checkpoint, which then had no space.
   measurement that started after its completion. Subtracting only the writes in flight would forget them when a stall ends.
 - A client write that would take the last 24 MiB waits before it gets a slot. It is then not in the log, so a checkpoint can pass it.
 - After 3 s, a new epoch fails the waiting writes with `ENOSPC`. Before, only a trim on the same volume did that.
+- A takeover on full disks fails the unacknowledged writes instead of repeating them, since repeated ones cannot be dropped.
 
 My first version charged preallocated slots again when they were written. An existing test showed a store that was full too early.
 
@@ -27,5 +28,5 @@ because the disk had less than 1 MiB left. In the original case, 150 writes got 
 ## Cost and limits
 
 A write in flight can fail while 24 MiB are free. A store with growth updates two shared counters for each group of writes; I did
-not measure that. The disk's journal and index pages are seen only by the next measurement. Writes that an earlier takeover
-repeats may be acknowledged, so they are never dropped: they wait until the disk has 24 MiB, and that volume's trims with them.
+not measure that. The disk's journal and index pages are seen only by the next measurement. Acknowledged writes that a takeover
+restores after a power loss are never dropped: they wait until the disk has 24 MiB, and that volume's trims with them.

@@ -70,6 +70,22 @@ impl ShardController {
         self.suspend();
     }
 
+    /// Fails the unacknowledged writes of the previous epoch if new ones would fail too. Once repeated,
+    /// they could wait for space and could not be dropped.
+    pub(super) fn refuse_replayed_writes_if_full(&mut self) {
+        if !self.replicas.iter_required().any(|peer| peer.is_full) || self.can_evict_full_member() {
+            return;
+        }
+        for entry in std::mem::take(&mut self.replayed_entries) {
+            match entry.requester {
+                Some(requester) if is_write(&entry.mutation) => {
+                    self.replicas.outbox.send_reply(requester, Err(OperationError::NoSpace));
+                }
+                _ => self.replayed_entries.push_back(entry),
+            }
+        }
+    }
+
     /// The source that needs no dropped write copied to a full member: the lowest of `states` that has
     /// every acknowledged write.
     pub(super) fn find_lowest_source<'a>(

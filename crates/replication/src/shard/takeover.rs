@@ -125,6 +125,7 @@ impl ShardController {
             self.replicas.outbox.fail_withheld_writes();
         }
         self.write_fence.start_serving(now);
+        self.refuse_replayed_writes_if_full();
         while let Some(entry) = self.replayed_entries.pop_front() {
             // An interrupted intent is executed again, so its catalog change is dropped.
             if !matches!(entry.mutation, Mutation::ChangeCatalog(_)) {

@@ -81,14 +81,7 @@ impl ShardController {
                 && (self.lacks_log_space()
                     || !matches!(queued.change, Change::Whole(Mutation::Trim(_))))
             {
-                let policy = &self.replicas.outbox.policy;
-                let has_space = |disk| {
-                    let mut peers = self.replicas.peers.iter();
-                    peers.any(|peer| {
-                        peer.disk == disk && peer.get_member_link().is_some() && !peer.is_full
-                    })
-                };
-                if policy.copies.count_copies(has_space) >= policy.min_member_count.max(2) {
+                if self.can_evict_full_member() {
                     // The full replica is about to be evicted.
                     return self.queued_changes.push_front(queued);
                 }
@@ -100,6 +93,15 @@ impl ShardController {
             }
             self.admit_change(now, queued);
         }
+    }
+
+    pub(super) fn can_evict_full_member(&self) -> bool {
+        let policy = &self.replicas.outbox.policy;
+        let has_space = |disk| {
+            let mut peers = self.replicas.peers.iter();
+            peers.any(|peer| peer.disk == disk && peer.get_member_link().is_some() && !peer.is_full)
+        };
+        policy.copies.count_copies(has_space) >= policy.min_member_count.max(2)
     }
 
     fn admit_change(&mut self, now: Instant, queued: QueuedChange) {

@@ -290,3 +290,17 @@ fn member_that_was_evicted_as_full_is_replaced_without_a_grace_period() -> Check
     others.retain(|node| *node != full_node);
     simulation.wait_for_members(&others)
 }
+
+#[test]
+fn takeover_repeats_no_unacknowledged_write_on_full_disks() -> CheckResult {
+    let (mut simulation, _) = start_idle_volume(3)?;
+    REPLICAS.into_iter().try_for_each(|node| simulation.cluster.cut_power(node))?;
+    simulation.submit_request(build_write(0));
+    simulation.run_for(SECOND)?;
+    REPLICAS.into_iter().for_each(|node| simulation.cluster.limit_free_space(node, Some(10 * MIB)));
+    simulation.start_nodes(&REPLICAS);
+    simulation.run_for(15 * SECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 0);
+    simulation.execute_request(build_trim(MIB, MIB))?.expect("the trim succeeds");
+    simulation.check_recovery()
+}
