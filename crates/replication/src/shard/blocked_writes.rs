@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{Mutation, OperationError, ShardState};
+use pipevol_protocol::{Mutation, OperationError, ShardState, SpaceShortage};
 
 use super::peer::Peer;
 use super::{Phase, ShardController};
@@ -48,6 +48,10 @@ impl ShardController {
     pub(super) fn lacks_undo_space(&self) -> bool {
         let committed = self.log.committed_sequence();
         self.replicas.iter_required().any(|peer| peer.lacks_repair_space && peer.held > committed)
+    }
+
+    pub(super) fn has_exhausted_member(&self) -> bool {
+        self.replicas.iter_members().any(|peer| peer.shortage >= SpaceShortage::Exhausted)
     }
 
     pub(super) fn lacks_log_space(&self) -> bool {

@@ -7,8 +7,8 @@
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    Continuity, DiskId, OpenedShard, Progress, Refusal, ReplicaStatistics, Request, SpaceShortage,
-    StoreError, StoreRequest,
+    Continuity, DiskId, OpenedShard, Progress, Refusal, ReplicaStatistics, Request, StoreError,
+    StoreRequest,
 };
 use smallvec::SmallVec;
 
@@ -238,10 +238,7 @@ impl ShardController {
             has_blocked_change: self.has_blocked_change(now, BLOCKED_CHANGE_TIMEOUT),
             has_blocked_trim: self.has_blocked_trim(now),
             lacks_undo_space: self.lacks_undo_space(),
-            has_exhausted_member: self
-                .replicas
-                .iter_members()
-                .any(|peer| peer.shortage >= SpaceShortage::Exhausted),
+            has_exhausted_member: self.has_exhausted_member(),
             lacks_log_space: self.lacks_log_space(),
             peers: peers.collect(),
         };

@@ -85,7 +85,9 @@ impl ShardController {
                     // The full replica is about to be evicted.
                     return self.queued_changes.push_front(queued);
                 }
-                if !matches!(queued.change, Change::Partial { is_trim_edge: true, .. }) {
+                if self.has_exhausted_member()
+                    || !matches!(queued.change, Change::Partial { is_trim_edge: true, .. })
+                {
                     tracing::debug!("write refused for lack of space");
                     self.replicas.outbox.send_reply(queued.requester, Err(OperationError::NoSpace));
                     continue;

@@ -120,6 +120,12 @@ fn trims_on_full_disks_leave_the_log_space_for_many_restarts() -> CheckResult {
         }
     };
     assert_eq!(error, OperationError::NoSpace);
+    let epoch = simulation.cluster.get_membership(VOLUME).epoch;
+    assert_eq!(
+        simulation.execute_request(build_trim(BLOCK_BYTES + 512, 4 * BLOCK_BYTES))?,
+        Err(error)
+    );
+    assert_eq!(simulation.cluster.get_membership(VOLUME).epoch, epoch);
     simulation.execute_request(Request::Flush)?.expect("the flush succeeds");
     for _ in 0..20 {
         assert!(read_after_restart(&mut simulation)? == expected);
