@@ -22,7 +22,8 @@ copy if the space returns within that minute. On small disks, moves also start a
 ## Test
 
 `volume_whose_members_are_all_full_moves_to_disks_with_space` in the simulator's scenarios, for one to three replicas. Without the fix,
-it timed out. `member_that_was_evicted_as_full_is_replaced_without_a_grace_period` covers the second part.
+it timed out. `member_that_was_evicted_as_full_is_replaced_without_a_grace_period` covers the second part, and
+timed out without it.
 
 ## Limits
 

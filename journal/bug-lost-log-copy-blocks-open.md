@@ -19,7 +19,8 @@ but it may have the latest writes.
 ## Test
 
 `member_that_has_lost_one_log_copy_opens_on_a_full_disk` in the simulator's scenarios. Its first version passed without the fix:
-the simulated disk keeps the preallocated space of a truncated file. It now deletes the file. The progress checker used to free
+the simulated disk keeps the preallocated space of a truncated file. It now deletes the file, and without the fix the volume stays
+unavailable. The progress checker used to free
 space for a store with one damaged copy, and now does so only for two.
 
 ## Limits

@@ -17,7 +17,8 @@ period. A returning replica is exempt, because the estimate can be twice too hig
 
 ## Test
 
-`started_rebuild_moves_on_when_the_data_proves_too_large_for_its_disk` in the manager's suite.
+`started_rebuild_moves_on_when_the_data_proves_too_large_for_its_disk` in the manager's suite. Without the fix, the
+replica was still on the small disk after 15 s.
 
 ## Limits
 

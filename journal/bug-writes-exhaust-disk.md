@@ -24,6 +24,7 @@ My first version charged preallocated slots again when they were written. An exi
 
 `writes_in_flight_on_many_volumes_leave_the_space_that_a_trim_needs` in the simulator's scenarios. Without the fix, it failed
 because the disk had less than 1 MiB left. In the original case, 150 writes got `ENOSPC`, none `EIO`, and the trim freed its space.
+`takeover_repeats_no_unacknowledged_write_on_full_disks` failed without the last rule.
 
 ## Cost and limits
 
