@@ -165,6 +165,8 @@ pub(crate) enum Command {
     SetRecordCopy(EncodedRecordCopy),
     /// Empty this opened, stale replica. Not answered.
     Discard(DiskId),
+    /// Let the copy to this opened replica replace data with lost marks. See [`Failure::HasLostBlocks`].
+    PermitLostMarks(DiskId),
     /// Answered by `Rebuilt`.
     Rebuild(DiskId),
     /// Require the rebuilt replica for every acknowledgement and read. Answered by `Promoted`.
@@ -264,7 +266,8 @@ pub(crate) enum AttemptStep {
     /// Other replicas have opened long ago. Repeated while the attempt continues.
     Late,
     Inspected {
-        is_intact: bool,
+        /// Ascending and disjoint.
+        unreadable_ranges: Vec<BlockRange>,
     },
     Rebuilt,
     Promoted,
@@ -300,6 +303,9 @@ pub(crate) enum Failure {
     Full,
     #[error("it may lack acknowledged writes after a reboot, a disk error or a restore")]
     Regressed,
+    /// A copy to it has stopped before a lost mark would replace its data.
+    #[error("it has versions of blocks that the members cannot read")]
+    HasLostBlocks,
     #[error("it sent an invalid response")]
     InvalidResponse,
     #[error(transparent)]

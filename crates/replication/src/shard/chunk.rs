@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Catalog, Content, Generation, Mutation, RepairToken, ScanEntry,
-    Sequence, StoreReply, StoreRequest, VersionKey,
+    BlockIndex, BlockRange, Catalog, Content, Generation, Mutation, RepairToken, Sequence,
+    StoreReply, StoreRequest, VersionKey,
 };
 
 use super::comparison::{Correction, Differences, Scan, find_correction, find_damage};
@@ -43,7 +43,7 @@ pub(super) enum Mode {
     Repair,
     /// As `Repair`, and include this target, whose copy is complete.
     RepairWithTarget(LinkId),
-    /// Read the stored bytes of one opened replica, and set [`ChunkResults::has_lost_data`].
+    /// Read the stored bytes of one opened replica, and fill [`ChunkResults::unreadable_ranges`].
     Inspect(LinkId),
 }
 
@@ -74,6 +74,10 @@ pub(super) struct ChunkResults {
     pub has_lost_data: bool,
     /// When a loss of the sources was first about to replace data or zeros on the target.
     pub first_erasure_at: Option<Instant>,
+    /// See [`crate::exchange::Failure::HasLostBlocks`].
+    pub has_protected_data: bool,
+    /// Disjoint, and in any order.
+    pub unreadable_ranges: Vec<BlockRange>,
 }
 
 struct LiveMutation {
@@ -258,6 +262,7 @@ impl Chunk {
             return State::Waiting { until: context.now + PROVISIONAL_SCAN_INTERVAL };
         }
         self.scan_count += 1;
+        let mut protects_target = false;
         let plan = match self.mode {
             Mode::Rebuild { target, exact_prefix } => {
                 self.stamp_target(context, target);
@@ -267,7 +272,13 @@ impl Chunk {
                 {
                     return State::Waiting { until: context.now };
                 }
-                let correction = self.plan_rebuild(context, results, &scans, exact_prefix);
+                protects_target = (context.replicas.find_by_link(target))
+                    .is_none_or(|index| !context.replicas.peers[index].permits_lost_marks);
+                let (expected, target_scan) = (
+                    self.merge_sources(context, results, &scans, exact_prefix),
+                    &scans[scans.len() - 1],
+                );
+                let correction = plan_rebuild(&expected, target_scan, context.catalog);
                 // The delay lets a takeover choose the target as its source instead.
                 if correction.as_ref().is_some_and(Correction::marks_loss)
                     && let until = *results.first_erasure_at.get_or_insert(context.now)
@@ -276,12 +287,15 @@ impl Chunk {
                 {
                     return State::Waiting { until };
                 }
+                if protects_target && expected.replaces_data_with_loss(target_scan, context.catalog)
+                {
+                    results.has_protected_data = true;
+                    return State::Waiting { until: context.now + UNREADABLE_RETRY_INTERVAL };
+                }
                 correction.map(|correction| (scans.len() - 1, correction))
             }
             Mode::Inspect(_) => {
-                let is_damaged = |entry: &ScanEntry| entry.is_corrupt || entry.content.is_lost();
-                results.has_lost_data |=
-                    !scans[0].lost_ranges.is_empty() || scans[0].entries.iter().any(is_damaged);
+                results.unreadable_ranges.extend(scans[0].list_lost_blocks(context.catalog));
                 None
             }
             _ => self.plan_repair(context, &mut results.summary, links, &scans),
@@ -331,11 +345,12 @@ impl Chunk {
                 let members = context.replicas.list_member_links().unwrap_or_default();
                 let unscanned = members.iter().filter(|link| !links.contains(link));
                 let sources = links.iter().chain(unscanned).copied().filter(|link| *link != target);
-                self.advance_copy(
-                    context,
-                    results,
-                    Copying::new(sources.collect(), target, token, differences),
-                )
+                let mut copying = Copying::new(sources.collect(), target, token, differences);
+                if protects_target {
+                    copying.protected_blocks =
+                        scans[target_index].list_replaced_blocks(&copying.differences);
+                }
+                self.advance_copy(context, results, copying)
             }
         }
     }
@@ -365,14 +380,14 @@ impl Chunk {
         }
     }
 
-    fn plan_rebuild(
+    fn merge_sources(
         &self,
         context: &Context,
         results: &mut ChunkResults,
         scans: &[Scan],
         exact_prefix: Option<Sequence>,
-    ) -> Option<Correction> {
-        let (target, sources) = scans.split_last()?;
+    ) -> Scan {
+        let (target, sources) = scans.split_last().expect("the last scan is the target's");
         let mut expected = Scan::merge(sources);
         if let Some(exact_prefix) = exact_prefix.filter(|_| !expected.lost_ranges.is_empty()) {
             expected.inherit_versions(target, exact_prefix, context.catalog);
@@ -383,12 +398,7 @@ impl Chunk {
             }
         }
         results.has_lost_data |= expected.inherit_lost_data(target);
-        // A range becomes lost before its versions are removed.
-        let ranges = expected.list_unshared_lost_ranges(target);
-        if !ranges.is_empty() {
-            return Some(Correction::SetLostRanges { ranges, is_lost: true });
-        }
-        find_correction(&expected, target, context.catalog)
+        expected
     }
 
     /// Returns the index of a scan, and the correction for its replica.
@@ -475,6 +485,9 @@ impl Chunk {
             .is_some_and(|since| since + context.unreadable_timeout <= context.now);
         let marks_lost = is_timed_out && self.unreadable_round_count >= READ_ATTEMPT_COUNT;
         copying.advance_transfers(context, &self.loss_guard, marks_lost);
+        let is_protected = |key: &VersionKey| copying.protected_blocks.contains(&key.block);
+        results.has_protected_data |=
+            marks_lost && copying.unreadable_keys.iter().any(is_protected);
         if !copying.marked_versions.is_empty() {
             tracing::debug!("rebuild marks unreadable versions as lost");
             self.lost_versions.append(&mut copying.marked_versions);
@@ -502,6 +515,15 @@ impl Chunk {
         }
         State::Waiting { until }
     }
+}
+
+fn plan_rebuild(expected: &Scan, target: &Scan, catalog: &Catalog) -> Option<Correction> {
+    // A range becomes lost before its versions are removed.
+    let ranges = expected.list_unshared_lost_ranges(target);
+    if !ranges.is_empty() {
+        return Some(Correction::SetLostRanges { ranges, is_lost: true });
+    }
+    find_correction(expected, target, catalog)
 }
 
 impl LiveMutation {

@@ -56,6 +56,11 @@ impl ShardController {
                 self.record_copy = copy;
             }
             Command::Discard(disk) => self.discard_store(disk),
+            Command::PermitLostMarks(disk) => {
+                if let Some(index) = self.replicas.find_by_disk(disk) {
+                    self.replicas.peers[index].permits_lost_marks = true;
+                }
+            }
             Command::Rebuild(disk) => {
                 if let Some(index) = self.replicas.find_by_disk(disk) {
                     self.start_rebuild(now, index);

@@ -4,7 +4,7 @@
 //! whose index is intact there. A replica is rebuilt or repaired by making it equal to that.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_protocol::{
     BlockIndex, BlockRange, Catalog, Content, LostRange, RepairToken, ScanEntry, Sequence,
@@ -82,6 +82,14 @@ fn clip_ranges(ranges: &[LostRange], kept: impl IntoIterator<Item = BlockRange>)
     let masks =
         Vec::from_iter(kept.into_iter().map(|blocks| LostRange { blocks, ..LostRange::default() }));
     intersect_ranges(ranges, &masks, |range, _| Some(range))
+}
+
+/// Returns the same blocks in ascending, disjoint ranges.
+pub(super) fn merge_ranges(mut ranges: Vec<BlockRange>) -> Vec<BlockRange> {
+    ranges.sort_by_key(|range| range.start);
+    let mut merged = Vec::with_capacity(ranges.len());
+    ranges.into_iter().for_each(|range| append_range(&mut merged, range));
+    merged
 }
 
 impl Scan {
@@ -211,10 +219,24 @@ impl Scan {
                 start = end + 1;
             }
         }
-        ranges.sort_by_key(|range| range.start);
-        let mut merged = Vec::new();
-        ranges.into_iter().for_each(|range| append_range(&mut merged, range));
-        merged
+        merge_ranges(ranges)
+    }
+
+    /// Whether making `target` equal to this scan would erase data of a block that is lost here.
+    pub fn replaces_data_with_loss(&self, target: &Self, catalog: &Catalog) -> bool {
+        let lost_blocks = self.list_lost_blocks(catalog);
+        lost_blocks.iter().flat_map(|blocks| target.find_entries(blocks)).any(|entry| {
+            matches!(entry.content, Content::Data(_))
+                && self.find_entry(entry.key).is_none_or(|own| own.content.is_lost())
+        })
+    }
+
+    /// The blocks in which `differences` replace or remove data.
+    pub fn list_replaced_blocks(&self, differences: &Differences) -> BTreeSet<BlockIndex> {
+        let replaced = self.entries.iter().filter(|entry| {
+            matches!(entry.content, Content::Data(_)) && differences.contains_key(&entry.key)
+        });
+        replaced.map(|entry| entry.key.block).collect()
     }
 
     /// Whether a read error, and not a checksum, keeps this replica from returning data that `expected` lacks.
@@ -430,6 +452,16 @@ mod tests {
                 .entries
                 .insert(1, ScanEntry { key, content, is_corrupt: false, has_read_error: false });
             assert!(find_correction(&expected, &target, &catalog).is_none());
+        }
+    }
+
+    #[test]
+    fn lost_mark_without_a_checksum_counts_as_an_erasure_only_over_data() {
+        let mut expected = build_scan(&[(1, 1)], 0..0);
+        expected.entries[0].content = Content::Lost;
+        for (block, is_erasure) in [(1, true), (2, false)] {
+            let target = build_scan(&[(block, 1)], 0..0);
+            assert_eq!(expected.replaces_data_with_loss(&target, &Catalog::default()), is_erasure);
         }
     }
 

@@ -42,6 +42,8 @@ pub(super) struct Copying {
     /// The unreadable versions that have been marked as lost.
     pub marked_versions: Differences,
     pub has_refused_mark: bool,
+    /// The target has data in these blocks that no lost mark may replace.
+    pub protected_blocks: BTreeSet<BlockIndex>,
 }
 
 impl Copying {
@@ -62,6 +64,7 @@ impl Copying {
             unreadable_keys,
             marked_versions,
             has_refused_mark,
+            protected_blocks: BTreeSet::new(),
         }
     }
 
@@ -149,7 +152,9 @@ impl Copying {
                 skipped_blocks
                     .retain(|&block| !guard.permits_mark(context.replicas, &(block..block + 1)));
                 self.has_refused_mark |= !skipped_blocks.is_empty();
-                skipped_blocks.extend(keys.iter().filter(|_| !marks_lost).map(|key| key.block));
+                let is_skipped =
+                    |block: &BlockIndex| !marks_lost || self.protected_blocks.contains(block);
+                skipped_blocks.extend(keys.iter().map(|key| key.block).filter(is_skipped));
                 Transfer::Writing { query: self.write_batch(context, batch, &skipped_blocks) }
             }
         };

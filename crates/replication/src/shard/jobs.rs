@@ -8,11 +8,12 @@ use pipevol_protocol::{
 
 use super::broadcast::Broadcast;
 use super::chunk::{Chunk, Context, Mode};
+use super::comparison::merge_ranges;
 use super::health::is_recent;
 use super::replica_set::{QueryKey, ReplicaSet};
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
-use crate::exchange::{AttemptStep, Check, LinkId, Report};
+use crate::exchange::{AttemptStep, Check, Failure, LinkId, Report};
 
 /// Background work runs one small step at a time for this long after a client request.
 const CLIENT_ACTIVITY_PERIOD: Duration = Duration::from_millis(100);
@@ -27,6 +28,8 @@ const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Every request waits for a takeover. The source keeps its copy, so a later repair can undo a mark.
 const TAKEOVER_UNREADABLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this many, an inspection reports the remaining blocks as unreadable too.
+const MAX_UNREADABLE_RANGE_COUNT: usize = 1024;
 
 define_counter! { JobId(u64); }
 
@@ -279,12 +282,22 @@ impl ShardController {
         match purpose {
             Purpose::CheckTarget(target) => return self.advance_target_check(target, traversal),
             Purpose::Inspect(link) => {
-                let is_intact = !traversal.results.has_lost_data;
-                let has_result = is_finished || !is_intact;
+                let cursor = traversal.get_cursor();
+                let ranges = &mut traversal.results.unreadable_ranges;
+                let has_result = is_finished || ranges.len() > MAX_UNREADABLE_RANGE_COUNT;
                 if let Some(index) = self.replicas.find_by_link(link).filter(|_| has_result) {
-                    self.report_step(index, AttemptStep::Inspected { is_intact });
+                    ranges.push(cursor..BLOCK_LIMIT);
+                    let unreadable_ranges = merge_ranges(std::mem::take(ranges));
+                    self.report_step(index, AttemptStep::Inspected { unreadable_ranges });
                 }
                 return has_result;
+            }
+            Purpose::Rebuild(target) if traversal.results.has_protected_data => {
+                tracing::debug!("copy stops before a lost mark replaces data");
+                if let Some(index) = self.replicas.find_by_link(target) {
+                    self.report_step(index, AttemptStep::Failed(Failure::HasLostBlocks));
+                }
+                return true;
             }
             Purpose::Scrub { .. } => self.jobs.scrub_cursor = traversal.get_cursor(),
             Purpose::UrgentScrub if is_finished && !self.jobs.needs_urgent_scrub => {

@@ -54,6 +54,8 @@ pub(super) struct Peer {
     pub confirmed_round: Round,
     pub damage_count: u64,
     pub rebuild_cursor: BlockIndex,
+    /// See [`crate::exchange::Command::PermitLostMarks`].
+    pub permits_lost_marks: bool,
     pub suspicion: Option<Suspicion>,
     pub detector: FailureDetector,
     pub redial_at: Instant,
@@ -153,6 +155,7 @@ impl Peer {
             confirmed_round: Round(0),
             damage_count: 0,
             rebuild_cursor: 0,
+            permits_lost_marks: false,
             suspicion: None,
             detector: FailureDetector::default(),
             redial_at: now,

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
     BLOCK_LIMIT, BlockIndex, BlockRange, DiskId, Lineage, Sequence, StoreReply, StoreRequest,
-    append_range,
 };
 
 use super::chunk::{Chunk, ChunkResults, Context, Mode};
+use super::comparison::merge_ranges;
 use super::replica_set::{QueryKey, QueryOutcome};
 use crate::exchange::LinkId;
 use crate::lineage::find_rebuild_base;
@@ -140,10 +140,7 @@ impl Traversal {
             return;
         }
         ranges.extend(self.pending_ranges.drain(..));
-        ranges.sort_by_key(|range| range.start);
-        let mut merged = Vec::with_capacity(ranges.len());
-        ranges.into_iter().for_each(|range| append_range(&mut merged, range));
-        self.pending_ranges = merged.into();
+        self.pending_ranges = merge_ranges(ranges).into();
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    DiskId, RecordStamp, Refusal, ReplicaSpec, ShardIndex, StoreError, VolumeEventKind,
+    BlockRange, DiskId, RecordStamp, Refusal, ReplicaSpec, ShardIndex, StoreError, VolumeEventKind,
 };
 
 use super::context::VolumeContext;
@@ -27,14 +27,12 @@ pub(super) enum Stage {
 }
 
 /// The state of a [`Command::Inspect`].
-#[derive(Clone, Copy)]
-enum Inspection {
-    Running,
-    Intact,
-    /// A read error may be transient.
-    Damaged {
-        retry_at: Instant,
-    },
+#[derive(Default)]
+struct Inspection {
+    /// The last result.
+    unreadable_ranges: Option<Vec<BlockRange>>,
+    /// A read error may be transient. Absent while the inspection runs, and if the store is intact.
+    retry_at: Option<Instant>,
 }
 
 pub(super) struct Attempt {
@@ -88,6 +86,11 @@ impl ReplicaTracker {
             }
     }
 
+    /// See [`Failure::HasLostBlocks`].
+    pub fn has_lost_blocks(&self) -> bool {
+        self.last_failure == Some(Failure::HasLostBlocks)
+    }
+
     /// Whether the replica last failed because the metadata of one of its stores is damaged.
     pub fn has_damaged_store(&self) -> bool {
         matches!(self.last_failure, Some(Failure::Refused(Refusal::Store(StoreError::Damaged(_)))))
@@ -131,22 +134,25 @@ impl VolumeContext {
         }
     }
 
-    /// Returns whether all data of the opened store of `shard` on `disk` was read intact. If not,
-    /// this starts or repeats the read.
-    pub fn inspect_store(&mut self, now: Instant, disk: DiskId, shard: ShardIndex) -> bool {
-        let Some(attempt) = &mut self.get_tracker(disk).attempt else { return false };
-        match attempt.inspections.get(&shard).copied() {
-            Some(Inspection::Intact) => return true,
-            Some(Inspection::Running) => {}
-            Some(Inspection::Damaged { retry_at }) if now < retry_at => {
-                self.check_deadline(now, retry_at);
-            }
-            _ => {
-                attempt.inspections.insert(shard, Inspection::Running);
-                self.send_command(shard, Command::Inspect(disk));
-            }
+    /// Returns the unreadable blocks of the opened store of `shard` on `disk`, once all of it was read.
+    /// This starts the read, and repeats it while there are any.
+    pub fn inspect_store(
+        &mut self,
+        now: Instant,
+        disk: DiskId,
+        shard: ShardIndex,
+    ) -> Option<Vec<BlockRange>> {
+        let inspections = &mut self.get_tracker(disk).attempt.as_mut()?.inspections;
+        let is_new = !inspections.contains_key(&shard);
+        let inspection = inspections.entry(shard).or_default();
+        let is_due = inspection.retry_at.take_if(|retry_at| *retry_at <= now).is_some();
+        let (ranges, retry_at) = (inspection.unreadable_ranges.clone(), inspection.retry_at);
+        if is_new || is_due {
+            self.send_command(shard, Command::Inspect(disk));
+        } else if let Some(retry_at) = retry_at {
+            self.check_deadline(now, retry_at);
         }
-        false
+        ranges
     }
 
     /// Ends the backoff and any connection attempt of a replica whose address has changed.
@@ -193,13 +199,12 @@ impl VolumeContext {
                 self.get_tracker(disk).is_late = true;
                 return false;
             }
-            AttemptStep::Inspected { is_intact } => {
-                let inspection = match is_intact {
-                    true => Inspection::Intact,
-                    false => Inspection::Damaged { retry_at: now + INSPECTION_RETRY_DELAY },
-                };
-                attempt.inspections.insert(shard, inspection);
-                attempt.has_failed_inspection |= !is_intact;
+            AttemptStep::Inspected { unreadable_ranges } => {
+                let is_damaged = !unreadable_ranges.is_empty();
+                let retry_at = is_damaged.then_some(now + INSPECTION_RETRY_DELAY);
+                let unreadable_ranges = Some(unreadable_ranges);
+                attempt.inspections.insert(shard, Inspection { unreadable_ranges, retry_at });
+                attempt.has_failed_inspection |= is_damaged;
                 return false;
             }
             AttemptStep::Rebuilt => Stage::Rebuilt,

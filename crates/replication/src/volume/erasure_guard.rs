@@ -1,4 +1,4 @@
-//! Decides whether a copy may be erased: retired, deleted or emptied.
+//! Decides whether a copy may be erased: retired, deleted, emptied or overwritten with lost marks.
 //!
 //! That takes a check during the same operation, which reads every block on the members and repairs
 //! them from each other. If they lack a block, a copy that may have it stays until an operator accepts
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{BlockLoss, DiskId, Retention};
 
-use super::attempt::Stage;
+use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
 use crate::exchange::{Check, CheckSummary, Command, Failure};
 
@@ -121,11 +121,23 @@ impl ErasureGuard {
 
     /// Whether the members lack a block whose loss no operator has accepted, and the last check did not
     /// read that block on `replica`.
-    pub fn may_have_lost_block(&self, context: &VolumeContext, replica: DiskId) -> bool {
+    fn may_have_lost_block(&self, context: &VolumeContext, replica: DiskId) -> bool {
         let CheckResult { members, unread_members, loss, .. } = &self.last_result;
         loss.is_some()
             && *loss != context.spec.accepted_loss
             && (!members.contains(&replica) || unread_members.contains(&replica))
+    }
+
+    pub fn has_accepted_loss(&self, context: &VolumeContext) -> bool {
+        self.last_result.loss.is_some() && self.last_result.loss == context.spec.accepted_loss
+    }
+
+    /// Whether a retiring `replica` must join before it departs, because it may restore a block. One whose
+    /// rebuild has waited for an accepted loss may still restore some of those blocks.
+    pub fn needs_comparison(&self, context: &VolumeContext, replica: DiskId) -> bool {
+        self.may_have_lost_block(context, replica)
+            || (self.has_accepted_loss(context)
+                && context.trackers.get(&replica).is_some_and(ReplicaTracker::has_lost_blocks))
     }
 
     pub fn get_retention(&self, context: &VolumeContext) -> Option<Retention> {
@@ -157,23 +169,28 @@ impl ErasureGuard {
         Some(Retention { disks, loss, reason })
     }
 
-    pub fn handle_damage(&mut self, summary: &CheckSummary) {
-        if self.last_result.loss.is_none() && summary.repaired_count < summary.mismatch_count {
+    /// The members have changed, or have failed a read. A check that found a loss stays valid: retiring
+    /// replicas then join in order to be read, and two would outdate each other's check without end.
+    pub fn expire_clean_check(&mut self) {
+        if self.last_result.loss.is_none() {
             self.checked_members.clear();
         }
     }
 
-    /// A new member is read back before it replaces a copy. After a loss, retiring replicas join in order
-    /// to be read, and two of them would outdate each other's check without end.
+    /// A new member is read back before it replaces a copy.
     pub fn handle_join(&mut self) {
-        if self.last_result.loss.is_none() {
-            self.checked_members.clear();
-        }
+        self.expire_clean_check();
         self.reset_backoff();
     }
 
     pub fn reset_backoff(&mut self) {
         (self.failed_check_count, self.retry_at) = (0, None);
+    }
+
+    /// A copy to `replica` has met a loss that the last check may not have seen.
+    pub fn handle_lost_blocks(&mut self, replica: DiskId) {
+        self.expire_clean_check();
+        self.last_result.members.remove(&replica);
     }
 
     pub fn forget_member(&mut self, member: DiskId) {
@@ -182,12 +199,14 @@ impl ErasureGuard {
     }
 
     /// A check counts for one period with a surplus replica, or else with a stale one that must be
-    /// emptied, because its disk is full or its store is damaged.
+    /// emptied or overwritten with lost marks.
     pub fn expire_checks(&mut self, context: &mut VolumeContext) {
         let has_surplus = context.spec.replicas.len() > context.spec.replica_count.into();
         let had_surplus = std::mem::replace(&mut self.has_surplus, has_surplus);
         let has_blocked_target = context.trackers.iter().any(|(disk, tracker)| {
-            (tracker.last_failure == Some(Failure::Full) || tracker.has_damaged_store())
+            (tracker.last_failure == Some(Failure::Full)
+                || tracker.has_damaged_store()
+                || tracker.has_lost_blocks())
                 && !context.committer.is_member(*disk)
         });
         if has_surplus != had_surplus || !(has_surplus || has_blocked_target) {

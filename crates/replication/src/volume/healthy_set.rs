@@ -322,9 +322,15 @@ impl VolumeController {
     fn open_target(&mut self, now: Instant, replica: &ReplicaSpec) {
         let members = Vec::from_iter(self.iter_working_members().map(|member| member.disk));
         let tracker = self.context.get_tracker(replica.disk);
-        let discards_damaged = tracker.attempt.is_none()
-            && tracker.has_damaged_store()
+        let (is_damaged, has_lost_blocks) =
+            (tracker.has_damaged_store(), tracker.has_lost_blocks());
+        let may_erase = tracker.attempt.is_none()
+            && (is_damaged || has_lost_blocks)
             && self.erasure_guard.permits_erasure(now, &mut self.context, replica.disk, &members);
+        if has_lost_blocks && !may_erase {
+            return;
+        }
+        let discards_damaged = is_damaged && may_erase;
         self.context.open_replica_if_due(now, replica, |_| discards_damaged);
     }
 
@@ -332,7 +338,7 @@ impl VolumeController {
         let disk = replica.disk;
         match replica.directive {
             ReplicaDirective::Retiring
-                if self.erasure_guard.may_have_lost_block(&self.context, disk) =>
+                if self.erasure_guard.needs_comparison(&self.context, disk) =>
             {
                 self.open_target(now, replica)
             }
@@ -372,6 +378,9 @@ impl VolumeController {
         if stage == Stage::Rebuilding {
             if !self.context.check_deadline(now, rebuild_at) {
                 return;
+            }
+            if self.erasure_guard.has_accepted_loss(&self.context) {
+                self.context.broadcast_command(Command::PermitLostMarks(disk));
             }
             self.context.emit_event(
                 VolumeEventKind::RebuildStarted,

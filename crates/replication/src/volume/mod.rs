@@ -34,7 +34,9 @@ use self::erasure_guard::ErasureGuard;
 use self::intents::RunningIntent;
 use self::queries::{Aggregates, Verification};
 use self::takeover::Takeover;
-use crate::exchange::{Check, ClientPolicy, Command, Report, ShardCommand, ShardReport};
+use crate::exchange::{
+    AttemptStep, Check, ClientPolicy, Command, Failure, Report, ShardCommand, ShardReport,
+};
 use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL};
 
 /// How long a stopping controller waits for its last sync and its last commit.
@@ -210,6 +212,12 @@ impl VolumeController {
             (Report::Stopped, Phase::Stopping { report_count, .. }, _) => *report_count += 1,
             (_, Phase::Stopping { .. }, _) => {}
             (Report::Attempt { disk, attempt, step }, phase, _) => {
+                if matches!(step, AttemptStep::Failed(Failure::HasLostBlocks)) {
+                    self.erasure_guard.handle_lost_blocks(disk);
+                    if let Phase::TakingOver(takeover) = phase {
+                        takeover.handle_lost_blocks(now, &self.context, shard, disk);
+                    }
+                }
                 if self.context.handle_attempt_step(now, shard, disk, attempt, step)
                     && let Phase::TakingOver(takeover) = phase
                 {
@@ -244,7 +252,9 @@ impl VolumeController {
             }
             (Report::Usage { id, snapshots }, ..) => self.handle_usage(id, snapshots),
             (Report::DamageFound(summary), ..) => {
-                self.erasure_guard.handle_damage(&summary);
+                if summary.lost_block_count > 0 {
+                    self.erasure_guard.expire_clean_check();
+                }
                 self.handle_damage(now, shard, &summary);
             }
             _ => {}
@@ -366,6 +376,7 @@ impl VolumeController {
         let members = committer.membership.healthy_set.clone();
         self.erasable_replicas.retain(|disk| {
             self.erasure_guard.permits_erasure(now, &mut self.context, *disk, &members)
+                && !self.erasure_guard.needs_comparison(&self.context, *disk)
         });
     }
 

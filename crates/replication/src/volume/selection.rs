@@ -13,7 +13,7 @@ pub(super) struct ObservedReplica {
     pub was_removed_late: bool,
     /// See [`pipevol_protocol::Membership::awaited_replicas`].
     pub is_awaited: bool,
-    /// A reconciliation has failed because its disk is full.
+    /// A reconciliation has failed because its disk is full, or to keep its data from lost marks.
     pub is_blocked: bool,
     /// Absent if the replica has not answered. A store is absent if it is damaged or its disk is lost.
     pub stores: Option<Vec<Option<OpenedSummary>>>,
@@ -27,6 +27,8 @@ pub(super) enum SelectionError {
     NoCurrentMember,
     /// These members have a store that does not open, and its shard has no other store without damage.
     DamagedSources(Vec<DiskId>),
+    /// One shard needs these members, and in another, lost marks would replace their data.
+    ProtectedSources(Vec<DiskId>),
     /// These [`pipevol_protocol::VolumeSpec::salvage_candidates`] have not opened.
     UnopenedCandidates(Vec<DiskId>),
 }

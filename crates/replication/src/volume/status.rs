@@ -70,6 +70,14 @@ impl VolumeController {
                         self.context.join_node_names(disks)
                     ));
                 }
+                Some(SelectionError::ProtectedSources(disks)) => {
+                    return Some(format!(
+                        "the replica on {} has the latest writes of one shard, and the only readable \
+                         versions of some blocks of another; copy that data directory, and then \
+                         `pipevol volume salvage` overwrites them, after which those blocks read EIO",
+                        self.context.join_node_names(disks)
+                    ));
+                }
                 Some(SelectionError::UnopenedCandidates(disks)) => {
                     return Some(format!(
                         "the salvage waits for {}, which may have the newest data, and continues \
@@ -118,7 +126,9 @@ impl VolumeController {
                     (ReplicaOutageKind::FlushedWritesUnreached, disks)
                 }
                 SelectionError::NoCurrentMember => (ReplicaOutageKind::NoCurrentMember, members),
-                SelectionError::DamagedSources(_) | SelectionError::UnopenedCandidates(_) => {
+                SelectionError::DamagedSources(_)
+                | SelectionError::ProtectedSources(_)
+                | SelectionError::UnopenedCandidates(_) => {
                     return None;
                 }
             },
@@ -211,6 +221,14 @@ impl VolumeController {
                 format!("the replica on {node} is kept unchanged, because {RECOVERY_ADVICE}")
             }
             (Some(stage), _) if stage >= Stage::Rebuilding => format!("{node} is rebuilding"),
+            _ if self
+                .context
+                .trackers
+                .get(&replica.disk)
+                .is_some_and(ReplicaTracker::has_lost_blocks) =>
+            {
+                format!("{} is not overwritten", self.describe_failure(replica.disk))
+            }
             (Some(Stage::Opened), ReplicaDirective::Active) => {
                 format!("{node} has failed repeatedly, and is rebuilt once it stays connected")
             }

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
     CatalogChange, Checksum, Continuity, DiskId, Fence, Intent, IntentAction, Membership, Position,
@@ -24,6 +24,7 @@ use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE
 
 /// A member that has failed this many reconciliations is treated as unreached.
 const MAX_RECONCILIATION_FAILURE_COUNT: u32 = 2;
+const RECONCILIATION_RETRY_DELAY: Duration = Duration::from_secs(20);
 
 enum Step {
     Acquiring { start_at: Instant },
@@ -47,7 +48,9 @@ pub(super) struct Takeover {
     /// The damaged stores of selected members, which are discarded and replaced by copies.
     replaced_stores: BTreeSet<(DiskId, ShardIndex)>,
     /// See [`ObservedReplica::is_blocked`].
-    blocked_replicas: BTreeSet<DiskId>,
+    blocked_replicas: BTreeMap<DiskId, Failure>,
+    /// Present after a [`SelectionError::ProtectedSources`], whose read errors may be transient.
+    reconcile_at: Option<Instant>,
     reconciliation_failure_counts: BTreeMap<DiskId, u32>,
     /// The members for which this epoch has set [`Membership::may_lack_writes`]. Only they can refute it:
     /// an adopted replica, or one that an earlier epoch has confirmed, looks complete but may lack writes.
@@ -65,7 +68,8 @@ impl Takeover {
             fails_exports: false,
             unreadable_sources,
             replaced_stores,
-            blocked_replicas: BTreeSet::new(),
+            blocked_replicas: BTreeMap::new(),
+            reconcile_at: None,
             reconciliation_failure_counts: BTreeMap::new(),
             unproven_members: Vec::new(),
         }
@@ -111,6 +115,25 @@ impl Takeover {
         }
     }
 
+    /// The members that lag in `shard` may have the last flushed version of a block that the source cannot
+    /// read. They leave the healthy set, and the erasure guard then decides on their rebuilds.
+    pub fn handle_lost_blocks(
+        &mut self,
+        now: Instant,
+        context: &VolumeContext,
+        shard: ShardIndex,
+        target: DiskId,
+    ) {
+        let get_rank =
+            |disk: &DiskId| Some(context.get_attempt(*disk)?.stores[usize::from(shard.0)]?.rank);
+        let members = context.committer.membership.healthy_set.iter();
+        let best_rank = members.clone().filter_map(get_rank).max();
+        let is_repeated = self.blocked_replicas.get(&target) == Some(&Failure::HasLostBlocks);
+        self.reconcile_at = is_repeated.then_some(now + RECONCILIATION_RETRY_DELAY);
+        let lagging = members.filter(|disk| **disk == target || get_rank(disk) < best_rank);
+        self.blocked_replicas.extend(lagging.map(|disk| (*disk, Failure::HasLostBlocks)));
+    }
+
     pub fn handle_failed_attempt(
         &mut self,
         now: Instant,
@@ -123,7 +146,7 @@ impl Takeover {
                 .trackers
                 .iter()
                 .filter(|(_, tracker)| tracker.last_failure == Some(Failure::Full));
-            self.blocked_replicas.extend(full.map(|(disk, _)| disk));
+            self.blocked_replicas.extend(full.map(|(disk, _)| (*disk, Failure::Full)));
             self.restart(context, now + MAX_REDIAL_INTERVAL / 4);
         }
     }
@@ -344,8 +367,8 @@ impl Takeover {
             BTreeSet::from_iter(context.committer.membership.healthy_set.iter().copied());
         if selected != committed {
             return propose_healthy_set(now, context, &committed, &selected, |disk| {
-                if self.blocked_replicas.contains(disk) {
-                    Failure::Full
+                if let Some(failure) = self.blocked_replicas.get(disk) {
+                    failure.clone()
                 } else if self.reconciliation_failure_counts.contains_key(disk) {
                     Failure::Unresponsive
                 } else {
@@ -355,7 +378,7 @@ impl Takeover {
         }
         let damaged = list_damaged_stores(context);
         if damaged.is_empty() {
-            return self.start_reconciliation(context);
+            return self.start_reconciliation(now, context);
         }
         let disks = BTreeSet::from_iter(damaged.iter().map(|(disk, _)| *disk));
         // A store that does not open may still have the only intact copy of a block in its files.
@@ -378,7 +401,30 @@ impl Takeover {
         self.advance_fencing(now, context, now);
     }
 
-    fn start_reconciliation(&mut self, context: &mut VolumeContext) {
+    fn start_reconciliation(&mut self, now: Instant, context: &mut VolumeContext) {
+        let protected =
+            self.blocked_replicas.iter().filter(|(_, failure)| **failure == Failure::HasLostBlocks);
+        let (members, evicted): (Vec<_>, Vec<_>) =
+            protected.map(|(disk, _)| *disk).partition(|disk| context.committer.is_member(*disk));
+        // A lagging member that another shard needs is overwritten only if an evicted one keeps its versions.
+        let is_opened = |disk: &DiskId| {
+            context.get_attempt(*disk).is_some_and(|attempt| !attempt.has_damaged_store())
+        };
+        let overwritten = if self.is_salvage_pending(context) {
+            context.committer.membership.healthy_set.clone()
+        } else if members.is_empty() || evicted.iter().any(is_opened) {
+            members
+        } else if context.check_deadline(now, self.reconcile_at.unwrap_or(now)) {
+            Vec::new()
+        } else {
+            if let Step::Fencing { error, .. } = &mut self.step {
+                *error = Some(SelectionError::ProtectedSources(members));
+            }
+            return;
+        };
+        overwritten
+            .into_iter()
+            .for_each(|disk| context.broadcast_command(Command::PermitLostMarks(disk)));
         for (_, tracker) in
             context.trackers.iter_mut().filter(|(disk, _)| !context.committer.is_member(**disk))
         {
@@ -500,7 +546,7 @@ fn list_damaged_stores(context: &VolumeContext) -> BTreeSet<(DiskId, ShardIndex)
     damaged
 }
 
-/// Returns whether a member that has every flushed write of `shard` was read in full, and is intact.
+/// Returns whether each block of `shard` was read intact on a member that has every flushed write.
 fn inspect_sources(now: Instant, context: &mut VolumeContext, shard: ShardIndex) -> bool {
     let members = context.committer.membership.healthy_set.iter();
     let stores = Vec::from_iter(members.filter_map(|&disk| {
@@ -508,15 +554,26 @@ fn inspect_sources(now: Instant, context: &mut VolumeContext, shard: ShardIndex)
     }));
     let best_rank = stores.iter().map(|(_, store)| store.rank).max();
     let watermark = context.committer.membership.watermarks.get(usize::from(shard.0)).copied();
-    stores.into_iter().any(|(disk, store)| {
+    let results = stores.into_iter().filter_map(|(disk, store)| {
         // An unproven store may be an old image.
         let is_proven =
             store.continuity >= Continuity::ProcessCrash && is_current(&store, watermark.as_ref());
-        (is_proven || Some(store.rank) == best_rank) && context.inspect_store(now, disk, shard)
-    })
+        (is_proven || Some(store.rank) == best_rank)
+            .then(|| context.inspect_store(now, disk, shard))?
+    });
+    let common_ranges = results.reduce(|left, right| {
+        let pairs = left.iter().flat_map(|left| right.iter().map(move |right| (left, right)));
+        let ranges =
+            pairs.map(|(left, right)| left.start.max(right.start)..left.end.min(right.end));
+        ranges.filter(|range| !range.is_empty()).collect()
+    });
+    common_ranges.is_some_and(|ranges| ranges.is_empty())
 }
 
-fn observe_replicas(context: &VolumeContext, blocked: &BTreeSet<DiskId>) -> Vec<ObservedReplica> {
+fn observe_replicas(
+    context: &VolumeContext,
+    blocked: &BTreeMap<DiskId, Failure>,
+) -> Vec<ObservedReplica> {
     // The specification can be older than the membership.
     let members = context.committer.membership.healthy_set.iter().copied();
     let disks = BTreeSet::from_iter(
@@ -537,7 +594,7 @@ fn observe_replicas(context: &VolumeContext, blocked: &BTreeSet<DiskId>) -> Vec<
                 .get(&disk)
                 .is_some_and(|tracker| tracker.was_removed_late),
             is_awaited,
-            is_blocked: blocked.contains(&disk),
+            is_blocked: blocked.contains_key(&disk),
             stores,
         }
     };

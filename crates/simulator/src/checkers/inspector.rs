@@ -97,13 +97,6 @@ impl Inspector<'_> {
         )
     }
 
-    pub fn has_damaged_metadata(&self, disk: DiskId, key: ShardKey) -> bool {
-        matches!(
-            self.recover_store(disk, key, Interruption::ProcessCrash),
-            Err(StoreError::Damaged(_))
-        )
-    }
-
     pub(super) fn get_witnessed_position(&self, disk: DiskId, key: ShardKey) -> Option<Position> {
         self.disks.get(&disk)?.witnesses.get(&(disk, key))?.held
     }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pipevol_api::ErrorCode;
+use pipevol_api::{AcceptLossRequest, ErrorCode};
 use pipevol_checker::Request;
 use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
 use pipevol_protocol::{BLOCK_SIZE, DiskId, OperationError, View, VolumeId, VolumeState};
@@ -57,7 +57,11 @@ pub(crate) fn wait_with_salvage(
                     .operator
                     .queue_request(AdminRequest::Volume(volume, VolumeAction::Salvage));
             }
-            simulation.cluster.delete_retained_stores();
+            for (volume, block_count) in simulation.cluster.list_confirmed_losses() {
+                tracing::debug!("operator accepts the loss of unreadable blocks");
+                let action = VolumeAction::AcceptLoss(AcceptLossRequest { block_count });
+                simulation.operator.queue_request(AdminRequest::Volume(volume, action));
+            }
         }
     }
     Ok(())

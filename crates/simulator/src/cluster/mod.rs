@@ -315,34 +315,19 @@ impl Cluster {
             .has_copy_of_every_shard(&disks, &keys, base)
     }
 
-    /// A store that does not open is kept while the members lack a block, because its files may have the only
-    /// copy. The operator gives that copy up.
-    pub(crate) fn delete_retained_stores(&mut self) {
-        let Checkers { observations, losses, .. } = &self.context.checkers;
-        let (inspector, mut retained) =
-            (build_inspector(&self.replicas, &self.context.config), Vec::new());
-        for volume in observations.list_volumes() {
+    /// The volumes that keep a replica for a block that their members' files really lack, each with the
+    /// block count that it reports.
+    pub(crate) fn list_confirmed_losses(&self) -> Vec<(VolumeId, u64)> {
+        let Checkers { observations, .. } = &self.context.checkers;
+        let inspector = build_inspector(&self.replicas, &self.context.config);
+        let find_loss = |volume| {
+            let loss = self.get_volume_status(volume)?.retention?.loss?;
             let members = self.get_membership(volume).healthy_set;
-            let lacks_block = || {
-                observations
-                    .iter_shards(volume)
-                    .any(|key| inspector.has_block_without_copy(&members, key))
-            };
-            for (node, replica) in &self.replicas {
-                let disk = replica.disk.image.id;
-                if losses.has_damaged_metadata(disk) && !members.contains(&disk) && lacks_block() {
-                    let keys = observations
-                        .iter_shards(volume)
-                        .filter(|key| inspector.has_damaged_metadata(disk, *key));
-                    retained.extend(keys.map(|key| (*node, key)));
-                }
-            }
-        }
-        for (node, key) in retained {
-            tracing::debug!("operator deletes a store that was kept for a lost block");
-            let files = &mut self.get_replica(node).0.disk.image.files;
-            files.list_files(key).into_iter().for_each(|info| files.delete_file(key, info.file));
-        }
+            let mut keys = observations.iter_shards(volume);
+            keys.any(|key| inspector.has_block_without_copy(&members, key))
+                .then_some((volume, loss.block_count))
+        };
+        observations.list_volumes().into_iter().filter_map(find_loss).collect()
     }
 
     pub(crate) fn find_overdue_operation(&self) -> Option<OperationId> {

@@ -7,7 +7,7 @@ use pipevol_protocol::{OperationError, Retention, VolumeEventKind};
 use crate::rebuild::damage_block;
 use crate::support::*;
 
-fn start_volume(replica_count: u8, replica_node_count: usize) -> CheckResult<Simulation> {
+pub fn start_volume(replica_count: u8, replica_node_count: usize) -> CheckResult<Simulation> {
     let config = ClusterConfig { replica_node_count, ..build_in_place_config(0) };
     let volume = VolumeConfig { replica_count, shard_count: 1, ..Default::default() };
     let mut simulation = start_empty_volume(config, volume)?;
@@ -31,11 +31,11 @@ fn drain_with_read_errors(faulty: NodeId, probability: f64) -> CheckResult<(Simu
     Ok((simulation, expected))
 }
 
-fn get_retention(simulation: &Simulation) -> Retention {
+pub fn get_retention(simulation: &Simulation) -> Retention {
     simulation.cluster.get_volume_status(VOLUME).unwrap().retention.expect("a replica is kept")
 }
 
-fn build_acceptance(block_count: u64) -> AdminRequest {
+pub fn build_acceptance(block_count: u64) -> AdminRequest {
     AdminRequest::Volume(VOLUME, VolumeAction::AcceptLoss(AcceptLossRequest { block_count }))
 }
 

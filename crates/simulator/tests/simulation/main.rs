@@ -11,6 +11,7 @@ mod fencing;
 mod full_disks;
 mod intermittent_faults;
 mod late_evictions;
+mod lost_marks;
 mod old_metadata;
 mod overload;
 mod read_load;

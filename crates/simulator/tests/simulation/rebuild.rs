@@ -454,6 +454,11 @@ fn stale_target_restores_a_lost_block_only_if_it_has_the_lost_version() -> Check
     for is_overwritten in [false, true] {
         let (mut simulation, expected) = start_volume_with_lost_block(is_overwritten)?;
         simulation.cluster.start_node(TARGET);
+        if is_overwritten {
+            simulation.run_for(20 * SECOND)?;
+            assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..2]);
+            simulation.execute_command(crate::erasure::build_acceptance(1))?;
+        }
         simulation.wait_for_members(&REPLICAS[..2])?;
         if is_overwritten {
             assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));

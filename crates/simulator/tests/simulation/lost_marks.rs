@@ -1,0 +1,89 @@
+//! No lost mark replaces data until an operator accepts the loss.
+
+use pipevol_checker::Request;
+use pipevol_manager::rules::VolumeAction;
+use pipevol_protocol::{OperationError, VolumeState};
+use pipevol_store::disk::FileKind;
+
+use crate::erasure::{build_acceptance, get_retention, start_volume};
+use crate::rebuild::damage_block;
+use crate::support::*;
+
+/// Stops `damaged_node`, the only member, and returns block 0 after a salvage from the kept replicas.
+fn salvage_block(simulation: &mut Simulation, damaged_node: NodeId) -> CheckResult<Vec<u8>> {
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), [damaged_node]);
+    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+    simulation.cluster.kill_node(damaged_node)?;
+    simulation.run_for(5 * SECOND)?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    simulation.restore_export(VOLUME)?;
+    simulation.read_block(0)
+}
+
+/// Cuts the power after only replica 0 has synced a write of `block`.
+fn interrupt_write(simulation: &mut Simulation, block: u64) -> CheckResult {
+    simulation.run_for(2 * SECOND)?;
+    REPLICAS[1..].iter().for_each(|node| simulation.cluster.pause_node(*node));
+    let offset = block * BLOCK_BYTES;
+    simulation.submit_request(Request::Write { offset, length: BLOCK_BYTES, is_durable: true });
+    // Without a manager, the paused members are not evicted.
+    simulation.cluster.pause_node(NodeId::Manager);
+    simulation.run_for(60 * SECOND)?;
+    simulation.cut_all_power()
+}
+
+#[test]
+fn rebuild_keeps_the_blocks_of_a_range_whose_index_the_source_has_lost() -> CheckResult {
+    for accepts_loss in [false, true] {
+        let mut simulation = start_volume(2, 2)?;
+        let expected = write_durable_block(&mut simulation)?;
+        simulation.cluster.kill_node(REPLICAS[1])?;
+        simulation.execute_request(build_write(1))?.unwrap();
+        simulation.run_for(60 * SECOND)?;
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        truncate_files(&mut simulation, FileKind::Index);
+        simulation.cluster.remove_all_faults();
+        simulation.run_for(60 * SECOND)?;
+        if accepts_loss {
+            let loss = get_retention(&simulation).loss.unwrap();
+            simulation.execute_command(build_acceptance(loss.block_count))?;
+            simulation.wait_for_members(&REPLICAS[..2])?;
+        } else {
+            assert!(salvage_block(&mut simulation, REPLICAS[0])? == expected);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn takeover_keeps_the_flushed_version_of_a_block_that_its_source_cannot_read() -> CheckResult {
+    for kind in [FileKind::Segment, FileKind::Index] {
+        let mut simulation = start_volume(3, 3)?;
+        let expected = write_durable_block(&mut simulation)?;
+        interrupt_write(&mut simulation, 0)?;
+        truncate_files(&mut simulation, kind);
+        simulation.cluster.remove_all_faults();
+        simulation.run_for(120 * SECOND)?;
+        simulation.restore_export(VOLUME)?;
+        assert!(salvage_block(&mut simulation, REPLICAS[0])? == expected, "{kind:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn takeover_replaces_a_damaged_store_from_two_sources_with_different_bad_blocks() -> CheckResult {
+    let mut simulation = start_empty_volume(build_in_place_config(0), VolumeConfig::default())?;
+    simulation.cluster.set_errors_forbidden(false);
+    let expected = [write_durable_block(&mut simulation)?, simulation.read_block(1)?];
+    // The second shard then needs replica 0.
+    interrupt_write(&mut simulation, 256)?;
+    truncate_files(&mut simulation, FileKind::Manifest);
+    damage_block(&mut simulation, REPLICAS[1], &expected[0]);
+    damage_block(&mut simulation, REPLICAS[2], &expected[1]);
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.get_state(), Some(VolumeState::Healthy));
+    simulation.restore_export(VOLUME)?;
+    assert!([simulation.read_block(0)?, simulation.read_block(1)?] == expected);
+    Ok(())
+}
