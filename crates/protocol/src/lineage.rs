@@ -21,7 +21,8 @@ pub struct StoreSummary {
 /// Describes which mutations a store's contents derive from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
-    /// The last included position of each recent epoch before the store's own, oldest first.
+    /// The last included position of each recent epoch before the store's own, oldest first. Without
+    /// `rebuild`, a last entry in the store's own epoch is a position that a client has flushed.
     pub epoch_ends: Vec<Position>,
     /// Present from the start of a rebuild to its end. The store's own position then says nothing
     /// about its contents.

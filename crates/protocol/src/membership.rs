@@ -69,6 +69,9 @@ pub struct Membership {
     /// The members may lack acknowledged writes, whatever their continuity.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_lack_writes: bool,
+    /// Oldest first, and at most [`MAX_HISTORY_LENGTH`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreached_members: Vec<UnreachedMember>,
 }
 
 /// An export of the head whose client may have unflushed writes.
@@ -92,7 +95,19 @@ pub enum WriterState {
     Unknown,
 }
 
+/// A replica that a takeover has evicted without seeing its position. It is not erased until that is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnreachedMember {
+    pub disk: DiskId,
+    /// Not zero once it has returned with flushed mutations that the volume lacks.
+    pub lost_write_count: u64,
+}
+
 impl Membership {
+    pub fn find_unreached_member(&self, disk: DiskId) -> Option<UnreachedMember> {
+        self.unreached_members.iter().copied().find(|member| member.disk == disk)
+    }
+
     pub fn for_new_volume(healthy_set: Vec<DiskId>) -> Self {
         Self { healthy_set, ..Self::default() }
     }

@@ -58,7 +58,7 @@ pub struct Retention {
 pub struct BlockLoss {
     /// A block counts once, in however many snapshots it is lost.
     pub block_count: u64,
-    /// Volume byte offsets of the first few, in ascending order.
+    /// Volume byte offsets of the first few, in ascending order. Empty if `block_count` counts lost writes instead.
     pub offsets: Vec<u64>,
 }
 

@@ -288,6 +288,8 @@ pub(crate) struct OpenedSummary {
     pub lacks_released_writes: bool,
     /// The store has every write that this controller acknowledged in its last epoch.
     pub has_acknowledged_writes: bool,
+    /// The flushed mutations that the store has, and the served history lacks.
+    pub lost_write_count: u64,
     pub continuity: Continuity,
 }
 

@@ -21,6 +21,18 @@ fn list_history(state: &ShardState) -> Vec<Position> {
     state.lineage.epoch_ends.iter().copied().chain(own_position).collect()
 }
 
+/// Removes and returns the flushed position that [`Lineage::epoch_ends`] may end with.
+pub(crate) fn take_flushed_position(state: &mut ShardState) -> Option<Position> {
+    let Lineage { epoch_ends, rebuild } = &mut state.lineage;
+    epoch_ends.pop_if(|end| rebuild.is_none() && end.epoch == state.position.epoch)
+}
+
+/// The mutations up to `flushed` that the history of `lineage` has left out.
+pub(crate) fn count_omitted_mutations(lineage: &Lineage, flushed: Position) -> u64 {
+    let end = lineage.epoch_ends.iter().find(|end| end.epoch == flushed.epoch);
+    end.map_or(0, |end| flushed.sequence.0.saturating_sub(end.sequence.0))
+}
+
 /// The lineage of an epoch that starts from the contents of `source`.
 pub(crate) fn derive_lineage(source: &ShardState) -> Lineage {
     let mut epoch_ends = list_history(source);

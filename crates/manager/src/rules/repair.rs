@@ -188,7 +188,14 @@ impl Manager {
         disks.retain(|disk| {
             let is_erasable =
                 volume.get_replica_status(*disk).is_some_and(|status| status.is_erasable);
-            volume.is_serving_from_record() && (is_erasable || self.disks[disk].record.is_lost)
+            let is_absent = !self.disks[disk].is_usable()
+                && volume
+                    .record
+                    .membership
+                    .find_unreached_member(*disk)
+                    .is_some_and(|member| member.lost_write_count == 0);
+            volume.is_serving_from_record()
+                && (is_erasable || is_absent || self.disks[disk].record.is_lost)
         });
         disks
     }

@@ -16,6 +16,13 @@ impl Volume {
     pub fn describe_retention(&self) -> Option<String> {
         let Retention { reason, loss, .. } = self.get_retention()?;
         let Some(loss) = loss else { return Some(reason.clone()) };
+        if loss.offsets.is_empty() {
+            return Some(format!(
+                "{reason}; to return to them, stop the other replicas' nodes and run `pipevol volume \
+                 salvage {0}`, or give them up with `pipevol volume accept-loss {0} --blocks {1}`",
+                self.record.name, loss.block_count
+            ));
+        }
         Some(format!(
             "{reason}; repair that disk, write those blocks again, or give them up with \
              `pipevol volume accept-loss {} --blocks {}`",

@@ -51,6 +51,8 @@ fn validate_membership(membership: &Membership, shard_count: u16) -> Result<(), 
         "healthy_set must be non-empty and without duplicates"
     } else if !is_bounded_set(membership.awaited_replicas.iter(), MAX_PLACED_COUNT) {
         "awaited_replicas must be without duplicates"
+    } else if membership.unreached_members.len() > MAX_HISTORY_LENGTH {
+        "unreached_members must be a bounded list"
     } else if watermarks.len().max(scrub_cursors.len()) > shard_count.into() {
         "watermarks and scrub_cursors must have at most one entry for each shard"
     } else if history.len() > MAX_HISTORY_LENGTH

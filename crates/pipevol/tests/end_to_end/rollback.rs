@@ -174,3 +174,42 @@ fn old_disk_images_serve_nothing_after_a_controller_restart_without_a_reboot() {
     cluster.run_command("volume attach db");
     assert_pattern(&volume.uri, 0..2 * MIB, Pattern(2));
 }
+
+#[test]
+fn member_that_returns_with_flushed_writes_that_restored_hosts_lack_is_kept() {
+    let cluster = TestCluster::start();
+    let volume = cluster.create_volume();
+    let config: toml::Table =
+        pipevol_api::load_config(&cluster.get_config_path("replica-1")).unwrap();
+    let witnesses = PathBuf::from(config["witness_dir"].as_str().unwrap());
+    let saved_witnesses = witnesses.with_extension("old");
+    write_pattern(&volume.uri, 0..2 * MIB, Pattern(1));
+    // No commit then shows that the images are old.
+    cluster.kill_node("manager-1").unwrap();
+    REPLICAS.iter().for_each(|node| cluster.pause_and_wait(node));
+    build_command("cp", "--archive --sparse=always")
+        .args([&witnesses, &saved_witnesses])
+        .expect_success();
+    let images = REPLICAS.map(|node| DiskImage::save(&cluster, node, "old"));
+    // The members record a flushed position at most once a second.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    write_pattern(&volume.uri, 0..2 * MIB, Pattern(2));
+    assert_pattern(&volume.uri, 0..2 * MIB, Pattern(2));
+    cluster.kill_node("controller-1").unwrap();
+    cluster.stop_node("replica-3").unwrap();
+    images.into_iter().take(2).for_each(|image| image.restore(&cluster));
+    cluster.delete_witnesses();
+    fs::rename(saved_witnesses, witnesses).unwrap();
+    cluster.start_nodes(&["manager-1", "replica-1", "replica-2", "controller-1"]).unwrap();
+    volume.wait_for_state(pipevol_protocol::VolumeState::Degraded);
+
+    cluster.start_stopped_nodes();
+    volume.wait_for_reason("flushed writes that the others have lost");
+    assert_errno(read_block(&volume.uri, 0), Errno::IO);
+    cluster.kill_nodes(&REPLICAS[..2]).unwrap();
+    volume.wait_for_reason("flushed data is at risk");
+    for command in ["salvage db --yes", "detach db", "attach db"] {
+        cluster.run_command(&format!("volume {command}"));
+    }
+    assert_pattern(&volume.uri, 0..2 * MIB, Pattern(2));
+}

@@ -34,6 +34,8 @@ pub(super) struct Durability {
     retained: VecDeque<Mutation>,
     /// The last mutation that was ever retained in the epoch.
     acknowledged: Sequence,
+    /// The end of the last flush or FUA write that completed, until it is taken for the members to record.
+    pub unrecorded_flush: Option<Position>,
     retained_block_count: u64,
     max_retained_block_count: u64,
     /// The shard's part of the node's memory, for the retained and the uncommitted blocks.
@@ -142,6 +144,7 @@ impl Durability {
         self.durable.sequence = self.durable.sequence.max(durable);
         let is_ready = |waiter: &mut Waiter| waiter.through <= durable && waiter.round <= confirmed;
         while let Some(waiter) = self.waiters.pop_front_if(is_ready) {
+            self.unrecorded_flush = Some(Position { sequence: waiter.through, ..self.durable });
             outbox.acknowledge(waiter.requester, waiter.kind);
         }
     }

@@ -19,7 +19,7 @@ use super::{Phase, ShardController};
 use crate::exchange::{
     AttemptStep, Failure, LinkId, OpenedSummary, PeerStatus, Report, ShardStatus,
 };
-use crate::lineage::get_rank;
+use crate::lineage::{count_omitted_mutations, get_rank, take_flushed_position};
 use crate::timing::{
     ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, BLOCKED_CHANGE_TIMEOUT, CANDIDATE_PING_INTERVAL,
     DEAD_TIMEOUT, DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL,
@@ -38,7 +38,8 @@ impl ShardController {
         index: usize,
         opened: OpenedShard,
     ) -> Result<(), Failure> {
-        let OpenedShard { state, continuity, space, damage_count, known_stamps } = opened;
+        let OpenedShard { mut state, continuity, space, damage_count, known_stamps } = opened;
+        let flushed = take_flushed_position(&mut state);
         let (position, rank) = (state.position, get_rank(&state));
         let progress = Progress { held: position, durable: position, space, damage_count };
         let is_complete = state.lineage.rebuild.is_none();
@@ -59,6 +60,8 @@ impl ShardController {
                 used_bytes: space.used_bytes,
                 lacks_durable_writes: rank < self.durability.durable(),
                 lacks_released_writes: rank < self.durability.released(),
+                lost_write_count: flushed
+                    .map_or(0, |flushed| count_omitted_mutations(&self.lineage, flushed)),
                 has_acknowledged_writes: self.durability.is_covered_by(rank),
                 continuity,
             };

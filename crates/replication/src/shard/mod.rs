@@ -12,6 +12,7 @@ mod confirmation;
 mod copy;
 mod durability;
 mod failure_detector;
+mod flush_record;
 mod health;
 mod jobs;
 
@@ -131,6 +132,7 @@ pub struct ShardController {
     unsynced_cut: Option<Sequence>,
     is_stopping: bool,
     last_request_at: Option<Instant>,
+    flush_recorded_at: Option<Instant>,
     check_timer: CheckTimer,
     next_status_at: Option<Instant>,
     reported_status: ShardStatus,
@@ -164,6 +166,7 @@ impl ShardController {
             unsynced_cut: None,
             is_stopping: false,
             last_request_at: None,
+            flush_recorded_at: None,
             check_timer: CheckTimer::default(),
             next_status_at: None,
             reported_status: ShardStatus::default(),
@@ -293,6 +296,7 @@ impl ShardController {
                     self.report_status(now);
                 }
             }
+            self.record_flushed_position(now);
             self.report_synced_commands(now);
         }
         self.advance_jobs(now);

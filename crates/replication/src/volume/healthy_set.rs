@@ -202,6 +202,7 @@ impl VolumeController {
 
     /// Acts on a committed change of the healthy set.
     pub(super) fn apply_membership(&mut self, now: Instant, previous: &Membership) {
+        self.report_lost_writes(previous);
         let Membership { healthy_set, eviction_count, .. } =
             self.context.committer.membership.clone();
         for disk in previous.healthy_set.iter().filter(|disk| !healthy_set.contains(disk)) {
@@ -319,7 +320,7 @@ impl VolumeController {
     }
 
     /// A store that does not open may still have the only intact copy of a block in its files.
-    fn open_target(&mut self, now: Instant, replica: &ReplicaSpec) {
+    pub(super) fn open_target(&mut self, now: Instant, replica: &ReplicaSpec) {
         let members = Vec::from_iter(self.iter_working_members().map(|member| member.disk));
         let tracker = self.context.get_tracker(replica.disk);
         let (is_damaged, has_lost_blocks) =
@@ -335,6 +336,9 @@ impl VolumeController {
     }
 
     fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {
+        if self.check_unreached_member(now, replica) {
+            return;
+        }
         let disk = replica.disk;
         match replica.directive {
             ReplicaDirective::Retiring

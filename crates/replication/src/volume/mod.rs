@@ -14,6 +14,7 @@ mod queries;
 mod selection;
 mod status;
 mod takeover;
+mod unreached_members;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -370,6 +371,7 @@ impl VolumeController {
         let retired = spec.replicas.iter().filter(|replica| {
             replica.directive == ReplicaDirective::Retiring
                 && !committer.may_be_member(replica.disk)
+                && committer.membership.find_unreached_member(replica.disk).is_none()
                 && matches!(self.phase, Phase::Serving)
         });
         self.erasable_replicas = retired.map(|replica| replica.disk).collect();

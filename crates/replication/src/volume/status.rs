@@ -47,7 +47,9 @@ impl VolumeController {
             unrecorded_stamp: self.context.find_unrecorded_stamp(),
             replicas: replicas.collect(),
             snapshots: BTreeSet::from_iter(snapshots.copied()).into_iter().collect(),
-            retention: self.erasure_guard.get_retention(&self.context),
+            retention: self
+                .get_lost_write_retention()
+                .or_else(|| self.erasure_guard.get_retention(&self.context)),
         }
     }
 

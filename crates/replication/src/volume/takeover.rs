@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    CatalogChange, Checksum, Continuity, DiskId, Fence, Intent, IntentAction, Membership, Position,
-    ShardIndex, VolumeEventKind,
+    CatalogChange, Checksum, Continuity, DiskId, Fence, Intent, IntentAction, MAX_HISTORY_LENGTH,
+    Membership, Position, ShardIndex, UnreachedMember, VolumeEventKind,
 };
 
 use super::attempt::{ReplicaTracker, Stage};
@@ -475,6 +475,9 @@ impl Takeover {
                 (membership.writer, membership.may_lack_writes) = (writer, false);
             }
             membership.awaited_replicas.clear();
+            if self.salvage_count.is_some() {
+                membership.unreached_members.clear();
+            }
             membership.salvage_count = membership.salvage_count.max(salvage_count);
             membership.min_export = membership.min_export.max(min_export.unwrap_or_default());
             if let Some(intent) =
@@ -611,6 +614,9 @@ fn propose_healthy_set(
     if !selected.is_subset(committed) {
         tracing::debug!("takeover adopts a replica from outside the healthy set");
     }
+    let mut unreached = context.committer.membership.unreached_members.clone();
+    unreached
+        .retain(|member| !selected.contains(&member.disk) && !committed.contains(&member.disk));
     for disk in committed.difference(selected) {
         let tracker = context.get_tracker(*disk);
         if tracker.attempt.as_ref().is_some_and(|attempt| attempt.stage == Stage::Opened) {
@@ -618,9 +624,12 @@ fn propose_healthy_set(
             tracker.last_failure = Some(get_failure(disk));
         } else {
             tracing::debug!("takeover evicts an unreached or empty member");
+            unreached.push(UnreachedMember { disk: *disk, lost_write_count: 0 });
         }
     }
     context.committer.propose(now, |membership| {
+        membership.unreached_members =
+            unreached.split_off(unreached.len().saturating_sub(MAX_HISTORY_LENGTH));
         membership.eviction_count += committed.difference(selected).count() as u64;
         membership.healthy_set.retain(|disk| selected.contains(disk));
         membership.healthy_set.extend(selected.difference(committed));

@@ -164,10 +164,16 @@ fn find_difference(
     if !is_quiet && in_flight.clone().any(|effect| matches!(effect, Effect::ChangeCatalog)) {
         return None;
     }
+    // The entry of the current epoch is a flushed position, which members record at different times.
+    let [first_ends, second_ends] = [&first.state, &second.state].map(|state| {
+        Vec::from_iter(
+            state.lineage.epoch_ends.iter().filter(|end| end.epoch != state.position.epoch),
+        )
+    });
     if (is_quiet && positions[0] != positions[1])
         || positions[0].epoch != positions[1].epoch
         || first.state.catalog != second.state.catalog
-        || first.state.lineage.epoch_ends != second.state.lineage.epoch_ends
+        || first_ends != second_ends
         || first.state.lineage.rebuild != second.state.lineage.rebuild
     {
         return Some(format!("{:?} and {:?}", first.state, second.state));

@@ -1,0 +1,80 @@
+//! Checks a replica that a takeover has left out. If the members that it reached were restored together with
+//! their memory, this replica is the only evidence of that, and has the only copy of flushed writes.
+
+use std::time::Instant;
+
+use pipevol_protocol::{
+    BlockLoss, Membership, ReplicaDirective, ReplicaSpec, Retention, UnreachedMember,
+    VolumeEventKind,
+};
+
+use super::VolumeController;
+use super::attempt::Stage;
+
+fn to_loss(member: &UnreachedMember) -> Option<BlockLoss> {
+    let block_count = member.lost_write_count;
+    (block_count > 0).then_some(BlockLoss { block_count, offsets: Vec::new() })
+}
+
+impl VolumeController {
+    /// Returns whether `replica` must stay unchanged for now.
+    pub(super) fn check_unreached_member(&mut self, now: Instant, replica: &ReplicaSpec) -> bool {
+        let (disk, membership) = (replica.disk, &self.context.committer.membership);
+        let Some(member) = membership.find_unreached_member(disk) else { return false };
+        let attempt =
+            self.context.get_attempt(disk).filter(|attempt| attempt.stage == Stage::Opened);
+        let lost_write_count = match (to_loss(&member), attempt) {
+            (Some(loss), _) if Some(&loss) == self.context.spec.accepted_loss.as_ref() => 0,
+            (Some(_), _) => return true,
+            // A recovery whose loss an operator has accepted clears the history.
+            (None, Some(attempt)) => (attempt.stores.iter().flatten())
+                .filter(|store| membership.history.iter().any(|end| end.epoch == store.rank.epoch))
+                .fold(0, |count, store| store.lost_write_count.saturating_add(count)),
+            (None, None) if replica.directive == ReplicaDirective::Retiring => {
+                self.open_target(now, replica);
+                return true;
+            }
+            (None, None) => return false,
+        };
+        if self.context.committer.is_idle() && self.context.check_spec_is_current(now) {
+            let min_export = self.context.get_failing_min_export();
+            self.propose_change(now, |membership| {
+                membership.unreached_members.retain(|member| member.disk != disk);
+                if lost_write_count > 0 {
+                    tracing::debug!("replica returns with flushed writes that the volume lacks");
+                    membership.unreached_members.push(UnreachedMember { disk, lost_write_count });
+                    membership.min_export = membership.min_export.max(min_export);
+                }
+            });
+        }
+        true
+    }
+
+    pub(super) fn get_lost_write_retention(&self) -> Option<Retention> {
+        let mut members = self.context.committer.membership.unreached_members.iter();
+        members.find_map(|member| self.build_retention(member))
+    }
+
+    pub(super) fn report_lost_writes(&mut self, previous: &Membership) {
+        let members = self.context.committer.membership.unreached_members.iter();
+        let mut changed = members.filter(|member| !previous.unreached_members.contains(member));
+        if let Some(Retention { reason, .. }) =
+            changed.find_map(|member| self.build_retention(member))
+        {
+            let message = format!(
+                "{reason}; the export fails every request, so stop its client and see `pipevol volume show`"
+            );
+            self.context.emit_event(VolumeEventKind::DataLost, message);
+        }
+    }
+
+    fn build_retention(&self, member: &UnreachedMember) -> Option<Retention> {
+        let loss = to_loss(member)?;
+        let reason = format!(
+            "the replica on {} is kept, because it has {} flushed writes that the others have lost",
+            self.context.get_node_name(member.disk),
+            loss.block_count
+        );
+        Some(Retention { disks: vec![member.disk], loss: Some(loss), reason })
+    }
+}
