@@ -14,7 +14,7 @@ use super::observations::LinkKey;
 use super::{CheckResult, CheckerKind, Checkers};
 use crate::environment::Time;
 
-/// A disk whose reads fail for this long counts as damaged.
+/// A disk whose reads fail for this long excuses a lost mark on another, but not its own erasure.
 const READ_ERROR_PERIOD: Duration = Duration::from_secs(30);
 
 /// What one request marks as lost.
@@ -102,8 +102,7 @@ pub(super) fn check_departure(
 ) -> CheckResult {
     let members = checkers.observations.list_members(volume);
     let records = members.iter().map(|member| checkers.losses.get_disk(*member));
-    if has_read_errors(checkers, disk)
-        || has_lost_checked_member(checkers, (volume, disk), started_at)
+    if has_lost_checked_member(checkers, (volume, disk), started_at)
         || records.clone().all(|record| record.damaged_at.is_none() && !record.has_damaged_copy)
         || records.clone().any(|record| record.damaged_at >= Some(started_at))
     {
