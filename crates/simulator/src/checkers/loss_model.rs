@@ -234,10 +234,6 @@ impl LossModel {
         self.get_disk(disk).has_damaged_data
     }
 
-    pub fn has_damaged_metadata(&self, disk: DiskId) -> bool {
-        self.get_disk(disk).has_damaged_metadata
-    }
-
     pub fn record_damaged_file(&mut self, now: Time, disk: DiskId, key: ShardKey, file: FileId) {
         self.damaged_files.insert((disk, key, file), now);
     }

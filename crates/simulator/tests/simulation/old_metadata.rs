@@ -210,8 +210,18 @@ fn assert_damage_rolls_nothing_back(
     if controller != CONTROLLER {
         simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(controller)));
     }
-    // The takeover retries unreadable blocks for 30 s before it marks them as lost.
+    // The stale replicas are kept until an operator gives up the blocks.
     simulation.wait_until(59 * SECOND, "the takeover", |simulation| {
+        simulation
+            .cluster
+            .get_volume_status(VOLUME)
+            .is_some_and(|status| status.retention.is_some())
+    })?;
+    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+    let loss = crate::erasure::get_retention(&simulation).loss.unwrap();
+    simulation.execute_command(crate::erasure::build_acceptance(loss.block_count))?;
+    // A rebuild retries unreadable blocks for 30 s before it marks them as lost.
+    simulation.wait_until(59 * SECOND, "the rebuilds", |simulation| {
         simulation.get_state() == Some(VolumeState::Healthy)
     })?;
     assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
