@@ -199,7 +199,10 @@ impl Manager {
             return format!("its controller is starting on node {controller}");
         };
         if record.has_failed_export() && volume.is_available() {
-            return record.describe_failed_export();
+            let mut members = record.membership.unreached_members.iter();
+            let has_lost_flush = members.any(|member| member.lost_write_count > 0);
+            let retention = volume.describe_retention().filter(|_| has_lost_flush);
+            return retention.unwrap_or_else(|| record.describe_failed_export());
         }
         if let Some((reason, outage)) = status.reason.as_ref().zip(status.outage.as_ref()) {
             return format!("{reason}; {}", self.advise_on_outage(record, outage));

@@ -164,6 +164,10 @@ fn stale_replica_restores_no_range_that_changed_after_its_eviction() {
     cluster.stop_node("replica-1").unwrap();
     let lost = damage_entry_page(&volume, "replica-1", 0, 0);
     cluster.start_stopped_nodes();
+    volume.wait_for_reason("accept-loss");
+    assert_errno(read_block(&volume.uri, lost.start), Errno::IO);
+    let block_count = (lost.end - lost.start) / pipevol_protocol::BLOCK_SIZE as u64;
+    cluster.run_command(&format!("volume accept-loss db --blocks {block_count} --yes"));
     volume.wait_for_members(&REPLICAS);
     assert_errno(read_block(&volume.uri, lost.start), Errno::IO);
     assert_pattern(&volume.uri, lost.end..SHARD_BYTES, Pattern(1));

@@ -283,7 +283,10 @@ fn repaired_copy_of_metadata_excuses_no_loss_unless_an_image_restores_its_damage
             cluster.restore_disk(REPLICAS[0], image)?;
         }
         cluster.damage_file(REPLICAS[0], KEY, second, damage);
-        assert_eq!(cluster.get_checkers().losses.has_damaged_metadata(disk), restores_image);
+        assert_eq!(
+            cluster.get_checkers().losses.get_disk(disk).has_damaged_metadata,
+            restores_image
+        );
     }
     Ok(())
 }
