@@ -21,6 +21,8 @@ pub(super) fn is_volume_live(order: &ReplicaDeletion) -> bool {
 #[derive(Default)]
 pub(super) struct RunningDeletions {
     orders: BTreeSet<(DiskId, VolumeId)>,
+    /// The replicas whose last attempt did not delete them.
+    attempted_replicas: BTreeSet<(DiskId, VolumeId)>,
     /// Each returns its replica, and whether that is deleted.
     tasks: JoinSet<((DiskId, VolumeId), bool)>,
 }
@@ -45,9 +47,11 @@ impl RunningDeletions {
         let replica = (order.disk, order.volume);
         self.orders.insert(replica);
         let deadline = is_volume_live(&order).then(|| Instant::now() + ORDER_TIMEOUT);
+        // A slow disk would spend each order's time on the marker, which the earlier attempt has written.
+        let defers_marker = deadline.is_some() && !self.attempted_replicas.insert(replica);
         self.tasks.spawn(async move {
             shutdown.await;
-            (replica, delete_replica(monitor, order, deadline, agent).await)
+            (replica, delete_replica(monitor, order, deadline, defers_marker, agent).await)
         });
     }
 
@@ -59,6 +63,9 @@ impl RunningDeletions {
         };
         let (replica, is_deleted) = result.expect("a deletion task panicked");
         self.orders.remove(&replica);
+        if is_deleted {
+            self.attempted_replicas.remove(&replica);
+        }
         is_deleted.then_some(replica)
     }
 
@@ -73,6 +80,7 @@ async fn delete_replica(
     monitor: Arc<DiskMonitor>,
     order: ReplicaDeletion,
     deadline: Option<Instant>,
+    defers_marker: bool,
     agent: NodeAgent,
 ) -> bool {
     let ReplicaDeletion { volume, marker, .. } = order;
@@ -84,7 +92,7 @@ async fn delete_replica(
     let deleted = run_blocking(move || {
         let store_marker =
             |marker: &_| disk.directory.markers.store_marker(volume, marker, &reporter);
-        let unstored_marker = marker.filter(|marker| !store_marker(marker));
+        let unstored_marker = marker.filter(|marker| defers_marker || !store_marker(marker));
         if deadline.is_some_and(|deadline| deadline < Instant::now()) {
             tracing::info!(%volume, "a deletion order expired, and waits for the manager to repeat it");
             return Ok(false);

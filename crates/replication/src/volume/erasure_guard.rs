@@ -59,9 +59,9 @@ impl ErasureGuard {
         departing: DiskId,
         remaining: &[DiskId],
     ) -> bool {
-        // A complete member is not exchanged for one that fails to return what was copied to it.
+        // A complete member is not exchanged for one that has not been read back.
         let is_needed = self.checked_members.contains(&departing)
-            && remaining.iter().any(|disk| self.last_result.incomplete_members.contains(disk));
+            && remaining.iter().any(|disk| !self.checked_members.contains(disk));
         if remaining.iter().any(|disk| self.checked_members.contains(disk))
             && !is_needed
             && !self.may_have_lost_block(context, departing)

@@ -136,10 +136,13 @@ impl VolumeController {
                 self.context.redial_replica(disk);
             }
         }
-        // A store that returns is judged by a check that starts after its return.
+        // A store that returns, or becomes surplus, is judged by a check that starts afterwards.
         let is_present = |replica: &ReplicaSpec| !replica.directive.is_lost();
         let mut present = spec.replicas.iter().filter(|replica| is_present(replica));
-        if present.any(|replica| !self.context.find_replica(replica.disk).is_some_and(is_present)) {
+        if spec.replica_count < self.context.spec.replica_count
+            || present
+                .any(|replica| !self.context.find_replica(replica.disk).is_some_and(is_present))
+        {
             self.erasure_guard.end_operation(&mut self.context);
         }
         if spec.salvage_count > self.context.spec.salvage_count

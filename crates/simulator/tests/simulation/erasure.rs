@@ -125,3 +125,20 @@ fn full_copy_of_a_lost_mark_permits_no_erasure_after_a_controller_restart() -> C
     assert!(simulation.read_block(0)? == expected);
     Ok(())
 }
+
+#[test]
+fn lower_replica_count_needs_a_new_check_while_a_replica_is_kept() -> CheckResult {
+    let mut simulation = start_volume(2, 3)?;
+    let members = simulation.cluster.list_member_nodes(VOLUME);
+    let [lost, expected] = [write_durable_block(&mut simulation)?, simulation.read_block(200)?];
+    simulation.run_for(2 * SECOND)?;
+    simulation.cluster.kill_node(members[0])?;
+    damage_block(&mut simulation, members[1], &lost);
+    simulation.run_for(200 * SECOND)?;
+    damage_block(&mut simulation, members[1], &expected);
+    let update = pipevol_api::UpdateVolumeRequest { replica_count: Some(1), ..Default::default() };
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+    simulation.wait_for_members(&members[1..])?;
+    assert!(simulation.read_block(200)? == expected);
+    Ok(())
+}
