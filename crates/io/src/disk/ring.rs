@@ -63,27 +63,6 @@ impl RingTransfer {
         self.transfer.is_durable
     }
 
-    fn build_entry(&mut self) -> squeue::Entry {
-        let descriptor = types::Fd(self.file.as_fd().as_raw_fd());
-        let offset = self.transfer.offset;
-        // A length that the cast truncates makes a short transfer, which a worker repeats.
-        match &mut self.transfer.memory {
-            Memory::Destination(buffer) => {
-                let spare = buffer.spare_capacity_mut();
-                let (pointer, length) = (spare.as_mut_ptr().cast(), spare.len() as u32);
-                opcode::Read::new(descriptor, pointer, length).offset(offset).build()
-            }
-            Memory::Source(buffers) => {
-                let (pointer, length) = (buffers[0].as_ptr(), buffers[0].len() as u32);
-                let flags = if self.transfer.is_durable { ReadWriteFlags::DSYNC.bits() } else { 0 };
-                opcode::Write::new(descriptor, pointer, length)
-                    .offset(offset)
-                    .rw_flags(flags as _)
-                    .build()
-            }
-        }
-    }
-
     /// `result` must be the kernel's result for this transfer's entry.
     fn handle_result(self, result: i32) {
         let Self { mut request, file, transfer } = self;
@@ -111,6 +90,27 @@ impl RingTransfer {
                 request.transfer_on_worker(transfer);
             }
             Some(errno) => request.fail_transfer(&transfer, errno.into()),
+        }
+    }
+}
+
+fn build_entry(file: &OpenFile, transfer: &mut Transfer) -> squeue::Entry {
+    let descriptor = types::Fd(file.as_fd().as_raw_fd());
+    let offset = transfer.offset;
+    // A length that the cast truncates makes a short transfer, which a worker repeats.
+    match &mut transfer.memory {
+        Memory::Destination(buffer) => {
+            let spare = buffer.spare_capacity_mut();
+            let (pointer, length) = (spare.as_mut_ptr().cast(), spare.len() as u32);
+            opcode::Read::new(descriptor, pointer, length).offset(offset).build()
+        }
+        Memory::Source(buffers) => {
+            let (pointer, length) = (buffers[0].as_ptr(), buffers[0].len() as u32);
+            let flags = if transfer.is_durable { ReadWriteFlags::DSYNC.bits() } else { 0 };
+            opcode::Write::new(descriptor, pointer, length)
+                .offset(offset)
+                .rw_flags(flags as _)
+                .build()
         }
     }
 }
@@ -160,7 +160,7 @@ impl RingTask {
                 .or_else(|| (self.cost_in_flight < max_cost).then(|| self.other_transfers.pop())?)
         {
             self.cost_in_flight += transfer.get_cost();
-            let entry = transfer.build_entry();
+            let entry = build_entry(&transfer.file, &mut transfer.transfer);
             let entry = entry.user_data(self.in_flight.insert(transfer).data().as_ffi());
             // SAFETY: `in_flight` owns the entry's heap memory and file until its completion has
             // been reaped, and `drop` waits for that.
@@ -227,5 +227,37 @@ impl Drop for RingTask {
             }
             self.reap_completions();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use pipevol_files::DirectoryHandle;
+    use pipevol_store::disk::{FileId, FileKind};
+    use smallvec::smallvec;
+
+    use super::*;
+
+    /// `rw_flags` is at byte 28 of the kernel's `io_uring_sqe`.
+    const RW_FLAGS_WORD_INDEX: usize = 7;
+
+    /// No sync follows a journal write, so only a power loss would show a missing flag.
+    #[test]
+    fn only_a_durable_write_is_submitted_with_rwf_dsync() {
+        let directory = tempfile::tempdir().unwrap();
+        let handle = DirectoryHandle::open(directory.path()).unwrap();
+        let file = OpenFile::open(&handle, "journal", true, false).unwrap();
+        let get_flags = |mut transfer| {
+            let entry = build_entry(&file, &mut transfer);
+            // SAFETY: an entry is a `repr(C)` wrapper of a zero-initialized `io_uring_sqe`.
+            let words = unsafe { std::mem::transmute::<squeue::Entry, [u32; 16]>(entry) };
+            ReadWriteFlags::from_bits_retain(words[RW_FLAGS_WORD_INDEX])
+        };
+        let id = FileId { kind: FileKind::Journal, number: 0 };
+        let buffers = smallvec![Bytes::from_static(b"frame")];
+        let durable_write = Transfer::for_durable_write(id, 0, buffers.clone());
+        assert_eq!(get_flags(durable_write), ReadWriteFlags::DSYNC);
+        assert_eq!(get_flags(Transfer::for_write(id, 0, buffers)), ReadWriteFlags::empty());
     }
 }

@@ -10,6 +10,8 @@ use super::{Manager, SWEEP_INTERVAL};
 
 /// An admitted rebuild that does not run for this long yields to the waiting ones.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
+/// While writes wait for another member, a reachable replica has this long to start its rebuild.
+const URGENT_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// A placed replica outside the healthy set.
 pub(super) struct Rebuild {
@@ -84,8 +86,12 @@ impl Manager {
     /// of a node's maintenance if two copies remain, and otherwise not at all.
     fn select_grace_period(&self, id: VolumeId, disk: DiskId) -> Duration {
         let record = &self.volumes[&id].record;
+        let is_reachable = self.disks[&disk].is_reachable();
         match self.get_disk_node(disk).record.is_in_maintenance() {
-            _ if self.disks[&disk].is_reachable() => self.get_replacement_grace(),
+            _ if is_reachable && self.is_below_min_replicas(record) => {
+                self.get_replacement_grace().min(URGENT_GRACE_PERIOD)
+            }
+            _ if is_reachable => self.get_replacement_grace(),
             _ if self.is_below_min_replicas(record) => Duration::ZERO,
             true if self.count_copies(record) >= 2 => Duration::MAX,
             true => Duration::ZERO,

@@ -126,6 +126,21 @@ fn replica_that_cannot_rebuild_on_a_running_node_is_replaced() {
 }
 
 #[test]
+fn replica_that_cannot_rebuild_is_replaced_early_while_writes_wait() {
+    let mut fleet = Fleet::new(1, 4, 4);
+    create_volumes(&mut fleet, 1);
+    let update = UpdateVolumeRequest { min_replica_count: Some(3), ..Default::default() };
+    fleet.change_volume("v0", VolumeAction::Update(update)).unwrap();
+    let node = fleet.list_replica_nodes("v0").remove(0);
+    fleet.stop_node(&node);
+    fleet.get_node_mut(&node).is_running = true;
+    fleet.run_seconds(6);
+    assert_eq!(count_events(&fleet, EventKind::ReplicaPlaced), 1);
+    fleet.run_seconds(20);
+    fleet.assert_converged();
+}
+
+#[test]
 fn replaced_store_is_deleted_only_while_the_volume_is_healthy() {
     let mut fleet = Fleet::new(1, 4, 4);
     create_volumes(&mut fleet, 1);

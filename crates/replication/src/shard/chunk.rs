@@ -83,7 +83,14 @@ pub(super) struct ChunkResults {
 struct LiveMutation {
     range: BlockRange,
     generation: Generation,
-    excludes_all_versions: bool,
+    kind: MutationKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MutationKind {
+    Write,
+    Trim,
+    CatalogChange,
 }
 
 enum State {
@@ -148,16 +155,15 @@ impl Chunk {
     }
 
     pub fn observe_mutation(&mut self, mutation: &Mutation, generation: Generation) {
-        // A version whose last view is deleted must not be copied either, because the target may
-        // then discard the `Zero` that hides it.
-        let (range, excludes_all_versions) = match mutation {
-            Mutation::ChangeCatalog(_) => (0..BlockIndex::MAX, true),
-            _ => (get_range(mutation), matches!(mutation, Mutation::Trim(_))),
+        let (range, kind) = match mutation {
+            Mutation::Write { .. } => (get_range(mutation), MutationKind::Write),
+            Mutation::Trim(_) => (get_range(mutation), MutationKind::Trim),
+            Mutation::ChangeCatalog(_) => (0..BlockIndex::MAX, MutationKind::CatalogChange),
         };
         if !self.overlaps(&range) {
             return;
         }
-        let live = LiveMutation { range, generation, excludes_all_versions };
+        let live = LiveMutation { range, generation, kind };
         match &mut self.state {
             State::Scanning { live_mutations, .. } => live_mutations.push(live),
             State::Copying(copying) => live.exclude_from(&mut copying.differences),
@@ -527,16 +533,23 @@ fn plan_rebuild(expected: &Scan, target: &Scan, catalog: &Catalog) -> Option<Cor
 }
 
 impl LiveMutation {
-    /// A trim excludes the older versions of its blocks too. The target lacks them, so it may
-    /// discard the `Zero` that must hide them; the next round copies both together.
+    /// The target may discard a `Zero` while it lacks the older versions that the `Zero` must hide.
+    /// Their copy therefore repeats the `Zero` of a trim. A catalog change can delete the last view
+    /// of any version, so it excludes all of them.
     fn exclude_from(&self, differences: &mut Differences) {
         let to_key = |block| VersionKey { block, generation: Generation(0) };
         let keys = to_key(self.range.start)..to_key(self.range.end);
         let is_excluded = |key: &VersionKey, _: &mut _| {
-            self.excludes_all_versions || key.generation == self.generation
+            self.kind == MutationKind::CatalogChange || key.generation == self.generation
         };
-        if differences.extract_if(keys, is_excluded).count() > 0 {
+        if differences.extract_if(keys.clone(), is_excluded).count() > 0 {
             tracing::debug!("live mutation superseded a pending copy");
+        }
+        if self.kind == MutationKind::Trim {
+            for block in Vec::from_iter(differences.range(keys).map(|(key, _)| key.block)) {
+                let key = VersionKey { block, generation: self.generation };
+                differences.insert(key, Some(Content::Zero));
+            }
         }
     }
 }

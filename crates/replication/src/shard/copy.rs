@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeInclusive};
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, BlockIndex, BlockRange, BlockRun, Content, RepairToken, StoreReply,
-    StoreRequest, VersionKey, append_range,
+    BLOCK_SIZE, BlockData, BlockIndex, BlockRange, BlockRun, Content, Generation, RepairToken,
+    StoreReply, StoreRequest, VersionKey, append_range,
 };
 
 use super::chunk::Context;
@@ -115,9 +115,10 @@ impl Copying {
         let mut remaining =
             self.differences.range((self.cursor, Bound::Unbounded)).map(|(key, _)| *key);
         let first = remaining.next()?;
-        let last = remaining.by_ref().take(context.copy_version_count - 1).last().unwrap_or(first);
+        let last = remaining.take(context.copy_version_count - 1).last().unwrap_or(first);
         // The versions of a block change in one repair, so a crash leaves the block whole.
-        let last = remaining.take_while(|key| key.block == last.block).last().unwrap_or(last);
+        // That includes a `Zero` that a live trim adds during the read.
+        let last = VersionKey { generation: Generation(u32::MAX), ..last };
         self.cursor = Bound::Excluded(last);
         Some(Batch { keys: first..=last, intact_data: BTreeMap::new(), source_count: 0 })
     }

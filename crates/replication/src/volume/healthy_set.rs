@@ -352,7 +352,14 @@ impl VolumeController {
             ReplicaDirective::Active => self.open_target(now, replica),
             ReplicaDirective::RebuildDeferred => {}
         }
-        let rebuild_delay = get_rebuild_delay(self.context.get_tracker(disk).flap_count);
+        let (spec, membership) = (&self.context.spec, &self.context.committer.membership);
+        // Writes wait below the minimum, so another eviction costs no more than the delay.
+        let rebuild_delay =
+            if spec.count_copies(&membership.healthy_set) < spec.min_replica_count.into() {
+                Duration::ZERO
+            } else {
+                get_rebuild_delay(self.context.get_tracker(disk).flap_count)
+            };
         let Some(attempt) = self.context.get_attempt(disk) else { return };
         let rebuild_at = attempt.stage_started_at + rebuild_delay;
         let (stage, command) = match attempt.stage {

@@ -3,7 +3,7 @@
 use pipevol_api::{AttachRequest, UpdateVolumeRequest};
 use pipevol_checker::Request;
 use pipevol_manager::rules::{Command, Operation, Records, VolumeAction};
-use pipevol_protocol::VolumeEventKind;
+use pipevol_protocol::{MAX_HISTORY_LENGTH, VolumeEventKind};
 
 use crate::old_metadata::{back_up_metadata, recover_metadata};
 use crate::retained_writes::{lose_unsynced_writes, stall_syncs};
@@ -229,4 +229,27 @@ fn recovery_that_removes_the_export_is_no_detach() -> CheckResult {
     simulation.restore_export(VOLUME)?;
     assert!(simulation.read_block(0)? == expected);
     Ok(())
+}
+
+#[test]
+fn full_history_hides_no_lossy_recovery_from_a_cleanly_stopped_controller() -> CheckResult {
+    let mut simulation = start_remote_export()?;
+    write_durable_block(&mut simulation)?;
+    let backup = back_up_metadata(&simulation);
+    simulation.reduce_members(&REPLICAS[2..])?;
+    write_durable_block(&mut simulation)?;
+    stop_controller_cleanly(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager]);
+    recover_metadata(&mut simulation, true)?;
+    REPLICAS[..2].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+    for _ in 0..=MAX_HISTORY_LENGTH {
+        simulation.cluster.start_node(CONTROLLER);
+        simulation.run_for(2 * SECOND)?;
+        simulation.cluster.kill_node(CONTROLLER)?;
+    }
+    assert_eq!(simulation.cluster.get_membership(VOLUME).history.len(), MAX_HISTORY_LENGTH);
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], CONTROLLER]);
+    replace_revoked_export(&mut simulation)
 }

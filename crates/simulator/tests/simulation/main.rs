@@ -16,6 +16,7 @@ mod old_metadata;
 mod overload;
 mod read_load;
 mod rebuild;
+mod rebuild_progress;
 mod removed_nodes;
 mod replication;
 mod retained_writes;
