@@ -41,6 +41,9 @@ fn takeover_waits_for_a_member_with_a_disk_error_until_it_opens_or_is_removed() 
         }
         assert_eq!(simulation.read_block(0)?, expected);
         assert_eq!(simulation.get_eviction_count(), u64::from(is_removed));
+        if !is_removed {
+            simulation.check_recovery()?;
+        }
     }
     Ok(())
 }

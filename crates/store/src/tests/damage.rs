@@ -205,6 +205,16 @@ fn a_failed_data_read_affects_only_its_blocks() {
     );
     assert_eq!(reply, Ok(Some(StoreReply::Blocks([BlockRun::Absent(1)].into()))));
     assert_eq!(driver.read_blocks(1..2), [get_content(1)]);
+
+    // A failed read of several blocks is repeated for each.
+    let read = StoreRequest::Read { tag: TAG, view: View::Head, range: 1..3 };
+    let reply = send_with_io_error(&mut driver, read, 0);
+    let Ok(Some(StoreReply::Blocks(runs))) = reply else { panic!("{reply:?}") };
+    let bytes = runs.iter().flat_map(|run| match run {
+        BlockRun::Data(data) => data.bytes.clone(),
+        _ => panic!("{run:?}"),
+    });
+    assert!(bytes.eq((1..3).flat_map(|block| get_block(block).bytes)));
 }
 
 #[test]
