@@ -52,4 +52,4 @@ history, which such a recovery clears.
 ## A full history
 
 A clean stop counts only while the history still has its epoch. A full history had counted too, so 32 takeovers that never served could hide a lossy recovery.
-The export now fails after that many in any case. This was found by reading, and has no test.
+The export now fails after that many in any case. This was found by reading. Its test came later: see [missing-tests.md](missing-tests.md).

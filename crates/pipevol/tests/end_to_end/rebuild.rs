@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Instant;
 
 use pipevol::block_on;
 use pipevol_api::CreateVolumeRequest;
@@ -199,7 +200,16 @@ fn rebuilds_of_a_hundred_replicas_are_admitted_gradually() {
     cluster.kill_node("replica-3").unwrap();
     wait_until(|| count_replicas(ReplicaState::Stale), |count| *count == VOLUME_COUNT);
     cluster.start_stopped_nodes();
-    wait_until(|| count_replicas(ReplicaState::Healthy), |count| *count == VOLUME_COUNT);
+    // After a timeout, the time since the last change tells a slow host from a stalled rebuild.
+    let (mut last_count, mut changed_at) = (0, Instant::now());
+    let measure_progress = || {
+        let count = count_replicas(ReplicaState::Healthy);
+        if count != last_count {
+            (last_count, changed_at) = (count, Instant::now());
+        }
+        (count, changed_at.elapsed())
+    };
+    wait_until(measure_progress, |(count, _)| *count == VOLUME_COUNT);
     wait_until(
         || cluster.count_events(VolumeEventKind::ReplicaJoined),
         |count| *count >= VOLUME_COUNT,

@@ -241,15 +241,18 @@ fn full_history_hides_no_lossy_recovery_from_a_cleanly_stopped_controller() -> C
     stop_controller_cleanly(&mut simulation)?;
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(backup)?;
-    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager]);
-    recover_metadata(&mut simulation, true)?;
-    REPLICAS[..2].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+    let cuts = REPLICAS.map(|node| (CONTROLLER, node));
+    cuts.into_iter().for_each(|(from, to)| simulation.cluster.cut_one_way(from, to));
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
+    simulation.run_for(SECOND)?;
+    simulation.start_admin_request(AdminRequest::RecoverMetadata { accepts_losses: true });
+    simulation.run_for(10 * SECOND)?;
     for _ in 0..=MAX_HISTORY_LENGTH {
+        simulation.cluster.kill_node(CONTROLLER)?;
         simulation.cluster.start_node(CONTROLLER);
         simulation.run_for(2 * SECOND)?;
-        simulation.cluster.kill_node(CONTROLLER)?;
     }
     assert_eq!(simulation.cluster.get_membership(VOLUME).history.len(), MAX_HISTORY_LENGTH);
-    simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], CONTROLLER]);
+    simulation.cluster.remove_cuts(&cuts);
     replace_revoked_export(&mut simulation)
 }
