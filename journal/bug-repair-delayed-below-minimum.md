@@ -1,0 +1,20 @@
+# Writes failed while a repair waited below `--min-replicas`
+
+**Found by** two models that tested the managers and the documented caveats, and did not write the code.
+
+**Symptom.** With two replicas and a minimum of two, a write failed after one replica's seventh crash, although both were
+running. Writes also failed for the whole grace period of a store that did not open, beside an idle spare node.
+
+**Cause.** The controller's delay for a flapping replica ignored the minimum. The manager heeded it only for unreachable replicas.
+
+**Fix.** Below the minimum, the controller has no delay. The manager gives a reachable replica a grace period of 2 s, which
+counts only while its admitted rebuild does not run. It is not zero, so that a replica that has just returned can start.
+
+**Tests.** `flapping_replica_is_rebuilt_without_delay_while_writes_wait_for_it` and
+`replica_that_cannot_rebuild_is_replaced_early_while_writes_wait`, which fail without the fix. On real processes, the
+write after each of seven crashes took at most 0.2 s.
+
+**What remains.** In the second scenario the only source also has a bad block, and writes returned after 31 s. A rebuild
+retries an unreadable block for 30 s before it marks it as lost, so a write can still time out there.
+
+**Cost.** Below the minimum, a replica that is slow to open can cause a needless replacement, and a flapping one more rebuilds.
