@@ -1,7 +1,7 @@
 # Second reading of changed tests
 
 A model that did not write the changes read the edits to existing tests, checkers and fault scripts between 0.4.0 and
-7e535e2. It read each hunk that removes or changes a line, and every hunk of the simulator's checkers. Other hunks that
+a03f4e3. It read each hunk that removes or changes a line, and every hunk of the simulator's checkers. Other hunks that
 only add lines were read where their author had pointed them out. The verdicts come from reading, unless they name a run.
 
 ## Weaker, and tightened
@@ -19,6 +19,8 @@ only add lines were read where their author had pointed them out. The verdicts c
 | 8187e23 lets a recovery plan that names a loss explain one revocation | It follows the product's new rule, and needs a new epoch. The allowance does not expire, so one that a detached volume left unused can excuse one later revocation. |
 | 21bcb19 replaced `proven_member_that_opens_during_the_commit_of_a_possible_loss_keeps_the_export` | It now asserts that no possible loss is committed. It no longer reaches a member that opens during such a commit. |
 | 7e535e2 accepts a possible loss despite a proven member while a recovery awaits replicas | The old rule required the bug, as its new scenario shows. The exception can hide a needless failure of an export, but no loss. It also delays the assignments in `adopted_replica_does_not_refute_a_possible_loss`, which still asserts the adoption. |
+| f6b4473 lets members differ in the current epoch's entry of their lineage | That entry is new, and members record it at different times. The identity checker does not check its value. |
+| 40514bd lets `assert_converged` accept a verification that fails only for an unread member | It still waits for the full replica count, and now asserts that no block differs or is lost. It no longer requires exit code 0 of the last run. |
 
 ## As strict, or stricter
 
@@ -32,5 +34,7 @@ only add lines were read where their author had pointed them out. The verdicts c
 | 4c968e8 applies the allowance for old data block by block | Stricter: an excused block no longer hides the rest of its read, and a rewritten block excuses no `DataLost`. In an excused block, a tear that only the block's history reveals still passes that checker. |
 | 21bcb19 and 3d036ff remove the allowances for a member with a disk error and for a torn flush | Stricter. The store tests still count writes and bytes exactly, now with the marker's. |
 | 7cce7cd excuses `ENOSPC` in a log only if both copies were deallocated | Stricter. |
+| a1144ba excuses no erasure for read errors | Stricter. |
+| 7cc4381 has an operator accept the loss in two recovery scenarios | The product now waits for that. Both keep their assertions, and add a read before the acceptance. Each of the two waits has the old limit. |
 | Three witness tests moved with their code | They have the same cases. |
 | New fields, new arguments and wider visibility in about twenty files | No expected value changed. |
