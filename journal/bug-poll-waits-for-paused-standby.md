@@ -12,4 +12,7 @@ timeout of 3 s for each manager, finds the leader.
 
 **Test.** `poll_for_assignments_does_not_wait_for_a_paused_standby`. Without the fix, no assignments arrived in 20 s.
 
+**Afterwards.** In six runs of the finder's case, the command took under 5 s three times, and 5.1 to 5.3 s three times, which is
+above that script's limit of 5 s. In each slow run, the paused standby was first in the client's list. A client waits 5 s for each manager.
+
 **Cost.** None known.

@@ -283,3 +283,13 @@ during a snapshot's creation, a restored controller, and a takeover that keeps a
 `salvage_under_waiting_writes` with seed 2007 once reported an export that still served. The last member was killed 27 ms after the eviction, and
 the takeover then adopted the returning replica without a salvage and sent the 32 writes again. All succeeded. The episode now requires a failed
 export whenever the cluster reports a salvage. Otherwise it reads every block, with no loss permitted.
+
+## Two episodes that were wrong
+
+Three of 91 episodes timed out on commit 87f4b3a, without wrong data.
+
+- `replace_failed_disk`, seeds 777031414 and 777031415. The episode killed the failed disk's node, which ends an injected fault. The disk was then
+  healthy, and its replica was rebuilt before another one, so it stayed, as documented. The episode still required its replacement. It now
+  injects the fault again after the restart, and keeps that requirement.
+- `damage_last_replica`, seed 777031383. The probe for a serving export read only the first 32 blocks, and the episode had damaged their index page.
+  It now also reads the last block, which a failed export must refuse too.

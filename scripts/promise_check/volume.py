@@ -11,7 +11,7 @@ from . import history_checker
 from .history import MUTATION_KINDS, Exemption, History, Kind, Operation, Outcome
 from .nbd_client import NbdConnection
 from .promises import Promise, Violation, require_condition
-from .sectors import SECTORS_PER_MIB, get_block_sectors
+from .sectors import SECTORS_PER_BLOCK, SECTORS_PER_MIB, get_block_sectors
 from .workload import Profile, Workload
 
 DEFAULT_IO_TIMEOUT_S = 30
@@ -225,6 +225,9 @@ class RecordedVolume:
             reads = [Operation(Kind.READ, get_block_sectors(index)) for index in range(32)]
             with contextlib.suppress(OSError):
                 with NbdConnection(self.uris[-1], [], self._get_reply_timeout_s) as connection:
+                    # One damaged index page can cover all the others.
+                    last_block_index = connection.sector_count // SECTORS_PER_BLOCK - 1
+                    reads.append(Operation(Kind.READ, get_block_sectors(last_block_index)))
                     connection.execute_operations(reads)
             if any(read.outcome is Outcome.OK for read in reads):
                 return "serving"

@@ -51,6 +51,8 @@ def replace_failed_disk(context):
         with volume.permit_outcomes(Outcome.DISCONNECTED):
             restart_random_nodes(context)
             volume.wait_until_serving()
+        # A restart of the node has ended its injected fault.
+        cluster.set_disk_faults([node], "--io-error-rate", 1)
         wait_for_members(volume, set(cluster.replicas) - {node})
         cluster.set_disk_faults([node])
         if context.draw_boolean():
