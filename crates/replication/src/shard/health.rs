@@ -181,6 +181,7 @@ impl ShardController {
     /// Runs at each check interval. See [`super::CheckTimer::poll_check`] for `elapsed`.
     pub(super) fn check_peers(&mut self, now: Instant, elapsed: Duration) {
         self.sample_waits(now, elapsed);
+        self.throttle_reads();
         for index in (0..self.replicas.peers.len()).rev() {
             let peer = &self.replicas.peers[index];
             let Some(link) = &peer.link else {
@@ -211,6 +212,16 @@ impl ShardController {
         }
         if self.phase == Phase::Serving {
             self.send_probes(now);
+        }
+    }
+
+    /// A sync passes through a disk's queue several times. While a member's disk is late, this shard's
+    /// reads must delay neither that disk nor the probes of the other members.
+    fn throttle_reads(&mut self) {
+        let is_late = |link: &LinkState| link.waits.get_duration(WaitKind::Disk) >= SLOW_TIMEOUT;
+        if self.replicas.iter_required().filter_map(Peer::get_open_link).any(is_late) {
+            let links = self.replicas.peers.iter_mut().filter_map(|peer| peer.link.as_mut());
+            links.for_each(|link| link.read_window.shrink_to_minimum());
         }
     }
 

@@ -55,6 +55,11 @@ impl ReadWindow {
         self.inflight_block_count += block_count;
     }
 
+    /// On a fast disk, the window grows back within milliseconds.
+    pub fn shrink_to_minimum(&mut self) {
+        self.limit_block_count = MIN_BLOCK_COUNT;
+    }
+
     pub fn record_late_read(&mut self) {
         self.has_late_read = self.inflight_block_count > 0;
     }

@@ -23,7 +23,7 @@ use crate::random::{Random, RandomExt};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskFaults {
     pub extra_latency: Duration,
-    /// The disk starts at most one read in this time, in order of arrival.
+    /// The disk starts at most one read in this time. Every request waits for the earlier reads.
     pub read_interval: Duration,
     pub stalls_all_requests: bool,
     pub stalls_syncs: bool,
@@ -291,8 +291,8 @@ impl VirtualDisk {
         let mut delay = environment.random.sample_latency(self.latency + self.faults.extra_latency);
         if let DiskOperation::Read { .. } = request.operation {
             self.last_read_at = self.last_read_at.max(environment.now) + self.faults.read_interval;
-            delay += self.last_read_at - environment.now;
         }
+        delay += self.last_read_at.saturating_sub(environment.now);
         self.requests.insert(id, (key, request));
         environment.schedule_disk_completion(self.node, id, delay);
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pipevol_checker::Request;
 use pipevol_protocol::Operation;
 
 use crate::support::*;
@@ -86,6 +87,24 @@ fn reads_that_saturate_equally_slow_disks_do_not_delay_an_eviction() -> CheckRes
     let faults = DiskFaults { stalls_all_requests: true, ..Default::default() };
     simulation.cluster.set_disk_faults(REPLICAS[0], faults);
     run_reads(&mut simulation, 4096, 5800 * MILLISECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    simulation.check_recovery()
+}
+
+#[test]
+fn reads_yield_to_a_late_flush() -> CheckResult {
+    let mut simulation = start_limited_disks([500, 500, 500])?;
+    for block in 0..5 {
+        run_reads(&mut simulation, 4096, 3 * SECOND)?;
+        let (offset, length) = (block * BLOCK_BYTES, BLOCK_BYTES);
+        simulation.submit_request(Request::Write { offset, length, is_durable: true });
+    }
+    run_reads(&mut simulation, 4096, 3 * SECOND)?;
+    let faults =
+        DiskFaults { stalls_syncs: true, read_interval: SECOND / 500, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
+    run_reads(&mut simulation, 4096, 6 * SECOND)?;
     assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
     simulation.check_recovery()
 }
