@@ -19,12 +19,14 @@ URI if the plain name is refused. A record has at most 1,024 names; later export
 **Tests.** `client_of_a_deleted_volume_does_not_reach_the_next_one_on_its_port`, which fails on release 0.4.0, and
 `export_without_a_port_record_claims_its_names_when_the_manager_starts`.
 
-**What the first fix got wrong.** A model that attacked it found three faults:
+**What the first fix got wrong.** A model that attacked it found four faults:
 
 - The refused names were computed for each assignment, so a restore or a new IP address of the controller gave them back. They are now
   stored with the export (`export_keeps_refusing_a_name_after_the_port_record_is_lost`).
 - Such a change reopened the export but kept its clients, which `--single-connection` then no longer displaced. Any change of an
   export now closes its clients.
+- A backup from before the upgrade gave a serving export's name to a deleted volume. An export that has listened now keeps its names
+  (`serving_export_keeps_a_name_that_older_metadata_gives_to_another`).
 - `127.0.0.2` and `127.0.0.3` counted as one address (`each_loopback_address_has_its_own_default_export`).
 
 **Cost.** A new kind of metadata record, which is never deleted. A script that reuses a port must name its export, and must use

@@ -37,6 +37,8 @@ impl Manager {
         for index in 0..self.volumes[&id].record.exports.len() {
             let record = &self.volumes[&id].record;
             let mut spec = record.exports[index].spec.clone();
+            // Its clients use its names, even if a restored backup gives them to a deleted volume.
+            let has_listened = record.exports[index].uri.is_some();
             let Some(address) = self.find_plaintext_port(record, &spec) else { continue };
             let port = self.export_ports.entry(address.clone());
             let port = port.or_insert(ExportPortRecord { address, owners: BTreeMap::new() });
@@ -47,7 +49,10 @@ impl Manager {
                     port.owners.insert(name.clone(), (owner, spec.view));
                     self.write_queue.put_record(port);
                 }
-                if !is_ambiguous && port.owners.get(&name) != Some(&(id, spec.view)) {
+                if !is_ambiguous
+                    && !has_listened
+                    && port.owners.get(&name) != Some(&(id, spec.view))
+                {
                     spec.ambiguous_names.push(name);
                 }
             }

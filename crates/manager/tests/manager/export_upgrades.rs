@@ -72,3 +72,18 @@ fn each_loopback_address_has_its_own_default_export() {
     attach_at_address(&mut fleet, "second", "127.0.0.2:10809", false);
     assert!(get_assigned_export(&mut fleet).ambiguous_names.is_empty());
 }
+
+#[test]
+fn serving_export_keeps_a_name_that_older_metadata_gives_to_another() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    attach_new_volume(&mut fleet, "first", false);
+    fleet.change_volume("first", VolumeAction::Detach).unwrap();
+    let old_records =
+        Vec::from_iter(fleet.records.extract_if(.., |key, _| key.starts_with("export-ports/")));
+    fleet.restart_manager();
+    fleet.run_seconds(5);
+    attach_new_volume(&mut fleet, "second", false);
+    fleet.records.extend(old_records);
+    fleet.restart_manager();
+    assert!(get_assigned_export(&mut fleet).ambiguous_names.is_empty());
+}
