@@ -27,7 +27,11 @@ at the I/O timeout. Another such model saw evictions after a burst of 96,000 sma
 
 Its rule was only relative, because a latency that all disks share need not be a queue. A model that attacked the fix saturated three
 equal disks of 500 reads/s and hung one. The controller's own reads kept the other two from counting as prompt, so it was not evicted
-in 60 s, and flushes failed. `reads_that_saturate_equally_slow_disks_do_not_delay_an_eviction` covers that.
+in 60 s, and flushes failed. `reads_that_saturate_equally_slow_disks_do_not_delay_an_eviction` fails without the rule of 600 ms.
+
+That rule alone did not fix the case on real processes. A shard now also shrinks all of its windows while any member's disk has made no
+progress for 400 ms. In two runs the hung member was then evicted after 5.3 s, without an error. No test in the suite fails without
+this last rule: `member_whose_syncs_stall_under_read_load_is_evicted` was written for it, but passes either way.
 
 ## Tests
 

@@ -92,7 +92,7 @@ fn reads_that_saturate_equally_slow_disks_do_not_delay_an_eviction() -> CheckRes
 }
 
 #[test]
-fn reads_yield_to_a_late_flush() -> CheckResult {
+fn member_whose_syncs_stall_under_read_load_is_evicted() -> CheckResult {
     let mut simulation = start_limited_disks([500, 500, 500])?;
     for block in 0..5 {
         run_reads(&mut simulation, 4096, 3 * SECOND)?;
