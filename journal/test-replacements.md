@@ -20,7 +20,7 @@ only add lines were read where their author had pointed them out. The verdicts c
 | 21bcb19 replaced `proven_member_that_opens_during_the_commit_of_a_possible_loss_keeps_the_export` | It now asserts that no possible loss is committed. It no longer reaches a member that opens during such a commit. |
 | 7e535e2 accepts a possible loss despite a proven member while a recovery awaits replicas | The old rule required the bug, as its new scenario shows. The exception can hide a needless failure of an export, but no loss. It also delays the assignments in `adopted_replica_does_not_refute_a_possible_loss`, which still asserts the adoption. |
 | f6b4473 lets members differ in the current epoch's entry of their lineage | That entry is new, and members record it at different times. The identity checker does not check its value. |
-| 40514bd lets `assert_converged` accept a verification that fails only for an unread member | It still waits for the full replica count, and now asserts that no block differs or is lost. It no longer requires exit code 0 of the last run. |
+| 40514bd lets `assert_converged` accept a verification that fails only for an unread member | It still waits for the full replica count, and now asserts that no block differs or is lost. It had stopped requiring exit code 0 of the last run, which a later commit restored. |
 
 ## As strict, or stricter
 

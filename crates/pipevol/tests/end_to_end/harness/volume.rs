@@ -94,9 +94,9 @@ impl TestVolume<'_> {
                 serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
             assert_eq!((report.mismatch_count, report.lost_block_count), (0, 0), "{output:?}");
             assert_eq!(output.status.success(), report.unread_nodes.is_empty(), "{output:?}");
-            (report.replica_count, usize::from(expected_count))
+            (output.status.success().then_some(report.replica_count), usize::from(expected_count))
         };
-        wait_until(count_replicas, |(verified, expected)| verified == expected);
+        wait_until(count_replicas, |(verified, expected)| *verified == Some(*expected));
     }
 
     #[track_caller]
