@@ -10,6 +10,7 @@ that replica was dropped, and deleted when it returned.
 **Fix.** Only a check permits an erasure, and it counts every kind of lost mark. We considered a flag in the membership.
 The marks are already durable on the members, and a new controller erases nothing before it has read them.
 
-**Test.** `full_copy_of_a_lost_mark_permits_no_erasure_after_a_controller_restart`, which fails when a join counts as a check.
+**Test.** `full_copy_of_a_lost_mark_permits_no_erasure_after_a_controller_restart`, which fails when a join counts as a check and a deletion needs no
+[permit](bug-old-deletion-order.md). With only the first of those changes it passed.
 
 **Cost.** As for [the read-back](bug-drain-to-unreadable-disk.md).

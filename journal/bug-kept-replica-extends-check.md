@@ -8,6 +8,6 @@
 
 **Fix.** A lower replica count starts a new check. A complete member departs only once every remaining one was read.
 
-**Test.** `lower_replica_count_needs_a_new_check_while_a_replica_is_kept`.
+**Test.** `lower_replica_count_needs_a_new_check_while_a_replica_is_kept`, which fails without the new check.
 
 **Cost.** A member that rejoins during a drain's check causes another check.
