@@ -103,6 +103,13 @@ impl WitnessFile {
         self.get_record().mount_instance.store(current, Ordering::Release);
     }
 
+    /// Copies `mount_instance` first, so that a crash never leaves a position with an unknown mount instance.
+    pub fn copy_record(&mut self, source: &Self) {
+        let mount_instance = source.get_record().mount_instance.load(Ordering::Acquire);
+        self.get_record().mount_instance.store(mount_instance, Ordering::Release);
+        self.store_witness(source.load_witness());
+    }
+
     pub fn store_witness(&mut self, Witness { id, held, durable }: Witness) {
         let record @ Record { selector, slots, .. } = self.get_record();
         let held = held.unwrap_or_default();

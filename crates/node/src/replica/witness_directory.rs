@@ -146,7 +146,7 @@ fn restore_witness(
     let mut replacement = open_witness_file(directory, key)?;
     tracing::warn!(path = ?directory.get_path().join(name), "restoring a deleted witness");
     let mut current = lock_mutex(witness);
-    replacement.store_witness(current.load_witness());
+    replacement.copy_record(&current);
     // The previous file may only have been moved, and must not return with an outdated position.
     std::mem::replace(&mut *current, replacement).store_witness(Witness::default());
     Ok(())
@@ -154,6 +154,8 @@ fn restore_witness(
 
 #[cfg(test)]
 mod tests {
+    use std::num::NonZeroU64;
+
     use pipevol_protocol::ShardIndex;
 
     use super::super::witness::tests::WITNESS;
@@ -193,6 +195,24 @@ mod tests {
         }
         open_directory(parent, parent).delete_volume(KEY.volume).unwrap();
         assert_eq!(load_witness(parent), Witness::default());
+    }
+
+    #[test]
+    fn restored_witness_keeps_its_mount_instance() {
+        for (mount_instance, expected) in [(1, WITNESS), (2, Witness { held: None, ..WITNESS })] {
+            let parent = tempfile::tempdir_in("/dev/shm").unwrap();
+            let directory = open_directory(parent.path(), parent.path());
+            let witness = directory.open_witness(KEY).unwrap().unwrap();
+            lock_mutex(&witness).set_mount_instance(NonZeroU64::new(1));
+            lock_mutex(&witness).store_witness(WITNESS);
+            std::fs::remove_dir_all(parent.path().join("root")).unwrap();
+            directory.restore_files(parent.path()).unwrap();
+            drop(witness);
+
+            let reopened = directory.open_witness(KEY).unwrap().unwrap();
+            lock_mutex(&reopened).set_mount_instance(NonZeroU64::new(mount_instance));
+            assert_eq!(lock_mutex(&reopened).load_witness(), expected);
+        }
     }
 
     #[test]
