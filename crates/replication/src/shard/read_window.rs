@@ -7,9 +7,9 @@ use std::time::Duration;
 const MIN_BLOCK_COUNT: u64 = 16;
 const INITIAL_BLOCK_COUNT: u64 = 256;
 const MAX_BLOCK_COUNT: u64 = 1024;
-/// A window grows only up to this latency. Above it, it shrinks if another member is twice as fast.
+/// A window grows only up to this queueing delay. Above this latency, it shrinks if another member is twice as fast.
 const TARGET_LATENCY: Duration = Duration::from_millis(250);
-/// Above this it always shrinks. A member whose disk hangs is evicted only while another one is prompt.
+/// Above this queueing delay it always shrinks. A member whose disk hangs is evicted only while another one is prompt.
 const MAX_LATENCY: Duration = Duration::from_millis(600);
 
 pub(super) struct ReadWindow {
@@ -17,6 +17,8 @@ pub(super) struct ReadWindow {
     limit_block_count: u64,
     /// Of the latest answered attempt.
     latency: Option<Duration>,
+    /// The part of the latency that a smaller window does not remove. It is measured again at the minimum size.
+    base_latency: Duration,
     /// A read is overdue, and none has been answered since.
     has_late_read: bool,
 }
@@ -27,6 +29,7 @@ impl Default for ReadWindow {
             inflight_block_count: 0,
             limit_block_count: INITIAL_BLOCK_COUNT,
             latency: None,
+            base_latency: Duration::ZERO,
             has_late_read: false,
         }
     }
@@ -71,12 +74,16 @@ impl ReadWindow {
         latency: Duration,
         peer_latency: Option<Duration>,
     ) {
-        if latency > MAX_LATENCY
+        let is_minimal = self.limit_block_count == MIN_BLOCK_COUNT
+            && self.inflight_block_count - block_count < MIN_BLOCK_COUNT;
+        self.base_latency = if is_minimal { latency } else { self.base_latency.min(latency) };
+        let queueing_delay = latency - self.base_latency;
+        if queueing_delay > MAX_LATENCY
             || peer_latency.is_some_and(|other| latency > TARGET_LATENCY.max(2 * other))
         {
             self.limit_block_count =
                 self.limit_block_count.min(self.inflight_block_count - block_count);
-        } else if latency <= TARGET_LATENCY
+        } else if queueing_delay <= TARGET_LATENCY
             && 2 * self.inflight_block_count >= self.limit_block_count
         {
             self.limit_block_count += block_count;
@@ -84,5 +91,27 @@ impl ReadWindow {
         self.limit_block_count = self.limit_block_count.clamp(MIN_BLOCK_COUNT, MAX_BLOCK_COUNT);
         self.inflight_block_count -= block_count;
         (self.latency, self.has_late_read) = (Some(latency), false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_opens_fully_on_a_slow_disk_whose_latency_does_not_depend_on_its_load() {
+        let (mut window, mut round_block_count) = (ReadWindow::default(), 0);
+        for latency_ms in [1, 1].into_iter().chain([700; 12]) {
+            round_block_count = window.inflight_block_count;
+            for index in 0..=round_block_count {
+                if index > 0 {
+                    window.record_reply(1, Duration::from_millis(latency_ms), None);
+                }
+                while window.has_capacity() {
+                    window.record_attempt(1);
+                }
+            }
+        }
+        assert_eq!(round_block_count, MAX_BLOCK_COUNT);
     }
 }
