@@ -16,7 +16,7 @@ from harness.options import add_binary_option, add_option, parse_count
 
 DIRECTORY = Path(__file__).resolve().parent
 TIMEOUT_S = 400
-# The scripts use fixed ports and mount file systems. Their processes end with the PID namespace.
+# The scripts use fixed ports and filter packets. Their processes end with the PID namespace.
 ISOLATION_COMMAND = [
     *("unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc", "sh", "-c"),
     'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2; "$@"; exit $?',
@@ -33,7 +33,9 @@ class ExpectedFailure:
     def find_mismatch(self, exit_code, output):
         """Returns how the result differs from the expected one, or None."""
         if exit_code == 0:
-            return None if self.is_intermittent else "it passes; if the bug is fixed, remove its entry"
+            return (
+                None if self.is_intermittent else "it passes; if the bug is fixed, remove its entry"
+            )
         # An uncaught exception also exits with 1.
         if exit_code != 1 or "Traceback (most recent call last)" in output:
             return f"its set-up failed with exit_code={exit_code}"
@@ -49,7 +51,12 @@ def run_script(command, binary):
         result = subprocess.run(
             ["timeout", "--signal=KILL", str(TIMEOUT_S), *ISOLATION_COMMAND]
             + [sys.executable, "-B", DIRECTORY / script, *arguments],
-            env={**os.environ, "PIPEVOL_BINARY": binary, "PIPEVOL_TEST_DIRECTORY": test_directory},
+            env={
+                **os.environ,
+                "PIPEVOL_BINARY": binary,
+                "PIPEVOL_TEST_DIRECTORY": test_directory,
+                "PIPEVOL_IS_ISOLATED": "1",
+            },
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -68,19 +75,34 @@ def check_test(test, binary):
     return mismatch is None
 
 
+def check_control(test, binary):
+    exit_code, output = run_script(f"{test.command} --control", binary)
+    outcome = f"UNEXPECTED: exit_code={exit_code}\n{output}" if exit_code else "passed"
+    print(f"{test.command} --control: {outcome}", flush=True)
+    return exit_code == 0
+
+
 def main():
     parser = argparse.ArgumentParser(prog="test-known-bugs", description=__doc__)
     add_binary_option(parser)
-    add_option(parser, "--jobs", parse_count, 2, "the number of concurrent tests")
-    parser.add_argument("filters", nargs="*", metavar="TEXT", help="run only commands with this text")
+    add_option(parser, "--jobs", parse_count, 3, "the number of concurrent tests")
+    parser.add_argument(
+        "--control", action="store_true", help="omit each trigger, and expect a pass"
+    )
+    parser.add_argument(
+        "filters", nargs="*", metavar="TEXT", help="run only commands with this text"
+    )
     options = parser.parse_args()
     entries = tomllib.loads((DIRECTORY / "expected_failures.toml").read_text())["tests"]
     tests = [ExpectedFailure(**entry) for entry in entries]
-    tests = [test for test in tests if any(text in test.command for text in options.filters or [""])]
+    tests = [
+        test for test in tests if any(text in test.command for text in options.filters or [""])
+    ]
     if not tests:
         parser.error(f"no command contains one of {options.filters}")
+    check = check_control if options.control else check_test
     with ThreadPoolExecutor(options.jobs) as pool:
-        results = list(pool.map(lambda test: check_test(test, options.binary), tests))
+        results = list(pool.map(lambda test: check(test, options.binary), tests))
     print(f"{results.count(True)} passed, {results.count(False)} failed")
     return int(not all(results))
 
