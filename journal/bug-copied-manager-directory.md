@@ -29,3 +29,5 @@ machine then has exactly the state of a run in which the site crashed when the i
 serve without its dead replica, so no rule can refuse the one and serve the other. The only remedy would be to wait for every
 member after each start of a manager, which turns one dead node into an outage after any power loss. Both histories are kept
 when the newer replica returns. A copy from before this release has no identity, and is trusted.
+
+`scripts/known_bugs/restored_manager_serves_old_data.py` shows the open case, and is expected to fail.

@@ -36,3 +36,5 @@ client. Holding O until the client's next request on A does not help either: in 
 | One connection by default | `nbdinfo` would disconnect a mounted device, and multi-conn clients would fail. |
 
 The operator has to say that there is a proxy, with `--single-connection`. The case stays a known issue.
+
+`scripts/known_bugs/proxy_delivers_abandoned_write.py` shows the open case, and is expected to fail.

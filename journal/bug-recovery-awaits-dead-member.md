@@ -21,3 +21,5 @@ the fix.
 
 **What remains.** If the controller had crashed, the volume still waits, because that write may exist. Ending that wait too
 would need the stores' positions in their reports.
+
+`scripts/known_bugs/recovery_awaits_dead_member.py` shows the open case, and is expected to fail.

@@ -30,3 +30,5 @@ A standby would have to forward their requests.
 
 **Cost.** While every standby and most nodes are really down, commits wait for up to 5.5 s, at intervals that grow from 20 s to 160 s.
 Two managers that each lack half of one role alternate as the leader.
+
+`scripts/known_bugs/controller_reaches_only_standby.py` shows the open case, and is expected to fail.

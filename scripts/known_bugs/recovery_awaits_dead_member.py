@@ -3,6 +3,7 @@
 Expected: the recovered volume serves from the other two. --control stops the controller cleanly.
 """
 
+from harness.commands import wait_until
 from known_bugs.fault_cluster import (
     IS_CONTROL,
     NEW_DATA,
@@ -12,6 +13,11 @@ from known_bugs.fault_cluster import (
     run_test,
     write_and_flush,
 )
+
+
+def has_all_reports(cluster):
+    plan = cluster.run_json_command("metadata", "recover", "--dry-run")
+    return not plan["unreported_nodes"] and len(plan["volumes"][0]["store_nodes"]) == 3
 
 
 def find_violation():
@@ -26,9 +32,9 @@ def find_violation():
         else:
             cluster.kill_nodes("controller-1")
         cluster.restore_backup(backup_path)
-        print(cluster.run_command("metadata", "recover", "--dry-run", "--json"))
+        wait_until(lambda: has_all_reports(cluster), "every member has reported")
         cluster.kill_nodes("replica-3")
-        print(cluster.run_command("metadata", "recover", "--skip-losses", "--yes"))
+        cluster.run_command("metadata", "recover", "--skip-losses", "--yes")
         violation = check_read(connect_client(uri), NEW_DATA)
         return violation and f"{violation}; reason: {cluster.get_volume('db')['reason']}"
 
