@@ -1,0 +1,143 @@
+# Failing seeds
+
+A run of fresh seeds from 475174242804 on a 32-core VM ended after 135,719 of the planned 200,000, with 11
+violations. Another run found 586119783742. **All 12 replay on commit 8ed28fd**, with
+`pipevol-simulator replay SEED`. A later commit may give a seed another schedule.
+
+A model that did not write the code read the replays and the source. **Nothing here is fixed or has a test.** No fix was
+tried, and no case was repeated on real processes. Origins come from the history of the code, not from a bisection. No
+violation is a wrong read, but a replay ends at its first violation, so none reached the end of its checks.
+
+| Group | Seeds | Verdict | Data | Origin |
+|---|---|---|---|---|
+| Recreated segment | 586119783742 | Product bug | **Lost** | Code of 0.4.0 |
+| Withdrawn retirement | 475174371268 | Product bug | **Hidden** | A gap that 4c968e8 left |
+| Stale deletion order | 475174256147 | Product bug | A copy is never rebuilt | 21bcb19 |
+| Protected sources | 475174270717, 475174335195 | Product bug: a deliberate refusal that is too wide | Volume unavailable | 988cb02 |
+| Truncated log on a full disk | 475174283798 | Product bug | Volume unavailable | A gap that 7cce7cd left |
+| Abandoned metadata read | 475174342661 | Product bug | Needless eviction | Code of 0.4.0 |
+| Blocked member counts as unproven | 475174256885, 475174345037, 475174373024 | Product bug | False report of a possible loss | 7e535e2 |
+| Member wiped after its proof | 475174301829 | Checker gap | No effect | 7e535e2 |
+| Late acceptance of a loss | 475174260863 | Probably a checker gap | One block unreadable on the only member | 988cb02 |
+
+Paths are relative to `crates/`. Times are those of the replay.
+
+## Recreated segment
+
+**Replay.** A fault deletes segment 0 of shard 1 on replica-0 at 10.109 s. An `Allocate` creates it again at 10.511 s. The store
+writes and syncs blocks in it, and syncs its directory no more. The replica count falls from 4 to 1, the check before the
+erasure passes, and only replica-0 remains. It loses power at 11.819 s. At 12.002 s replica-4 gets the order to delete
+the retired copy, with a version of block 0 that the member no longer has.
+
+**Cause.** `Directory::sync_files` (`store/src/directory.rs`) skips the directory sync for a name in `durable_names`. Only the
+store's own removal takes a name from that set.
+
+**Fix to try.** Let a write or an allocation create a file only if the store takes it for new. Forgetting the name after a
+`NotFound` read would cover this seed, but not a deletion that no read has met.
+
+**Not established.** That the power loss dropped the file follows from the requests; the disk image was not inspected. The real
+daemon needs two more conditions. The descriptor must have left the file cache, or `check_linked` (`io/src/disk/file.rs`) fails
+the sync. And the file system must not persist a new name with `fdatasync`, which was not tested on ext4 or XFS.
+
+## Withdrawn retirement
+
+**Replay.** The count falls from 3 to 2, the check passes, and the commit that retires disk 3 is delayed. The count returns to 3, and
+the controller withdraws the removal at 0.572 s. The manager pauses. One remaining member loses a segment file, and the
+other is wiped. At 1.806 s the manager resumes, and the removal arrives before its withdrawal. The only intact copy of block 0
+leaves the healthy set. Its files still exist when the replay ends.
+
+**Cause.** A withdrawal (`replication/src/volume/late_removal.rs`) only competes with the requests already sent.
+`CommitRequest::needs_current_spec` (`protocol/src/membership.rs`) is false for a retirement, so the manager accepts one from an
+old specification.
+
+**Fix to try.** Require the current specification for a removal that does not raise `eviction_count`. A delayed retirement under an
+unchanged specification also needs a new check before its store is deleted.
+
+**Not established.** Whether disk 3 would have been used for a repair or deleted, and whether a client had flushed that version.
+
+## Stale deletion order
+
+**Replay.** A cut delays the order to delete the store on replica-1. Meanwhile another member retires. The node deletes the store and
+reports that at 1.303 s, but never gets new assignments. When the count rises, the volume is placed there again, and the node closes
+every connection for 150 s (`permits_replica`). The status calls it unreachable.
+
+**Cause.** The change of members voids the permit, so `list_deletions` (`manager/src/rules/tombstones.rs`) omits the order without a
+notification. `manager/src/rules/disks.rs` then compares two empty lists, and `order_deletion_if_safe` returns early for an absent store.
+
+**Fix to try.** Notify the node when the store of a tombstone with `is_ordered` disappears, and in `remove_tombstone`.
+
+**Not established.** That a restart of the node ends it. Any new assignments for that node should.
+
+## Protected sources
+
+**Replay.** Both members have damaged index and data files, and the controller is replaced. The takeover drops a source for an unreadable,
+unacknowledged write. The next copies stop before a lost mark replaces data. Both members are then blocked, and each retry ends in
+`SelectionError::ProtectedSources`. The status asks for `volume salvage`. The simulated operator runs none, because a member has every flushed write.
+
+**Cause.** `start_reconciliation` (`replication/src/volume/takeover.rs`) refuses to overwrite a needed member. That keeps the data, but
+damage to some blocks stops the whole volume, where the loss model allows only errors on those blocks.
+
+**Fix to try.** Copy the target's readable versions to the source before the reconciliation, where they are provably current. A salvage in
+the checker would hide the outage.
+
+**Not established.** Whether the protected versions are current or outdated, and whether a salvage ends these two cases.
+
+## Truncated log on a full disk
+
+**Replay.** A fault truncates one copy of a log on replica-0 at 0.162 s. The store notices and makes a checkpoint. It later reuses that
+file, and never allocates its space again. The disk fills at 4.365 s, when replica-0 is the only member, and the controller restarts. A write
+to that copy gets `ENOSPC`, and still does at 40 s, after the store was opened again. Reads time out.
+
+**Cause.** `has_log_reserve` (`store/src/log/reserve.rs`) trusts the recorded allocation. `find_unreserved_copy` compares only totals, so it misses a hole:
+the file has 28,672 bytes allocated, and a write at offset 7,108 fails.
+
+**Fix to try.** Forget the recorded allocation of a bad copy in `store/src/metadata_check.rs`. During an open, make a copy optional when it alone gets `ENOSPC`.
+
+**Not established.** That free space ends the outage, and how 0.4.0 behaves.
+
+## Abandoned metadata read
+
+**Replay.** Maintenance removes the old manifest files at 4.399 s, during a check of the metadata. Both reads return `NotFound`. The store fails with
+"write batch: file not found", is evicted, and joins again 65 ms later.
+
+**Cause.** `has_intact_copies` (`store/src/metadata_check.rs`) starts two reads, and returns after the first bad one. `deliver_result`
+(`store/src/store.rs`) takes the error of the abandoned read for that of a write.
+
+**Fix to try.** Await both reads before judging either.
+
+**Not established.** Whether other callers abandon reads, and the effect on a volume with one replica.
+
+## Blocked member counts as unproven
+
+**Replay.** A takeover after a metadata recovery restarts, because one member is full (475174345037) or has blocks that a lost mark would replace (the other
+two). Every member proves its continuity, yet the controller commits `may_lack_writes`.
+
+**Cause.** While replicas are awaited, `select_members` (`replication/src/volume/takeover.rs`) requires proof from every member. `have_every_write`
+counts only selected replicas, so a blocked member that is left out fails regardless of its proof.
+
+**Fix to try.** Judge each member's proof without the filter on `selected`.
+
+**Not established.** Whether the export then fails: `finish` does that for a client with unsynced writes, but the replays end at the flag. The selected set is
+inferred from the failures, as the replay does not print it.
+
+## Member wiped after its proof
+
+**Replay.** After a recovery, a member opens as uninterrupted at 14.159 s, and its disk is wiped 0.1 ms later. The controller sets `may_lack_writes`, because
+that member can no longer give the proof that the rule requires. The export was already revoked.
+
+**Cause.** `proven_stores` (`simulator/src/checkers/revocation.rs`) keeps the proof of a destroyed store.
+
+**Fix to try.** Forget a proof when its disk is replaced before the commit.
+
+**Not established.** Whether the controller could safely keep the earlier proof instead.
+
+## Late acceptance of a loss
+
+**Replay.** After a lossy recovery, the only member cannot read one block. Two rebuilds run in turn, each for 36 s, and stop before a lost mark
+replaces data. The operator accepts the loss at 170.555 s, and the third rebuild starts. The checker's deadline comes 30 s later.
+
+**Cause.** `wait_with_salvage` (`simulator/src/checkers/progress.rs`) extends its deadline only for replicas that got a lost mark, and these rebuilds stop before one.
+
+**Fix to try.** Skip the retries of a version whose loss is accepted, which also shortens the time with one copy. Otherwise count stopped rebuilds in the deadline.
+
+**Not established.** That the volume becomes healthy with more time, and whether the kept replicas have a current or an old version of that block. Until then this seed counts as a bug.
