@@ -17,7 +17,7 @@ import traceback
 from pathlib import Path
 
 from harness.cluster import TemporaryCluster
-from harness.commands import HarnessError, run_command, wait_until
+from harness.commands import HarnessError, run_command, unmount_file_system, wait_until
 from harness.nbd import CMD_FLUSH, NbdClient
 
 IS_CONTROL = "--control" in sys.argv
@@ -88,6 +88,17 @@ def restore_network():
     run_command(["nft", "delete table inet faults"])
 
 
+@contextlib.contextmanager
+def mount_file_system(*arguments):
+    mount_point = Path(os.environ["PIPEVOL_TEST_DIRECTORY"], "mount")
+    mount_point.mkdir()
+    run_command(["mount", *arguments, mount_point])
+    try:
+        yield mount_point
+    finally:
+        unmount_file_system(mount_point)
+
+
 def copy_directory(source, destination):
     """Replaces destination with a copy that keeps holes and hard links."""
     shutil.rmtree(destination, ignore_errors=True)
@@ -97,8 +108,8 @@ def copy_directory(source, destination):
 class FaultCluster(TemporaryCluster):
     """Each replica node has its own witness_dir, so that one host can be restored or rebooted."""
 
-    def __init__(self, replica_count=3, up_arguments=()):
-        settings = {
+    def __init__(self, replica_count=3, up_arguments=(), settings=()):
+        settings = dict(settings) | {
             f"replica-{number}.witness_dir": f"/dev/shm/replica-{number}"
             for number in range(1, replica_count + 1)
         }
