@@ -23,3 +23,5 @@ permanently bad sector could no longer be repaired. A cluster with a spare node 
 
 **Next.** Keep the attempt, and let the controller permit the loss, or recreate the store, once the erasure guard has
 shown that a peer has the range. A sole copy with a bad sector also needs an operator's command that accepts the loss.
+
+**Test.** `scripts/known_bugs/index_read_errors_lose_data.py` is expected to fail.

@@ -38,3 +38,9 @@ only add lines were read where their author had pointed them out. The verdicts c
 | 7cc4381 has an operator accept the loss in two recovery scenarios | The product now waits for that. Both keep their assertions, and add a read before the acceptance. Each of the two waits has the old limit. |
 | Three witness tests moved with their code | They have the same cases. |
 | New fields, new arguments and wider visibility in about twenty files | No expected value changed. |
+
+## Two promise episodes
+
+Another model that did not write 8ed28fd read its diff, and did not run the episodes. `replace_failed_disk` keeps its requirement of a
+replacement, but no longer covers a fault that a restart ends. The export probe is stricter for a failed export, which must refuse one more
+read, and accepts one more block as proof of a serving one.

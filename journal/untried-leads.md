@@ -1,1 +1,39 @@
 # Untried leads
+
+Models that tested the product had no time for these. They come from reading unless marked as seen, and later fixes may have closed some.
+
+## Replicas and disks
+
+- Seen once: a node that restarted during `volume delete` deleted that store six times.
+- Seen: `disk add` just after `disk remove` can fail with "it is locked". A retry works.
+- Seen: a volume with a kept replica and an unreadable block is `healthy`.
+- A deleted journal directory on the copy that stays in a drain.
+- A permanent error in a clone's directory fails the source's store. A takeover waits for a slow clone.
+- `snapshot list` asks only the first member, without a timeout.
+- A refused deletion may never be repeated on an idle volume, so a drain would not end.
+- `volume accept-loss` may never match read errors that vary between checks.
+- A returning node makes all its former volumes read every member, without an admission limit.
+- A drain ends if its disk's path changes. A volume does not move off a filling disk while another of its nodes is down.
+- The read window is per shard, so many volumes on one disk multiply it. One blocked retry may hold up other reads.
+
+## Recovery and credentials
+
+- Seen: an unrecorded volume that was never attached leaves the recovery plan after a restart of every node.
+- A backup during a pending clone may lead a recovery to delete the finished clone.
+- A waiting salvage ignores a current replica that starts later.
+- Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
+- A salvage exempts its controller by name, which a replaced host shares.
+- After two joins with a `--node` token, a start with the first credential revokes nothing.
+- A forced snapshot attach on another node revokes the volume's TLS credential, and issues none.
+- A lease can pass to a standby that fewer nodes reach. After a compaction of etcd, a standby may reload at each refresh.
+
+## Clients
+
+- A request that arrives during a close can reset the socket, and discard unsent replies.
+- On TLS, a slow reader that makes progress may be closed as stalled.
+- A long partition should leave QEMU waiting, as a host's crash does.
+
+## Not tested
+
+A guest under QEMU above 7.2, a device with real FUA, a TLS key update under `nbd-client`, a real reboot under systemd, floods of trims
+on a large volume, upgrades of TLS exports, and automatic moves off filling disks together with disk errors.

@@ -1,0 +1,30 @@
+# Open remainders
+
+Models that tested or fixed the product found these. No fix was attempted beyond what the links describe. A case has no
+expected-failure test unless it names one, because we ran out of time.
+
+## Old data or an unreported loss
+
+| Case | Avoid it by |
+|---|---|
+| Release 0.1.0 or 0.2.0 ended in a power loss, and the [first takeover after the upgrade](bug-salvage-after-upgrade-keeps-export.md) keeps the export, although unflushed writes may be lost | Restarting its client |
+| With empty metadata, an [old copy of a disk](bug-disk-copy-displaces-original.md) registers first, while the original is down or has the same record | Keeping copies offline |
+| A lossy recovery does not await a [controller that the metadata lacks](bug-lossy-recovery-old-controller.md), which can keep serving | Stopping cut-off controllers first |
+| A deleted volume's client reaches the [next volume on its port](bug-reused-port.md), if the manager has no record of the old export | TLS, or a new port |
+| A flush is lost if, within 8 ms, power fails and [a marker file](bug-unmarked-flush.md) and the data are both damaged | Two or more copies |
+| An unflushed write is released once [two members on one host](bug-copies-on-one-host.md) have synced it | Flushing |
+| A [device's lost cache](bug-device-cache-loss.md) goes unnoticed without sysfs, or on a file system other than ext4 and xfs | Mounting `/sys` |
+
+## Outages
+
+- With no free byte, [trims and snapshot commands are finite](bug-log-reserve-runs-out.md). `scripts/known_bugs/trims_fail_on_full_disk.py` is expected to fail.
+- On [full disks](full-disks.md), reads wait behind blocked writes, and a trim can evict down to one copy.
+- A replica with a round trip of 120 ms or more stays stale after its second pause or third restart (4 of 4 runs), because its
+  back-to-back pings count as pauses. Release 0.4.0 needed five restarts.
+- After a lossy `metadata recover`, a detach and an attach can give a failed export (5 of 5 runs; 0 of 2 on release 0.4.0).
+- A [cleanly stopped export](bug-clean-stop-then-move-fails-export.md) fails after a power loss and a move, if no manager has recorded the stop.
+- A [takeover repeats](bug-takeover-loops-on-stalled-member.md) on a stalled member if all the others have rebooted.
+- Below `--min-replicas`, a bad block on the only source [delays the repair](bug-repair-delayed-below-minimum.md) by 30 s.
+- A TCP client that reads no reply for longer than the I/O timeout, while another writes the same bytes, had 99 of 481 writes fail.
+- A controller that can neither replace nor delete its [export cache](bug-outdated-export-cache.md) gives the old size until a manager answers.
+- vhost-user clients of eight exports can reach the [mapping limit](bug-vhost-mapping-limit.md), and an [unaccepted connection](bug-blocking-descriptor-close.md) can block a detach.
