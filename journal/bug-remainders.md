@@ -19,16 +19,9 @@ expected-failure test unless it names one, because we ran out of time.
 
 - With no free byte, [trims and snapshot commands are finite](bug-log-reserve-runs-out.md). `scripts/known_bugs/trims_fail_on_full_disk.py` is expected to fail.
 - On [full disks](full-disks.md), reads wait behind blocked writes, and a trim can evict down to one copy.
-- A replica with a round trip of 120 ms or more stays stale after its second pause or third restart (4 of 4 runs), because its
-  back-to-back pings count as pauses. Release 0.4.0 needed five restarts.
-- A detach and an attach that precede the salvage of a lossy `metadata recover` give a failed export (5 of 5 runs; 0 of 2 on release 0.4.0).
 - A [cleanly stopped export](bug-clean-stop-then-move-fails-export.md) fails after a power loss and a move, if no manager has recorded the stop.
 - A [takeover repeats](bug-takeover-loops-on-stalled-member.md) on a stalled member if all the others have rebooted.
 - Below `--min-replicas`, a bad block on the only source [delays the repair](bug-repair-delayed-below-minimum.md) by 30 s.
 - A TCP client that reads no reply for longer than the I/O timeout, while another writes the same bytes, had 99 of 481 writes fail.
 - A controller that can neither replace nor delete its [export cache](bug-outdated-export-cache.md) gives the old size until a manager answers.
 - vhost-user clients of eight exports can reach the [mapping limit](bug-vhost-mapping-limit.md), and an [unaccepted connection](bug-blocking-descriptor-close.md) can block a detach.
-
-## False reports
-
-A replica that was [kept for lost writes](bug-restored-hosts-erase-current-member.md) is still reported as kept after `node remove`. Do not follow its advice to salvage.
