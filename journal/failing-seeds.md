@@ -141,3 +141,15 @@ replaces data. The operator accepts the loss at 170.555 s, and the third rebuild
 **Fix to try.** Skip the retries of a version whose loss is accepted, which also shortens the time with one copy. Otherwise count stopped rebuilds in the deadline.
 
 **Not established.** That the volume becomes healthy with more time, and whether the kept replicas have a current or an old version of that block. Until then this seed counts as a bug.
+
+## The run on commit e1a65b4
+
+200,000 fresh seeds from 854935717085 had 8 violations. They replay on that commit. Except for the first, they are grouped only by their messages.
+
+| Seeds | Violation |
+|---|---|
+| 854935734890 | **A hidden loss.** A client read zeros where it had written, and its export had not failed. Every replica had got an old disk image, the controller had crashed, and the metadata was restored. `metadata recover` and then `volume salvage` both left `min_export` at 0. The writer had a `client_boot_id`, so the salvage may have taken its client for ended. Whether the product or the checker is wrong is not established. |
+| 854935728031, 854935772149 | A takeover does not end after the faults. This is new, and was not read. |
+| 854935726271, 854935729995 | A possible loss is reported despite a proven member. |
+| 854935746218 | A volume stays degraded, with one replica "unreachable". |
+| 854935909854, 854935916000 | A volume with damage on several members asks for a salvage. |
