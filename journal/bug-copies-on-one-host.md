@@ -21,4 +21,14 @@ minimum and the members reach a shard in two commands, and between them it would
 **Cost.** A volume with two replicas in one rack, as after a moved disk, is `degraded` until another rack is eligible, and
 its writes wait if that takes it below `--min-replicas`.
 
-**What remains.** A controller still releases an unflushed write once two members have synced it, even if they share a host.
+## The release of unflushed writes
+
+The fix above missed one count: a shard released an unflushed write once any two members had synced it. If those shared a failure
+domain that was then destroyed, and the third member lost power, the write was lost and the export failed.
+
+**Fix.** The members that have synced a write must be in two failure domains, unless all members share one.
+
+**Test.** `write_is_retained_until_members_in_two_failure_domains_have_synced_it` (simulator), which reported `data_lost` without the fix.
+
+**Cost.** While all members but one share a domain, as during a disk drain with two replicas, stalled syncs on that one stop the
+writes after 64 MiB in a shard, until it is evicted. A volume with two members already behaves so.

@@ -5,6 +5,13 @@
 **Symptom.** With a round trip of 120 ms or more, it stayed stale after its second pause or third restart (4 of 4
 runs). Release 0.4.0 needed five restarts.
 
-**Cause.** By reading, a candidate is pinged back to back, and each wait above 50 ms counts as a pause.
+**Cause.** A replica that waits for its rebuild is pinged back to back, and each wait above 50 ms counted as a pause. Its
+rebuild delay therefore started again without end. Above 400 ms it also counted as slow, even beside a single member.
 
-**Open.** No fix was attempted, and there is no test yet.
+**Fix.** Only the part of a wait above the link's shortest round trip counts as a pause. A slow replica stays out only if the
+members would suffice to evict it: two failure domains, or `--min-replicas`.
+
+**Tests.** `constant_round_trip_time_does_not_count_as_a_pause` and `slow_replica_rejoins_if_too_few_members_exist_to_evict_it`
+(simulator). Both timed out without the fix.
+
+**Cost.** A member with a constant round trip below 400 ms is no longer evicted under load, so every request takes that long.

@@ -12,7 +12,6 @@ expected-failure test unless it names one, because we ran out of time.
 | A lossy recovery does not await a [controller that the metadata lacks](bug-lossy-recovery-old-controller.md), which can keep serving | Stopping cut-off controllers first |
 | A deleted volume's client reaches the [next volume on its port](bug-reused-port.md), if the manager has no record of the old export | TLS, or a new port |
 | A flush is lost if, within 8 ms, power fails and [a marker file](bug-unmarked-flush.md) and the data are both damaged | Two or more copies |
-| An unflushed write is released once [two members on one host](bug-copies-on-one-host.md) have synced it | Flushing |
 | A [device's lost cache](bug-device-cache-loss.md) goes unnoticed without sysfs, or on a file system other than ext4 and xfs | Mounting `/sys` |
 
 ## Outages

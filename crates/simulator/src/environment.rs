@@ -28,6 +28,8 @@ pub(crate) enum HostState {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetworkFaults {
     pub delay: Duration,
+    /// Added to each message between hosts. Unlike `delay`, it has no random variation.
+    pub constant_delay: Duration,
     /// The probability that a mutation frame to the node passes the preceding one.
     pub reorder_probability: f64,
     /// A link to the node opens, and then stalls for this long at each store request, as with a wrong MTU.
@@ -41,6 +43,7 @@ pub(crate) struct Host {
     pub normal_rate_percent: u64,
     pub network_faults: NetworkFaults,
     pub resumed_at: Instant,
+    pub rack: String,
 }
 
 #[derive(Clone, Copy)]
@@ -97,8 +100,9 @@ impl Environment {
     pub fn add_host(&mut self, node: NodeId, normal_rate_percent: u64) {
         let (state, resumed_at) = (HostState::PoweredOff, *START_INSTANT);
         let (clock, network_faults) = (Clock::new(normal_rate_percent), NetworkFaults::default());
-        self.hosts
-            .insert(node, Host { state, clock, normal_rate_percent, network_faults, resumed_at });
+        let rack = node.to_string();
+        let host = Host { state, clock, normal_rate_percent, network_faults, resumed_at, rack };
+        self.hosts.insert(node, host);
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {
@@ -151,14 +155,14 @@ impl Environment {
 
     /// The latency of the message starts at `start`, or now if that is later.
     pub fn send_message_after(&mut self, route: Route, message: Message, start: Time) {
-        let get_delay = |endpoint: Endpoint| self.hosts[&endpoint.node].network_faults.delay;
-        let mean_latency = if route.from.node == route.to.node {
-            self.thread_latency
+        let [from, to] = [route.from, route.to].map(|end| self.hosts[&end.node].network_faults);
+        let latency = if route.from.node == route.to.node {
+            self.random.sample_latency(self.thread_latency)
         } else {
-            self.network_latency + get_delay(route.from) + get_delay(route.to)
+            let mean_latency = self.network_latency + from.delay + to.delay;
+            self.random.sample_latency(mean_latency) + from.constant_delay + to.constant_delay
         };
-        let delay = start.saturating_sub(self.now) + self.random.sample_latency(mean_latency);
-        self.send_delayed_message(route, message, delay);
+        self.send_delayed_message(route, message, start.saturating_sub(self.now) + latency);
     }
 
     pub fn send_delayed_message(&mut self, route: Route, message: Message, delay: Duration) {

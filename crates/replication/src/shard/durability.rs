@@ -1,7 +1,7 @@
 //! Flushes, and the acknowledged mutations that the members could still lose.
 //!
-//! A mutation is kept until two members, or the only one, have it on stable storage. If every member
-//! loses power before that, the next epoch sends it again.
+//! A mutation is kept until it is redundant: see [`super::replica_set::ReplicaSet::get_redundant_sequence`].
+//! If every member loses power before that, the next epoch sends it again.
 
 use std::collections::VecDeque;
 use std::time::Instant;

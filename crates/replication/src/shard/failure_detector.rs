@@ -130,8 +130,15 @@ pub(super) struct FailureDetector {
 }
 
 impl FailureDetector {
-    /// `peers` are the waits of the connected replicas that would remain without this one.
-    pub fn advance(&mut self, elapsed: Duration, own: &Waits, peers: &[Waits]) {
+    /// `peers` are the waits of the connected replicas that would remain without this one. The first
+    /// `round_trip` of a wait is network latency, and does not count as a pause.
+    pub fn advance(
+        &mut self,
+        elapsed: Duration,
+        own: &Waits,
+        round_trip: Duration,
+        peers: &[Waits],
+    ) {
         let (mut stall_time, mut is_shared) = (Duration::ZERO, false);
         for (rule, delay) in RULES.iter().zip(&mut self.delays) {
             let is_prompt = |peer: &&Waits| {
@@ -144,8 +151,9 @@ impl FailureDetector {
                 (*delay, is_shared) = (Duration::ZERO, true);
             } else {
                 *delay = (*delay + elapsed).min(own.get_duration(rule.wait));
-                if rule.timeout == SLOW_TIMEOUT && *delay >= ACTIVE_CHECK_INTERVAL {
-                    stall_time = stall_time.max(elapsed.min(*delay));
+                let pause = delay.saturating_sub(round_trip);
+                if rule.timeout == SLOW_TIMEOUT && pause >= ACTIVE_CHECK_INTERVAL {
+                    stall_time = stall_time.max(elapsed.min(pause));
                 }
             }
         }

@@ -96,11 +96,14 @@ impl ShardController {
         Ok(())
     }
 
-    pub(super) fn handle_pong(&mut self, index: usize) -> Result<(), Failure> {
+    pub(super) fn handle_pong(&mut self, now: Instant, index: usize) -> Result<(), Failure> {
         let peer = &mut self.replicas.peers[index];
         let link = peer.link.as_mut().ok_or(Failure::InvalidResponse)?;
         let ping = link.pending_ping.take().ok_or(Failure::InvalidResponse)?;
         let previous_ping_at = std::mem::replace(&mut link.answered_ping_at, ping.sent_at);
+        let round_trip = now - ping.sent_at;
+        link.min_round_trip =
+            Some(link.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
         peer.confirmed_round = ping.round;
         self.repeat_reports(Some(previous_ping_at));
         Ok(())
@@ -219,10 +222,10 @@ impl ShardController {
     /// reads must delay neither that disk nor the probes of the other members.
     fn throttle_reads(&mut self) {
         let is_late = |link: &LinkState| link.waits.get_duration(WaitKind::Disk) >= SLOW_TIMEOUT;
-        if self.replicas.iter_required().filter_map(Peer::get_open_link).any(is_late) {
-            let links = self.replicas.peers.iter_mut().filter_map(|peer| peer.link.as_mut());
-            links.for_each(|link| link.read_window.shrink_to_minimum());
-        }
+        let has_late_disk =
+            self.replicas.iter_required().filter_map(Peer::get_open_link).any(is_late);
+        let links = self.replicas.peers.iter_mut().filter_map(|peer| peer.link.as_mut());
+        links.for_each(|link| link.read_window.update_throttle(has_late_disk));
     }
 
     pub(super) fn report_status(&mut self, now: Instant) {
@@ -342,7 +345,9 @@ impl ShardController {
                     Waits::for_closed_link(now - start.unwrap_or(now))
                 }
             };
-            self.replicas.peers[index].detector.advance(elapsed, &waits, &other_waits);
+            let round_trip = peer.link.as_ref().and_then(|link| link.min_round_trip);
+            let detector = &mut self.replicas.peers[index].detector;
+            detector.advance(elapsed, &waits, round_trip.unwrap_or_default(), &other_waits);
         }
     }
 
@@ -363,10 +368,10 @@ impl ShardController {
                 link.unheld_block_count > self.limits.max_target_lag_block_count
                     || (delays_writes && (is_late(WaitKind::Write) || is_late(WaitKind::Backlog)))
             }
+            // A candidate stays out only if it would be evicted as a member.
             (Role::Candidate, verdict) => {
-                verdict.is_some()
-                    || (peer.detector.has_frequent_pauses()
-                        && self.replicas.iter_members().count() >= 2)
+                (verdict.is_some() || peer.detector.has_frequent_pauses())
+                    && self.replicas.has_slow_eviction_quorum(|_| true)
             }
             (_, verdict) => verdict.is_some() && self.has_waiting_request(),
         };

@@ -214,7 +214,7 @@ impl ShardController {
             Response::Refused(refusal) => Err(Failure::Refused(refusal)),
             _ if frame.epoch != self.replicas.outbox.fence.epoch => Err(Failure::InvalidResponse),
             Response::Opened(opened) if !is_open => self.handle_opened(now, index, *opened),
-            Response::Pong if is_open => self.handle_pong(index),
+            Response::Pong if is_open => self.handle_pong(now, index),
             Response::Store(StoreResponse::Progress(progress)) if is_open => {
                 self.record_progress(now, index, progress);
                 Ok(())

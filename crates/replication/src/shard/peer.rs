@@ -90,6 +90,8 @@ pub(super) struct LinkState {
     pub pending_ping: Option<Ping>,
     /// When the latest answered ping was sent.
     pub answered_ping_at: Instant,
+    /// The shortest time from a ping to its answer.
+    pub min_round_trip: Option<Duration>,
     /// When the pending disk probe, and the latest answered one, were sent.
     pub pending_probe_at: Option<Instant>,
     pub answered_probe_at: Option<Instant>,
@@ -123,6 +125,7 @@ impl LinkState {
             timed_sync: None,
             pending_ping: None,
             answered_ping_at: now,
+            min_round_trip: None,
             pending_probe_at: None,
             answered_probe_at: None,
             read_window: ReadWindow::default(),

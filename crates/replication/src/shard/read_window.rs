@@ -19,6 +19,8 @@ pub(super) struct ReadWindow {
     latency: Option<Duration>,
     /// The part of the latency that a smaller window does not remove. It is measured again at the minimum size.
     base_latency: Duration,
+    /// The highest sample of `latency` since the throttle began.
+    peak_latency: Option<Duration>,
     /// A read is overdue, and none has been answered since.
     has_late_read: bool,
 }
@@ -30,6 +32,7 @@ impl Default for ReadWindow {
             limit_block_count: INITIAL_BLOCK_COUNT,
             latency: None,
             base_latency: Duration::ZERO,
+            peak_latency: None,
             has_late_read: false,
         }
     }
@@ -58,9 +61,13 @@ impl ReadWindow {
         self.inflight_block_count += block_count;
     }
 
-    /// On a fast disk, the window grows back within milliseconds.
-    pub fn shrink_to_minimum(&mut self) {
-        self.limit_block_count = MIN_BLOCK_COUNT;
+    /// While `is_throttled`, each call shrinks the window to its minimum, unless its reads cause no
+    /// queueing delay. On a fast disk, the window grows back within milliseconds.
+    pub fn update_throttle(&mut self, is_throttled: bool) {
+        self.peak_latency = self.peak_latency.max(self.latency).filter(|_| is_throttled);
+        if self.peak_latency > Some(self.base_latency * 3 / 2) {
+            self.limit_block_count = MIN_BLOCK_COUNT;
+        }
     }
 
     pub fn record_late_read(&mut self) {

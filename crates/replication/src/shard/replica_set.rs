@@ -134,12 +134,31 @@ impl ReplicaSet {
         self.iter_required().map(|peer| peer.confirmed_round).min().unwrap_or_default()
     }
 
-    /// The highest sequence that two members, or the only one, have on stable storage.
+    /// The number of failure domains of the members for which `is_included` returns true.
+    pub fn count_member_copies(&self, is_included: impl Fn(&Peer) -> bool) -> usize {
+        let copies = &self.outbox.policy.copies;
+        copies.count_copies(|disk| {
+            self.iter_members().any(|peer| peer.disk == disk && is_included(peer))
+        })
+    }
+
+    /// Whether the members for which `is_included` returns true allow the eviction of a slow or full one.
+    pub fn has_slow_eviction_quorum(&self, is_included: impl Fn(&Peer) -> bool) -> bool {
+        self.count_member_copies(is_included) >= self.outbox.policy.min_member_count.max(2)
+    }
+
+    /// The highest sequence that two members, or the only one, have on stable storage. They must be in
+    /// two failure domains, unless all members share one.
     pub fn get_redundant_sequence(&self) -> Sequence {
         let mut sequences: SmallVec<[_; 8]> =
             self.iter_members().map(|peer| peer.durable).collect();
         sequences.sort_unstable();
-        sequences.get(sequences.len().saturating_sub(2)).copied().unwrap_or_default()
+        sequences.truncate(sequences.len().saturating_sub(1).max(1));
+        let needed_count = self.count_member_copies(|_| true).min(2);
+        let is_redundant = |sequence: &Sequence| {
+            self.count_member_copies(|peer| peer.durable >= *sequence) >= needed_count
+        };
+        sequences.into_iter().rfind(is_redundant).unwrap_or_default()
     }
 
     pub fn dial_peer(&mut self, now: Instant, index: usize, discards_damaged: bool) {

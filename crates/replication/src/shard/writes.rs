@@ -98,12 +98,8 @@ impl ShardController {
     }
 
     pub(super) fn can_evict_full_member(&self) -> bool {
-        let policy = &self.replicas.outbox.policy;
-        let has_space = |disk| {
-            let mut peers = self.replicas.peers.iter();
-            peers.any(|peer| peer.disk == disk && peer.get_member_link().is_some() && !peer.is_full)
-        };
-        policy.copies.count_copies(has_space) >= policy.min_member_count.max(2)
+        self.replicas
+            .has_slow_eviction_quorum(|peer| peer.get_open_link().is_some() && !peer.is_full)
     }
 
     fn admit_change(&mut self, now: Instant, queued: QueuedChange) {
@@ -148,10 +144,9 @@ impl ShardController {
     pub(super) fn commit_mutations(&mut self, confirmed: Round) {
         let held = self.replicas.iter_required().map(|peer| peer.held).min().unwrap_or_default();
         let limit = self.unreleased_cut.map_or(held, |cut| held.min(cut));
-        let is_member = |disk| self.replicas.iter_members().any(|peer| peer.disk == disk);
-        let copies = &self.replicas.outbox.policy.copies;
         // A withheld write may be among the replayed ones, which no member is known to hold yet.
-        let member_count = if held < self.replay_end { 0 } else { copies.count_copies(is_member) };
+        let member_count =
+            if held < self.replay_end { 0 } else { self.replicas.count_member_copies(|_| true) };
         self.replicas.outbox.set_member_count(member_count);
         while let Some(entry) = self.log.commit_next(limit) {
             let sequence = self.log.committed_sequence();

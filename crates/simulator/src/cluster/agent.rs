@@ -40,7 +40,7 @@ impl Agent {
                 cluster_id: ClusterId::default(),
                 incarnation,
                 host: node.to_string(),
-                rack: Some(node.to_string()),
+                rack: Some(environment.get_host(node).rack.clone()),
                 address,
                 pid: 1,
                 data_dir: "data".into(),

@@ -23,6 +23,8 @@ use crate::random::{Random, RandomExt};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskFaults {
     pub extra_latency: Duration,
+    /// Unlike `extra_latency`, it has no random variation.
+    pub constant_latency: Duration,
     /// The disk starts at most one read in this time. Every request waits for the earlier reads.
     pub read_interval: Duration,
     pub stalls_all_requests: bool,
@@ -292,7 +294,7 @@ impl VirtualDisk {
         if let DiskOperation::Read { .. } = request.operation {
             self.last_read_at = self.last_read_at.max(environment.now) + self.faults.read_interval;
         }
-        delay += self.last_read_at.saturating_sub(environment.now);
+        delay += self.faults.constant_latency + self.last_read_at.saturating_sub(environment.now);
         self.requests.insert(id, (key, request));
         environment.schedule_disk_completion(self.node, id, delay);
     }

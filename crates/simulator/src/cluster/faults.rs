@@ -165,6 +165,12 @@ impl Cluster {
         self.get_replica(node).0.witnesses.retain(|(_, other), _| *other != key);
     }
 
+    /// The node registers `rack` at the next start of its process.
+    pub fn set_rack(&mut self, node: NodeId, rack: &str) {
+        tracing::trace!("fault: {node} moves to rack {rack}");
+        self.context.environment.get_host(node).rack = rack.into();
+    }
+
     pub fn cut_one_way(&mut self, from: NodeId, to: NodeId) {
         tracing::trace!("fault: cut from {from} to {to}");
         self.context.environment.cuts.insert((from, to));

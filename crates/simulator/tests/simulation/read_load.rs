@@ -25,7 +25,8 @@ fn run_reads(
     queue_depth: usize,
     duration: Duration,
 ) -> CheckResult<usize> {
-    let (client, mut read_count) = (simulation.get_client(), 0);
+    let client = simulation.get_client();
+    let mut read_count = simulation.cluster.count_outstanding_requests();
     let deadline = simulation.cluster.get_time() + duration;
     while simulation.cluster.get_time() < deadline {
         for _ in simulation.cluster.count_outstanding_requests()..queue_depth {
@@ -107,4 +108,45 @@ fn member_whose_syncs_stall_under_read_load_is_evicted() -> CheckResult {
     run_reads(&mut simulation, 4096, 6 * SECOND)?;
     assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
     simulation.check_recovery()
+}
+
+#[test]
+fn disks_with_a_constant_high_latency_serve_a_deep_queue_in_parallel() -> CheckResult {
+    let mut simulation = start_single_copy(ClusterConfig::default())?;
+    simulation.write_stripes(1)?;
+    simulation.run_for(SECOND)?;
+    let faults = DiskFaults { constant_latency: 700 * MILLISECOND, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    run_reads(&mut simulation, 1024, 8 * SECOND)?;
+    for has_flushes in [false, true] {
+        let mut read_count = 0;
+        for _ in 0..7 {
+            if has_flushes {
+                simulation.submit_request(Request::Write {
+                    offset: 0,
+                    length: BLOCK_BYTES,
+                    is_durable: true,
+                });
+            }
+            read_count += run_reads(&mut simulation, 1024, SECOND)?;
+        }
+        assert!(read_count / 7 > 1000, "{read_count} reads in 7 s, {has_flushes:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn late_sync_reduces_the_reads_in_front_of_it() -> CheckResult {
+    let mut simulation = start_limited_disks([500, 500, 500])?;
+    run_reads(&mut simulation, 4096, 3 * SECOND)?;
+    let faults = DiskFaults { read_interval: SECOND / 500, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], DiskFaults { stalls_syncs: true, ..faults });
+    let completion_count = simulation.cluster.list_completions().len();
+    simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
+    run_reads(&mut simulation, 4096, 3 * SECOND)?;
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    // The marker's write and its sync each wait for the disk's queue.
+    run_reads(&mut simulation, 4096, 400 * MILLISECOND)?;
+    assert_eq!(simulation.cluster.list_completions().len(), completion_count + 1);
+    Ok(())
 }

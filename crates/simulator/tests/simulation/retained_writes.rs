@@ -2,7 +2,7 @@
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::VolumeAction;
-use pipevol_protocol::{OperationError, VolumeEventKind};
+use pipevol_protocol::{OperationError, VolumeEventKind, VolumeState};
 
 use crate::support::*;
 
@@ -114,6 +114,27 @@ fn lost_write_revokes_only_its_export_and_keeps_the_flushed_version() -> CheckRe
     simulation.execute_command(AdminRequest::for_attach(VOLUME, None))?;
     assert_eq!(simulation.read_block(0)?, flushed);
     simulation.check_recovery()
+}
+
+#[test]
+fn write_is_retained_until_members_in_two_failure_domains_have_synced_it() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    for node in &REPLICAS[1..] {
+        simulation.cluster.set_rack(*node, "shared");
+        simulation.cluster.restart_node(*node)?;
+        simulation.run_for(5 * SECOND)?;
+    }
+    simulation.wait_for_members(&REPLICAS)?;
+    assert_eq!(simulation.get_state(), Some(VolumeState::Degraded));
+    let image = stall_syncs(&mut simulation, REPLICAS[0]);
+    let expected = release_writes(&mut simulation)?;
+    REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.wipe_disk(*node))?;
+    lose_unsynced_writes(&mut simulation, REPLICAS[0], image)?;
+    simulation.start_nodes(&REPLICAS);
+    simulation.wait_for_event(VolumeEventKind::TakeoverCompleted)?;
+    assert_eq!(simulation.cluster.count_events(VolumeEventKind::DataLost), 0);
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
 }
 
 #[test]
