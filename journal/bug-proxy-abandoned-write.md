@@ -33,6 +33,8 @@ client. Holding O until the client's next request on A does not help either: in 
 |---|---|
 | Treat a half-close without `NBD_CMD_DISC` as a close | It passes the original case only if the close follows the write at once, and drops the writes of clients that half-close. |
 | Refuse a write over that of a newer connection | Fails run 2. |
+| Fence the older connections at a connection's first write, instead of at its handshake | It spares `nbdinfo`, but fails run 2. |
+| Ask for a TLS key update as the proof | It does not exist in plaintext, the answer is due only before the client's next data, and the proxy of `nbd-client` would give it. |
 | One connection by default | `nbdinfo` would disconnect a mounted device, and multi-conn clients would fail. |
 
 The operator has to say that there is a proxy, with `--single-connection`. The case stays a known issue.

@@ -24,7 +24,7 @@ URI if the plain name is refused. A record has at most 1,024 names; later export
 - The refused names were computed for each assignment, so a restore or a new IP address of the controller gave them back. They are now
   stored with the export (`export_keeps_refusing_a_name_after_the_port_record_is_lost`).
 - Such a change reopened the export but kept its clients, which `--single-connection` then no longer displaced. Any change of an
-  export now closes its clients.
+  export now closes its clients (`client_is_closed_when_its_export_changes_under_the_same_id`).
 - A backup from before the upgrade gave a serving export's name to a deleted volume. An export that has listened now keeps its names
   (`serving_export_keeps_a_name_that_older_metadata_gives_to_another`).
 - `127.0.0.2` and `127.0.0.3` counted as one address (`each_loopback_address_has_its_own_default_export`).

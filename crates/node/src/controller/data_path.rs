@@ -40,6 +40,16 @@ struct ClientHandle {
     _permit: OwnedSemaphorePermit,
 }
 
+impl ClientHandle {
+    /// Any change of a specification reopens its export, which then knows no earlier connection.
+    fn close_if_removed(&mut self, exports: &[ExportSpec], deadline: Instant) {
+        if !self.is_draining && !exports.contains(&self.export) {
+            self.is_draining = true;
+            self.mailbox.send(ClientInput::Close { deadline });
+        }
+    }
+}
+
 /// Dropping it ends every task, after the messages that were already sent.
 pub struct DataPath {
     pub authorization: LinkAuthorization,
@@ -181,12 +191,7 @@ impl DataPath {
     /// Drains and closes the clients of every export that is not in `exports`.
     pub fn retain_clients(&mut self, exports: &[ExportSpec]) {
         let deadline = Instant::now() + DRAIN_TIMEOUT;
-        for client in self.clients.values_mut().filter(|client| !client.is_draining) {
-            if !exports.contains(&client.export) {
-                client.is_draining = true;
-                client.mailbox.send(ClientInput::Close { deadline });
-            }
-        }
+        self.clients.values_mut().for_each(|client| client.close_if_removed(exports, deadline));
     }
 
     pub fn is_draining(&self) -> bool {
@@ -221,5 +226,62 @@ fn build_settings(assignment: &VolumeAssignment, limiter: Option<VolumeLimiter>)
         size_bytes: assignment.spec.size_bytes,
         io_timeout: Duration::from_millis(assignment.spec.io_timeout_ms),
         limiter: limiter.or_else(|| VolumeLimiter::new(assignment.limits, Instant::now())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pipevol_api::Frontend;
+    use pipevol_io::{Task, Turn};
+    use pipevol_protocol::{ExportId, View};
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    /// Exits at [`ClientInput::Close`].
+    struct IdleClient(Turn);
+
+    impl Task for IdleClient {
+        type Message = ClientInput;
+
+        fn handle_message(&mut self, _now: Instant, message: ClientInput) {
+            if let ClientInput::Close { .. } = message {
+                self.0 = Turn::Exit;
+            }
+        }
+
+        fn run_turn(&mut self) -> Turn {
+            self.0
+        }
+    }
+
+    #[tokio::test]
+    async fn client_is_closed_when_its_export_changes_under_the_same_id() {
+        let export = ExportSpec {
+            id: ExportId(1),
+            name: "db".into(),
+            view: View::Head,
+            snapshot_size_bytes: None,
+            frontend: Frontend::Nbd,
+            listen: None,
+            requires_tls: false,
+            is_single_connection: true,
+            ambiguous_names: Vec::new(),
+        };
+        let event_loops = EventLoopPool::new(Some(1));
+        let mailbox = event_loops.spawn_task(VolumeId(1), |_, _| Ok(IdleClient(Turn::Wait(None))));
+        let mut client = ClientHandle {
+            mailbox: mailbox.unwrap(),
+            export: export.clone(),
+            counters: SharedCounters::default(),
+            is_draining: false,
+            _permit: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
+        };
+        client.close_if_removed(std::slice::from_ref(&export), Instant::now());
+        assert!(!client.is_draining);
+        let renamed = ExportSpec { ambiguous_names: vec![String::new()], ..export };
+        client.close_if_removed(&[renamed], Instant::now());
+        assert!(client.is_draining);
+        client.mailbox.wait_closed().await;
     }
 }
