@@ -1,13 +1,24 @@
-# A controller node accepts more volumes than it can serve
+# A controller node accepted more volumes than it could serve
 
 **Found by** earlier work on [descriptors](memory-budget.md#descriptors) and [evictions](eviction-decision.md).
 
-**Symptom.** Once further attachments have used up a controller's descriptors, an existing volume accepts no new connection.
-A controller of 150 volumes that restarts with a tenth of the CPU time needs 45 s to serve again.
+## Descriptors: fixed
 
-**Cause.** Only replica nodes report a descriptor limit, and the manager does not know a controller's CPU time.
+**Symptom.** Once further volumes had used up a controller's descriptors, an existing volume accepted no new connection.
 
-**Open.** No fix was attempted.
+**Cause.** Only replica nodes reported a descriptor limit.
 
-**Test.** `scripts/known_bugs/controller_exhausts_descriptors.py` is expected to fail. The slow restart has no test, because
-its time depends on the machine.
+**Fix.** A controller reports for how many stores it has descriptors: four for each, of which its link takes one. The manager gives a
+node at that limit no new, cloned or moved volume. The others are left for listeners and clients.
+
+**Test.** `controller_node_refuses_volumes_before_it_exhausts_its_descriptors` (real processes), which fails without the manager's rule.
+
+**Cost.** With a limit of 1,024, a node takes about 40 volumes of two shards and three replicas. The package's limit is 1,048,576.
+
+**Limit.** A node keeps its volumes if it restarts with a lower limit, or if their replica counts grow. The reserve is shared by its clients.
+
+## CPU time: open
+
+A controller of 150 volumes that restarts with a tenth of the CPU time needs 45 s to serve again. It evicts no member, and loses
+nothing. The takeovers need that CPU time, so only speed work or more controller nodes would shorten it. There is no test, because the
+time depends on the machine.

@@ -89,7 +89,7 @@ pub struct NodeReport {
     pub supports_disk_changes: bool,
     /// The error of each failed addition, for as long as the assignments list it.
     pub failed_disk_additions: Vec<(DiskAddition, String)>,
-    /// Replica nodes only. Release 0.3.0 omits it.
+    /// For the stores that a replica node hosts, or that a controller node has links to.
     pub store_limit: Option<StoreLimit>,
     /// Replica nodes only. One entry for each replica whose stores have been read.
     pub stores: Vec<Evidence>,

@@ -53,6 +53,10 @@ impl EventLoopPool {
     }
 
     /// Has the recorders of the loops and of their tasks.
+    pub fn get_loop_count(&self) -> usize {
+        self.0.loops.len()
+    }
+
     pub fn get_stage_registry(&self) -> &StageRegistry {
         &self.0.stage_registry
     }

@@ -7,11 +7,22 @@ use pipevol_protocol::VolumeId;
 
 use super::Manager;
 use super::records::{NodeMode, VolumeRecord};
+use super::state::Node;
+
+impl Node {
+    /// Whether another volume would take the file descriptors that the clients of its volumes need.
+    fn is_at_link_limit(&self) -> bool {
+        let limit = self.session.as_ref().and_then(|session| session.store_limit);
+        limit.is_some_and(|limit| self.linked_store_count >= limit.max_store_count)
+    }
+}
 
 impl Manager {
     pub(super) fn rank_controller(&mut self, name: &str) {
         let node = &self.nodes[name];
-        let is_eligible = node.record.role == NodeRole::Controller && node.accepts_volumes();
+        let is_eligible = node.record.role == NodeRole::Controller
+            && node.accepts_volumes()
+            && !node.is_at_link_limit();
         if self.placement.update_controller(name, is_eligible.then_some(node.volumes.len())) {
             self.retry_blocked_volumes();
         }
@@ -60,6 +71,8 @@ impl Manager {
             "is down"
         } else if node.record.mode != NodeMode::Active {
             "is cordoned"
+        } else if node.is_at_link_limit() {
+            "has too few open files (RLIMIT_NOFILE) for another volume"
         } else {
             return Ok(name.clone());
         };

@@ -99,7 +99,8 @@ impl Placement {
     pub fn choose_controller(&self) -> Result<String, ApiError> {
         self.iter_controllers().next().cloned().ok_or_else(|| {
             ErrorCode::PlacementRefused.with_message(
-                "no controller node is up and uncordoned; start or uncordon one (see `pipevol node list`)",
+                "no controller node is up, uncordoned and below its limit of open files (RLIMIT_NOFILE); \
+                 start or uncordon one, or raise its limit (see `pipevol node list`)",
             )
         })
     }

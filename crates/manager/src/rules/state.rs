@@ -35,6 +35,8 @@ pub(super) struct Node {
     pub disks: BTreeSet<DiskId>,
     /// The volumes whose controller is on this node.
     pub volumes: BTreeSet<VolumeId>,
+    /// The stores of `volumes`. The node has one link to each.
+    pub linked_store_count: u64,
     /// The volumes that list this node in [`VolumeRecord::unfenced_nodes`], each with an assignments
     /// counter that closes the export, once one is known.
     pub closing_exports: BTreeMap<VolumeId, Option<u64>>,
@@ -57,6 +59,7 @@ impl Node {
             assignments_counter: 0,
             disks: BTreeSet::new(),
             volumes: BTreeSet::new(),
+            linked_store_count: 0,
             closing_exports: BTreeMap::new(),
             queries: BTreeMap::new(),
             software_version: None,
@@ -369,7 +372,10 @@ impl Manager {
             if is_added { volumes.insert(record.id) } else { volumes.remove(&record.id) }
         };
         let update_sum = if is_added { u64::strict_add } else { u64::strict_sub };
-        update_set(&mut self.get_node_mut(&record.controller).volumes);
+        let node = self.get_node_mut(&record.controller);
+        update_set(&mut node.volumes);
+        let store_count = u64::from(record.shard_count) * record.replicas.len() as u64;
+        node.linked_store_count = update_sum(node.linked_store_count, store_count);
         self.rank_controller(&record.controller);
         for replica in &record.replicas {
             let disk = self.get_disk_mut(replica.disk);

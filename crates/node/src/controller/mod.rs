@@ -11,6 +11,7 @@ mod circuit_breaker;
 mod client_memory;
 mod connection_set;
 mod data_path;
+mod descriptor_budget;
 mod export;
 mod limiter;
 mod link_authorization;
@@ -91,7 +92,9 @@ pub async fn run_controller(
     }
     let credential = TlsCredential::load(&cluster.credential_file)?;
     let cache = AssignmentCache::load(data_dir, cluster.id);
+    let event_loops = EventLoopPool::new(config.event_loop_count);
     let report = NodeReport {
+        store_limit: Some(descriptor_budget::get_store_limit(event_loops.get_loop_count())),
         markers: Some(cache.get_markers().list_evidence(None)),
         ..NodeReport::default()
     };
@@ -99,7 +102,7 @@ pub async fn run_controller(
         Arc::new(MemoryBudget::new(config.memory_budget_bytes.unwrap_or(DEFAULT_BUDGET_BYTES)));
     let context = NodeContext {
         agent: NodeAgent::start(node, cluster, &credential, data_dir, report)?,
-        event_loops: EventLoopPool::new(config.event_loop_count).into(),
+        event_loops: event_loops.into(),
         connector: LinkConnector::new(cluster.encrypt_loopback),
         boot_id: read_boot_id(
             config.boot_id_file.as_deref().unwrap_or(KERNEL_BOOT_ID_FILE.as_ref()),

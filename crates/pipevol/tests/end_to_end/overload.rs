@@ -94,20 +94,47 @@ fn unsynced_writes_of_all_volumes_stay_within_the_memory_budget_and_are_released
     );
 }
 
-#[test]
-fn replica_node_refuses_volumes_before_it_exhausts_its_descriptors() {
-    let cluster = TestCluster::start();
-    cluster.stop_node("replica-1").unwrap();
+/// `role` is the subcommand of the node's daemon.
+fn restart_with_descriptor_limit(cluster: &TestCluster, role: &str, limit: u32) -> ChildProcess {
+    let node = format!("{role}-1");
+    cluster.stop_node(&node).unwrap();
+    let script = format!(r#"ulimit -n {limit} && exec "$@""#);
     let daemon = ChildProcess::spawn(
         std::process::Command::new("sh")
-            .args(["-c", r#"ulimit -n 192 && exec "$@""#, "sh", EXECUTABLE, "replica", "--config"])
-            .arg(cluster.get_config_path("replica-1"))
+            .args(["-c", &script, "sh", EXECUTABLE, role, "--config"])
+            .arg(cluster.get_config_path(&node))
             .stderr(std::process::Stdio::null()),
     );
     wait_until(
-        || cluster.build_command("node show replica-1").expect_json(),
+        || cluster.build_command(&format!("node show {node}")).expect_json(),
         |node| node["pid"] == daemon.0.id() && node["state"] == "up",
     );
+    daemon
+}
+
+#[test]
+fn controller_node_refuses_volumes_before_it_exhausts_its_descriptors() {
+    let cluster = TestCluster::start_with_options("overrides.controller.event_loop_count = 2");
+    let _daemon = restart_with_descriptor_limit(&cluster, "controller", 128);
+    let volumes =
+        ["first", "second"].map(|name| cluster.create_named_volume(name, "--size 1G --shards 4"));
+    cluster.run_command("snapshot create first@base");
+    for command in ["volume create third --size 1G", "volume clone first@base third"] {
+        cluster.build_command(command).expect_failure("limit of open files (RLIMIT_NOFILE)");
+    }
+    let connect_client = |_| BlockClient::connect(&volumes[0].uri).unwrap();
+    for mut client in Vec::from_iter((0..32).map(connect_client)) {
+        client.read_at(0, 4096).unwrap();
+    }
+    cluster.run_command("volume detach second");
+    cluster.run_command("volume delete second --yes");
+    cluster.run_command("volume create third --size 1G");
+}
+
+#[test]
+fn replica_node_refuses_volumes_before_it_exhausts_its_descriptors() {
+    let cluster = TestCluster::start();
+    let _daemon = restart_with_descriptor_limit(&cluster, "replica", 192);
     let volumes =
         ["first", "second"].map(|name| cluster.create_named_volume(name, "--size 1G --shards 4"));
     cluster.run_command("snapshot create first@base");
