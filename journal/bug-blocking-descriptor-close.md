@@ -13,4 +13,5 @@ calls would not do, because the kernel also closes descriptors within `recvmsg`,
 
 **Cost.** One idle thread for each guest disk.
 
-**Limit.** A detach closes the listener on the Tokio thread, and with it any connection that was not accepted yet.
+**What that missed.** A detach closed the listener on the Tokio thread, and with it any connection that was not accepted yet. A Unix
+listener now closes on its own thread. `descriptor_of_an_unaccepted_connection_delays_no_detach` fails without that.

@@ -12,6 +12,7 @@
 node at that limit no new, cloned or moved volume. The others are left for listeners and clients.
 
 **Test.** `controller_node_refuses_volumes_before_it_exhausts_its_descriptors` (real processes), which fails without the manager's rule.
+The script that first showed the bug passes too.
 
 **Cost.** With a limit of 1,024, a node takes about 40 volumes of two shards and three replicas. The package's limit is 1,048,576.
 

@@ -12,5 +12,9 @@ Release 0.4.0 served 1,451 reads/s without an error.
 **Tests.** `window_opens_fully_on_a_slow_disk_whose_latency_does_not_depend_on_its_load` ended at 16 blocks without the fix. The finder's
 case then had no error in 3,730 reads (1 run). A disk that hangs under read load was still evicted without a client error (2 runs).
 
-**Cost.** That case still served only 142 reads/s, and its longest read took 9.9 s. The cause was not traced; `throttle_reads` probably
-keeps resetting the window.
+**What that missed.** The case still served only 142 reads/s. Each round of reads left the disk without progress for over 400 ms, so
+`throttle_reads` reset the window. It now does so only if a read has taken 1.5 times the latency at the minimum size.
+`disks_with_a_constant_high_latency_serve_a_deep_queue_in_parallel` had 144 reads/s without that.
+
+**Cost.** Over 20 s the case serves 1,098 reads/s, and its longest read takes 5.7 s (1 run). When a fast disk becomes slow, the window shrinks
+once, and then needs six rounds to open again.

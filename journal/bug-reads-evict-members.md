@@ -30,8 +30,8 @@ equal disks of 500 reads/s and hung one. The controller's own reads kept the oth
 in 60 s, and flushes failed. `reads_that_saturate_equally_slow_disks_do_not_delay_an_eviction` fails without the rule of 600 ms.
 
 That rule alone did not fix the case on real processes. A shard now also shrinks all of its windows while any member's disk has made no
-progress for 400 ms. In two runs the hung member was then evicted after 5.3 s, without an error. No test in the suite fails without
-this last rule: `member_whose_syncs_stall_under_read_load_is_evicted` was written for it, but passes either way.
+progress for 400 ms. In two runs the hung member was then evicted after 5.3 s, without an error. `late_sync_reduces_the_reads_in_front_of_it`
+fails without this last rule. `member_whose_syncs_stall_under_read_load_is_evicted` was written for it, but passes either way.
 
 ## Tests
 

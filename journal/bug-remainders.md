@@ -21,6 +21,4 @@ expected-failure test unless it names one, because we ran out of time.
 - A [cleanly stopped export](bug-clean-stop-then-move-fails-export.md) fails after a power loss and a move, if no manager has recorded the stop.
 - A [takeover repeats](bug-takeover-loops-on-stalled-member.md) on a stalled member if all the others have rebooted.
 - Below `--min-replicas`, a bad block on the only source [delays the repair](bug-repair-delayed-below-minimum.md) by 30 s.
-- A TCP client that reads no reply for longer than the I/O timeout, while another writes the same bytes, had 99 of 481 writes fail.
 - A controller that can neither replace nor delete its [export cache](bug-outdated-export-cache.md) gives the old size until a manager answers.
-- vhost-user clients of eight exports can reach the [mapping limit](bug-vhost-mapping-limit.md), and an [unaccepted connection](bug-blocking-descriptor-close.md) can block a detach.

@@ -9,4 +9,7 @@ export. No other volume's guest could then start.
 
 **Test.** `connections_of_one_export_share_a_limit_on_mapped_memory`, which fails on release 0.4.0.
 
-**Limit.** The clients of eight exports together can still reach the limit of the process.
+**What that missed.** The clients of eight exports together could still take the 32 TiB. A further 32 TiB are now reserved for exports
+that map at most 256 GiB. `large_guests_leave_address_space_for_smaller_ones` fails without that.
+
+**Limit.** The address space is finite. Beside eight guests of 4 TiB, a guest above 256 GiB is refused, and so is any after 128 of that size.

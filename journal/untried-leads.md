@@ -29,8 +29,6 @@ Models that tested the product had no time for these. They come from reading unl
 
 ## Clients
 
-- A request that arrives during a close can reset the socket, and discard unsent replies.
-- On TLS, a slow reader that makes progress may be closed as stalled.
 - A long partition should leave QEMU waiting, as a host's crash does.
 
 ## Not tested

@@ -43,7 +43,7 @@ pub(crate) struct Requester {
     pub export: Option<ExportId>,
     pub request: RequestKey,
     pub part_index: u32,
-    /// After this instant the router has answered, so a shard drops the part unless it is sequenced.
+    /// After this instant the router may have answered, so a shard drops the part unless it is sequenced.
     pub deadline: Instant,
 }
 
@@ -66,6 +66,8 @@ pub(crate) enum ClientMessage {
     Part(Requester, ShardOperation),
     /// Releases the client's changes that wait for a proof. Not answered.
     ProveOpen(ClientId, OpenProof),
+    /// The router has moved the deadline of these requests, which are in ascending order. Not answered.
+    ExtendDeadline(ClientId, Vec<RequestKey>, Instant),
 }
 
 #[derive(Debug)]

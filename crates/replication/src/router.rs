@@ -56,6 +56,7 @@ struct PendingRequest {
     remaining_part_count: u32,
     outputs: SmallVec<[(u32, ShardOutput); 1]>,
     error: Option<OperationError>,
+    has_needed_proof: bool,
 }
 
 /// `C` is what the caller needs to reply to a request.
@@ -114,14 +115,40 @@ impl<C> RequestRouter<C> {
         self.answer_proof_requests();
     }
 
+    /// Restarts the I/O timeout of each write that has waited for a proof and has used half of it. Call
+    /// it only while no reply could reach the client.
+    ///
+    /// A shard learns of the new deadline later, so it never keeps a change beyond the router's deadline.
+    pub fn extend_held_writes(&mut self, now: Instant) {
+        let RouterConfig { client, io_timeout, .. } = self.config;
+        let (threshold, deadline) = (now + io_timeout / 2, now + io_timeout);
+        if self.next_expiry.is_none_or(|expiry| threshold < expiry) {
+            return;
+        }
+        let mut keys = Vec::new();
+        for (key, (_, request)) in &mut self.requests {
+            if request.has_needed_proof && request.deadline <= threshold {
+                request.deadline = deadline;
+                keys.push(key);
+            }
+        }
+        keys.sort_unstable();
+        for &shard in self.proof_requests.keys().filter(|_| !keys.is_empty()) {
+            let request =
+                ShardRequest(ClientMessage::ExtendDeadline(client, keys.clone(), deadline));
+            self.actions.push_back(RouterAction::Submit { shard, request });
+        }
+        self.update_next_expiry();
+    }
+
     /// The client sent all of its remaining requests before `ended_before`. They therefore conflict
     /// with no write of a connection that is proven open after that.
     pub fn handle_input_end(&mut self, ended_before: Instant) {
         self.input_ended_before = Some(ended_before);
     }
 
-    /// Exactly one `Complete` with `context` follows, within the I/O timeout. The client must have
-    /// sent the operation before `now`.
+    /// Exactly one `Complete` with `context` follows, within the I/O timeout unless
+    /// [`Self::extend_held_writes`] restarts that. The client must have sent the operation before `now`.
     pub fn submit(&mut self, now: Instant, context: C, operation: Operation) {
         let request = match self.build_pending_request(now, &operation) {
             Ok(request) => request,
@@ -163,6 +190,9 @@ impl<C> RequestRouter<C> {
             let request = request.or_insert(ProofRequest { earliest: since, latest: since });
             (request.earliest, request.latest) =
                 (request.earliest.min(since), request.latest.max(since));
+            if let Some((_, request)) = self.requests.get_mut(reply.request) {
+                request.has_needed_proof = true;
+            }
             return self.answer_proof_requests();
         }
         let Some((_, request)) = self.requests.get_mut(reply.request) else { return };
@@ -188,6 +218,10 @@ impl<C> RequestRouter<C> {
             self.requests[key].1.error = Some(OperationError::TimedOut);
             self.complete_request(key);
         }
+        self.update_next_expiry();
+    }
+
+    fn update_next_expiry(&mut self) {
         self.next_expiry = self.requests.values().map(|(_, request)| request.deadline).min();
     }
 
@@ -245,6 +279,7 @@ impl<C> RequestRouter<C> {
             remaining_part_count: 0,
             outputs: SmallVec::new(),
             error: None,
+            has_needed_proof: false,
         })
     }
 

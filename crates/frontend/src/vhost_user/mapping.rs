@@ -22,8 +22,10 @@ use vm_memory::{
 use super::memory::{MAX_MEMORY_BYTES, MAX_REGION_COUNT};
 use super::{ProtocolError, QueueError, check_value};
 
-/// A quarter of a 47-bit address space, so that clients cannot make an allocation fail.
-const MAX_PROCESS_MAPPED_BYTES: u64 = 32 << 40;
+/// Half of a 47-bit address space, so that clients cannot make an allocation fail.
+const MAX_PROCESS_MAPPED_BYTES: u64 = 64 << 40;
+/// The second half of the process's limit is reserved for the exports that map at most this much.
+const MAX_RESERVED_EXPORT_BYTES: u64 = 256 << 30;
 /// The memory of the largest guest, with each of its regions rounded to pages of 1 GiB.
 const MAX_EXPORT_MAPPED_BYTES: u64 = MAX_MEMORY_BYTES + ((MAX_REGION_COUNT as u64) << 30);
 
@@ -97,7 +99,9 @@ impl SharedMemory {
             is_within_quota,
         )?;
         let total_bytes = mappings.values().fold(mapped_bytes, |sum, entry| sum + entry.0 as u64);
-        let is_within_limit = total_bytes <= MAX_PROCESS_MAPPED_BYTES;
+        let is_within_limit = total_bytes <= MAX_PROCESS_MAPPED_BYTES / 2
+            || (total_bytes <= MAX_PROCESS_MAPPED_BYTES
+                && export_bytes <= MAX_RESERVED_EXPORT_BYTES);
         check_value("total bytes of all clients' memory", total_bytes, is_within_limit)?;
         let region =
             MmapRegion::from_file(FileOffset::new(file, offset - start), mapped_bytes as usize)
@@ -220,4 +224,27 @@ fn replace_mapping(address: *mut libc::c_void) -> bool {
 fn exclude_from_core_dumps(address: *mut libc::c_void, length: usize) -> rustix::io::Result<()> {
     // SAFETY: this advice changes neither the contents nor the protection of any memory.
     unsafe { madvise(address, length, Advice::LinuxDontDump) }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    use super::*;
+
+    fn map_for_new_export(length: u64) -> Option<SharedMemory> {
+        let file = File::from(memfd_create("guest", MemfdFlags::CLOEXEC).unwrap());
+        file.set_len(length).unwrap();
+        SharedMemory::map_file(file, 0, length, &FaultFlag::default(), &MappingQuota::default())
+            .ok()
+    }
+
+    #[test]
+    fn large_guests_leave_address_space_for_smaller_ones() {
+        let map_until_refused =
+            |length| Vec::from_iter(std::iter::from_fn(|| map_for_new_export(length)));
+        let large_guests = map_until_refused(MAX_MEMORY_BYTES);
+        let small_guests = map_until_refused(MAX_RESERVED_EXPORT_BYTES);
+        assert_eq!((large_guests.len(), small_guests.len()), (8, 128));
+    }
 }

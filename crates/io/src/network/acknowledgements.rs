@@ -17,9 +17,9 @@ const MAX_SEND_COUNT: usize = 64;
 const SIOCOUTQ: Opcode = libc::TIOCOUTQ as Opcode;
 
 /// Includes the bytes that the kernel has not transmitted yet. A reset does not change the count.
-pub fn count_unacknowledged_bytes(tcp_socket: impl AsFd) -> io::Result<u64> {
+pub fn count_unacknowledged_bytes(socket: impl AsFd) -> io::Result<u64> {
     // SAFETY: `SIOCOUTQ` only writes one 32-bit integer.
-    let byte_count = unsafe { ioctl(tcp_socket, Getter::<SIOCOUTQ, u32>::new()) }?;
+    let byte_count = unsafe { ioctl(socket, Getter::<SIOCOUTQ, u32>::new()) }?;
     Ok(byte_count.into())
 }
 

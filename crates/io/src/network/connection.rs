@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use mio::Interest;
 
-use super::{ReceiveBuffer, SendQueue, Stream};
+use super::{ReceiveBuffer, SendQueue, Stream, count_unacknowledged_bytes};
 use crate::{Context, Registration};
 
 /// In each turn, the owning task calls `receive` once, parses `input`, fills `output` and calls
@@ -42,6 +42,11 @@ impl Connection {
     /// peer had not closed its socket then.
     pub fn find_acknowledged_send(&mut self) -> Option<Instant> {
         self.stream.source.find_acknowledged_send()
+    }
+
+    /// The size of the kernel's send queue, or 0 if that is unknown. A Unix socket includes its overhead.
+    pub fn count_undelivered_bytes(&self) -> u64 {
+        count_unacknowledged_bytes(&self.stream.source).unwrap_or(0)
     }
 
     /// Makes at most one bounded read into `input`, and returns its length. The end of the stream

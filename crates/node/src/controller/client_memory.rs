@@ -34,8 +34,8 @@ enum Reservation {
 /// A period in which the connection holds memory that only its client can release.
 struct Stall {
     started_at: Instant,
-    /// The unsent and the unparsed bytes. A change ends the period.
-    buffered_bytes: (u64, usize),
+    /// The unsent bytes, and the `socket_bytes` of [`ClientMemory::check_stall`]. A change ends the period.
+    buffered_bytes: (u64, [u64; 2]),
 }
 
 impl ClientMemory {
@@ -104,14 +104,15 @@ impl ClientMemory {
     }
 
     /// Returns whether the connection must close: another one of its volume waits for memory, and this
-    /// client has neither read a reply nor continued its request for `timeout`.
-    pub fn check_stall(&mut self, now: Instant, unparsed_bytes: usize, timeout: Duration) -> bool {
+    /// client has neither read a reply nor continued its request for `timeout`. `socket_bytes` are the
+    /// lengths of its unparsed input and of the kernel's send queue.
+    pub fn check_stall(&mut self, now: Instant, socket_bytes: [u64; 2], timeout: Duration) -> bool {
         let is_waiting = matches!(self.reservation, Reservation::Waiting(_));
         let depends_on_client = self.account.has_charge()
             && (self.unsent_bytes > 0 || matches!(self.reservation, Reservation::Granted(_)));
         let interval = if is_waiting { RESERVATION_RETRY_INTERVAL } else { STALL_CHECK_INTERVAL };
         self.next_check_at = (is_waiting || depends_on_client).then(|| now + interval);
-        let buffered_bytes = (self.unsent_bytes, unparsed_bytes);
+        let buffered_bytes = (self.unsent_bytes, socket_bytes);
         self.stall.take_if(|stall| !depends_on_client || stall.buffered_bytes != buffered_bytes);
         depends_on_client && {
             let stall = self.stall.get_or_insert(Stall { started_at: now, buffered_bytes });
@@ -141,14 +142,14 @@ mod tests {
         let start = Instant::now();
         stalled.update_usage(20 << 20);
         assert!(!stalled.reserve_payload(8 * MIB));
-        assert!(!stalled.check_stall(start, 0, TIMEOUT));
-        assert!(!stalled.check_stall(start + TIMEOUT, 0, TIMEOUT));
+        assert!(!stalled.check_stall(start, [0; 2], TIMEOUT));
+        assert!(!stalled.check_stall(start + TIMEOUT, [0; 2], TIMEOUT));
 
         assert!(active.has_capacity(MIB) && active.reserve_payload(MIB));
         assert!(!active.reserve_payload(8 * MIB) && !active.has_capacity(0));
-        assert!(stalled.check_stall(start + TIMEOUT, 0, TIMEOUT));
+        assert!(stalled.check_stall(start + TIMEOUT, [0; 2], TIMEOUT));
         stalled.update_usage(19 << 20);
-        assert!(!stalled.check_stall(start + TIMEOUT, 0, TIMEOUT));
+        assert!(!stalled.check_stall(start + TIMEOUT, [0; 2], TIMEOUT));
 
         drop(stalled);
         active.update_usage(0);

@@ -68,7 +68,8 @@ fn is_file_at(path: &Path, file_id: FileId) -> bool {
 }
 
 pub enum Listener {
-    Unix(UnixListener, PathBuf, FileId),
+    /// The socket is absent only during the drop.
+    Unix(Option<UnixListener>, PathBuf, FileId),
     /// Has the scheme and the authority of the URI.
     Tcp(TcpListener, String),
 }
@@ -88,7 +89,7 @@ impl Listener {
         // Nobody can connect before `listen`.
         fs::set_permissions(&path, Permissions::from_mode(mode))?;
         let file_id = get_file_id(&fs::metadata(&path)?);
-        Ok(Self::Unix(socket.listen(LISTEN_BACKLOG)?, path, file_id))
+        Ok(Self::Unix(Some(socket.listen(LISTEN_BACKLOG)?), path, file_id))
     }
 
     /// Whether the socket file was deleted or replaced, so that no client can connect.
@@ -111,6 +112,7 @@ impl Listener {
     pub fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<ClientSocket>> {
         match self {
             Self::Unix(listener, ..) => {
+                let listener = listener.as_ref().expect("the listener is not dropped");
                 listener.poll_accept(context).map_ok(|(socket, _)| ClientSocket::Unix(socket))
             }
             Self::Tcp(listener, _) => {
@@ -145,12 +147,15 @@ fn find_certified_address(listen: SocketAddr, tls_names: &[String]) -> io::Resul
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        if let Self::Unix(_, path, file_id) = self
-            && is_file_at(path, *file_id)
-        {
+        let Self::Unix(listener, path, file_id) = self else { return };
+        if is_file_at(path, *file_id) {
             // A file that stays behind refuses connections, and the next bind replaces it.
             let _ = fs::remove_file(path);
         }
+        // An unaccepted connection can hold a passed descriptor whose close blocks. Without a thread,
+        // the socket closes here.
+        let listener = listener.take().map(UnixListener::into_std);
+        let _ = std::thread::Builder::new().name("listener-close".into()).spawn(|| drop(listener));
     }
 }
 

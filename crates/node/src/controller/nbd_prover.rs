@@ -68,6 +68,11 @@ impl NbdProver {
         }
     }
 
+    /// While this holds, no later reply has reached the client.
+    pub fn has_unacknowledged_probe(&self) -> bool {
+        self.tcp.as_ref().is_some_and(|tcp| tcp.open_at < tcp.probed_at)
+    }
+
     /// For a write that waits for a proof: returns how many header bytes to send now, each in its own
     /// segment. `prefix_length` bytes of the next header are already sent.
     pub fn start_probe(&mut self, now: Instant, prefix_length: usize) -> usize {

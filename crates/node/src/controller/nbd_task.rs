@@ -45,13 +45,16 @@ impl Task for NbdTask {
         }
         let now = Instant::now();
         self.prover.update_proof(&mut self.socket, &mut self.pipeline, false);
+        if self.pipeline.needs_open_proof() && self.prover.has_unacknowledged_probe() {
+            self.pipeline.extend_held_writes(now);
+        }
         // Replies leave first, so that the client works while its next requests are hashed.
         self.advance_pipeline(now);
         if self.receive_requests() > 0 {
             self.advance_pipeline(now);
         }
         let proof_poll_time = self.pipeline.needs_open_proof().then(|| self.probe_client());
-        if self.pipeline.check_stall(now, self.socket.input.peek_bytes().len()) {
+        if self.pipeline.check_stall(now, self.count_buffered_bytes()) {
             tracing::warn!(parent: &self.span, "closing a stalled NBD connection, because another waits for its memory");
             return Turn::Exit;
         }
@@ -95,11 +98,15 @@ impl NbdTask {
         })
     }
 
-    /// Closing a TCP socket that has unread input resets it and discards the unsent replies. A client
-    /// with unanswered requests therefore has until `deadline` to close first. Those requests do not
+    /// Input that is unread at the close of a TCP socket, or arrives later, resets it and discards the
+    /// unsent replies. A client with unanswered requests or undelivered replies therefore has until
+    /// `deadline` to close first. Those requests do not
     /// get `NBD_ESHUTDOWN`, which QEMU would pass to its guest instead of retrying them.
     fn close_connection(&mut self, deadline: Option<Instant>) -> io::Result<Turn> {
         if !self.is_lingering {
+            self.is_lingering = deadline.is_some()
+                && self.socket.tracks_acknowledgements()
+                && self.socket.count_undelivered_bytes() > 0;
             self.socket.shut_down_output()?;
         }
         self.socket.receive()?;
@@ -145,6 +152,14 @@ impl NbdTask {
             self.send_output();
         }
         self.prover.get_next_poll_time(now)
+    }
+
+    /// See [`super::client_memory::ClientMemory::check_stall`].
+    fn count_buffered_bytes(&self) -> [u64; 2] {
+        // A full socket accepts no byte until the client has read a large part of its buffer.
+        let is_full = self.socket.output.queued_bytes() > 0;
+        let undelivered_bytes = if is_full { self.socket.count_undelivered_bytes() } else { 0 };
+        [self.socket.input.peek_bytes().len() as u64, undelivered_bytes]
     }
 
     fn can_admit_request(&self) -> bool {

@@ -187,8 +187,8 @@ impl<C> Pipeline<C> {
     }
 
     /// See [`ClientMemory::check_stall`]. The waiting request keeps half of its I/O timeout.
-    pub fn check_stall(&mut self, now: Instant, unparsed_bytes: usize) -> bool {
-        self.config.memory.check_stall(now, unparsed_bytes, self.config.settings.io_timeout / 2)
+    pub fn check_stall(&mut self, now: Instant, socket_bytes: [u64; 2]) -> bool {
+        self.config.memory.check_stall(now, socket_bytes, self.config.settings.io_timeout / 2)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -212,6 +212,11 @@ impl<C> Pipeline<C> {
     /// Whether a write waits for [`Self::handle_socket_state`] with a newer proof.
     pub fn needs_open_proof(&self) -> bool {
         !self.is_empty() && self.router.get_proof_request().is_some()
+    }
+
+    /// See [`RequestRouter::extend_held_writes`].
+    pub fn extend_held_writes(&mut self, now: Instant) {
+        self.router.extend_held_writes(now);
     }
 
     /// The client must not have closed the connection before `state.open_at`.

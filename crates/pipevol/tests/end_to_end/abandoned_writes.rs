@@ -331,3 +331,21 @@ fn writes_of_a_dead_connection_do_not_hold_the_inflight_limit() {
     other.queue_write(MIB, 4096, 3);
     assert!(other.wait_for_completion());
 }
+
+#[test]
+fn write_does_not_time_out_while_its_client_receives_no_reply() {
+    const READ_BYTES: u32 = 12 << 20;
+    let cluster = TestCluster::start();
+    let export = cluster.create_export(ExportKind::Tcp);
+    cluster.run_command("volume set tcp --io-timeout 4s");
+    let mut client = RawClient::connect(&export.uri);
+    // The unread reply fills the client's receive window, so it acknowledges no later probe.
+    assert_eq!(client.execute_request(CMD_READ, 0, 0, READ_BYTES), 0);
+    write_new_block(&export);
+    client.send_request(CMD_WRITE, 3, 0, 4096);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(read_block(&export.uri, 0).unwrap() == NEW_BLOCK);
+    client.receive_data(READ_BYTES);
+    assert_eq!(client.receive_reply(), (3, 0));
+    assert!(read_block(&export.uri, 0).unwrap() == [3; 4096]);
+}

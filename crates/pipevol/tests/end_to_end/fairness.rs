@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pipevol_bench::{BlockClient, Command, CommandKind};
 use pipevol_frontend::vhost_user::Message;
@@ -142,23 +142,43 @@ fn connections_of_one_export_share_a_limit_on_mapped_memory() {
     wait_until(|| map_memory(&path), Option::is_some);
 }
 
+/// Gives a paused controller the last reference to a socket whose close waits until `listener` is dropped.
+fn pass_lingering_descriptor(listener: &TcpListener, request: FrontendReq, socket: UnixStream) {
+    let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    stream.set_nonblocking(true).unwrap();
+    while stream.write(&[0; 1 << 16]).is_ok() {}
+    rustix::net::sockopt::set_socket_linger(&stream, Some(WAIT_TIMEOUT)).unwrap();
+    let file = File::from(OwnedFd::from(stream));
+    build_message(request, &[0], &[&file]).send_to_socket(socket).unwrap();
+}
+
+#[test]
+fn descriptor_of_an_unaccepted_connection_delays_no_detach() {
+    let cluster = TestCluster::start();
+    let path = cluster.create_export(ExportKind::VhostUser).uri;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let connect = || UnixStream::connect(&path).unwrap();
+    let sockets = Vec::from_iter((0..64).map(|_| connect()));
+    assert!(sockets.iter().all(is_answering));
+    // The first one is refused, and the export accepts no other until that close has returned.
+    cluster.pause_and_wait("controller-1");
+    (0..2).for_each(|_| pass_lingering_descriptor(&listener, SET_OWNER, connect()));
+    cluster.resume_node("controller-1").unwrap();
+    let started_at = Instant::now();
+    cluster.run_command("volume detach vhostuser");
+    assert!(started_at.elapsed() < WAIT_TIMEOUT / 2);
+}
+
 #[test]
 fn descriptor_whose_close_blocks_delays_no_other_connection() {
     let cluster = TestCluster::start();
     let path = cluster.create_export(ExportKind::VhostUser).uri;
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     for request in [SET_OWNER, SET_VRING_CALL] {
-        // Its last close waits until the listener has read the data.
-        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        stream.set_nonblocking(true).unwrap();
-        while stream.write(&[0; 1 << 16]).is_ok() {}
-        rustix::net::sockopt::set_socket_linger(&stream, Some(WAIT_TIMEOUT)).unwrap();
         let socket = UnixStream::connect(&path).unwrap();
         assert!(is_answering(&socket));
         cluster.pause_and_wait("controller-1");
-        let file = File::from(OwnedFd::from(stream));
-        build_message(request, &[0], &[&file]).send_to_socket(&socket).unwrap();
-        drop((file, socket));
+        pass_lingering_descriptor(&listener, request, socket);
         cluster.resume_node("controller-1").unwrap();
         for _ in 0..3 {
             assert!(is_answering(&UnixStream::connect(&path).unwrap()), "after {request:?}");

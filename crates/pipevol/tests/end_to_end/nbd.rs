@@ -314,13 +314,23 @@ fn detach_completes_the_admitted_requests() {
 
 #[test]
 fn detach_delivers_the_replies_to_a_tcp_client_that_keeps_sending() {
+    check_replies_after_detach(&[0]);
+}
+
+#[test]
+fn request_that_arrives_during_a_close_discards_no_reply() {
+    check_replies_after_detach(&[]);
+}
+
+/// `unread_input` reaches the controller before the detach, and one more byte after it.
+fn check_replies_after_detach(unread_input: &[u8]) {
     let cluster = TestCluster::start();
     let address = TcpListener::bind("127.0.0.3:0").unwrap().local_addr().unwrap();
     cluster.run_command("volume create db --size 1M");
     let uri = cluster.run_command(&format!("volume attach db --listen {address}"));
     // The reply exceeds the client's receive buffer, so its end waits in the server's socket.
     let (mut client, length) = (RawClient::connect(&uri), 512 << 10);
-    client.send_bytes(&[encode_request(CMD_READ, 7, 0, length), vec![0]].concat());
+    client.send_bytes(&[encode_request(CMD_READ, 7, 0, length), unread_input.to_vec()].concat());
     assert_eq!(client.receive_reply(), (7, 0));
     std::thread::scope(|scope| {
         scope.spawn(move || {

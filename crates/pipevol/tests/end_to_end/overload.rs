@@ -1,8 +1,10 @@
 //! Clients and replicas that would make a node exceed its resources.
 
 use pipevol_bench::{BlockClient, Command, CommandKind};
+use pipevol_frontend::nbd::wire::CMD_READ;
 
 use crate::harness::*;
+use crate::nbd::RawClient;
 
 pub const BUDGET_OPTIONS: &str = "overrides.controller.memory_budget_bytes = 67108864";
 
@@ -54,6 +56,24 @@ fn incomplete_large_write_is_closed_when_another_connection_needs_its_memory() {
     client.flush().unwrap();
     client.read_at(0, 4 * MIB as u32).unwrap();
     export.wait_for_close(socket);
+}
+
+#[test]
+fn slow_reader_is_not_closed_as_stalled() {
+    const READ_BYTES: u32 = 32 << 20;
+    const STEP_BYTES: u32 = 16 << 10;
+    const STEP_COUNT: u32 = 20;
+    let cluster = TestCluster::start_with_options(BUDGET_OPTIONS);
+    let uri = cluster.create_named_volume("db", "--size 1G --io-timeout 6s").uri;
+    let [mut slow_client, mut waiting_client] = [(); 2].map(|()| RawClient::connect(&uri));
+    assert_eq!(slow_client.execute_request(CMD_READ, 0, 0, READ_BYTES), 0);
+    waiting_client.send_request(CMD_READ, 1, 0, 4 << 20);
+    for _ in 0..STEP_COUNT {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        slow_client.receive_data(STEP_BYTES);
+    }
+    slow_client.receive_data(READ_BYTES - STEP_COUNT * STEP_BYTES);
+    assert_eq!(waiting_client.receive_reply(), (1, 0));
 }
 
 /// Returns the number of bytes that the volume accepts without a sync, up to 56 MiB.

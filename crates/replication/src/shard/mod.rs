@@ -182,6 +182,9 @@ impl ShardController {
             ClientMessage::ProveOpen(client, proof) => {
                 return self.write_fence.handle_proof(client, proof);
             }
+            ClientMessage::ExtendDeadline(client, requests, deadline) => {
+                return self.write_fence.extend_deadline(client, &requests, deadline);
+            }
         };
         match operation {
             ShardOperation::Change { change, is_durable, proof, sent_before } => {

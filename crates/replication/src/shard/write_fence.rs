@@ -17,7 +17,7 @@ use pipevol_protocol::{BlockIndex, BlockRange, Mutation};
 
 use self::history::{Conflict, ConflictQuery, RecordedWrite, WriteHistory};
 use super::log::get_range;
-use crate::exchange::{Change, ClientId, OpenProof, Requester};
+use crate::exchange::{Change, ClientId, OpenProof, RequestKey, Requester};
 use crate::striping::BLOCK_BYTES;
 
 /// A change that waits for its proof or for its merge delays the later ones that overlap it for at
@@ -171,6 +171,20 @@ impl WriteFence {
             }
         }
         self.are_candidates_outdated = true;
+    }
+
+    /// `requests` must be in ascending order.
+    pub fn extend_deadline(
+        &mut self,
+        client: ClientId,
+        requests: &[RequestKey],
+        deadline: Instant,
+    ) {
+        for requester in self.held.values_mut().map(|held| &mut held.queued.requester) {
+            if requester.client == client && requests.binary_search(&requester.request).is_ok() {
+                requester.deadline = deadline;
+            }
+        }
     }
 
     pub fn handle_client_closed(&mut self, client: ClientId) {
