@@ -320,10 +320,13 @@ pub struct LostRange {
     /// All of `blocks` was trimmed in these generations, so a view that descends from one of them and
     /// finds no version reads zeros. The range stops being lost once every view does.
     pub trimmed_generations: Vec<Generation>,
+    /// In a scan: the store keeps the index objects whose reads failed, and restores the range by itself
+    /// once they succeed. In a request: it may continue to.
+    pub has_read_error: bool,
 }
 
 crate::define_counter! {
-    /// Changes when an open store loses versions. A repair that was planned before the loss could
+    /// Changes when an open store loses or restores versions. A repair that was planned before the loss could
     /// otherwise expose an old version, or zeros, in their place.
     #[derive(Serialize, Deserialize)]
     RepairToken(u64);

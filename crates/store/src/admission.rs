@@ -338,7 +338,12 @@ fn set_lost_range(context: &Context, lost_range: LostRange, is_lost: bool) -> us
     if is_lost {
         // An uncollected `Zero` version would become canonical.
         context.execute_operation(&LogOperation::Prune(range.clone()));
+        let keeps_retained_runs = lost_range.has_read_error;
         lost_ranges = lost_range.into();
+        if keeps_retained_runs {
+            let operation = LogOperation::UpdateLostRanges { range, lost_ranges, added: None };
+            return context.execute_operation(&operation);
+        }
     }
     context.execute_operation(&LogOperation::ReplaceLostRanges { range, lost_ranges })
 }

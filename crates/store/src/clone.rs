@@ -70,7 +70,8 @@ async fn populate_directory(
     run_checkpoint(context).await?;
     let source = context.contents.borrow().index.clone();
     let mut damage = (*context.contents.borrow().damage).clone();
-    damage.lost_ranges.normalize_range(&(0..BLOCK_LIMIT), &state.catalog);
+    damage.normalize_range(&(0..BLOCK_LIMIT), &state.catalog);
+    damage.retained.iter_mut().for_each(|runs| runs.log_number = 0);
     let files = mark_files_shared(context);
     // Neither the writeback nor a recovery may write to a file once it is linked.
     sync_all_batches(context).await;
@@ -89,7 +90,8 @@ async fn populate_directory(
         fence: Fence { epoch: state.position.epoch, ..Fence::default() },
         state,
     };
-    let index = Index { partitions, segments, used_pages };
+    let index =
+        Index { partitions, segments, used_pages, has_retained_space: source.has_retained_space };
     let manifest = write_manifest(directory, 0, &Manifest { metadata, damage, index }).await?;
     allocate_log(directory, LogPosition::at_start(0), context.tuning.log_reserve_bytes).await?;
     // The manifest's name is new, so this syncs the directory, with the links.

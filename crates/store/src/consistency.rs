@@ -13,6 +13,7 @@ use crate::index::entry::Entry;
 use crate::index::lost::LostRanges;
 use crate::index::object::ObjectRef;
 use crate::index::page::MAX_PAGE_ENTRIES;
+use crate::index::retained::RetainedRuns;
 use crate::index::run::{Descriptor, PageRef, Run};
 use crate::index::{BLOCK_LIMIT, Block, Index, SegmentUsage};
 use crate::log::record::LogOperation;
@@ -45,7 +46,7 @@ pub fn check_state(structure: Structure, state: &ShardState) -> Result<()> {
     require(structure, check_catalog(&state.catalog).is_ok(), "an invalid catalog")
 }
 
-pub fn check_index(Index { partitions, segments, used_pages }: &Index) -> Result<()> {
+pub fn check_index(Index { partitions, segments, used_pages, .. }: &Index) -> Result<()> {
     let is_valid_object = |ObjectRef { pages, .. }: &ObjectRef| {
         !pages.is_empty() && pages.iter().all(|page| page.file_number() < used_pages.len())
     };
@@ -81,6 +82,14 @@ pub fn check_operation(operation: &LogOperation) -> Result<()> {
         LogOperation::ReplaceLostRanges { range, lost_ranges } => {
             check_lost_ranges(Structure::LogRecord, lost_ranges, range)?;
             is_valid_range(range)
+        }
+        LogOperation::UpdateLostRanges { range, lost_ranges, added } => {
+            check_lost_ranges(Structure::LogRecord, lost_ranges, range)?;
+            added.iter().try_for_each(|added| check_retained_runs(Structure::LogRecord, added))?;
+            is_valid_range(range)
+        }
+        LogOperation::RestoreVersions { range, entries, .. } => {
+            is_valid_range(range) && entries.iter().all(|entry| range.contains(&entry.block))
         }
         LogOperation::Repair { ranges, entries } => {
             ranges.iter().all(is_valid_range)
@@ -127,4 +136,12 @@ pub fn check_lost_ranges(
         (end <= extent.blocks.start && !extent.blocks.is_empty()).then_some(extent.blocks.end)
     });
     require(structure, end.is_some_and(|end| end <= bounds.end), "an invalid lost range")
+}
+
+pub fn check_retained_runs(structure: Structure, retained: &RetainedRuns) -> Result<()> {
+    let RetainedRuns { runs, scope, previous_losses, .. } = retained;
+    check_lost_ranges(structure, scope, &(0..BLOCK_LIMIT))?;
+    check_lost_ranges(structure, previous_losses, &(0..BLOCK_LIMIT))?;
+    let has_pages = runs.iter().all(|run| !run.descriptor.pages.is_empty());
+    require(structure, has_pages && runs.len() <= MAX_RUN_COUNT, "an invalid retained run")
 }

@@ -10,7 +10,7 @@ use pipevol_protocol::{Catalog, Checksum, Generation, Sequence};
 use crate::StoreTuning;
 use crate::cache::{CacheClient, Reservation};
 use crate::index::entry::Entry;
-use crate::index::lost::{DamageRecord, LostRanges};
+use crate::index::lost::DamageRecord;
 use crate::index::memtable::{Memtable, SweepScope};
 use crate::index::visibility::Visibility;
 use crate::index::{BLOCK_LIMIT, Block, Index};
@@ -86,6 +86,11 @@ impl StoreContents {
         });
     }
 
+    /// Whether a recount would free the space of runs that are no longer retained.
+    pub fn has_unused_retained_space(&self) -> bool {
+        self.index.has_retained_space && self.damage.retained.is_empty()
+    }
+
     /// From oldest to newest.
     pub fn iter_memtables(&self) -> impl DoubleEndedIterator<Item = &Rc<RefCell<Memtable>>> {
         self.frozen.iter().map(|frozen| &frozen.memtable).chain([&self.active])
@@ -110,8 +115,10 @@ impl StoreContents {
                 if range.len() > tuning.short_trim_blocks as usize {
                     memtable.trim_range(range.clone(), generation, stamp);
                     if !self.damage.lost_ranges.is_empty() {
-                        self.update_lost_ranges(range, |lost_ranges| {
-                            lost_ranges.trim_range(range, generation)
+                        self.update_lost_ranges(range, |damage, _| {
+                            damage.lost_ranges.trim_range(range, generation);
+                            damage
+                                .update_scopes(range, |scope| scope.trim_range(range, generation));
                         });
                         cost_ns = CATALOG_COST_NS;
                     }
@@ -128,7 +135,13 @@ impl StoreContents {
                 cost_ns = CATALOG_COST_NS;
             }
             LogOperation::Repair { ranges, entries } => {
-                self.apply_repair(memtable, ranges, entries)
+                self.apply_repair(memtable, ranges, entries);
+                // A retained run could have the removed version, with a slot that is then freed.
+                for Entry { block, location, .. } in entries {
+                    if location.slot == Slot::ABSENT && self.damage.is_retained(*block) {
+                        Rc::make_mut(&mut self.damage).discard_layers(&(*block..block + 1));
+                    }
+                }
             }
             LogOperation::Reset(state) => {
                 let replaced =
@@ -144,6 +157,7 @@ impl StoreContents {
                         &damage.lost_ranges,
                         replaced.position.sequence,
                     );
+                    Rc::make_mut(&mut self.damage).retained.clear();
                     self.prune_range(memtable, 0..BLOCK_LIMIT);
                 }
                 cost_ns = CATALOG_COST_NS;
@@ -155,8 +169,24 @@ impl StoreContents {
             LogOperation::SetRecordCopy(bytes) => self.metadata.record_copy.0 = bytes.clone(),
             LogOperation::Prune(range) => self.prune_range(memtable, range.clone()),
             LogOperation::ReplaceLostRanges { range, lost_ranges: replacement } => {
-                self.update_lost_ranges(range, |lost_ranges| {
-                    lost_ranges.replace_range(range, replacement)
+                self.update_lost_ranges(range, |damage, _| {
+                    damage.lost_ranges.replace_range(range, replacement);
+                    damage.discard_layers(range);
+                });
+                cost_ns = CATALOG_COST_NS;
+            }
+            LogOperation::UpdateLostRanges { range, lost_ranges: replacement, added } => {
+                self.update_lost_ranges(range, |damage, _| {
+                    damage.lost_ranges.replace_range(range, replacement);
+                    damage.update_scopes(range, |scope| scope.copy_trims(replacement));
+                    damage.retained.extend(added.as_deref().cloned());
+                });
+                cost_ns = CATALOG_COST_NS;
+            }
+            LogOperation::RestoreVersions { range, layer_count, entries } => {
+                self.apply_repair(memtable, &[], entries);
+                self.update_lost_ranges(range, |damage, catalog| {
+                    damage.remove_layers(range, *layer_count, catalog)
                 });
                 cost_ns = CATALOG_COST_NS;
             }
@@ -201,14 +231,19 @@ impl StoreContents {
 
     fn prune_range(&self, memtable: &mut Memtable, range: Range<Block>) {
         let stamp = self.metadata.state.position.sequence;
-        memtable.prune_range(range, self.visibility.clone(), &self.damage.lost_ranges, stamp);
+        let mut lost_ranges = self.damage.lost_ranges.clip_to(&range);
+        self.damage.protect_zero_versions(&mut lost_ranges, &range);
+        memtable.prune_range(range, self.visibility.clone(), &lost_ranges, stamp);
     }
 
-    fn update_lost_ranges(&mut self, range: &Range<Block>, update: impl FnOnce(&mut LostRanges)) {
-        let DamageRecord { count, lost_ranges } = Rc::make_mut(&mut self.damage);
-        update(lost_ranges);
-        lost_ranges.normalize_range(range, &self.metadata.state.catalog);
-        *count = u64::from(!lost_ranges.is_empty()).max(*count);
+    fn update_lost_ranges(
+        &mut self,
+        range: &Range<Block>,
+        update: impl FnOnce(&mut DamageRecord, &Catalog),
+    ) {
+        let (damage, catalog) = (Rc::make_mut(&mut self.damage), &self.metadata.state.catalog);
+        update(damage, catalog);
+        damage.normalize_range(range, catalog);
     }
 
     fn advance_sequence(&mut self) -> Sequence {
@@ -232,7 +267,7 @@ impl StoreContents {
             memtable.sweep = memtable.sweep.max(scope);
         }
         let damage = self.damage.clone();
-        self.update_lost_ranges(&(0..BLOCK_LIMIT), |_| {});
+        self.update_lost_ranges(&(0..BLOCK_LIMIT), |_, _| {});
         // The `Zero` versions of a range that is no longer lost are garbage.
         if self.damage.lost_ranges != damage.lost_ranges {
             memtable.sweep = Some(SweepScope::All);

@@ -1,8 +1,8 @@
 //! What queries have found wrong with the index, until a checkpoint has dealt with it.
 //!
 //! A query that cannot read an index object treats the object's range as lost, for its own answer only.
-//! The next checkpoint reads the object again and rewrites its partition. Only a checkpoint makes a
-//! loss permanent.
+//! The next checkpoint reads the object again and rewrites its partition. Only a checkpoint records a
+//! loss. After a read error it keeps the means to undo that: see [`crate::index::retained`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +35,8 @@ pub struct DamageTracker {
     pub suspects: Suspects,
     /// An object has failed verification, and the damage count does not include it yet.
     pub has_uncounted_damage: bool,
+    /// A query has read retained runs, or has found them corrupt.
+    pub needs_restoration: bool,
     /// The cached payloads of objects that are bad on the device, by checksum.
     intact_copies: BTreeMap<u64, Bytes>,
     token: RepairToken,
@@ -66,8 +68,12 @@ impl DamageTracker {
         (!self.has_uncommitted_loss).then_some(self.token)
     }
 
-    pub fn record_loss(&mut self) {
+    pub fn invalidate_repairs(&mut self) {
         self.token = self.token.successor();
+    }
+
+    pub fn record_loss(&mut self) {
+        self.invalidate_repairs();
         (self.has_uncommitted_loss, self.has_uncounted_damage) = (true, true);
     }
 

@@ -30,6 +30,7 @@ mod metadata_check;
 mod pacing;
 mod query;
 mod recovery;
+mod restoration;
 mod scheduler;
 mod slot;
 mod space;

@@ -1,11 +1,14 @@
 //! Decides when to checkpoint and when to return space. One round runs at a time.
 
+use std::rc::Rc;
+
 use crate::Result;
 use crate::checkpoint::run_checkpoint;
 use crate::context::Context;
 use crate::index::memtable::SweepScope;
 use crate::log::record::get_log_files;
 use crate::manifest::get_manifest_files;
+use crate::restoration::restore_retained_runs;
 use crate::space::monitor::Pressure;
 use crate::space::release::{
     observe_files, release_index_pages, release_segment, remove_empty_segments,
@@ -84,6 +87,7 @@ pub fn needs_round(context: &Context) -> bool {
     maintenance.clone_count == 0
         && (maintenance.needs_space_check
             || maintenance.release_slot_count > 0
+            || context.damage.borrow().needs_restoration
             || needs_checkpoint(context))
 }
 
@@ -110,6 +114,7 @@ fn needs_checkpoint(context: &Context) -> bool {
         || context.superblock.borrow().get_synced_log_number() < maintenance.min_log_number
         || context.damage.borrow().needs_checkpoint()
         || context.contents.borrow().frozen.is_some()
+        || context.contents.borrow().has_unused_retained_space()
         || get_memtable_level(context) >= MemtableLevel::NeedsCheckpoint
 }
 
@@ -118,7 +123,10 @@ fn is_store_idle(context: &Context) -> bool {
     context.maintenance.borrow().is_idle || context.get_pressure() == Pressure::Full
 }
 
-pub async fn run_round(context: &Context) -> Result<()> {
+pub async fn run_round(context: &Rc<Context>) -> Result<()> {
+    if context.damage.borrow().needs_restoration && context.contents.borrow().frozen.is_none() {
+        restore_retained_runs(context).await?;
+    }
     let needs_space_check = std::mem::take(&mut context.maintenance.borrow_mut().needs_space_check);
     let is_idle = is_store_idle(context);
     if needs_space_check && is_idle {

@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::consistency::{check_index, check_lost_ranges, check_state};
+use crate::consistency::{check_index, check_lost_ranges, check_retained_runs, check_state};
 use crate::directory::Directory;
 use crate::disk::{FileCopies, FileId, FileKind};
 use crate::envelope::{OpenedEnvelope, Structure, append_value, start_envelope};
@@ -70,6 +70,9 @@ pub async fn write_manifest(
     append_items(directory.scheduler, &mut buffer, &index.partitions).await;
     append_items(directory.scheduler, &mut buffer, &index.segments).await;
     append_items(directory.scheduler, &mut buffer, &index.used_pages).await;
+    if index.has_retained_space {
+        append_items(directory.scheduler, &mut buffer, &damage.retained).await;
+    }
     let checksum = Structure::Manifest.seal_envelope(&mut buffer);
     let size_bytes = buffer.len() as u64;
     directory.write_blocks(&get_manifest_files(log_number), 0, buffer).await?;
@@ -99,7 +102,7 @@ pub async fn read_manifest(
     } else {
         (structure.take_value(&mut payload)?, take_items(directory.scheduler, &mut payload).await?)
     };
-    let ManifestHeader { state, fence, record_copy, damage } = header;
+    let ManifestHeader { state, fence, record_copy, mut damage } = header;
     let metadata = StoreMetadata {
         state: state.into(),
         fence: fence.into(),
@@ -111,8 +114,13 @@ pub async fn read_manifest(
         partitions,
         segments: take_items(directory.scheduler, &mut payload).await?,
         used_pages: take_items(directory.scheduler, &mut payload).await?,
+        has_retained_space: !payload.is_empty(),
     };
     check_index(&index)?;
+    if index.has_retained_space {
+        damage.retained = take_items(directory.scheduler, &mut payload).await?;
+        damage.retained.iter().try_for_each(|runs| check_retained_runs(structure, runs))?;
+    }
     Ok((Manifest { metadata, damage, index }, has_both_copies))
 }
 

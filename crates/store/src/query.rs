@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use pipevol_protocol::{
-    BlockRange, Generation, RepairToken, ScanEntry, Sequence, StoreReply, VersionKey, View,
-    append_range,
+    BlockRange, Generation, LostRange, RepairToken, ScanEntry, Sequence, StoreReply, VersionKey,
+    View, append_range,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -18,6 +18,7 @@ use crate::index::entry::{Entry, Location, group_versions};
 use crate::index::lost::{DamageRecord, LostRanges};
 use crate::index::memtable::MemtableCut;
 use crate::index::reader::ReadPolicy;
+use crate::index::retained::{Restoration, restore_window};
 use crate::index::visibility::Visibility;
 use crate::index::window::{Layers, Window};
 use crate::index::{BLOCK_LIMIT, Block, Index, StampedRange, intersect_ranges};
@@ -94,7 +95,10 @@ impl Cut {
         let mut locations: SmallVec<[_; 4]> = smallvec![default; range.len()];
         let (mut start, mut highest_stamp) = (range.start, Sequence(0));
         while let Some(generation) = generation.filter(|_| start < range.end) {
-            let window = self.read_window(start..range.end, ReadPolicy::Query).await?;
+            let mut window = self.read_window(start..range.end, ReadPolicy::Query).await?;
+            if self.lacks_version(&window, generation) {
+                self.add_retained_versions(start, &mut window).await?;
+            }
             let marker = if window.has_read_error { Slot::ABSENT } else { Slot::LOST };
             for block in self.iter_lost_blocks(&window, generation).flatten() {
                 locations[(block - range.start) as usize] = Location::without_data(marker);
@@ -159,7 +163,7 @@ impl Cut {
         let end = end.map_or(ranges.last().map_or(0, |range| range.end), u64::from);
         Ok(StoreReply::Entries {
             entries: entries.collect(),
-            lost_ranges: lost_ranges.iter().map(Into::into).collect(),
+            lost_ranges: self.describe_lost_ranges(&lost_ranges),
             token: self.token.filter(|_| !is_provisional),
             end,
         })
@@ -257,7 +261,8 @@ impl Cut {
                 listing
                     .lost_ranges
                     .replace_range(&(ranges[index].start..window.end), &window.lost_ranges);
-                listing.is_provisional |= !window.damaged_ranges.is_empty();
+                listing.is_provisional |=
+                    !window.damaged_ranges.is_empty() || window.needs_restoration;
                 if let Some(end) = limit.and_then(|limit| listing.find_end(limit)) {
                     return Ok(listing.end_at(end));
                 }
@@ -286,6 +291,55 @@ impl Cut {
         Ok(window)
     }
 
+    /// Whether the view at `generation` reads `Lost` for a block of `window` that has no version.
+    fn lacks_version(&self, window: &Window, generation: Generation) -> bool {
+        self.iter_lost_blocks(window, generation).flatten().any(|block| {
+            let later =
+                &window.entries[window.entries.partition_point(|entry| entry.block < block)..];
+            let versions = &later[..later.partition_point(|entry| entry.block == block)];
+            self.visibility.find_visible(versions, generation).is_none()
+        })
+    }
+
+    /// It may shorten `window`, which begins at `start`.
+    async fn add_retained_versions(&self, start: Block, window: &mut Window) -> Result<()> {
+        if self.damage.retained.is_empty() {
+            return Ok(());
+        }
+        let restoration =
+            restore_window(&self.context, &self.damage, &self.visibility, start, window);
+        let restoration = Box::pin(restoration).await?;
+        window.has_read_error |= restoration.has_read_error;
+        window.needs_restoration = restoration.changes_store();
+        self.context.damage.borrow_mut().needs_restoration |= window.needs_restoration;
+        Ok(())
+    }
+
+    /// Reads a window of `range`, with what the retained runs add to it.
+    pub async fn read_restoration(&self, range: Range<Block>) -> Result<(Window, Restoration)> {
+        let mut window = self.read_window(range.clone(), ReadPolicy::Query).await?;
+        let restoration =
+            restore_window(&self.context, &self.damage, &self.visibility, range.start, &mut window)
+                .await?;
+        Ok((window, restoration))
+    }
+
+    /// Splits `lost_ranges` into the parts with and without retained runs.
+    fn describe_lost_ranges(&self, lost_ranges: &LostRanges) -> Vec<LostRange> {
+        let mut parts = Vec::<LostRange>::new();
+        for extent in lost_ranges.iter() {
+            let mut start = extent.blocks.start;
+            while start < extent.blocks.end {
+                let end = self.damage.find_uniform_end(&(start..extent.blocks.end));
+                let (blocks, has_read_error) =
+                    (start.into()..end.into(), self.damage.is_retained(start));
+                parts.push(LostRange { blocks, has_read_error, ..extent.into() });
+                start = end;
+            }
+        }
+        parts
+    }
+
     /// The ranges in which the view at `generation` cannot take a missing version for zeros.
     fn iter_lost_blocks(
         &self,
@@ -305,7 +359,8 @@ impl Cut {
         policy: ReadPolicy,
     ) -> Result<Window> {
         self.context.scheduler.wait_for_slice().await;
-        let mut window = self.read_window(range, policy).await?;
+        let mut window = self.read_window(range.clone(), policy).await?;
+        self.add_retained_versions(range.start, &mut window).await?;
         self.visibility.retain_canonical(
             &mut window.entries,
             0,

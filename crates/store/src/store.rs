@@ -394,8 +394,9 @@ impl Store {
             });
         }
         if !context.is_running(Job::Maintenance) && needs_round(context) {
-            self.spawn_job(Job::Maintenance, async |context| {
-                context.scheduler.run_paced(run_round(context)).await
+            let shared = self.context.clone();
+            self.spawn_job(Job::Maintenance, async move |context| {
+                context.scheduler.run_paced(run_round(&shared)).await
             });
         }
     }

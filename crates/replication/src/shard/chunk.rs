@@ -398,6 +398,7 @@ impl Chunk {
         if let Some(exact_prefix) = exact_prefix.filter(|_| !expected.lost_ranges.is_empty()) {
             expected.inherit_versions(target, exact_prefix, context.catalog);
         }
+        expected.permit_restoration(exact_prefix);
         for entry in &mut expected.entries {
             if self.lost_versions.get(&entry.key) == Some(&Some(entry.content)) {
                 entry.content = entry.content.to_lost();

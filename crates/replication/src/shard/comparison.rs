@@ -165,10 +165,23 @@ impl Scan {
         has_inherited
     }
 
-    /// The lost ranges that `target` does not have with the same stamp and trims.
+    /// Lets a stale target keep its unread versions in the lost ranges where they would be inherited.
+    pub fn permit_restoration(&mut self, exact_prefix: Option<Sequence>) {
+        for range in &mut self.lost_ranges {
+            range.has_read_error = Some(range.stamp) <= exact_prefix;
+        }
+    }
+
+    fn list_unread_ranges(&self) -> Vec<LostRange> {
+        self.lost_ranges.iter().filter(|range| range.has_read_error).cloned().collect()
+    }
+
+    /// The lost ranges that `target` does not have with the same stamp and trims, or must not restore.
     pub fn list_unshared_lost_ranges(&self, target: &Self) -> Vec<LostRange> {
         let shared = intersect_ranges(&self.lost_ranges, &target.lost_ranges, |own, other| {
-            (own.stamp == other.stamp && own.trimmed_generations == other.trimmed_generations)
+            (own.stamp == other.stamp
+                && own.trimmed_generations == other.trimmed_generations
+                && (own.has_read_error || !other.has_read_error))
                 .then_some(own)
         });
         subtract_ranges(&self.lost_ranges, &shared)
@@ -225,10 +238,12 @@ impl Scan {
     /// Whether making `target` equal to this scan would erase data of a block that is lost here.
     pub fn replaces_data_with_loss(&self, target: &Self, catalog: &Catalog) -> bool {
         let lost_blocks = self.list_lost_blocks(catalog);
-        lost_blocks.iter().flat_map(|blocks| target.find_entries(blocks)).any(|entry| {
-            matches!(entry.content, Content::Data(_))
-                && self.find_entry(entry.key).is_none_or(|own| own.content.is_lost())
-        })
+        let discarded = subtract_ranges(&target.list_unread_ranges(), &self.list_unread_ranges());
+        !clip_ranges(&discarded, lost_blocks.iter().cloned()).is_empty()
+            || lost_blocks.iter().flat_map(|blocks| target.find_entries(blocks)).any(|entry| {
+                matches!(entry.content, Content::Data(_))
+                    && self.find_entry(entry.key).is_none_or(|own| own.content.is_lost())
+            })
     }
 
     /// The blocks in which `differences` replace or remove data.
@@ -245,6 +260,10 @@ impl Scan {
             expected.find_entry(entry.key).is_some_and(|merged| merged.is_corrupt)
         };
         self.token.is_none()
+            || !intersect_ranges(&self.list_unread_ranges(), &expected.lost_ranges, |own, _| {
+                Some(own)
+            })
+            .is_empty()
             || self.entries.iter().any(|entry| entry.has_read_error && is_needed(entry))
     }
 
@@ -462,6 +481,20 @@ mod tests {
         for (block, is_erasure) in [(1, true), (2, false)] {
             let target = build_scan(&[(block, 1)], 0..0);
             assert_eq!(expected.replaces_data_with_loss(&target, &Catalog::default()), is_erasure);
+        }
+    }
+
+    #[test]
+    fn range_with_a_read_error_is_unread_and_is_kept_only_by_an_exact_prefix() {
+        let (mut expected, mut target) = (build_scan(&[], 0..4), build_scan(&[], 0..4));
+        target.token = Some(RepairToken(0));
+        assert!(!target.has_unread_data(&expected));
+        target.lost_ranges[0].has_read_error = true;
+        assert!(target.has_unread_data(&expected));
+        for (exact_prefix, is_kept) in [(Some(5), true), (Some(4), false), (None, false)] {
+            expected.permit_restoration(exact_prefix.map(Sequence));
+            assert_eq!(expected.list_unshared_lost_ranges(&target).is_empty(), is_kept);
+            assert_eq!(expected.replaces_data_with_loss(&target, &Catalog::default()), !is_kept);
         }
     }
 

@@ -186,7 +186,7 @@ fn damaged_index_excuses_only_the_range_that_its_store_has_reported() -> CheckRe
     let disks = save_images(&simulation).map(|image| image.id);
     simulation.cluster.get_checkers().observe_fault(disks[0], DiskFault::DamagedIndex);
     for (disk, blocks) in [(disks[0], 0..1), (disks[1], 1..2)] {
-        let range = LostRange { blocks, stamp: Sequence(0), trimmed_generations: Vec::new() };
+        let range = LostRange { blocks, ..LostRange::default() };
         observe_scan(&mut simulation, disk, Vec::new(), vec![range])?;
     }
     let unreadable = &simulation.cluster.get_checkers().unreadable;

@@ -7,9 +7,12 @@ use std::rc::Rc;
 use super::usage::UsageDraft;
 use super::{Checkpoint, append_partition};
 use crate::Result;
+use crate::context::Context;
 use crate::damage::probe_disk;
+use crate::index::lost::LostRanges;
 use crate::index::memtable::{Memtable, MemtableCut};
 use crate::index::reader::ReadPolicy;
+use crate::index::retained::RetainedRuns;
 use crate::index::window::Layers;
 use crate::index::{Partition, StampedRange};
 use crate::log::record::LogOperation;
@@ -22,26 +25,83 @@ struct References {
     pages: Vec<Slot>,
 }
 
+/// A partition before the merge that could not read `unread_ranges`.
+pub(super) struct UnreadPartition {
+    pub partition: Partition,
+    pub unread_ranges: Vec<StampedRange>,
+}
+
+/// After a crash in the checkpoint that precedes log `log_number`, the index still has the runs that it
+/// retained. The repeated merge may read them, and would then free their slots.
+pub(super) fn undo_uncommitted_losses(context: &Context, log_number: u64) {
+    let damage = context.contents.borrow().damage.clone();
+    let layers = damage.retained.iter().rev().take_while(|runs| runs.log_number == log_number);
+    for extent in layers.flat_map(|runs| runs.scope.iter()) {
+        let (range, entries) = (extent.blocks.clone(), Vec::new());
+        context.execute_operation(&LogOperation::RestoreVersions {
+            range,
+            layer_count: 1,
+            entries,
+        });
+        // The checkpoint then syncs this record before its commit.
+        context.damage.borrow_mut().record_loss();
+    }
+}
+
 impl Checkpoint<'_> {
     /// The manifest describes the store when the memtable froze. The losses therefore go into the log,
     /// after every repair that was accepted without knowledge of them.
     pub(super) async fn record_losses(&self) -> Result<()> {
-        let (context, damaged_ranges) = (self.context, self.damaged_ranges.take());
-        if damaged_ranges.is_empty() {
+        let (context, unread_partitions) = (self.context, self.unread_partitions.take());
+        if self.damaged_ranges.borrow().is_empty() && unread_partitions.is_empty() {
             return Ok(());
         }
         probe_disk(context).await?;
+        context.damage.borrow_mut().record_loss();
+        for unread in unread_partitions {
+            let cost_ns = context.execute_operation(&self.build_retention_operation(unread));
+            context.scheduler.charge_work(cost_ns).await;
+        }
+        let damaged_ranges = self.damaged_ranges.take();
+        if damaged_ranges.is_empty() {
+            return Ok(());
+        }
         let block_count: usize = damaged_ranges.iter().map(|damaged| damaged.range.len()).sum();
         let (volume, shard) = (context.key.volume, context.key.shard);
         tracing::warn!(%volume, %shard, block_count, "store lost the range of a damaged index object");
         self.needs_recount.set(true);
-        context.damage.borrow_mut().record_loss();
         for damaged in &damaged_ranges {
             let cost_ns = context.execute_operation(&self.build_loss_operation(damaged));
             context.execute_operation(&LogOperation::MarkBackdatedLost(damaged.range.clone()));
             context.scheduler.charge_work(cost_ns).await;
         }
         Ok(())
+    }
+
+    /// Moves the ranges that cannot be restored to `damaged_ranges`: a repair or a reset has dropped the
+    /// `Zero` versions there that hid only unread versions.
+    fn build_retention_operation(&self, unread: UnreadPartition) -> LogOperation {
+        let (contents, Partition { range, runs, .. }) =
+            (self.context.contents.borrow(), unread.partition);
+        let memtables = [self.memtable.clone(), MemtableCut::new(&contents.active)];
+        let (recorded, catalog) = (&contents.damage.lost_ranges, &contents.visibility.catalog);
+        let (mut lost_ranges, mut scope) = (recorded.clip_to(&range), LostRanges::default());
+        for damaged in unread.unread_ranges {
+            let mut changes =
+                memtables.iter().flat_map(|memtable| memtable.list_range_changes(&damaged.range));
+            if changes.any(|change| !change.is_trim()) {
+                self.damaged_ranges.borrow_mut().push(damaged);
+                continue;
+            }
+            lost_ranges.add_damage(&damaged, &memtables, catalog);
+            scope.extend_scope(&damaged.range, &memtables);
+        }
+        let block_count: usize = scope.iter().map(|extent| extent.blocks.len()).sum();
+        let (volume, shard) = (self.context.key.volume, self.context.key.shard);
+        tracing::warn!(%volume, %shard, block_count, "store cannot read an index object, and keeps it until it can");
+        let (log_number, previous_losses) = (self.frozen.next_log_number, recorded.clip_to(&range));
+        let added = Some(Box::new(RetainedRuns { log_number, runs, scope, previous_losses }));
+        LogOperation::UpdateLostRanges { range, lost_ranges, added }
     }
 
     fn build_loss_operation(&self, damaged: &StampedRange) -> LogOperation {
@@ -80,7 +140,11 @@ impl Checkpoint<'_> {
             append_partition(&mut intact, partition);
             context.scheduler.charge_work(1000 + 5 * slots.len()).await;
         }
-        context.pages.borrow_mut().retain_pages(&used_pages);
+        if self.has_retained_runs.get() {
+            usage.keep_slots(self.usage.take());
+        } else {
+            context.pages.borrow_mut().retain_pages(&used_pages);
+        }
         usage.extend_to(context.slots.borrow().segments.len());
         self.usage.replace(usage);
         self.write_bitmaps().await?;

@@ -3,6 +3,7 @@
 use pipevol_protocol::Sequence;
 
 use super::Checkpoint;
+use super::loss::UnreadPartition;
 use crate::Result;
 use crate::contents::FrozenState;
 use crate::index::memtable::SweepScope;
@@ -207,7 +208,7 @@ impl Checkpoint<'_> {
             range.start = layers.list_stamps(range.clone(), Sequence(0), stamps).await?;
         }
         let layers = layers.with_memtables(memtables);
-        let mut range = partition.range.clone();
+        let (mut range, mut unread_ranges) = (partition.range.clone(), Vec::new());
         while !range.is_empty() {
             let mut window = layers.read_window(range.clone()).await?;
             if kept_count == 0 {
@@ -218,13 +219,20 @@ impl Checkpoint<'_> {
                     memtables,
                     &visibility.catalog,
                 );
+                damage.protect_zero_versions(&mut window.lost_ranges, &(range.start..window.end));
+                for damaged in window.damaged_ranges.iter().filter(|_| window.has_read_error) {
+                    window.lost_ranges.clear_trims(&damaged.range);
+                }
                 visibility.retain_canonical(
                     &mut window.entries,
                     0,
                     &window.lost_ranges,
                     &mut window.garbage,
                 );
-                self.damaged_ranges.borrow_mut().append(&mut window.damaged_ranges);
+                match window.has_read_error {
+                    true => unread_ranges.append(&mut window.damaged_ranges),
+                    false => self.damaged_ranges.borrow_mut().append(&mut window.damaged_ranges),
+                }
             } else if !window.damaged_ranges.is_empty() {
                 return Ok(false);
             }
@@ -242,7 +250,15 @@ impl Checkpoint<'_> {
         }
         builder.finish_pages(writer);
         self.apply_stamps(&mut builder.pages, stamps).await;
-        self.free_pages(layers.iter_pages());
+        if unread_ranges.is_empty() {
+            self.free_pages(layers.iter_pages());
+        } else {
+            // An abandoned merge may have freed the descriptor of the base.
+            layers.iter_pages().for_each(|page| context.pages.borrow_mut().keep_page(page));
+            self.has_retained_runs.set(true);
+            let partition = partition.clone();
+            self.unread_partitions.borrow_mut().push(UnreadPartition { partition, unread_ranges });
+        }
         Ok(true)
     }
 

@@ -10,6 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use self::loss::{UnreadPartition, undo_uncommitted_losses};
 use self::usage::UsageDraft;
 use crate::Result;
 use crate::contents::FrozenState;
@@ -36,6 +37,10 @@ struct Checkpoint<'a> {
     suspect_blocks: BTreeSet<Block>,
     /// What the merges have dropped, and the log does not record yet.
     damaged_ranges: RefCell<Vec<StampedRange>>,
+    /// The same, for the damage that is a read error.
+    unread_partitions: RefCell<Vec<UnreadPartition>>,
+    /// Retained runs need slots and pages that the new index does not refer to.
+    has_retained_runs: Cell<bool>,
     /// The used slots and pages must be computed from the whole index.
     needs_recount: Cell<bool>,
     usage: RefCell<UsageDraft>,
@@ -106,13 +111,19 @@ pub fn free_unused_space(context: &Context) {
 async fn build_index(context: &Context, frozen: &FrozenState) -> Result<Index> {
     let previous = context.contents.borrow().index.clone();
     let suspects = std::mem::take(&mut context.damage.borrow_mut().suspects);
+    undo_uncommitted_losses(context, frozen.next_log_number);
+    let has_retained_runs = !frozen.damage.retained.is_empty();
     let mut checkpoint = Checkpoint {
         context,
         memtable: MemtableCut::new(&frozen.memtable),
         frozen,
         suspect_blocks: suspects.blocks,
         damaged_ranges: RefCell::default(),
-        needs_recount: Cell::new(suspects.has_bitmap),
+        unread_partitions: RefCell::default(),
+        has_retained_runs: Cell::new(has_retained_runs),
+        needs_recount: Cell::new(
+            suspects.has_bitmap || (previous.has_retained_space && !has_retained_runs),
+        ),
         usage: RefCell::new(UsageDraft::new(&context.slots.borrow())),
         is_evacuating: context.slots.borrow().segments.iter().any(|segment| segment.is_evacuating),
         swept_partition_count: Cell::new(0),
@@ -157,7 +168,13 @@ async fn build_index(context: &Context, frozen: &FrozenState) -> Result<Index> {
         context.superblock.borrow_mut().current.min_log_end = context.log.borrow().file_synced.log;
     }
     let used_pages = context.pages.borrow().files.iter().map(|file| file.used.clone()).collect();
-    Ok(Index { partitions, segments: checkpoint.usage.take().into_segments(), used_pages })
+    let segments = checkpoint.usage.take().into_segments();
+    Ok(Index {
+        partitions,
+        segments,
+        used_pages,
+        has_retained_space: checkpoint.has_retained_runs.get(),
+    })
 }
 
 /// Joins adjacent empty partitions, so that a trimmed store has one again.

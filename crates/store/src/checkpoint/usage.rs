@@ -63,6 +63,16 @@ impl UsageDraft {
         }
     }
 
+    /// Keeps every slot of `written`, a draft of the same index, and rewrites each of its bitmaps.
+    pub fn keep_slots(&mut self, written: Self) {
+        self.extend_to(written.segments.len());
+        for (segment, written) in std::iter::zip(&mut self.segments, written.segments) {
+            segment.added.insert_all(&written.added);
+            (segment.usage, segment.freed, segment.is_changed) =
+                (written.usage, written.freed, true);
+        }
+    }
+
     pub fn into_segments(self) -> Vec<SegmentUsage> {
         self.segments.into_iter().map(|segment| segment.usage).collect()
     }
@@ -86,10 +96,14 @@ impl SegmentDraft {
         let context = checkpoint.context;
         let Self { usage, added, freed, .. } = std::mem::take(self);
         context.scheduler.wait_for_slice().await;
-        let Some(mut used) = read_bitmap(context, &usage, ReadPolicy::Checkpoint).await? else {
+        let bitmap = read_bitmap(context, &usage, ReadPolicy::Checkpoint).await?;
+        let mut used = bitmap.unwrap_or_else(|| {
+            // Retained runs may use any slot. Without them, the recount replaces this bitmap.
             checkpoint.needs_recount.set(true);
-            return Ok(());
-        };
+            let mut all_slots = Bitmap::default();
+            (0..usage.used_end).for_each(|offset| all_slots.insert(offset));
+            all_slots
+        });
         used.insert_all(&added);
         for offsets in freed.chunks(16_384) {
             offsets.iter().for_each(|offset| used.remove(*offset));

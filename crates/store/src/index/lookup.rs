@@ -34,7 +34,7 @@ impl VersionSearch<'_> {
 }
 
 /// The location of `block` in `view`. Returns `None` if an index object is not cached, or if the
-/// block has a change that is not held, a range change or a removed version.
+/// block has a change that is not held, a range change or a removed version, or may be in retained runs.
 pub fn find_cached_location(context: &Context, view: View, block: Block) -> Option<Location> {
     let contents = context.contents.borrow();
     let catalog = &contents.visibility.catalog;
@@ -52,6 +52,9 @@ pub fn find_cached_location(context: &Context, view: View, block: Block) -> Opti
             break;
         }
         visit_cached_versions(&context.cache, run, block, |entry| search.add_version(entry))?;
+    }
+    if search.visible.is_none() && contents.damage.is_retained(block) {
+        return None;
     }
     let get_default = || {
         let is_lost = contents

@@ -1,5 +1,6 @@
 //! The block ranges in which versions may be missing. See `StoreRequest::SetLostRange`.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use pipevol_protocol::{Catalog, Generation, LostRange, Sequence};
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::memtable::MemtableCut;
 use super::overlay::RangeAction;
+use super::retained::RetainedRuns;
 use super::{Block, StampedRange, intersect_ranges};
 use crate::stored::StoredSequence;
 use crate::validation::clamp_range;
@@ -22,8 +24,11 @@ pub struct Loss {
 impl Loss {
     /// Whether the view at `generation` reads `Lost` where it finds no version.
     pub fn affects_view(&self, generation: Generation, catalog: &Catalog) -> bool {
-        !catalog
-            .has_ancestor_in(generation, self.trimmed_generations.iter().copied().map(Generation))
+        !catalog.has_ancestor_in(generation, self.iter_trims())
+    }
+
+    pub fn iter_trims(&self) -> impl Iterator<Item = Generation> {
+        self.trimmed_generations.iter().copied().map(Generation)
     }
 
     /// Further versions up to `stamp` are missing. They may have been written after any trim.
@@ -44,6 +49,15 @@ impl Loss {
         }
         catalog.iter_views().any(|view| self.affects_view(view, catalog)).then_some(self)
     }
+
+    /// As [`Self::normalize`], but it keeps the latest trim of each view, whose `Zero` versions that view sees.
+    fn keep_latest_trims(mut self, catalog: &Catalog) -> Option<Self> {
+        let find_latest =
+            |view| self.iter_trims().filter(|trim| catalog.is_ancestor(*trim, view)).max();
+        let latest = BTreeSet::from_iter(catalog.iter_views().map(find_latest));
+        self.trimmed_generations = latest.iter().flatten().map(|trim| trim.0).collect();
+        latest.contains(&None).then_some(self)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +71,8 @@ impl From<&LostExtent> for LostRange {
         Self {
             blocks: blocks.start.into()..blocks.end.into(),
             stamp: loss.stamp,
-            trimmed_generations: loss.trimmed_generations.iter().copied().map(Generation).collect(),
+            trimmed_generations: loss.iter_trims().collect(),
+            has_read_error: false,
         }
     }
 }
@@ -67,7 +82,7 @@ impl From<&LostExtent> for LostRange {
 pub struct LostRanges(Vec<LostExtent>);
 
 impl From<LostRange> for LostRanges {
-    fn from(LostRange { blocks, stamp, trimmed_generations }: LostRange) -> Self {
+    fn from(LostRange { blocks, stamp, trimmed_generations, .. }: LostRange) -> Self {
         let trimmed_generations =
             trimmed_generations.iter().map(|generation| generation.0).collect();
         let (mut ranges, loss) = (Self::default(), Loss { stamp, trimmed_generations });
@@ -97,9 +112,13 @@ impl LostRanges {
         Self(extents.filter(|extent| !extent.blocks.is_empty()).collect())
     }
 
+    pub fn remove_range(&mut self, range: &Range<Block>) {
+        self.update_range(range, |_| None);
+    }
+
     /// `replacement` is within `range`.
     pub fn replace_range(&mut self, range: &Range<Block>, replacement: &Self) {
-        self.update_range(range, |_| None);
+        self.remove_range(range);
         for extent in replacement.iter() {
             self.update_range(&extent.blocks, |_| Some(extent.loss.clone()));
         }
@@ -114,8 +133,30 @@ impl LostRanges {
         });
     }
 
+    /// Adds the trims of `source` where the two overlap. Call [`Self::normalize_range`] afterwards.
+    pub fn copy_trims(&mut self, source: &Self) {
+        for LostExtent { blocks, loss } in source.iter() {
+            loss.iter_trims().for_each(|generation| self.trim_range(blocks, generation));
+        }
+    }
+
     pub fn normalize_range(&mut self, range: &Range<Block>, catalog: &Catalog) {
         self.update_range(range, |loss| loss?.normalize(catalog));
+    }
+
+    /// Adds `range` to the scope of retained runs, which are older than everything in `memtables`.
+    pub fn extend_scope(&mut self, range: &Range<Block>, memtables: &[MemtableCut]) {
+        self.update_range(range, |_| Some(Loss::default()));
+        for change in memtables.iter().flat_map(|memtable| memtable.list_range_changes(range)) {
+            if let RangeAction::Trim(generation) = change.action {
+                self.trim_range(&intersect_ranges(&change.range, range), generation);
+            }
+        }
+    }
+
+    /// Makes every `Zero` version that a view sees canonical where `range` is lost.
+    pub fn clear_trims(&mut self, range: &Range<Block>) {
+        self.update_range(range, |loss| Some(loss?.extend_to(Sequence(0))));
     }
 
     /// Adds the range of a damaged index object, which is older than everything in `memtables`.
@@ -148,7 +189,7 @@ impl LostRanges {
         self.normalize_range(range, catalog);
     }
 
-    fn find_extents(&self, range: &Range<Block>) -> &[LostExtent] {
+    pub fn find_extents(&self, range: &Range<Block>) -> &[LostExtent] {
         let later = &self.0[self.0.partition_point(|extent| extent.blocks.end <= range.start)..];
         &later[..later.partition_point(|extent| extent.blocks.start < range.end)]
     }
@@ -191,4 +232,18 @@ pub struct DamageRecord {
     /// See `Progress::damage_count`.
     pub count: u64,
     pub lost_ranges: LostRanges,
+    /// From oldest to newest. It follows the index in a manifest, from format version 6 on.
+    #[serde(skip)]
+    pub retained: Vec<RetainedRuns>,
+}
+
+impl DamageRecord {
+    /// Drops the trims that no view of `catalog` needs, and the losses that affect no view.
+    pub fn normalize_range(&mut self, range: &Range<Block>, catalog: &Catalog) {
+        self.lost_ranges.normalize_range(range, catalog);
+        self.update_scopes(range, |scope| {
+            scope.update_range(range, |loss| loss?.keep_latest_trims(catalog))
+        });
+        self.count = self.count.max((!self.lost_ranges.is_empty()).into());
+    }
 }

@@ -14,6 +14,7 @@ pub mod object;
 pub mod overlay;
 pub mod page;
 pub mod reader;
+pub mod retained;
 pub mod run;
 pub mod run_builder;
 pub mod visibility;
@@ -91,12 +92,19 @@ pub struct Index {
     pub segments: Vec<SegmentUsage>,
     /// For each index file, the pages that this index occupies.
     pub used_pages: Vec<Bitmap>,
+    /// `segments` and `used_pages` include the space of retained runs, until a recount without any.
+    pub has_retained_space: bool,
 }
 
 impl Default for Index {
     fn default() -> Self {
         let partition = Partition { range: 0..BLOCK_LIMIT, ..Partition::default() };
-        Self { partitions: vec![partition], segments: Vec::new(), used_pages: Vec::new() }
+        Self {
+            partitions: vec![partition],
+            segments: Vec::new(),
+            used_pages: Vec::new(),
+            has_retained_space: false,
+        }
     }
 }
 

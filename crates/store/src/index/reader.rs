@@ -22,8 +22,10 @@ pub enum ReadPolicy {
     Query,
     /// Reads the device first, so that it finds damage behind a cached copy.
     Scrub,
-    /// Repeats a failed read for about 10 s, because its result is permanent.
+    /// Repeats a failed read for about 10 s, because a failure removes the object from the index.
     Checkpoint,
+    /// For retained runs, which no checkpoint rewrites.
+    Retained,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -69,6 +71,9 @@ impl ObjectReader<'_> {
 
     /// Asks the next checkpoint to rewrite the objects. A running one handles its own errors.
     pub fn report_error(self, error: &ObjectError) {
+        if self.policy == ReadPolicy::Retained {
+            return;
+        }
         let tracker = &mut *self.context.damage.borrow_mut();
         tracker.has_uncounted_damage |= *error == ObjectError::Corrupt;
         if self.policy != ReadPolicy::Checkpoint {
@@ -137,7 +142,9 @@ impl ObjectReader<'_> {
         }
         if payload.is_err() || error == ObjectError::Corrupt || self.policy == ReadPolicy::Scrub {
             self.report_error(&error);
-            if let Ok(payload) = &payload {
+            if let Ok(payload) = &payload
+                && self.policy != ReadPolicy::Retained
+            {
                 context.damage.borrow_mut().keep_intact_copy(object.checksum, payload.clone());
             }
         }

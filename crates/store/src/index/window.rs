@@ -32,6 +32,8 @@ pub struct Window {
     pub damaged_ranges: Vec<StampedRange>,
     /// Some of that damage is a read error, which may be transient.
     pub has_read_error: bool,
+    /// It includes versions of retained runs, or those runs are corrupt.
+    pub needs_restoration: bool,
     /// Set by [`Self::apply_losses`].
     pub lost_ranges: LostRanges,
 }
@@ -57,6 +59,13 @@ impl Window {
                     markers.apply_to(std::mem::take(&mut self.entries), &mut self.garbage);
             }
         }
+    }
+
+    /// Shortens the window to the blocks below `end`.
+    pub fn truncate(&mut self, end: Block) {
+        self.entries.truncate(self.entries.partition_point(|entry| entry.block < end));
+        self.damaged_ranges.retain(|damaged| damaged.range.start < end);
+        (self.lost_ranges, self.end) = (self.lost_ranges.clip_to(&(0..end)), end);
     }
 
     pub fn estimate_cost_ns(&self) -> usize {

@@ -126,7 +126,9 @@ impl Log {
             LogOperation::Repair { .. } => (self.last_change, self.last_repair) = (batch, batch),
             LogOperation::Reset(_)
             | LogOperation::ChangeCatalog(_)
-            | LogOperation::ReplaceLostRanges { .. } => {
+            | LogOperation::ReplaceLostRanges { .. }
+            | LogOperation::UpdateLostRanges { .. }
+            | LogOperation::RestoreVersions { .. } => {
                 (self.last_change, self.barrier) = (batch, batch)
             }
             _ => {}

@@ -13,6 +13,7 @@ use crate::disk::{FileCopies, FileId, FileKind};
 use crate::index::Block;
 use crate::index::entry::{Entry, Location};
 use crate::index::lost::LostRanges;
+use crate::index::retained::RetainedRuns;
 use crate::stored::{StoredCatalogChange, StoredFence, StoredLineage, StoredState};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,6 +62,7 @@ pub enum LogOperation {
     SetRecordCopy(Bytes),
     /// Drops the versions that are not canonical.
     Prune(Range<Block>),
+    /// It discards the retained runs in `range`.
     ReplaceLostRanges {
         range: Range<Block>,
         lost_ranges: LostRanges,
@@ -68,6 +70,19 @@ pub enum LogOperation {
     SetDamageCount(u64),
     /// See `Memtable::mark_backdated_lost`.
     MarkBackdatedLost(Range<Block>),
+    /// As `ReplaceLostRanges`, but the retained runs stay and take its trims, and `added` joins them.
+    UpdateLostRanges {
+        range: Range<Block>,
+        lost_ranges: LostRanges,
+        added: Option<Box<RetainedRuns>>,
+    },
+    /// Undoes the newest `layer_count` losses of retained runs in `range`. The slots of `entries` are in
+    /// the bitmaps already.
+    RestoreVersions {
+        range: Range<Block>,
+        layer_count: usize,
+        entries: Vec<Entry>,
+    },
 }
 
 impl LogOperation {

@@ -88,6 +88,11 @@ impl PageAllocator {
         }
     }
 
+    /// Undoes [`Self::free_page`] for a page of the committed index.
+    pub fn keep_page(&mut self, page: Slot) {
+        self.get_file(page.file_number()).used.insert(page.offset());
+    }
+
     /// Frees every page that is not in `used_pages`.
     pub fn retain_pages(&mut self, used_pages: &[Bitmap]) {
         let empty = Bitmap::default();

@@ -54,6 +54,7 @@ fn list_requests(batch_index: u64, version: u32) -> Vec<StoreRequest> {
             blocks: 100 + batch_index..200,
             stamp: Sequence(batch_index),
             trimmed_generations: vec![Generation(1)],
+            has_read_error: false,
         };
         requests.push(StoreRequest::SetLostRange { tag, token, range, is_lost: true });
         requests

@@ -14,15 +14,16 @@ use crate::disk::{DiskOperation, FileId, FileKind};
 use crate::envelope::Structure;
 use crate::memory_disk::MemoryDisk;
 
-const BLOCK_COUNT: u64 = 64;
-const INDEX_FILE: FileId = FileId { kind: FileKind::Index, number: 0 };
-const SECOND_PAGE_BLOCKS: BlockRange = 8..16;
-const SECOND_PAGE_BIT: u64 = (4096 + 30) * 8;
-const SNAPSHOT: SnapshotId = SnapshotId(1);
-const CREATE_SNAPSHOT: Mutation = Mutation::ChangeCatalog(CatalogChange::CreateSnapshot(SNAPSHOT));
+pub const BLOCK_COUNT: u64 = 64;
+pub const INDEX_FILE: FileId = FileId { kind: FileKind::Index, number: 0 };
+pub const SECOND_PAGE_BLOCKS: BlockRange = 8..16;
+pub const SECOND_PAGE_BIT: u64 = (4096 + 30) * 8;
+pub const SNAPSHOT: SnapshotId = SnapshotId(1);
+pub const CREATE_SNAPSHOT: Mutation =
+    Mutation::ChangeCatalog(CatalogChange::CreateSnapshot(SNAPSHOT));
 
 /// The index is one run of eight pages, at the start of its file.
-fn open_indexed(budget_bytes: u64) -> Driver {
+pub fn open_indexed(budget_bytes: u64) -> Driver {
     let tuning = StoreTuning { min_memtable_entries: 256, ..build_tuning() };
     let mut driver =
         Driver::open(MemoryDisk::default(), build_options(tuning, budget_bytes)).unwrap();
@@ -40,7 +41,7 @@ fn build_repair(token: RepairToken, key: VersionKey, run: BlockRun) -> StoreRequ
     StoreRequest::Repair { tag: TAG, token, ranges: Vec::new(), versions: vec![(key, run)] }
 }
 
-fn is_second_page_read(operation: &DiskOperation) -> bool {
+pub fn is_second_page_read(operation: &DiskOperation) -> bool {
     matches!(*operation, DiskOperation::Read { file: INDEX_FILE, offset, length, .. } if (offset..offset + length as u64).contains(&4096))
 }
 
@@ -133,7 +134,11 @@ fn a_read_error_loses_a_page_only_if_it_persists_on_a_working_disk() {
         }
         driver.wait_until_idle();
         assert_eq!(driver.take_reply().is_err(), is_whole_disk);
-        let scan = cut_power(driver, &mut SmallRng::seed_from_u64(0)).scan_store().unwrap();
+        let mut driver = cut_power(driver, &mut SmallRng::seed_from_u64(0));
+        if is_persistent && !is_whole_disk {
+            driver.is_failing = is_second_page_read;
+        }
+        let scan = driver.scan_store().unwrap();
         let expected = (is_persistent && !is_whole_disk).then_some(SECOND_PAGE_BLOCKS);
         assert!(scan.lost_ranges.into_iter().map(|range| range.blocks).eq(expected));
     }

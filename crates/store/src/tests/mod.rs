@@ -7,6 +7,7 @@ mod driver;
 mod format;
 mod fuzz;
 mod index_damage;
+mod index_read_errors;
 mod journal;
 mod model;
 mod requests;

@@ -92,6 +92,7 @@ impl Workload {
                     trimmed_generations: trims.collect(),
                     blocks: self.choose_range(max_length),
                     stamp: recent,
+                    has_read_error: false,
                 };
                 StoreRequest::SetLostRange { tag, token, range, is_lost: self.random.random() }
             }
