@@ -121,7 +121,7 @@ fn replica_whose_index_is_unreadable_is_repaired_from_its_peers() -> CheckResult
     simulation.write_stripes(4)?;
     let faults = DiskFaults { fails_index_reads: true, ..Default::default() };
     simulation.cluster.set_disk_faults(REPLICAS[0], faults);
-    assert_reaches_path("store lost the range of a damaged index object", || {
+    assert_reaches_path("store cannot read an index object, and keeps it until it can", || {
         simulation.run_with_load(40 * SECOND)
     })?;
     simulation.check_recovery()?;

@@ -128,6 +128,7 @@ impl Checkpoint<'_> {
         while let Some(partition) = partitions.pop() {
             let Some(References { slots, pages }) = self.list_references(&partition).await? else {
                 let replacements = self.write_bases(partition, Default::default()).await?;
+                self.record_losses().await?;
                 partitions.extend(replacements.into_iter().rev());
                 continue;
             };
@@ -148,7 +149,6 @@ impl Checkpoint<'_> {
         usage.extend_to(context.slots.borrow().segments.len());
         self.usage.replace(usage);
         self.write_bitmaps().await?;
-        self.record_losses().await?;
         Ok(intact)
     }
 

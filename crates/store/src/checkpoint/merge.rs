@@ -219,9 +219,13 @@ impl Checkpoint<'_> {
                     memtables,
                     &visibility.catalog,
                 );
-                damage.protect_zero_versions(&mut window.lost_ranges, &(range.start..window.end));
+                // A recount merges partitions again, above the runs that this checkpoint has retained.
+                for damage in [damage, &context.contents.borrow().damage] {
+                    damage
+                        .protect_zero_versions(&mut window.lost_ranges, &(range.start..window.end));
+                }
                 for damaged in window.damaged_ranges.iter().filter(|_| window.has_read_error) {
-                    window.lost_ranges.clear_trims(&damaged.range);
+                    window.lost_ranges.keep_zero_versions(&damaged.range);
                 }
                 visibility.retain_canonical(
                     &mut window.entries,

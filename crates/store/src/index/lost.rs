@@ -154,9 +154,9 @@ impl LostRanges {
         }
     }
 
-    /// Makes every `Zero` version that a view sees canonical where `range` is lost.
-    pub fn clear_trims(&mut self, range: &Range<Block>) {
-        self.update_range(range, |loss| Some(loss?.extend_to(Sequence(0))));
+    /// Makes every `Zero` version in `range` canonical if a view sees it.
+    pub fn keep_zero_versions(&mut self, range: &Range<Block>) {
+        self.update_range(range, |_| Some(Loss::default()));
     }
 
     /// Adds the range of a damaged index object, which is older than everything in `memtables`.

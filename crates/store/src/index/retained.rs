@@ -86,7 +86,7 @@ impl DamageRecord {
     /// that is not canonical now may become so above a restored version.
     pub fn protect_zero_versions(&self, lost_ranges: &mut LostRanges, range: &Range<Block>) {
         let extents = self.retained.iter().flat_map(|runs| runs.scope.find_extents(range));
-        extents.for_each(|extent| lost_ranges.clear_trims(&extent.blocks));
+        extents.for_each(|extent| lost_ranges.keep_zero_versions(&extent.blocks));
     }
 
     /// Applies `update` to the scope of each layer that overlaps `range`, and forgets the empty layers.

@@ -153,7 +153,8 @@ fn random_read_errors_lose_nothing_and_leak_no_space() {
     let seed_count =
         std::env::var("PIPEVOL_STORE_SEEDS").map_or(40, |count| count.parse().unwrap());
     let mut retained_count = 0;
-    for seed in 0..seed_count {
+    // In seed 708, a recount merges a partition again after a loss.
+    for seed in (0..seed_count).chain([708]) {
         println!("seed {seed}");
         let random = &mut SmallRng::seed_from_u64(seed);
         let mut driver = Driver::open(MemoryDisk::default(), choose_options(random)).unwrap();
