@@ -1,27 +1,33 @@
-# Read errors on an index page become a permanent loss (open)
+# Read errors on an index page became a permanent loss
 
 **Found by** a model that tested the erasure guard and did not write it.
 
 **Symptom.** The device of a sole copy failed the reads of its index entry pages for 55 s, and lost nothing. After a
 drain, or one client read, 40 of 40 sampled blocks stayed unreadable. Release 0.4.0 loses them in the drain too.
 
-**Cause.** `ObjectReader::recover_object` stops after 11 s of retries. The checkpoint then treats the page like one that
-failed its checksum: it records a lost range and frees the slots.
+**Cause.** After 11 s of retries, a checkpoint treated the page like one that failed its checksum: it recorded a lost range and
+freed the slots. The erasure guard took that range for proof that the copy lacked the blocks.
 
-**Attempt, not kept.** After the retries, a checkpoint's read of an unreadable entry page or run descriptor failed the
-store instead. Checksum errors and slot bitmaps kept their handling. Each case ran once:
+**Fix.** The checkpoint still drops the page and records the range, but [retains the old runs](../docs/format.md#read-errors) and
+their space. Queries read through them, and the store restores the range once they are readable. A scan marks such a range with
+`has_read_error`, so the replica is not erased. A rebuild keeps the retention wherever it would inherit the target's versions.
 
-| Case | Result with the attempt |
+| Option | Why not |
 |---|---|
-| Sole copy, 55 s of errors, with and without a drain | 0 of 40 samples were lost. The store failed every 11 s meanwhile, and a false `data_lost` event appeared. |
-| Two copies on two nodes, permanent errors on one | Each rebuild failed after 11 s, and the volume was still `degraded` 40 s after its creation. Without the attempt, both stayed members and repairs from the peer progressed, though they had not finished when the run ended. |
-| `a_read_error_loses_a_page_only_if_it_persists_on_a_working_disk` | Failed. It expects the lost range. |
-| 3,000 simulator seeds | No violation |
+| Fail the store instead (built) | It saved the sole copy, but a member with a permanently bad sector failed every 11 s and was never repaired. |
+| Let the checkpoint wait for a controller's permission | A sole copy with a bad sector would stop all writes once its memtable filled. |
+| Write only deltas above the bad page | A delta cannot express a long trim or a removal. |
 
-The attempt saves the sole copy, but a lost range is the only way to remove a page from the index, so a member with a
-permanently bad sector could no longer be repaired. A cluster with a spare node was not tried.
+**Tests.** `store/src/tests/index_read_errors.rs` fails without the retention. Its random test compares reads and scans with a model, across
+power losses, and found two bugs in the first version:
 
-**Next.** Keep the attempt, and let the controller permit the loss, or recreate the store, once the erasure guard has
-shown that a peer has the range. A sole copy with a bad sector also needs an operator's command that accepts the loss.
+- A restored store lacked `Zero` versions that an undamaged one lists. Reads were right, but the replicas would have counted as diverged.
+- A recount that merged a partition twice dropped a trim, so the trimmed data returned (seed 708).
 
-**Test.** `scripts/known_bugs/index_read_errors_lose_data.py` is expected to fail.
+The original case now loses 0 of 40 samples, with and without the drain (one run each). The drain command fails while the errors last, and the move ends after them.
+
+**Cost.** Store format 6. Each query in the range repeats the failing read. The space of the retained runs returns only when the store's last
+retention ends, and the whole index is then read once. `data_lost` is still raised while the errors last, as it is for data blocks.
+
+**What remains.** The loss is still permanent on one replica if a repair, a restoration or a rebuild has changed snapshot versions in the same range since the last
+checkpoint, and the page fails for 11 s in the next one while no cache has it. That change has already dropped trims that the page's versions would need.
