@@ -7,7 +7,6 @@ expected-failure test unless it names one, because we ran out of time.
 
 | Case | Avoid it by |
 |---|---|
-| Release 0.1.0 or 0.2.0 ended in a power loss, and the [first takeover after the upgrade](bug-salvage-after-upgrade-keeps-export.md) keeps the export, although unflushed writes may be lost | Restarting its client |
 | With empty metadata, an [old copy of a disk](bug-disk-copy-displaces-original.md) registers first, while the original is down or has the same record | Keeping copies offline |
 | A lossy recovery does not await a [controller that the metadata lacks](bug-lossy-recovery-old-controller.md), which can keep serving | Stopping cut-off controllers first |
 | A deleted volume's client reaches the [next volume on its port](bug-reused-port.md), if the manager has no record of the old export | TLS, or a new port |
@@ -18,7 +17,6 @@ expected-failure test unless it names one, because we ran out of time.
 
 - With no free byte, [trims and snapshot commands are finite](bug-log-reserve-runs-out.md). `scripts/known_bugs/trims_fail_on_full_disk.py` is expected to fail.
 - On [full disks](full-disks.md), reads wait behind blocked writes, and a trim can evict down to one copy.
-- A [cleanly stopped export](bug-clean-stop-then-move-fails-export.md) fails after a power loss and a move, if no manager has recorded the stop.
 - A [takeover repeats](bug-takeover-loops-on-stalled-member.md) on a stalled member if all the others have rebooted.
 - Below `--min-replicas`, a bad block on the only source [delays the repair](bug-repair-delayed-below-minimum.md) by 30 s.
 - A controller that can neither replace nor delete its [export cache](bug-outdated-export-cache.md) gives the old size until a manager answers.

@@ -7,11 +7,9 @@ flush, without an error.
 
 **Cause.** Those releases record no writer, and the salvage took that for no client.
 
-**Fix.** A salvage fails the export of an attached volume unless its recorded writer was local and that host has
-rebooted.
+**Fix.** A salvage fails the export of an attached volume, whether or not a writer is recorded.
 
 **Test.** `salvage_fails_an_export_whose_writer_is_unknown` failed on the old code: the flush succeeded.
 
 **Cost and limits.** An export that was attached during the outage, and never served, fails too. A takeover without a
-salvage still keeps the export of those two releases after a power loss of every member. They record no clean stop, so
-it would otherwise fail every export of a clean upgrade.
+salvage had [the same mistake](bug-upgrade-after-power-loss-keeps-export.md).

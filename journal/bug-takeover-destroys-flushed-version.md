@@ -9,7 +9,7 @@ lost on the two members that had the flushed version. With a bad run descriptor,
 
 **Fix.** The copy [stops](bug-rebuild-spreads-lost-range.md), and the takeover evicts the lagging members, which are kept. It
 does not fall back to them, since they may be old images. If another shard needs one of them, that one is overwritten
-only if a second is kept; otherwise the volume waits for a salvage.
+only if a second is kept. Otherwise [one member serves alone](bug-protected-members-block-takeover.md), or the volume waits for a salvage.
 
 **Test.** `takeover_keeps_the_flushed_version_of_a_block_that_its_source_cannot_read`, which fails when a copy may write any mark.
 No scenario covers a lagging member that another shard needs.

@@ -13,11 +13,8 @@ violation is a wrong read, but a replay ends at its first violation, so none rea
 | Recreated segment | 586119783742 | Product bug | **Lost** | Code of 0.4.0 |
 | Withdrawn retirement | 475174371268 | Product bug | **Hidden** | A gap that 4c968e8 left |
 | Stale deletion order | 475174256147 | Product bug | A copy is never rebuilt | 21bcb19 |
-| Protected sources | 475174270717, 475174335195 | Product bug: a deliberate refusal that is too wide | Volume unavailable | 988cb02 |
 | Truncated log on a full disk | 475174283798 | Product bug | Volume unavailable | A gap that 7cce7cd left |
 | Abandoned metadata read | 475174342661 | Product bug | Needless eviction | Code of 0.4.0 |
-| Blocked member counts as unproven | 475174256885, 475174345037, 475174373024 | Product bug | False report of a possible loss | 7e535e2 |
-| Member wiped after its proof | 475174301829 | Checker gap | No effect | 7e535e2 |
 | Late acceptance of a loss | 475174260863 | Probably a checker gap | One block unreadable on the only member | 988cb02 |
 
 Paths are relative to `crates/`. Times are those of the replay.
@@ -68,20 +65,6 @@ notification. `manager/src/rules/disks.rs` then compares two empty lists, and `o
 
 **Not established.** That a restart of the node ends it. Any new assignments for that node should.
 
-## Protected sources
-
-**Replay.** Both members have damaged index and data files, and the controller is replaced. The takeover drops a source for an unreadable,
-unacknowledged write. The next copies stop before a lost mark replaces data. Both members are then blocked, and each retry ends in
-`SelectionError::ProtectedSources`. The status asks for `volume salvage`. The simulated operator runs none, because a member has every flushed write.
-
-**Cause.** `start_reconciliation` (`replication/src/volume/takeover.rs`) refuses to overwrite a needed member. That keeps the data, but
-damage to some blocks stops the whole volume, where the loss model allows only errors on those blocks.
-
-**Fix to try.** Copy the target's readable versions to the source before the reconciliation, where they are provably current. A salvage in
-the checker would hide the outage.
-
-**Not established.** Whether the protected versions are current or outdated, and whether a salvage ends these two cases.
-
 ## Truncated log on a full disk
 
 **Replay.** A fault truncates one copy of a log on replica-0 at 0.162 s. The store notices and makes a checkpoint. It later reuses that
@@ -107,30 +90,6 @@ the file has 28,672 bytes allocated, and a write at offset 7,108 fails.
 
 **Not established.** Whether other callers abandon reads, and the effect on a volume with one replica.
 
-## Blocked member counts as unproven
-
-**Replay.** A takeover after a metadata recovery restarts, because one member is full (475174345037) or has blocks that a lost mark would replace (the other
-two). Every member proves its continuity, yet the controller commits `may_lack_writes`.
-
-**Cause.** While replicas are awaited, `select_members` (`replication/src/volume/takeover.rs`) requires proof from every member. `have_every_write`
-counts only selected replicas, so a blocked member that is left out fails regardless of its proof.
-
-**Fix to try.** Judge each member's proof without the filter on `selected`.
-
-**Not established.** Whether the export then fails: `finish` does that for a client with unsynced writes, but the replays end at the flag. The selected set is
-inferred from the failures, as the replay does not print it.
-
-## Member wiped after its proof
-
-**Replay.** After a recovery, a member opens as uninterrupted at 14.159 s, and its disk is wiped 0.1 ms later. The controller sets `may_lack_writes`, because
-that member can no longer give the proof that the rule requires. The export was already revoked.
-
-**Cause.** `proven_stores` (`simulator/src/checkers/revocation.rs`) keeps the proof of a destroyed store.
-
-**Fix to try.** Forget a proof when its disk is replaced before the commit.
-
-**Not established.** Whether the controller could safely keep the earlier proof instead.
-
 ## Late acceptance of a loss
 
 **Replay.** After a lossy recovery, the only member cannot read one block. Two rebuilds run in turn, each for 36 s, and stop before a lost mark
@@ -144,12 +103,10 @@ replaces data. The operator accepts the loss at 170.555 s, and the third rebuild
 
 ## The run on commit e1a65b4
 
-200,000 fresh seeds from 854935717085 had 8 violations. They replay on that commit. Except for the first, they are grouped only by their messages.
+200,000 fresh seeds from 854935717085 had 8 violations. They replay on that commit. Seven came from a
+[hidden loss](bug-salvage-trusts-old-boot-id.md), a [blocked takeover](bug-protected-members-block-takeover.md) and a
+[false report](bug-blocked-member-counts-as-unproven.md), which are fixed.
 
 | Seeds | Violation |
 |---|---|
-| 854935734890 | **A hidden loss.** A client read zeros where it had written, and its export had not failed. Every replica had got an old disk image, the controller had crashed, and the metadata was restored. `metadata recover` and then `volume salvage` both left `min_export` at 0. The writer had a `client_boot_id`, so the salvage may have taken its client for ended. Whether the product or the checker is wrong is not established. |
-| 854935728031, 854935772149 | A takeover does not end after the faults. This is new, and was not read. |
-| 854935726271, 854935729995 | A possible loss is reported despite a proven member. |
 | 854935746218 | A volume stays degraded, with one replica "unreachable". |
-| 854935909854, 854935916000 | A volume with damage on several members asks for a salvage. |

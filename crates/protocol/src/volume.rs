@@ -50,6 +50,9 @@ pub struct VolumeSpec {
     /// The replicas that a pending salvage waits for: a running node had their stores at its request.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub salvage_candidates: Vec<DiskId>,
+    /// The first export of the head since its last detach, when the pending salvage was requested.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub salvaged_export: Option<ExportId>,
     /// An operator permits erasures although the members lack exactly these blocks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accepted_loss: Option<crate::BlockLoss>,

@@ -23,6 +23,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         intent: None,
         salvage_count: 0,
         salvage_candidates: Vec::new(),
+        salvaged_export: None,
         accepted_loss: None,
     };
     let (name, limits, exports, queries) = Default::default();

@@ -178,6 +178,7 @@ impl Manager {
             description: self.volumes[&record.id].get_description(&self.options.record_key).clone(),
             intent: record.intents.front().copied(),
             salvage_candidates: self.volumes[&record.id].salvage_candidates.clone(),
+            salvaged_export: self.volumes[&record.id].salvaged_export,
             // A salvage may fence no member of the predecessor.
             salvage_count: match record.has_unfenced_predecessor() {
                 true => 0,

@@ -36,6 +36,7 @@ impl Manager {
     pub(super) fn start_salvage(&mut self, now: Instant, id: VolumeId, candidates: Vec<DiskId>) {
         let volume = self.get_volume_mut(id);
         volume.salvage_candidates = candidates;
+        volume.salvaged_export = volume.record.get_first_export();
         volume.last_available_at = now;
         volume.salvage_count = volume.record.membership.salvage_count + 1;
         self.notify_controller(id);
@@ -49,6 +50,7 @@ impl Manager {
         if volume.salvage_count > 0 && (has_ended || volume.is_available()) {
             volume.salvage_count = 0;
             volume.salvage_candidates.clear();
+            volume.salvaged_export = None;
             self.notify_controller(id);
         }
     }

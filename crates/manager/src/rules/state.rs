@@ -9,8 +9,8 @@ use pipevol_api::{
     VolumeReport,
 };
 use pipevol_protocol::{
-    BlockLoss, DiskId, Membership, ReplicaStatus, VolumeDescription, VolumeId, VolumeState,
-    VolumeStatus,
+    BlockLoss, DiskId, ExportId, Membership, ReplicaStatus, VolumeDescription, VolumeId,
+    VolumeState, VolumeStatus,
 };
 
 use super::Manager;
@@ -162,6 +162,8 @@ pub(super) struct Volume {
     pub salvage_count: u64,
     /// See [`pipevol_protocol::VolumeSpec::salvage_candidates`].
     pub salvage_candidates: Vec<DiskId>,
+    /// See [`pipevol_protocol::VolumeSpec::salvaged_export`].
+    pub salvaged_export: Option<ExportId>,
     /// See [`pipevol_protocol::VolumeSpec::accepted_loss`]. Like a salvage, it ends with the term.
     pub accepted_loss: Option<BlockLoss>,
     /// Why a replica that the volume needs cannot be placed.
@@ -297,6 +299,7 @@ impl Manager {
         let volume = Volume {
             salvage_count: 0,
             salvage_candidates: Vec::new(),
+            salvaged_export: None,
             description: OnceCell::new(),
             record,
             observation: None,

@@ -167,6 +167,7 @@ fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
             intent: None,
             salvage_count: 0,
             salvage_candidates: Vec::new(),
+            salvaged_export: None,
             accepted_loss: None,
             description: Default::default(),
             ..volume.spec

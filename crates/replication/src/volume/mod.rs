@@ -129,6 +129,7 @@ impl VolumeController {
         // A salvage that has selected its members continues under a new leader, which lists no candidates.
         if spec.salvage_count == 0 {
             spec.salvage_candidates = std::mem::take(&mut self.context.spec.salvage_candidates);
+            spec.salvaged_export = self.context.spec.salvaged_export;
         }
         for &ReplicaSpec { disk, address, .. } in &spec.replicas {
             if self.context.find_replica(disk).is_some_and(|old| old.address != address) {

@@ -15,6 +15,8 @@ pub(super) struct ObservedReplica {
     pub is_awaited: bool,
     /// A reconciliation has failed because its disk is full, or to keep its data from lost marks.
     pub is_blocked: bool,
+    /// It is blocked for the second of those reasons.
+    pub is_protected: bool,
     /// Absent if the replica has not answered. A store is absent if it is damaged or its disk is lost.
     pub stores: Option<Vec<Option<OpenedSummary>>>,
 }
@@ -44,6 +46,11 @@ impl Candidate {
     /// Orders the members by the evidence that no acknowledged write would be lost with them.
     fn get_assurance(&self) -> (bool, bool) {
         (!self.store.lacks_released_writes, self.store.continuity >= Continuity::ProcessCrash)
+    }
+
+    /// Whether no acknowledged write is lost if `best` is left out. An unproven store may be an old image.
+    fn can_replace(&self, best: &Self) -> bool {
+        self.store.rank == best.store.rank || self.get_assurance() == (true, true)
     }
 }
 
@@ -141,17 +148,44 @@ pub(super) fn select_healthy_set(
         let best = find_best(members.clone())
             .or_else(|| find_best(iter_current(index, false)).filter(|_| has_served));
         let best = best.ok_or(SelectionError::NoCurrentMember)?;
-        // An unproven store may be an old image.
-        let is_sufficient = |Candidate { store, .. }| {
-            let is_proven = store.continuity >= Continuity::ProcessCrash;
-            store.rank == best.store.rank || (is_proven && !store.lacks_released_writes)
-        };
+        let is_sufficient = |member: Candidate| member.can_replace(&best);
         if !members.clone().filter(|member| whole.contains(&member.disk)).any(is_sufficient) {
             tracing::debug!("takeover selects a replica for only some of its shards");
             selected.insert(best.disk);
         }
     }
+    let is_protected =
+        replicas.iter().any(|replica| replica.is_protected && selected.contains(&replica.disk));
+    if is_protected
+        && selected.len() > 1
+        && let Some(disk) = find_sufficient_member(replicas, watermarks, shard_count, has_served)
+    {
+        tracing::debug!("takeover selects a single member, so that it overwrites none");
+        return Ok([disk].into());
+    }
     Ok(selected)
+}
+
+/// A member that lacks, in every shard, only writes that were never acknowledged or can be sent again.
+fn find_sufficient_member(
+    replicas: &[ObservedReplica],
+    watermarks: &[Position],
+    shard_count: usize,
+    has_served: bool,
+) -> Option<DiskId> {
+    let get_assurance = |disk: DiskId, index: usize| {
+        let members = iter_candidates(replicas, index)
+            .filter(|member| member.is_member && is_current(&member.store, watermarks.get(index)));
+        let own = members.clone().find(|member| member.disk == disk)?;
+        let is_restorable = has_served && !own.store.lacks_released_writes;
+        (is_restorable || own.can_replace(&find_best(members)?)).then(|| own.get_assurance())
+    };
+    let members = replicas.iter().filter_map(|replica| {
+        let assurance =
+            (0..shard_count).map(|index| get_assurance(replica.disk, index)).min()??;
+        Some((assurance, replica.disk))
+    });
+    members.max().map(|(_, disk)| disk)
 }
 
 /// Whether, in each shard, one of the `selected` replicas proves that it has every acknowledged write.
@@ -170,6 +204,16 @@ pub(super) fn has_acknowledged_writes(
             is_proven && selected.contains(&disk) && is_current(&store, Some(watermark))
         })
     })
+}
+
+/// Whether a member has continued the epoch of `watermarks` beyond them. A clean stop excludes that.
+pub(super) fn has_writes_after(replicas: &[ObservedReplica], watermarks: &[Position]) -> bool {
+    !is_unwritten(watermarks)
+        && watermarks.iter().enumerate().any(|(index, watermark)| {
+            iter_candidates(replicas, index).any(|Candidate { is_member, store, .. }| {
+                is_member && store.rank.epoch == watermark.epoch && store.rank > *watermark
+            })
+        })
 }
 
 /// The most recent opened replicas of each shard, whatever they lack. It is absent if some shard has

@@ -16,8 +16,8 @@ use pipevol_protocol::{
 use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
 use super::selection::{
-    ObservedReplica, SelectionError, has_acknowledged_writes, is_current, is_unwritten,
-    select_healthy_set, select_salvage_set,
+    ObservedReplica, SelectionError, has_acknowledged_writes, has_writes_after, is_current,
+    is_unwritten, select_healthy_set, select_salvage_set,
 };
 use crate::exchange::{Command, Failure, ReconcilePlan, ShardStatus};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
@@ -246,13 +246,21 @@ impl Takeover {
         let is_proven = selection.as_ref().is_ok_and(|selected| {
             let Membership { healthy_set, awaited_replicas, .. } = &context.committer.membership;
             let members = if *may_lack_writes { &self.unproven_members } else { healthy_set };
-            let have_every_write = |disks: &[DiskId]| {
-                let disks = disks.iter().copied().filter(|disk| selected.contains(disk)).collect();
+            let have_every_write = |disks: BTreeSet<DiskId>| {
                 has_acknowledged_writes(&replicas, &disks, watermarks, self.has_served())
             };
             // After a recovery, a member that has lost power may have forgotten the eviction of the others.
-            have_every_write(members)
-                && (awaited_replicas.is_empty() || members.chunks(1).all(have_every_write))
+            have_every_write(
+                members.iter().copied().filter(|disk| selected.contains(disk)).collect(),
+            ) && (awaited_replicas.is_empty()
+                || members.iter().all(|disk| have_every_write([*disk].into())))
+        });
+        let writer = writer.or_else(|| {
+            // The watermarks of a recovered record may precede a clean stop.
+            let is_unclean = !self.has_served()
+                && context.committer.membership.awaited_replicas.is_empty()
+                && has_writes_after(&replicas, watermarks);
+            context.get_unrecorded_writer().filter(|_| is_unclean)
         });
         let has_unrecorded_loss = writer.is_some() && !may_lack_writes && !is_proven;
         let has_refuted_loss = !self.unproven_members.is_empty() && *may_lack_writes && is_proven;
@@ -273,7 +281,9 @@ impl Takeover {
             Ok(_) if has_unrecorded_loss => {
                 tracing::debug!("no member proves that it has every acknowledged write");
                 self.unproven_members.clone_from(&context.committer.membership.healthy_set);
-                context.committer.propose(now, |membership| membership.may_lack_writes = true)
+                context.committer.propose(now, |membership| {
+                    (membership.writer, membership.may_lack_writes) = (writer, true)
+                })
             }
             Ok(_) if has_refuted_loss => {
                 tracing::debug!("late member proves that it has every acknowledged write");
@@ -330,7 +340,7 @@ impl Takeover {
         self.salvage_count = salvage_set.is_some().then_some(salvage_count);
         if let Some(salvage_set) = salvage_set {
             // This precedes the reconciliation, after which a later takeover would see no loss.
-            if context.may_have_surviving_client() && !context.has_failed_export() {
+            if context.may_have_salvaged_client() && !context.has_failed_export() {
                 let min_export = context.get_failing_min_export();
                 return context
                     .committer
@@ -598,6 +608,7 @@ fn observe_replicas(
                 .is_some_and(|tracker| tracker.was_removed_late),
             is_awaited,
             is_blocked: blocked.contains_key(&disk),
+            is_protected: blocked.get(&disk) == Some(&Failure::HasLostBlocks),
             stores,
         }
     };

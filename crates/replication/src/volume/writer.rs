@@ -29,25 +29,33 @@ impl VolumeContext {
         Some(Writer { export: self.spec.head_export?, client_boot_id, state: WriterState::Active })
     }
 
+    /// The writer to assume after an unclean stop of release 0.1.0 or 0.2.0, which record none.
+    pub fn get_unrecorded_writer(&self) -> Option<Writer> {
+        let export = *self.spec.get_export_range()?.end();
+        Some(Writer { export, client_boot_id: None, state: WriterState::Unknown })
+    }
+
     /// Whether a client of the head's export may still rely on writes that an earlier owner had not synced.
+    /// It can follow a forced attach to a new export, so only a detach or a reboot of its host ends it.
     pub fn may_have_unsynced_client(&self) -> bool {
         let served_epoch = self.committer.membership.get_served_stamp().epoch;
-        let has_unsynced_writes =
-            self.find_attached_writer().is_some_and(|writer| match writer.state {
+        self.find_attached_writer().is_some_and(|writer| {
+            let has_unsynced_writes = match writer.state {
                 WriterState::Active => self.host.synced_epoch != Some(served_epoch),
                 WriterState::Synced => false,
                 WriterState::Unknown => true,
-            });
-        has_unsynced_writes && self.may_have_surviving_client()
+            };
+            let boot_ids = writer.client_boot_id.zip(self.host.boot_id);
+            has_unsynced_writes && boot_ids.is_none_or(|(old, new)| old == new)
+        })
     }
 
-    /// Whether an earlier client may use the head's export. It can follow a forced attach to a new export,
-    /// so only a detach or a reboot of its host shows that it has stopped.
-    pub fn may_have_surviving_client(&self) -> bool {
-        let client_boot_id = self.find_attached_writer().and_then(|writer| writer.client_boot_id);
-        let has_rebooted =
-            client_boot_id.zip(self.host.boot_id).is_some_and(|(old, new)| old != new);
-        self.spec.get_export_range().is_some() && !has_rebooted
+    /// Whether a client of the head's export may have seen writes that the pending salvage gives up. The
+    /// writer's boot id proves nothing: under old metadata, only the lost stores may know of a later writer.
+    pub fn may_have_salvaged_client(&self) -> bool {
+        let exports = self.spec.get_export_range().zip(self.spec.salvaged_export);
+        exports.is_some_and(|(exports, salvaged)| *exports.start() <= salvaged)
+            || self.find_attached_writer().is_some()
     }
 
     /// Whether the head's exports fail every request until the next detach.

@@ -368,6 +368,9 @@ impl Checkers {
 
     pub fn observe_fault(&mut self, disk: DiskId, fault: DiskFault) {
         self.losses.record_fault(self.now, &self.observations, disk, fault);
+        if matches!(fault, DiskFault::Wipe) {
+            self.revocation.record_wiped_disk(disk);
+        }
         for volume in self.observations.list_volumes() {
             let is_member = self.observations.list_members(volume).contains(&disk);
             self.update_allowances(volume, is_member && fault.loses_writes());

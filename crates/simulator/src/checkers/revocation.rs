@@ -88,6 +88,11 @@ impl RevocationChecker {
         self.once_proven_stores.extend(is_proven.then_some((link.disk, link.key, link.epoch)));
     }
 
+    /// The stores of a wiped disk can no longer give the proof that they have sent.
+    pub fn record_wiped_disk(&mut self, disk: DiskId) {
+        self.proven_stores.retain(|(other, ..), _| *other != disk);
+    }
+
     /// Returns whether `membership` may revoke an export for writes that an earlier owner kept.
     pub fn check_possible_loss(
         &self,

@@ -9,7 +9,7 @@ use crate::old_metadata::{back_up_metadata, recover_metadata};
 use crate::retained_writes::{lose_unsynced_writes, stall_syncs};
 use crate::support::*;
 
-fn start_remote_export() -> CheckResult<Simulation> {
+pub fn start_remote_export() -> CheckResult<Simulation> {
     start_used_volume(ClusterConfig { transport: Transport::Tcp, ..Default::default() })
 }
 
@@ -19,7 +19,7 @@ fn delay_assignments(simulation: &mut Simulation) {
 }
 
 /// The process ends before it can take over again.
-fn stop_controller_cleanly(simulation: &mut Simulation) -> CheckResult {
+pub fn stop_controller_cleanly(simulation: &mut Simulation) -> CheckResult {
     simulation.cluster.restart_node(CONTROLLER)?;
     while simulation.cluster.get_volume_status(VOLUME).is_some() {
         simulation.run_for(10 * MICROSECOND)?;
