@@ -13,5 +13,10 @@ if that selection succeeds, so the rules for an absent member still protect its 
 
 **Test.** `takeover_evicts_a_member_that_opens_and_then_stalls` failed without the fix: the read timed out.
 
-**Cost and limits.** Each of the two attempts waits for the 5 s timeout. If the other members have all rebooted, the
-takeover still needs the stalled one, and repeats.
+**A second fix.** If the other members had all rebooted, they could not stand in for an unreached one, and the takeover still
+repeated. But the stalled member has opened, so its positions are known. It is now evicted if the others have reached them. Its
+proof of continuity then holds for them too, so the export continues.
+`takeover_evicts_a_stalled_member_whose_writes_the_rebooted_members_have` failed without that.
+
+**Cost and limits.** Each of the two attempts waits for the 5 s timeout. The takeover still waits for a stalled member that alone
+has a write, since that write may be acknowledged (`takeover_waits_for_a_stalled_member_that_alone_has_a_write`).

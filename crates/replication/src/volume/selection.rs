@@ -206,6 +206,37 @@ pub(super) fn has_acknowledged_writes(
     })
 }
 
+/// For each shard, the lowest rank of a fenced member that proves its continuity. No write beyond it was
+/// acknowledged.
+pub(super) fn list_proven_ranks(
+    replicas: &[ObservedReplica],
+    watermarks: &[Position],
+) -> Option<Vec<Position>> {
+    let ranks = watermarks.iter().enumerate().map(|(index, watermark)| {
+        let proven =
+            iter_candidates(replicas, index).filter(|Candidate { is_member, store, .. }| {
+                *is_member
+                    && store.continuity >= Continuity::ProcessCrash
+                    && is_current(store, Some(watermark))
+            });
+        proven.map(|member| member.store.rank).min()
+    });
+    ranks.collect()
+}
+
+/// Whether, in each shard, one of the `selected` members has every mutation up to its entry in `ranks`.
+pub(super) fn reaches_ranks(
+    replicas: &[ObservedReplica],
+    selected: &BTreeSet<DiskId>,
+    ranks: &[Position],
+) -> bool {
+    ranks.iter().enumerate().all(|(index, rank)| {
+        iter_candidates(replicas, index).any(|Candidate { disk, is_member, store }| {
+            is_member && selected.contains(&disk) && is_current(&store, Some(rank))
+        })
+    })
+}
+
 /// Whether a member has continued the epoch of `watermarks` beyond them. A clean stop excludes that.
 pub(super) fn has_writes_after(replicas: &[ObservedReplica], watermarks: &[Position]) -> bool {
     !is_unwritten(watermarks)

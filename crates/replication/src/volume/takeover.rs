@@ -17,7 +17,7 @@ use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
 use super::selection::{
     ObservedReplica, SelectionError, has_acknowledged_writes, has_writes_after, is_current,
-    is_unwritten, select_healthy_set, select_salvage_set,
+    is_unwritten, list_proven_ranks, reaches_ranks, select_healthy_set, select_salvage_set,
 };
 use crate::exchange::{Command, Failure, ReconcilePlan, ShardStatus};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
@@ -55,6 +55,8 @@ pub(super) struct Takeover {
     /// The members for which this epoch has set [`Membership::may_lack_writes`]. Only they can refute it:
     /// an adopted replica, or one that an earlier epoch has confirmed, looks complete but may lack writes.
     unproven_members: Vec<DiskId>,
+    /// See [`list_proven_ranks`]. They outlast the eviction of the members that gave the proof.
+    proven_ranks: Option<Vec<Position>>,
 }
 
 impl Takeover {
@@ -72,6 +74,7 @@ impl Takeover {
             reconcile_at: None,
             reconciliation_failure_counts: BTreeMap::new(),
             unproven_members: Vec::new(),
+            proven_ranks: None,
         }
     }
 
@@ -99,6 +102,7 @@ impl Takeover {
         }
         self.replaced_stores.clear();
         self.unproven_members.clear();
+        self.proven_ranks = None;
         self.step = Step::Acquiring { start_at };
     }
 
@@ -243,17 +247,8 @@ impl Takeover {
         let Membership { watermarks, writer, may_lack_writes, .. } = &context.committer.membership;
         let selection = select_healthy_set(&replicas, watermarks, shard_count, self.has_served())
             .map(|selected| self.select_without_failing_members(context).unwrap_or(selected));
-        let is_proven = selection.as_ref().is_ok_and(|selected| {
-            let Membership { healthy_set, awaited_replicas, .. } = &context.committer.membership;
-            let members = if *may_lack_writes { &self.unproven_members } else { healthy_set };
-            let have_every_write = |disks: BTreeSet<DiskId>| {
-                has_acknowledged_writes(&replicas, &disks, watermarks, self.has_served())
-            };
-            // After a recovery, a member that has lost power may have forgotten the eviction of the others.
-            have_every_write(
-                members.iter().copied().filter(|disk| selected.contains(disk)).collect(),
-            ) && (awaited_replicas.is_empty()
-                || members.iter().all(|disk| have_every_write([*disk].into())))
+        let is_proven = (selection.as_ref()).is_ok_and(|selected| {
+            self.check_proofs(&context.committer.membership, &replicas, selected)
         });
         let writer = writer.or_else(|| {
             // The watermarks of a recovered record may precede a clean stop.
@@ -306,6 +301,32 @@ impl Takeover {
         }
     }
 
+    /// Returns whether the `selected` replicas provably have every acknowledged write.
+    fn check_proofs(
+        &mut self,
+        membership: &Membership,
+        replicas: &[ObservedReplica],
+        selected: &BTreeSet<DiskId>,
+    ) -> bool {
+        let Membership { healthy_set, awaited_replicas, watermarks, may_lack_writes, .. } =
+            membership;
+        let members = if *may_lack_writes { &self.unproven_members } else { healthy_set };
+        let has_served = self.has_served();
+        let have_every_write = |disks: BTreeSet<DiskId>| {
+            has_acknowledged_writes(replicas, &disks, watermarks, has_served)
+        };
+        // After a recovery, a member that has lost power may have forgotten the eviction of the others.
+        let is_set_known = awaited_replicas.is_empty()
+            || members.iter().all(|disk| have_every_write([*disk].into()));
+        self.proven_ranks = (is_set_known && !has_served && !may_lack_writes)
+            .then(|| list_proven_ranks(replicas, watermarks).or(self.proven_ranks.take()))
+            .flatten();
+        let selected_members = members.iter().copied().filter(|disk| selected.contains(disk));
+        (is_set_known && have_every_write(selected_members.collect()))
+            || (self.proven_ranks.as_ref())
+                .is_some_and(|ranks| reaches_ranks(replicas, selected, ranks))
+    }
+
     /// Leaves out the members that open and then fail each reconciliation, as far as the others suffice.
     fn select_without_failing_members(&self, context: &VolumeContext) -> Option<BTreeSet<DiskId>> {
         let mut failing = Vec::from_iter(&self.reconciliation_failure_counts);
@@ -314,11 +335,17 @@ impl Takeover {
         let mut replicas = observe_replicas(context, &self.blocked_replicas);
         let (watermarks, shard_count) =
             (&context.committer.membership.watermarks, context.spec.shard_count.into());
+        let select = |replicas: &[ObservedReplica]| {
+            select_healthy_set(replicas, watermarks, shard_count, self.has_served()).ok()
+        };
         let selections = failing.into_iter().map_while(|(disk, _)| {
-            if let Some(replica) = replicas.iter_mut().find(|replica| replica.disk == *disk) {
-                replica.stores = None;
-            }
-            select_healthy_set(&replicas, watermarks, shard_count, self.has_served()).ok()
+            let index = replicas.iter().position(|replica| replica.disk == *disk)?;
+            let stores = replicas[index].stores.take();
+            select(&replicas).or_else(|| {
+                // Its positions can show that the rebooted members have every write that it has.
+                (replicas[index].stores, replicas[index].is_blocked) = (stores, true);
+                select(&replicas).filter(|selected| !selected.contains(disk))
+            })
         });
         selections.last()
     }

@@ -152,3 +152,42 @@ fn takeover_serves_from_one_member_if_each_has_blocks_that_the_other_cannot_read
     assert!(get_retention(&simulation).loss.is_some());
     Ok(())
 }
+
+/// Restarts the controller and reboots replicas 1 and 2, while replica 0 opens and then stalls.
+fn stall_the_only_proven_member(simulation: &mut Simulation) -> CheckResult {
+    simulation.cluster.kill_node(CONTROLLER)?;
+    REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.cut_power(*node))?;
+    let faults = NetworkFaults { store_request_delay: 20 * SECOND, ..Default::default() };
+    simulation.cluster.set_network_faults(REPLICAS[0], faults);
+    simulation.start_nodes(&[REPLICAS[1], REPLICAS[2], CONTROLLER]);
+    simulation.run_for(30 * SECOND)
+}
+
+#[test]
+fn takeover_evicts_a_stalled_member_whose_writes_the_rebooted_members_have() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let expected = write_durable_block(&mut simulation)?;
+    stall_the_only_proven_member(&mut simulation)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    assert!(simulation.read_block(0)? == expected);
+    simulation.check_recovery()
+}
+
+#[test]
+fn takeover_waits_for_a_stalled_member_that_alone_has_a_write() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.run_for(2 * SECOND)?;
+    let images = [REPLICAS[1], REPLICAS[2]].map(|node| (node, stall_syncs(&mut simulation, node)));
+    simulation.execute_request(build_write(0))?.unwrap();
+    let expected = simulation.read_block(0)?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    for (node, image) in images {
+        lose_unsynced_writes(&mut simulation, node, image)?;
+    }
+    stall_the_only_proven_member(&mut simulation)?;
+    assert_eq!(simulation.get_state(), Some(VolumeState::Unavailable));
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(30 * SECOND)?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
