@@ -27,6 +27,4 @@ simulator's scenarios. Without the fix, the drain and the trim timed out.
 
 Writes fail after 3 s where they used to wait for the I/O timeout. A bad block stays unrepaired while its disk has under 3 MiB free.
 
-Still open: a trim evicts a member that has stored an overwrite, if another program has then taken all of its space. The members
-differ, and each needs a slot to become equal to the other. The replaced slot is often still intact, but the store has no
-operation that returns to it. Reads of the blocks of a waiting write also still wait with it.
+Still open: [a trim evicts a member](bug-trim-evicts-full-members.md) that has stored an overwrite, if another program has then taken all of its space.

@@ -36,6 +36,16 @@ impl ShardController {
             && self.replicas.iter_required().any(is_blocked)
     }
 
+    /// Sends the reads that overlap a blocked write to a member that has not stored it.
+    pub(super) fn unblock_reads(&mut self, now: Instant) {
+        let committed = self.log.committed_sequence();
+        let is_blocked = |peer: &&Peer| peer.blocked_since.is_some() && peer.held == committed;
+        let link = self.replicas.peers.iter().filter(is_blocked).find_map(Peer::get_member_link);
+        if let Some(link) = link.map(|link| link.id).filter(|_| self.has_restored_writes()) {
+            self.reads.bypass_blocked_writes(now, link, &mut self.replicas, &self.log);
+        }
+    }
+
     /// See [`crate::exchange::ShardStatus::has_blocked_trim`].
     pub(super) fn has_blocked_trim(&self, now: Instant) -> bool {
         let mut queued = self.queued_changes.iter().map(|queued| &queued.change);

@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 
-use pipevol_protocol::{BlockIndex, BlockRange, Mutation, Sequence};
+use bytes::Bytes;
+use pipevol_protocol::{BLOCK_SIZE, BlockIndex, BlockRange, Mutation, Sequence};
 
-use crate::exchange::Requester;
+use crate::exchange::{Requester, get_zeros};
 
 pub(super) struct LogEntry {
     pub mutation: Mutation,
@@ -117,6 +119,22 @@ impl MutationLog {
         let other = others.rfind(|(_, other)| other.start < range.end && range.start < other.end);
         let sequence = *write.max(other.map(|(sequence, _)| sequence))?;
         Some((sequence, self.iter_after(Sequence(sequence.0 - 1)).next()?))
+    }
+
+    /// Whether an uncommitted mutation gives any block from `first_block` on its content in `blocks`.
+    pub fn contains_content(&self, first_block: BlockIndex, blocks: &[Bytes]) -> bool {
+        self.iter_after(self.committed).any(|mutation| {
+            let Range { start, end } = get_range(mutation);
+            (start.max(first_block)..end.min(first_block + blocks.len() as u64)).any(|block| {
+                let content = match mutation {
+                    Mutation::Write { data, .. } => {
+                        data.slice_block((block - start) as usize).bytes
+                    }
+                    _ => get_zeros(BLOCK_SIZE),
+                };
+                content == blocks[(block - first_block) as usize]
+            })
+        })
     }
 
     pub fn into_entries(self) -> VecDeque<LogEntry> {

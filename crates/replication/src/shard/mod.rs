@@ -248,6 +248,7 @@ impl ShardController {
             self.reads.drop_expired(now);
             self.durability.drop_expired(now);
             self.check_peers(now, elapsed);
+            self.unblock_reads(now);
             if self.next_status_at.is_none_or(|status_at| status_at <= now) {
                 self.report_status(now);
             }
@@ -363,6 +364,7 @@ impl ShardController {
         };
         self.replicas.queries.remove(key);
         self.replicas.record_read_reply(link, block_count, now - expected_at.unwrap_or(now));
+        self.reads.handle_bypass_reply(read, link, &reply, &self.log);
         if let Some(damaged_range) = self.reads.handle_reply(now, read, link, reply)? {
             self.jobs.start_read_repair(now, damaged_range);
         }

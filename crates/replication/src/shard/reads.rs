@@ -50,6 +50,8 @@ struct Read {
     /// The links that answered with damaged blocks, and the intact blocks of those answers.
     damaged_links: Vec<LinkId>,
     intact_blocks: Vec<Option<Bytes>>,
+    /// See [`ReadTable::bypass_blocked_writes`].
+    bypass_link: Option<LinkId>,
     result: Option<Result<ShardOutput, OperationError>>,
 }
 
@@ -103,6 +105,7 @@ impl ReadTable {
             attempts: SmallVec::new(),
             damaged_links: Vec::new(),
             intact_blocks: Vec::new(),
+            bypass_link: None,
             result: None,
         };
         let key = self.reads.insert(read);
@@ -216,6 +219,50 @@ impl ReadTable {
                     read.result = Some(Err(OperationError::DataLost));
                     self.answered.push_back(key);
                 }
+            }
+        }
+    }
+
+    /// Repeats the reads that wait for a commit on `link`, whose member has no space for the next
+    /// mutation. That member may still return the committed versions.
+    pub fn bypass_blocked_writes(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        replicas: &mut ReplicaSet,
+        log: &MutationLog,
+    ) {
+        for &key in &self.answered {
+            if let Some(read) = self.reads.get_mut(key)
+                && read.barrier > log.committed_sequence()
+                && matches!((&read.reader, read.kind), (Reader::Client(..), ReadKind::Data))
+                && replicas.get_link_mut(link).is_some_and(|link| link.read_window.has_capacity())
+                && read.bypass_link.replace(link) != Some(link)
+            {
+                read.send_attempt(now, key, link, replicas, log);
+            }
+        }
+    }
+
+    /// A member holds every committed mutation. So a block whose content no uncommitted one has written
+    /// is a committed version that was current during the read, and needs no barrier.
+    pub fn handle_bypass_reply(
+        &mut self,
+        key: ReadKey,
+        link: LinkId,
+        reply: &StoreReply,
+        log: &MutationLog,
+    ) {
+        if let Some(read) = self.reads.get_mut(key).filter(|read| read.bypass_link == Some(link))
+            && let StoreReply::Blocks(runs) = reply
+            && runs.iter().map(BlockRun::block_count).sum::<u64>()
+                == read.range.end - read.range.start
+            && runs.iter().all(is_intact)
+        {
+            let blocks = SmallVec::from_iter(split_runs(runs).map(into_bytes));
+            if !log.contains_content(read.range.start, &blocks) {
+                tracing::debug!("read passes a write that waits for space");
+                (read.result, read.barrier) = (Some(Ok(ShardOutput::Data(blocks))), Sequence(0));
             }
         }
     }

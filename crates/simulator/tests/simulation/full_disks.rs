@@ -1,5 +1,7 @@
 //! Disks that another program fills, and keeps full.
 
+use std::time::Duration;
+
 use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
 use pipevol_manager::rules::{SnapshotAction, VolumeAction};
@@ -8,6 +10,8 @@ use pipevol_replication::STRIPE_BYTES;
 
 use crate::support::*;
 
+const FIRST_WRITTEN_BLOCK: u64 = 2 * STRIPE_BYTES / BLOCK_BYTES;
+const LAST_WRITTEN_BLOCK: u64 = 8 * STRIPE_BYTES / BLOCK_BYTES - 1;
 const TRIM: Request = Request::Zero { offset: 0, length: 8 * BLOCK_BYTES, is_durable: false };
 
 /// Has one flushed stripe and a snapshot. Each disk fills up after `available_mib` of a 6 MiB write.
@@ -17,16 +21,21 @@ fn start_volume_with_blocked_writes(available_mib: [u64; 3]) -> CheckResult<Simu
     simulation.cluster.set_errors_forbidden(false);
     simulation.write_stripes(1)?;
     simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+    block_write(&mut simulation, available_mib)?;
+    Ok(simulation)
+}
+
+fn block_write(simulation: &mut Simulation, available_mib: [u64; 3]) -> CheckResult {
     for (node, mib) in REPLICAS.into_iter().zip(available_mib) {
         simulation.cluster.limit_free_space(node, Some(mib << 20));
     }
-    let (offset, length) = (2 * STRIPE_BYTES, 6 * STRIPE_BYTES);
+    let (offset, length) = (FIRST_WRITTEN_BLOCK * BLOCK_BYTES, 6 * STRIPE_BYTES);
     simulation.submit_request(Request::Write { offset, length, is_durable: false });
     simulation.run_for(50 * MILLISECOND)?;
     REPLICAS.into_iter().for_each(|node| simulation.cluster.fill_disk(node));
     simulation.run_for(2 * SECOND)?;
     assert_ne!(simulation.cluster.count_outstanding_requests(), 0, "no write waits for space");
-    Ok(simulation)
+    Ok(())
 }
 
 #[test]
@@ -102,4 +111,52 @@ fn member_that_fills_up_after_a_stall_is_evicted_before_any_write_fails() -> Che
     simulation.wait_for_replies()?;
     assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
     Ok(())
+}
+
+/// Every disk fills up during an overwrite from the third stripe on. Also returns the last block's flushed content.
+fn start_blocked_overwrite(
+    available_mib: [u64; 3],
+    idle_time: Duration,
+) -> CheckResult<(Simulation, Vec<u8>)> {
+    let volume =
+        VolumeConfig { size_bytes: 8 * STRIPE_BYTES, shard_count: 1, ..Default::default() };
+    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.write_stripes(8)?;
+    let flushed = simulation.read_block(LAST_WRITTEN_BLOCK)?;
+    simulation.run_for(idle_time)?;
+    block_write(&mut simulation, available_mib)?;
+    Ok((simulation, flushed))
+}
+
+fn read_during_overwrite(available_mib: [u64; 3], idle_time: Duration) -> CheckResult {
+    let (mut simulation, flushed) = start_blocked_overwrite(available_mib, idle_time)?;
+    for block in (FIRST_WRITTEN_BLOCK..).step_by(256).take(6) {
+        let result = simulation.execute_request(build_read(block))?;
+        assert!(result.is_ok(), "the read waits for the blocked write: {result:?}");
+    }
+    assert!(simulation.read_block(LAST_WRITTEN_BLOCK)? == flushed);
+    assert_eq!(simulation.get_eviction_count(), 0);
+    simulation.check_recovery()
+}
+
+#[test]
+fn read_passes_a_write_that_waits_for_space() -> CheckResult {
+    read_during_overwrite([0, 40, 40], Duration::ZERO)
+}
+
+/// Open: see journal/bug-trim-evicts-full-members.md. The idle store has an old figure of its free space.
+#[test]
+#[should_panic(expected = "the read waits for the blocked write")]
+fn read_passes_a_write_that_every_member_has_admitted() {
+    read_during_overwrite([0, 40, 40], 15 * SECOND).unwrap();
+}
+
+/// Open: see journal/bug-trim-evicts-full-members.md.
+#[test]
+#[should_panic(expected = "the trim has evicted a member")]
+fn trim_behind_a_blocked_overwrite_evicts_no_member() {
+    let (mut simulation, _) = start_blocked_overwrite([0, 40, 40], Duration::ZERO).unwrap();
+    simulation.execute_request(TRIM).unwrap().expect("the trim succeeds");
+    assert_eq!(simulation.get_eviction_count(), 0, "the trim has evicted a member");
 }
