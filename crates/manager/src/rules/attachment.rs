@@ -132,7 +132,10 @@ impl Manager {
         let moved_head = record.find_export(View::Head).filter(|_| is_moving && view != View::Head);
         let specs =
             Vec::from_iter(moved_head.map(|head| head.spec.clone()).into_iter().chain([spec]));
-        specs.iter().try_for_each(|spec| self.require_free_address(&controller, id, spec))?;
+        let moved_snapshots = (record.exports.iter().map(|export| &export.spec))
+            .filter(|other| is_moving && ![View::Head, view].contains(&other.view));
+        (specs.iter().chain(moved_snapshots))
+            .try_for_each(|spec| self.require_free_address(&controller, id, spec))?;
         if is_moving {
             self.move_controller(now, id, controller, "an attach request chose that node");
         }
@@ -195,8 +198,8 @@ impl Manager {
         }
     }
 
-    /// Stores new URIs, and undoes each attach whose export failed before it ever listened. A head's export
-    /// that has replaced another stays, because only an operator's detach shows that the client has stopped.
+    /// Stores new URIs, and undoes each attach whose export failed before it ever listened. An export that
+    /// has moved or replaced another stays, because only an operator's detach shows that the client has stopped.
     pub(super) fn record_export_states(&mut self, id: VolumeId) {
         for index in (0..self.volumes[&id].record.exports.len()).rev() {
             let volume = self.get_volume_mut(id);
@@ -210,8 +213,7 @@ impl Manager {
                     self.notify_controller(id);
                 }
                 Some(ExportState::Failed { reason })
-                    if export.uri.is_none()
-                        && (export.spec.view != View::Head || export.replaced_export.is_none()) =>
+                    if export.uri.is_none() && export.replaced_export.is_none() =>
                 {
                     let view = export.spec.view;
                     volume.export_failure = Some(reason.clone());

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use pipevol_api::{ApiError, AttachRequest, ErrorCode, EventKind, NodeRole};
-use pipevol_protocol::VolumeId;
+use pipevol_protocol::{View, VolumeId};
 
 use super::Manager;
 use super::records::{NodeMode, VolumeRecord};
@@ -101,7 +101,11 @@ impl Manager {
         self.record_event(now, EventKind::ControllerMoved, Some(id), Some(&node), message);
         self.reconfigure_volume(now, id, |record| {
             record.controller = node;
-            record.exports.iter_mut().for_each(|export| export.uri = None);
+            for export in &mut record.exports {
+                if export.uri.take().is_some() && export.spec.view != View::Head {
+                    export.replaced_export.get_or_insert(export.spec.id);
+                }
+            }
         });
     }
 }

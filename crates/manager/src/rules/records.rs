@@ -257,7 +257,7 @@ pub(super) struct ExportRecord {
     pub spec: ExportSpec,
     /// Absent until the controller first reports that the export listens.
     pub uri: Option<String>,
-    /// The view's first export since its last detach, if a forced attach has replaced that.
+    /// The view's first export since its last detach, if a forced attach has replaced or moved that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_export: Option<ExportId>,
 }

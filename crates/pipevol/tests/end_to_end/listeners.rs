@@ -32,3 +32,18 @@ fn volume_is_unavailable_while_another_program_has_its_port() {
     drop(listener);
     volume.wait_for_state(VolumeState::Healthy);
 }
+
+#[test]
+fn snapshot_export_that_moves_with_its_volume_waits_for_its_port() {
+    let cluster = TestCluster::start_with_options("controller_count = 2");
+    let ports = pipevol::cluster::reserve_ports(1).unwrap();
+    cluster.run_command("volume create db --size 16M");
+    write_pattern(&cluster.run_command("volume attach db --node controller-1"), 0..MIB, Pattern(1));
+    cluster.run_command("snapshot create db@old");
+    let uri = cluster.run_command(&format!("snapshot attach db@old --listen {}", ports[0].address));
+    cluster.pause_and_wait("controller-1");
+    cluster.run_command("volume attach db --force --node controller-2");
+    cluster.kill_node("controller-1").unwrap();
+    wait_until(|| pipevol_bench::BlockClient::connect(&uri).is_ok(), |is_connected| *is_connected);
+    assert_pattern(&uri, 0..MIB, Pattern(1));
+}
