@@ -1,6 +1,6 @@
 # A slow reader was closed as stalled
 
-**Found by** a model that tested the frontends and did not write them, by reading the TLS code. It needs no TLS.
+**Found by** a model that tested the frontends and did not write them, by reading the TLS code. It needs no TLS. Another such model then showed it on plaintext TCP, at 50 KB/s.
 
 **Symptom.** A client read a large reply at 80 KiB/s, while another connection of its volume waited for memory. It was closed after half of
 the I/O timeout.

@@ -62,6 +62,11 @@ impl PooledBuffer {
         })
     }
 
+    /// Whether it is larger than the smallest buffer size.
+    pub fn is_oversized(&self) -> bool {
+        self.allocated_bytes > MIN_PAYLOAD_BYTES + HEADROOM_BYTES
+    }
+
     pub fn release(mut self) {
         if self.allocated_bytes > 0 {
             self.bytes.clear();

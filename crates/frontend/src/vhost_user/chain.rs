@@ -30,6 +30,7 @@ pub(super) struct Chain {
     pub writable: ScatterList,
     /// A buffer is outside guest memory, or a readable one follows a writable one.
     pub is_malformed: bool,
+    pub descriptor_count: usize,
 }
 
 impl Chain {
@@ -46,6 +47,7 @@ impl Chain {
             let Some(descriptor) = table.read_descriptor(memory, index) else {
                 return Err(QueueError::DescriptorIndex(index));
             };
+            chain.descriptor_count += 1;
             let (address, length) = (descriptor.addr().0, descriptor.len());
             if descriptor.refers_to_indirect_table() {
                 if is_indirect {

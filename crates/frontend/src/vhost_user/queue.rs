@@ -57,6 +57,7 @@ pub struct Queue {
     /// The heads of the requests that an earlier connection took and did not complete.
     recovered_heads: std::vec::IntoIter<u16>,
     is_last_request_recovered: bool,
+    last_descriptor_count: usize,
     outstanding_count: usize,
     has_unpublished_completions: bool,
     /// The last interrupt may have been lost with a process or with an eventfd.
@@ -87,6 +88,7 @@ impl Queue {
             inflight,
             recovered_heads: recovered_heads.unwrap_or_default().into_iter(),
             is_last_request_recovered: false,
+            last_descriptor_count: 0,
             outstanding_count: 0,
             has_unpublished_completions: false,
             needs_interrupt: true,
@@ -106,6 +108,7 @@ impl Queue {
         let (chain, status) = Chain::read_descriptors(&self.memory, self.descriptors, head)?;
         let request = decode_request(&self.memory, &chain, self.is_write_through, allocator);
         self.memory.fault.check_accesses()?;
+        self.last_descriptor_count = chain.descriptor_count;
         self.outstanding_count += 1;
         let context = ReplyContext { head, output: chain.writable, status };
         match request {
@@ -116,6 +119,11 @@ impl Queue {
             Err(status) => self.push_status(&context, status, 0),
         }
         Ok(Some(GuestRequest::Answered))
+    }
+
+    /// The length of the chain of the latest request that was taken.
+    pub fn get_last_descriptor_count(&self) -> usize {
+        self.last_descriptor_count
     }
 
     #[inline]

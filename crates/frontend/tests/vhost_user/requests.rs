@@ -41,6 +41,8 @@ fn write_is_copied_from_any_framing_before_the_guest_can_change_it() {
     let status = (locate_status(0), 1, WRITABLE);
     guest.submit_chain(0, &[(start, 5, 0), (start + 5, 500, 0), (start + 505, 535, 0), status]);
     let (_, operation) = worker.take_only_request();
+    let descriptor_count = worker.0.run_turn(|queue| Ok(queue.get_last_descriptor_count()));
+    assert_eq!(descriptor_count.unwrap(), Some(4));
     guest.write_bytes(start, &[0; 1040]);
     assert_eq!(operation, Operation::Write { offset: 512, data: data.into(), is_durable: false });
 }

@@ -52,6 +52,13 @@ impl ReceiveBuffer {
         self.message_bytes = self.message_bytes.saturating_sub(length);
         if self.buffer.bytes.is_empty() {
             std::mem::take(&mut self.buffer).release();
+        } else if self.buffer.is_oversized()
+            && length > 0
+            && self.message_bytes == 0
+            && self.buffer.bytes.len() <= READ_BYTES
+        {
+            // The input that follows a large message must not keep that message's buffer.
+            self.replace_buffer(self.buffer.bytes.len());
         }
     }
 
@@ -75,9 +82,13 @@ impl ReceiveBuffer {
     fn reserve_spare(&mut self, spare_bytes: usize) {
         let capacity_bytes = self.buffer.bytes.len() + spare_bytes;
         if self.buffer.bytes.capacity() < capacity_bytes {
-            let old = std::mem::replace(&mut self.buffer, PooledBuffer::acquire(capacity_bytes));
-            self.buffer.bytes.extend_from_slice(&old.bytes);
-            old.release();
+            self.replace_buffer(capacity_bytes);
         }
+    }
+
+    fn replace_buffer(&mut self, capacity_bytes: usize) {
+        let old = std::mem::replace(&mut self.buffer, PooledBuffer::acquire(capacity_bytes));
+        self.buffer.bytes.extend_from_slice(&old.bytes);
+        old.release();
     }
 }

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use mio::Interest;
@@ -16,10 +16,14 @@ use pipevol_protocol::{BLOCK_SIZE, Operation};
 use super::connection_set::ConnectionHandle;
 use super::pipeline::{ClientInput, Pipeline};
 
-/// About what an NBD connection reads in one turn. Every request counts as at least one block.
+/// About what an NBD connection reads in one turn. See [`estimate_cost_bytes`].
 const MAX_BYTES_PER_TURN: usize = 256 << 10;
+/// Reading one descriptor takes about as long as copying this much.
+const DESCRIPTOR_COST_BYTES: usize = 256;
 /// A turn that copies more than this starts a [`CopyPause`].
 const LONG_TURN_BYTES: usize = 2 << 20;
+/// A turn that takes more than twice this was interrupted, as by a pause of the process.
+const MAX_COPY_PAUSE: Duration = Duration::from_millis(25);
 
 /// The instant before which no queue of a volume takes a request. One write is copied in one turn, so
 /// the other volumes of an event loop would otherwise wait for the largest write of each queue.
@@ -133,19 +137,29 @@ fn submit_requests(
         && pipeline.has_capacity(0)
         && let Some(request) = queue.take_request(&BufferPool(pipeline))?
     {
-        taken_bytes += match &request {
-            GuestRequest::Operation(_, Operation::Write { data, .. }) => data.len().max(BLOCK_SIZE),
-            _ => BLOCK_SIZE,
-        };
+        taken_bytes += estimate_cost_bytes(&request, queue.get_last_descriptor_count());
         if let GuestRequest::Operation(reply_context, operation) = request {
             // The guest adds requests during this loop, so an earlier instant could precede one.
             pipeline.submit_request(Instant::now(), reply_context, operation);
         }
     }
     if taken_bytes > LONG_TURN_BYTES {
-        *lock_mutex(pause) = Some(Instant::now() + started_at.elapsed() / 2);
+        *lock_mutex(pause) = Some(Instant::now() + get_copy_pause(started_at.elapsed()));
     }
     Ok(taken_bytes > 0)
+}
+
+/// Every request counts as at least one block.
+fn estimate_cost_bytes(request: &GuestRequest, descriptor_count: usize) -> usize {
+    let copied_bytes = match request {
+        GuestRequest::Operation(_, Operation::Write { data, .. }) => data.len(),
+        _ => 0,
+    };
+    copied_bytes.max(descriptor_count * DESCRIPTOR_COST_BYTES).max(BLOCK_SIZE)
+}
+
+fn get_copy_pause(turn_duration: Duration) -> Duration {
+    (turn_duration / 2).min(MAX_COPY_PAUSE)
 }
 
 struct BufferPool<'a>(&'a Pipeline<ReplyContext>);
@@ -157,5 +171,22 @@ impl PayloadAllocator for BufferPool<'_> {
 
     fn build_payload(&self, length: usize, fill: impl FnOnce(&mut BytesMut)) -> Bytes {
         fill_pooled_buffer(length, fill)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn longest_descriptor_chain_ends_a_turn_without_a_copy() {
+        assert_eq!(estimate_cost_bytes(&GuestRequest::Answered, 3), BLOCK_SIZE);
+        assert!(estimate_cost_bytes(&GuestRequest::Answered, 1024) >= MAX_BYTES_PER_TURN);
+    }
+
+    #[test]
+    fn copy_pause_stays_short_after_a_pause_of_the_process() {
+        assert_eq!(get_copy_pause(Duration::from_millis(10)), Duration::from_millis(5));
+        assert!(get_copy_pause(Duration::from_secs(60)) < Duration::from_millis(100));
     }
 }

@@ -1,10 +1,10 @@
 //! Clients and replicas that would make a node exceed its resources.
 
 use pipevol_bench::{BlockClient, Command, CommandKind};
-use pipevol_frontend::nbd::wire::CMD_READ;
+use pipevol_frontend::nbd::wire::{CMD_READ, CMD_WRITE};
 
 use crate::harness::*;
-use crate::nbd::RawClient;
+use crate::nbd::{RawClient, encode_request};
 
 pub const BUDGET_OPTIONS: &str = "overrides.controller.memory_budget_bytes = 67108864";
 
@@ -56,6 +56,26 @@ fn incomplete_large_write_is_closed_when_another_connection_needs_its_memory() {
     client.flush().unwrap();
     client.read_at(0, 4 * MIB as u32).unwrap();
     export.wait_for_close(socket);
+}
+
+#[test]
+fn input_after_a_large_write_does_not_keep_its_buffer() {
+    const WRITE_BYTES: u32 = 32 << 20;
+    let cluster = TestCluster::start_with_options(
+        "overrides.controller = { memory_budget_bytes = 67108864, event_loop_count = 1 }",
+    );
+    let uri = cluster.create_export(ExportKind::Unix).uri;
+    // The volume is smaller, so the write fails at once. The start of another request follows it.
+    let mut input = encode_request(CMD_WRITE, 0, 0, WRITE_BYTES);
+    input.extend(&encode_request(CMD_READ, 0, 0, 0)[..4]);
+    let initial_bytes = measure_memory_bytes(&cluster, "VmHWM:");
+    let mut clients = Vec::from_iter((0..12).map(|_| RawClient::connect(&uri)));
+    for client in &mut clients {
+        client.send_bytes(&input);
+        assert_ne!(client.receive_reply().1, 0);
+    }
+    let growth_bytes = measure_memory_bytes(&cluster, "VmHWM:") - initial_bytes;
+    assert!(growth_bytes < 128 * MIB, "the controller grew by {growth_bytes} bytes");
 }
 
 #[test]
