@@ -9,9 +9,9 @@ deleted the store, and a salvage found nothing.
 
 **Fix.** The order for a live volume needs a permit from a check. The permit ends with a disk fault, a lost session, a
 change of the members or of the leader, an unhealthy volume, or after two minutes. The node makes one attempt for each
-assignment, and abandons it if the disk delays its start by 5 s. The manager repeats a valid order.
+assignment. The manager repeats a valid order.
 
-A node that is paused with an order in its socket can still execute it late. Closing that needs a deadline that both clocks share.
+This left [a paused node](bug-paused-node-executes-old-deletion.md), which is fixed too.
 
 **Test.** `store_on_a_recovered_disk_is_kept_until_its_volume_is_healthy`, which fails without the permit.
 

@@ -6,8 +6,9 @@
 
 **Cause.** A regression of [the order's timeout](bug-old-deletion-order.md): each attempt spent it on writing the departure marker.
 
-**Fix.** A repeated attempt writes its marker after the deletion.
+**Fix.** At first, a repeated attempt wrote its marker after the deletion, about 10 s later. Now the timeout starts after the
+marker is written, with [the manager's confirmation](bug-paused-node-executes-old-deletion.md).
 
-**Test.** Only the finder's script, which needs root. There is no regression test.
+**Test.** `slow_write_of_the_marker_does_not_expire_a_confirmed_order` fails if the timeout starts before the marker.
 
-**Cost.** Such a disk deletes a store about 10 s later.
+**Cost.** None.

@@ -12,7 +12,6 @@ violation is a wrong read, but a replay ends at its first violation, so none rea
 |---|---|---|---|---|
 | Recreated segment | 586119783742 | Product bug | **Lost** | Code of 0.4.0 |
 | Withdrawn retirement | 475174371268 | Product bug | **Hidden** | A gap that 4c968e8 left |
-| Stale deletion order | 475174256147 | Product bug | A copy is never rebuilt | 21bcb19 |
 | Truncated log on a full disk | 475174283798 | Product bug | Volume unavailable | A gap that 7cce7cd left |
 | Abandoned metadata read | 475174342661 | Product bug | Needless eviction | Code of 0.4.0 |
 | Late acceptance of a loss | 475174260863 | Probably a checker gap | One block unreadable on the only member | 988cb02 |
@@ -52,18 +51,10 @@ unchanged specification also needs a new check before its store is deleted.
 
 **Not established.** Whether disk 3 would have been used for a repair or deleted, and whether a client had flushed that version.
 
-## Stale deletion order
 
-**Replay.** A cut delays the order to delete the store on replica-1. Meanwhile another member retires. The node deletes the store and
-reports that at 1.303 s, but never gets new assignments. When the count rises, the volume is placed there again, and the node closes
-every connection for 150 s (`permits_replica`). The status calls it unreachable.
 
-**Cause.** The change of members voids the permit, so `list_deletions` (`manager/src/rules/tombstones.rs`) omits the order without a
-notification. `manager/src/rules/disks.rs` then compares two empty lists, and `order_deletion_if_safe` returns early for an absent store.
 
-**Fix to try.** Notify the node when the store of a tombstone with `is_ordered` disappears, and in `remove_tombstone`.
 
-**Not established.** That a restart of the node ends it. Any new assignments for that node should.
 
 ## Truncated log on a full disk
 

@@ -155,6 +155,20 @@ impl NodeAgent {
         self.shared.is_registered.load(Ordering::Relaxed)
     }
 
+    /// Whether the leader still gives `order`, at some time during this call.
+    pub async fn confirm_deletion(
+        &self,
+        order: &ReplicaDeletion,
+        response_timeout: Duration,
+    ) -> bool {
+        let transport = self.shared.transport.restrict_to_leader();
+        let path = "agent/confirm-deletion";
+        let result = self.shared.post_json_with(&transport, path, order, response_timeout).await;
+        result
+            .inspect_err(|error| tracing::debug!(%error, "cannot confirm a deletion"))
+            .unwrap_or(false)
+    }
+
     /// Tries each manager at most once. `None` means that the commit may or may not take effect.
     pub async fn commit_membership(&self, request: &CommitRequest) -> Option<CommitReply> {
         let _permit = self.shared.commit_permits.acquire().await;

@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use pipevol_api::{ReplicaDeletion, VolumeMarker};
+use pipevol_api::{ApiError, NodeIdentity, ReplicaDeletion, VolumeMarker};
 use pipevol_protocol::{DiskId, Epoch, VolumeId};
 
 use super::Manager;
@@ -84,6 +84,10 @@ impl Manager {
     pub(super) fn remove_tombstone(&mut self, disk: DiskId, volume: VolumeId) {
         if let Some(tombstone) = self.tombstones.remove(&(disk, volume)) {
             self.write_queue.delete_record(&tombstone.record);
+            // The node refuses every link to this replica until it has assignments without the order.
+            if tombstone.record.was_ordered {
+                self.notify_node(&self.disks[&disk].record.node.clone());
+            }
         }
     }
 
@@ -134,6 +138,20 @@ impl Manager {
                 ReplicaDeletion { disk, volume, marker }
             })
             .collect()
+    }
+
+    /// Whether the node may execute `order` now.
+    pub fn confirm_deletion(
+        &mut self,
+        identity: &NodeIdentity,
+        order: &ReplicaDeletion,
+    ) -> Result<bool, ApiError> {
+        self.get_session_id(identity)?;
+        // A deposed leader does not know of later failures.
+        self.write_queue.start_group();
+        self.write_queue.require_transaction();
+        let orders = self.list_deletions(&self.nodes[&identity.name]);
+        Ok(orders.iter().any(|other| (other.disk, other.volume) == (order.disk, order.volume)))
     }
 
     /// A faulty disk deletes nothing, so no drain waits for its stores.

@@ -6,7 +6,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use pipevol_api::{
     ASSIGNMENTS_POLL_WAIT, ApiError, Assignments, AssignmentsVersion, CommitReply, ErrorCode,
-    Grant, Heartbeat, Registration,
+    Grant, Heartbeat, Registration, ReplicaDeletion,
 };
 use pipevol_protocol::{CommitOutcome, CommitRequest};
 
@@ -21,6 +21,7 @@ pub fn build_router() -> Router<Arc<Server>> {
         .route("/v1/agent/heartbeat", post(receive_heartbeat))
         .route("/v1/agent/assignments", post(poll_assignments))
         .route("/v1/agent/commit", post(commit_membership))
+        .route("/v1/agent/confirm-deletion", post(confirm_deletion))
         .route("/v1/agent/join", post(join_node))
         .route("/v1/agent/renew", post(renew_certificate))
 }
@@ -57,6 +58,13 @@ async fn commit_membership(
         _ => None,
     };
     Ok(Json(CommitReply { outcome, grant }))
+}
+
+async fn confirm_deletion(
+    NodeCall { term, identity, .. }: NodeCall,
+    Input(order): Input<ReplicaDeletion>,
+) -> Reply<bool> {
+    Ok(Json(term.call_rules(|rules, _| rules.confirm_deletion(&identity, &order)).await?))
 }
 
 async fn poll_assignments(

@@ -1,6 +1,7 @@
 //! Executes a manager's orders to delete replicas.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,8 +12,8 @@ use tokio::task::JoinSet;
 use super::disk_monitor::DiskMonitor;
 use super::run_blocking;
 
-/// An order for a live volume expires if a hung disk delays the start of its execution for this long.
-const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The manager's confirmation of an order for a live volume is valid for this long after it was requested.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn is_volume_live(order: &ReplicaDeletion) -> bool {
     matches!(order.marker, Some(VolumeMarker::Departure(_)))
@@ -21,8 +22,6 @@ pub(super) fn is_volume_live(order: &ReplicaDeletion) -> bool {
 #[derive(Default)]
 pub(super) struct RunningDeletions {
     orders: BTreeSet<(DiskId, VolumeId)>,
-    /// The replicas whose last attempt did not delete them.
-    attempted_replicas: BTreeSet<(DiskId, VolumeId)>,
     /// Each returns its replica, and whether that is deleted.
     tasks: JoinSet<((DiskId, VolumeId), bool)>,
 }
@@ -46,12 +45,9 @@ impl RunningDeletions {
     ) {
         let replica = (order.disk, order.volume);
         self.orders.insert(replica);
-        let deadline = is_volume_live(&order).then(|| Instant::now() + ORDER_TIMEOUT);
-        // A slow disk would spend each order's time on the marker, which the earlier attempt has written.
-        let defers_marker = deadline.is_some() && !self.attempted_replicas.insert(replica);
         self.tasks.spawn(async move {
             shutdown.await;
-            (replica, delete_replica(monitor, order, deadline, defers_marker, agent).await)
+            (replica, delete_replica(monitor, order, agent).await)
         });
     }
 
@@ -63,9 +59,6 @@ impl RunningDeletions {
         };
         let (replica, is_deleted) = result.expect("a deletion task panicked");
         self.orders.remove(&replica);
-        if is_deleted {
-            self.attempted_replicas.remove(&replica);
-        }
         is_deleted.then_some(replica)
     }
 
@@ -79,34 +72,18 @@ impl RunningDeletions {
 async fn delete_replica(
     monitor: Arc<DiskMonitor>,
     order: ReplicaDeletion,
-    deadline: Option<Instant>,
-    defers_marker: bool,
     agent: NodeAgent,
 ) -> bool {
-    let ReplicaDeletion { volume, marker, .. } = order;
+    let volume = order.volume;
     let Some(_locks) = monitor.directory_locks.try_lock_for_deletion(volume) else {
         tracing::info!(%volume, "deferred a deletion until the clone has been created");
         return false;
     };
-    let (disk, reporter) = (monitor.clone(), agent.clone());
-    let deleted = run_blocking(move || {
-        let store_marker =
-            |marker: &_| disk.directory.markers.store_marker(volume, marker, &reporter);
-        let unstored_marker = marker.filter(|marker| defers_marker || !store_marker(marker));
-        if deadline.is_some_and(|deadline| deadline < Instant::now()) {
-            tracing::info!(%volume, "a deletion order expired, and waits for the manager to repeat it");
-            return Ok(false);
-        }
-        disk.directory.witnesses.delete_volume(volume)?;
-        disk.directory.disk.delete_volume(volume)?;
-        disk.space_budget.record_unlink();
-        // A full disk has room for the marker now.
-        unstored_marker.as_ref().map(store_marker);
-        disk.refresh_report(&reporter).map(|()| true)
-    });
-    let result = deleted.await;
+    let result = execute_order(monitor.clone(), order, agent.clone()).await;
     match &result {
-        Ok(false) => {}
+        Ok(false) => {
+            tracing::info!(%volume, "kept a replica, because the manager has not confirmed its deletion")
+        }
         Ok(true) => tracing::info!(%volume, disk = %monitor.directory.id, "deleted a replica"),
         Err(error) => {
             monitor.report_error(
@@ -119,4 +96,42 @@ async fn delete_replica(
     // Stores that were full can continue.
     monitor.request_measurement();
     result.unwrap_or(false)
+}
+
+/// An order can wait for any time in a socket or behind a slow disk, while a live volume loses its members.
+/// So the manager confirms it after every wait that precedes the deletion.
+async fn execute_order(
+    monitor: Arc<DiskMonitor>,
+    order: ReplicaDeletion,
+    agent: NodeAgent,
+) -> io::Result<bool> {
+    let volume = order.volume;
+    let store_marker = {
+        let (monitor, agent, marker) = (monitor.clone(), agent.clone(), order.marker.clone());
+        move || {
+            marker.is_none_or(|marker| {
+                monitor.directory.markers.store_marker(volume, &marker, &agent)
+            })
+        }
+    };
+    let first_attempt = store_marker.clone();
+    let has_marker = run_blocking(move || Ok(first_attempt())).await?;
+    let deadline = is_volume_live(&order).then(|| Instant::now() + CONFIRMATION_TIMEOUT);
+    if deadline.is_some() && !agent.confirm_deletion(&order, CONFIRMATION_TIMEOUT).await {
+        return Ok(false);
+    }
+    run_blocking(move || {
+        if deadline.is_some_and(|deadline| deadline < Instant::now()) {
+            return Ok(false);
+        }
+        monitor.directory.witnesses.delete_volume(volume)?;
+        monitor.directory.disk.delete_volume(volume)?;
+        monitor.space_budget.record_unlink();
+        // A full disk has room for the marker now.
+        if !has_marker {
+            store_marker();
+        }
+        monitor.refresh_report(&agent).map(|()| true)
+    })
+    .await
 }

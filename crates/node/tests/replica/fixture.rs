@@ -1,6 +1,8 @@
 //! A replica daemon between a scripted manager and a scripted controller.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::routing::post;
@@ -28,6 +30,8 @@ pub struct Fixture {
     pub authority: CertificateAuthority,
     assignments: watch::Sender<Assignments>,
     report: watch::Sender<NodeReport>,
+    /// The manager's answer when the daemon asks it to confirm a deletion.
+    pub confirms_deletions: Arc<AtomicBool>,
     daemon: Option<(oneshot::Sender<()>, DaemonHandle)>,
     controller_loops: EventLoopPool,
     /// Bound without listening, so that no other test gets the daemon's port.
@@ -61,13 +65,15 @@ impl Fixture {
         let mut config = ReplicaConfig::new(node, cluster, data_dirs);
         config.witness_dir = Some(directories[0].path().join("witness"));
         config.event_loop_count = Some(2);
-        let (assignments, report) = Default::default();
-        tokio::spawn(axum::serve(manager, build_manager(&assignments, &report)).into_future());
+        let (assignments, report, confirms_deletions) = Default::default();
+        let router = build_manager(&assignments, &report, &confirms_deletions);
+        tokio::spawn(axum::serve(manager, router).into_future());
         Self {
             config,
             authority,
             assignments,
             report,
+            confirms_deletions,
             daemon: None,
             controller_loops: EventLoopPool::new(Some(1)),
             _port_reservation: reservation,
@@ -156,7 +162,11 @@ pub fn issue_credential(
 fn build_manager(
     assignments: &watch::Sender<Assignments>,
     report: &watch::Sender<NodeReport>,
+    confirms_deletions: &Arc<AtomicBool>,
 ) -> Router {
+    let is_confirmed = confirms_deletions.clone();
+    let confirm_deletion =
+        move |_: String| async move { Json(is_confirmed.load(Ordering::Relaxed)) };
     let (mut assignments, report) = (assignments.subscribe(), report.clone());
     let handle_heartbeat = move |Json(heartbeat): Json<Heartbeat>| async move {
         if let Some(latest) = heartbeat.report {
@@ -171,6 +181,7 @@ fn build_manager(
         .route("/v1/agent/register", post(|_: String| async { Json(()) }))
         .route("/v1/agent/heartbeat", post(handle_heartbeat))
         .route("/v1/agent/assignments", post(handle_poll))
+        .route("/v1/agent/confirm-deletion", post(confirm_deletion))
 }
 
 pub struct TestLink {

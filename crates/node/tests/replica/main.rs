@@ -1,5 +1,6 @@
 //! Tests of the replica daemon, with real sockets and files.
 
+mod deletion_orders;
 mod fixture;
 
 use std::fs;
