@@ -1,9 +1,14 @@
-# A removed replica is still reported as kept
+# A removed replica was still reported as kept
 
 **Found by** a model that tested the fixes and did not write them.
 
 **Symptom.** After `node remove`, a healthy volume still advises a salvage from that replica (2 of 2 runs).
 
-**Cause.** By reading, the record of its lost writes is removed only while the replica is still placed.
+**Cause.** The status reported each record of lost writes, although only a placed replica can clear its record.
 
-**Open.** No fix was attempted, and there is no test yet.
+**Fix.** The status omits a replica that is not placed, or whose disk is lost. The record stays, so that the replica is
+protected again if its disk returns.
+
+**Test.** `replica_on_a_removed_node_is_not_reported_as_kept` fails without that condition.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# A newer replica that returns after a salvage is overwritten
+# A newer replica that returns after a salvage was overwritten
 
 **Found by** a model that tested the documented caveats and did not write the code.
 
@@ -7,7 +7,17 @@ returned and was rebuilt, which erased the flushed writes that the salvage had g
 
 **Cause.** The salvage starts a new history, and a rebuild makes every other replica equal to it.
 
-**Open.** No fix was attempted. The operator has accepted the loss, but the replica could be kept until a second command
-releases it.
+**Fix.** The commit that ends a salvage lists every replica that it did not select. When one opens, the controller counts its
+mutations after the last position that it shares with the volume. If there are any, the replica is kept, as after
+[a restore of its peers](bug-restored-replicas-serve-old-data.md), until a second salvage or `volume accept-loss`. The export
+does not fail again. The recorded flush position was no basis for the count: it lags by up to 1 s, and says nothing about an
+epoch that the salvage's source has missed.
 
-**Test.** `scripts/known_bugs/salvage_overwrites_newer_replica.py` is expected to fail.
+**Tests.** `second_salvage_returns_the_writes_that_the_first_has_given_up` and
+`salvage_keeps_an_evicted_replica_only_if_it_is_newer_than_the_source` fail without the list.
+
+**Cost.** Without a spare node, the volume stays degraded until the operator decides, and its writes wait below
+`--min-replicas`. A replica is also kept if its extra writes were never flushed. The membership gains an optional field.
+
+**Limit.** A replica is overwritten if it first returns more than 32 takeovers after its last write, because the membership's
+history no longer tells it from one whose loss a recovery has accepted.

@@ -101,11 +101,33 @@ pub struct UnreachedMember {
     pub disk: DiskId,
     /// Not zero once it has returned with flushed mutations that the volume lacks.
     pub lost_write_count: u64,
+    /// A salvage has continued without it. Then every mutation that the volume lacks counts, flushed or not, and
+    /// its return fails no export, because the salvage has reported that loss.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub predates_salvage: bool,
+}
+
+impl UnreachedMember {
+    pub fn new(disk: DiskId) -> Self {
+        Self { disk, lost_write_count: 0, predates_salvage: false }
+    }
 }
 
 impl Membership {
     pub fn find_unreached_member(&self, disk: DiskId) -> Option<UnreachedMember> {
         self.unreached_members.iter().copied().find(|member| member.disk == disk)
+    }
+
+    /// Lists the `replicas` that a salvage has not selected, so that each is compared before it is overwritten.
+    pub fn record_salvaged_replicas(&mut self, replicas: impl Iterator<Item = DiskId>) {
+        for disk in replicas {
+            if !self.healthy_set.contains(&disk) && self.find_unreached_member(disk).is_none() {
+                self.unreached_members.push(UnreachedMember::new(disk));
+            }
+        }
+        self.unreached_members
+            .drain(..self.unreached_members.len().saturating_sub(MAX_HISTORY_LENGTH));
+        self.unreached_members.iter_mut().for_each(|member| member.predates_salvage = true);
     }
 
     pub fn for_new_volume(healthy_set: Vec<DiskId>) -> Self {

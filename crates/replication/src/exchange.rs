@@ -292,6 +292,8 @@ pub(crate) struct OpenedSummary {
     pub has_acknowledged_writes: bool,
     /// The flushed mutations that the store has, and the served history lacks.
     pub lost_write_count: u64,
+    /// Its mutations that the history of a serving volume lacks, whether or not they were flushed.
+    pub unshared_write_count: u64,
     pub continuity: Continuity,
 }
 

@@ -33,6 +33,20 @@ pub(crate) fn count_omitted_mutations(lineage: &Lineage, flushed: Position) -> u
     end.map_or(0, |end| flushed.sequence.0.saturating_sub(end.sequence.0))
 }
 
+/// The mutations of `state` after the last position that it shares with the ended epochs of `lineage`.
+pub(crate) fn count_unshared_mutations(lineage: &Lineage, state: &ShardState) -> u64 {
+    let shared = list_history(state)
+        .into_iter()
+        .rev()
+        .find_map(|position| find_shared_position(&lineage.epoch_ends, position));
+    get_rank(state).sequence.0.saturating_sub(shared.unwrap_or_default().sequence.0)
+}
+
+/// The last position of the epoch of `position` that is not after it, and that `history` includes.
+fn find_shared_position(history: &[Position], position: Position) -> Option<Position> {
+    history.iter().find(|end| end.epoch == position.epoch).map(|end| position.min(*end))
+}
+
 /// The lineage of an epoch that starts from the contents of `source`.
 pub(crate) fn derive_lineage(source: &ShardState) -> Lineage {
     let mut epoch_ends = list_history(source);
@@ -44,9 +58,7 @@ pub(crate) fn derive_lineage(source: &ShardState) -> Lineage {
 /// the two share.
 pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage {
     let source_history = list_history(source);
-    let find_shared = |position: Position| {
-        source_history.iter().find(|end| end.epoch == position.epoch).map(|end| position.min(*end))
-    };
+    let find_shared = |position| find_shared_position(&source_history, position);
     let mut epoch_ends = list_history(target);
     let base = epoch_ends.iter().rev().find_map(|end| find_shared(*end));
     epoch_ends.retain(|end| base.is_some_and(|base| end.epoch < base.epoch));

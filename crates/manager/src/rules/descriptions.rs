@@ -200,7 +200,8 @@ impl Manager {
         };
         if record.has_failed_export() && volume.is_available() {
             let mut members = record.membership.unreached_members.iter();
-            let has_lost_flush = members.any(|member| member.lost_write_count > 0);
+            let has_lost_flush =
+                members.any(|member| member.lost_write_count > 0 && !member.predates_salvage);
             let retention = volume.describe_retention().filter(|_| has_lost_flush);
             return retention.unwrap_or_else(|| record.describe_failed_export());
         }

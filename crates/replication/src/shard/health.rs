@@ -19,7 +19,9 @@ use super::{Phase, ShardController};
 use crate::exchange::{
     AttemptStep, Failure, LinkId, OpenedSummary, PeerStatus, Report, ShardStatus,
 };
-use crate::lineage::{count_omitted_mutations, get_rank, take_flushed_position};
+use crate::lineage::{
+    count_omitted_mutations, count_unshared_mutations, get_rank, take_flushed_position,
+};
 use crate::timing::{
     ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, BLOCKED_CHANGE_TIMEOUT, CANDIDATE_PING_INTERVAL,
     DEAD_TIMEOUT, DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL,
@@ -47,6 +49,7 @@ impl ShardController {
         let Some(link) = &mut peer.link else { return Ok(()) };
         link.is_open = true;
         if peer.role == Role::Candidate {
+            let unshared_write_count = count_unshared_mutations(&self.lineage, &state);
             peer.opened_state = Some(state);
             // A slow open is no pause of the member that this candidate becomes.
             peer.detector = FailureDetector::default();
@@ -62,6 +65,7 @@ impl ShardController {
                 lacks_released_writes: rank < self.durability.released(),
                 lost_write_count: flushed
                     .map_or(0, |flushed| count_omitted_mutations(&self.lineage, flushed)),
+                unshared_write_count,
                 has_acknowledged_writes: self.durability.is_covered_by(rank),
                 continuity,
             };

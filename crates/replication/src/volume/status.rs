@@ -222,6 +222,9 @@ impl VolumeController {
             _ if self.context.has_unrecorded_stamp(replica.disk) => {
                 format!("the replica on {node} is kept unchanged, because {RECOVERY_ADVICE}")
             }
+            _ if self.has_lost_writes(replica.disk) => {
+                format!("the replica on {node} is not overwritten")
+            }
             (Some(stage), _) if stage >= Stage::Rebuilding => format!("{node} is rebuilding"),
             _ if self
                 .context

@@ -513,7 +513,9 @@ impl Takeover {
             }
             membership.awaited_replicas.clear();
             if self.salvage_count.is_some() {
-                membership.unreached_members.clear();
+                membership.record_salvaged_replicas(
+                    context.spec.replicas.iter().map(|replica| replica.disk),
+                );
             }
             membership.salvage_count = membership.salvage_count.max(salvage_count);
             membership.min_export = membership.min_export.max(min_export.unwrap_or_default());
@@ -662,7 +664,7 @@ fn propose_healthy_set(
             tracker.last_failure = Some(get_failure(disk));
         } else {
             tracing::debug!("takeover evicts an unreached or empty member");
-            unreached.push(UnreachedMember { disk: *disk, lost_write_count: 0 });
+            unreached.push(UnreachedMember::new(*disk));
         }
     }
     context.committer.propose(now, |membership| {

@@ -1,10 +1,11 @@
 //! Checks a replica that a takeover has left out. If the members that it reached were restored together with
 //! their memory, this replica is the only evidence of that, and has the only copy of flushed writes.
+//! A replica that a salvage has left out is kept in the same way, for a second salvage.
 
 use std::time::Instant;
 
 use pipevol_protocol::{
-    BlockLoss, Membership, ReplicaDirective, ReplicaSpec, Retention, UnreachedMember,
+    BlockLoss, DiskId, Membership, ReplicaDirective, ReplicaSpec, Retention, UnreachedMember,
     VolumeEventKind,
 };
 
@@ -29,7 +30,11 @@ impl VolumeController {
             // A recovery whose loss an operator has accepted clears the history.
             (None, Some(attempt)) => (attempt.stores.iter().flatten())
                 .filter(|store| membership.history.iter().any(|end| end.epoch == store.rank.epoch))
-                .fold(0, |count, store| store.lost_write_count.saturating_add(count)),
+                .map(|store| match member.predates_salvage {
+                    true => store.unshared_write_count,
+                    false => store.lost_write_count,
+                })
+                .fold(0, u64::saturating_add),
             (None, None) if replica.directive == ReplicaDirective::Retiring => {
                 self.open_target(now, replica);
                 return true;
@@ -37,13 +42,17 @@ impl VolumeController {
             (None, None) => return false,
         };
         if self.context.committer.is_idle() && self.context.check_spec_is_current(now) {
-            let min_export = self.context.get_failing_min_export();
+            let min_export =
+                (!member.predates_salvage).then(|| self.context.get_failing_min_export());
             self.propose_change(now, |membership| {
                 membership.unreached_members.retain(|member| member.disk != disk);
                 if lost_write_count > 0 {
                     tracing::debug!("replica returns with flushed writes that the volume lacks");
-                    membership.unreached_members.push(UnreachedMember { disk, lost_write_count });
-                    membership.min_export = membership.min_export.max(min_export);
+                    membership
+                        .unreached_members
+                        .push(UnreachedMember { lost_write_count, ..member });
+                    membership.min_export =
+                        membership.min_export.max(min_export.unwrap_or_default());
                 }
             });
         }
@@ -58,23 +67,38 @@ impl VolumeController {
     pub(super) fn report_lost_writes(&mut self, previous: &Membership) {
         let members = self.context.committer.membership.unreached_members.iter();
         let mut changed = members.filter(|member| !previous.unreached_members.contains(member));
-        if let Some(Retention { reason, .. }) =
-            changed.find_map(|member| self.build_retention(member))
-        {
-            let message = format!(
-                "{reason}; the export fails every request, so stop its client and see `pipevol volume show`"
-            );
-            self.context.emit_event(VolumeEventKind::DataLost, message);
-        }
+        let retention = changed.find_map(|member| Some((*member, self.build_retention(member)?)));
+        let Some((member, Retention { reason, .. })) = retention else { return };
+        let (kind, advice) = match member.predates_salvage {
+            true => (VolumeEventKind::RebuildFailed, "see"),
+            false => (
+                VolumeEventKind::DataLost,
+                "the export fails every request, so stop its client and see",
+            ),
+        };
+        self.context.emit_event(kind, format!("{reason}; {advice} `pipevol volume show`"));
     }
 
+    /// The record of a replica on a removed disk stays, but applies only if that disk returns.
     fn build_retention(&self, member: &UnreachedMember) -> Option<Retention> {
         let loss = to_loss(member)?;
+        let replica = self
+            .context
+            .find_replica(member.disk)
+            .filter(|replica| !replica.directive.is_lost())?;
+        let writes = match member.predates_salvage {
+            true => "writes that a salvage has given up",
+            false => "flushed writes that the others have lost",
+        };
         let reason = format!(
-            "the replica on {} is kept, because it has {} flushed writes that the others have lost",
-            self.context.get_node_name(member.disk),
-            loss.block_count
+            "the replica on {} is kept, because it has {} {writes}",
+            replica.node, loss.block_count
         );
         Some(Retention { disks: vec![member.disk], loss: Some(loss), reason })
+    }
+
+    pub(super) fn has_lost_writes(&self, disk: DiskId) -> bool {
+        let member = self.context.committer.membership.find_unreached_member(disk);
+        member.is_some_and(|member| self.build_retention(&member).is_some())
     }
 }

@@ -322,10 +322,14 @@ impl Cluster {
         let inspector = build_inspector(&self.replicas, &self.context.config);
         let find_loss = |volume| {
             let loss = self.get_volume_status(volume)?.retention?.loss?;
-            let members = self.get_membership(volume).healthy_set;
+            let membership = self.get_membership(volume);
+            let is_salvaged = membership.unreached_members.iter().any(|member| {
+                member.predates_salvage && member.lost_write_count == loss.block_count
+            });
             let mut keys = observations.iter_shards(volume);
-            keys.any(|key| inspector.has_block_without_copy(&members, key))
-                .then_some((volume, loss.block_count))
+            ((is_salvaged && loss.offsets.is_empty())
+                || keys.any(|key| inspector.has_block_without_copy(&membership.healthy_set, key)))
+            .then_some((volume, loss.block_count))
         };
         observations.list_volumes().into_iter().filter_map(find_loss).collect()
     }

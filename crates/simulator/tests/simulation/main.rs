@@ -10,6 +10,7 @@ mod failed_exports;
 mod fencing;
 mod full_disks;
 mod intermittent_faults;
+mod kept_replicas;
 mod late_evictions;
 mod lost_marks;
 mod old_metadata;

@@ -1,0 +1,103 @@
+//! A replica that returns with writes that a salvage has given up is kept until an operator decides.
+
+use pipevol_api::VolumeInfo;
+use pipevol_manager::rules::{NodeAction, VolumeAction};
+use pipevol_protocol::VolumeState;
+
+use crate::erasure::{build_acceptance, get_retention, start_volume};
+use crate::support::*;
+
+fn salvage_volume(simulation: &mut Simulation) -> CheckResult {
+    simulation.run_for(10 * SECOND)?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    simulation.restore_export(VOLUME)
+}
+
+pub fn describe_volume(simulation: &mut Simulation) -> VolumeInfo {
+    simulation.cluster.call_manager(|manager, _| manager.get_volume("volume-1")).unwrap().unwrap()
+}
+
+/// Salvages from replica 1, after which replica 0 returns with a newer write of block 0. With
+/// `restarts_controller`, that write is in an epoch that replica 1 has missed. Also returns both versions.
+fn return_after_salvage(
+    replica_node_count: usize,
+    restarts_controller: bool,
+) -> CheckResult<(Simulation, [Vec<u8>; 2])> {
+    let mut simulation = start_volume(2, replica_node_count)?;
+    let old = write_durable_block(&mut simulation)?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.wait_for_members(&REPLICAS[..1])?;
+    if restarts_controller {
+        simulation.cluster.kill_node(CONTROLLER)?;
+        simulation.cluster.start_node(CONTROLLER);
+    }
+    let new = write_durable_block(&mut simulation)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.cluster.start_node(REPLICAS[1]);
+    salvage_volume(&mut simulation)?;
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.run_for(100 * SECOND)?;
+    Ok((simulation, [old, new]))
+}
+
+#[test]
+fn second_salvage_returns_the_writes_that_the_first_has_given_up() -> CheckResult {
+    for (replica_node_count, restarts_controller) in [(2, false), (2, true), (3, false)] {
+        let (mut simulation, [old, new]) =
+            return_after_salvage(replica_node_count, restarts_controller)?;
+        assert!(simulation.read_block(0)? == old);
+        let reason = describe_volume(&mut simulation).reason.unwrap_or_default();
+        assert!(reason.contains("a salvage has given up"), "{reason}");
+        for node in simulation.cluster.list_member_nodes(VOLUME) {
+            simulation.cluster.kill_node(node)?;
+        }
+        salvage_volume(&mut simulation)?;
+        assert!(simulation.read_block(0)? == new);
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn replica_from_before_a_salvage_is_rebuilt_once_its_loss_is_accepted() -> CheckResult {
+    let (mut simulation, [old, _]) = return_after_salvage(2, false)?;
+    let loss = get_retention(&simulation).loss.unwrap();
+    simulation.execute_command(build_acceptance(loss.block_count))?;
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    simulation.reduce_members(&REPLICAS[..1])?;
+    assert!(simulation.read_block(0)? == old);
+    Ok(())
+}
+
+#[test]
+fn salvage_keeps_an_evicted_replica_only_if_it_is_newer_than_the_source() -> CheckResult {
+    for (source, other, is_kept) in [(2, 1, true), (1, 2, false)] {
+        let mut simulation = start_volume(3, 3)?;
+        for index in [2, 1, 0] {
+            write_durable_block(&mut simulation)?;
+            simulation.cluster.kill_node(REPLICAS[index])?;
+        }
+        simulation.cluster.start_node(REPLICAS[source]);
+        salvage_volume(&mut simulation)?;
+        simulation.cluster.start_node(REPLICAS[other]);
+        simulation.run_for(30 * SECOND)?;
+        assert_eq!(
+            simulation.cluster.list_member_nodes(VOLUME).contains(&REPLICAS[other]),
+            !is_kept
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn replica_on_a_removed_node_is_not_reported_as_kept() -> CheckResult {
+    let (mut simulation, _) = return_after_salvage(3, false)?;
+    assert_eq!(get_retention(&simulation).disks, [simulation.cluster.get_disk(REPLICAS[0]).id]);
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.run_for(10 * SECOND)?;
+    simulation.execute_command(AdminRequest::Node(REPLICAS[0], NodeAction::Remove))?;
+    simulation.run_for(10 * SECOND)?;
+    let VolumeInfo { state, reason, .. } = describe_volume(&mut simulation);
+    assert_eq!((state, reason), (VolumeState::Healthy, None));
+    Ok(())
+}
