@@ -205,6 +205,8 @@ pub(crate) enum Check {
     Verify(u64),
     /// Repairs what it can, before a copy is erased.
     BeforeErasure(u64),
+    /// Finds the blocks that a clone would lack, and changes nothing.
+    BeforeClone(u64),
 }
 
 #[derive(Clone, Debug, Default)]

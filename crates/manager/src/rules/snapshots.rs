@@ -60,16 +60,22 @@ impl VolumeRecord {
         )))
     }
 
-    /// Fails if the latest intent that failed was a clone that lacked space.
-    fn require_clone_space(&self, clone_name: &str) -> Result<(), ApiError> {
-        if self.membership.no_space_intent != Some(self.membership.failed_intent) {
-            return Ok(());
+    /// Why `intent`, a clone of a snapshot that the replicas have, has failed.
+    fn describe_clone_refusal(&self, intent: IntentId) -> Option<String> {
+        let name = &self.name;
+        if self.membership.no_space_intent == Some(intent) {
+            return Some(format!(
+                "a disk of volume {name} has no free space; free some and clone again; \
+                 `pipevol node delete-orphans` deletes what the attempt has left"
+            ));
         }
-        Err(ErrorCode::FailedPrecondition.with_message(format!(
-            "volume {clone_name} was not created, because a disk of volume {} has no free space; \
-             free some and clone again; `pipevol node delete-orphans` deletes what the attempt has left",
-            self.name
-        )))
+        (self.membership.lost_block_intent == Some(intent)).then(|| {
+            format!(
+                "volume {name} has unreadable blocks that its stale replica may restore, but not in a \
+                 clone; start that replica's node or remove it, and clone again once \
+                 `pipevol volume show {name}` lists no stale replica"
+            )
+        })
     }
 
     fn set_snapshot_lost(&mut self, id: SnapshotId, is_lost: bool) {
@@ -174,7 +180,13 @@ impl Manager {
                 if !self.volume_ids.contains_key(clone_name) {
                     let record = &volume?.record;
                     record.require_not_lost(name)?;
-                    record.require_clone_space(clone_name)?;
+                    if let Some(cause) =
+                        record.describe_clone_refusal(record.membership.failed_intent)
+                    {
+                        let message =
+                            format!("volume {clone_name} was not created, because {cause}");
+                        return Err(ErrorCode::FailedPrecondition.with_message(message));
+                    }
                 }
                 self.get_creation_outcome(now, clone_name)
             }
@@ -198,9 +210,9 @@ impl Manager {
     fn apply_intent(&mut self, now: Instant, id: VolumeId, intent: Intent, epoch: Epoch) {
         let time_ms = self.get_unix_time_ms(now);
         let has_failed = self.volumes[&id].record.membership.failed_intent == intent.id;
-        let lacks_space = self.volumes[&id].record.membership.no_space_intent == Some(intent.id);
+        let is_refused_clone = self.volumes[&id].record.describe_clone_refusal(intent.id).is_some();
         self.update_volume(id, |record| match intent.action {
-            _ if lacks_space => {}
+            _ if is_refused_clone => {}
             IntentAction::ChangeCatalog(CreateSnapshot(refused)) if has_failed => {
                 record.snapshots.retain(|snapshot| snapshot.id != refused);
             }
@@ -225,9 +237,9 @@ impl Manager {
         self.notify_controller(id);
         if let IntentAction::Clone { volume: clone, .. } = intent.action {
             let record = self.volumes.get(&clone).map(|volume| &volume.record);
-            // A clone that was recovered before its source is complete, and needs no space.
+            // A clone that was recovered before its source is complete, and needs neither space nor blocks.
             if has_failed
-                && record.is_some_and(|record| !lacks_space || record.clone_source.is_some())
+                && record.is_some_and(|record| !is_refused_clone || record.clone_source.is_some())
             {
                 // If this record is old, the clone exists and has data, so its stores stay.
                 self.remove_volume(clone);

@@ -117,7 +117,7 @@ impl JobTable {
 
     pub fn start_check(&mut self, now: Instant, check: Check) {
         let (mode, chunk_interval) = match check {
-            Check::Verify(_) => (Mode::Verify, Duration::ZERO),
+            Check::Verify(_) | Check::BeforeClone(_) => (Mode::Verify, Duration::ZERO),
             Check::BeforeErasure(_) => (Mode::Repair, URGENT_SCRUB_INTERVAL),
         };
         self.start_traversal(

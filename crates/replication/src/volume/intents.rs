@@ -5,6 +5,7 @@ use std::time::Instant;
 use pipevol_protocol::{CatalogChange, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT};
 
 use super::attempt::Stage;
+use super::clone_guard::CloneVerdict;
 use super::{Phase, VolumeController};
 use crate::exchange::{Command, ShardStatus};
 
@@ -21,6 +22,7 @@ enum NextStep {
 
 pub(super) struct RunningIntent {
     pub id: IntentId,
+    is_clone: bool,
     next_step: NextStep,
     pub sequenced_count: u16,
     pub durable_count: u16,
@@ -40,7 +42,7 @@ impl VolumeController {
                 self.start_intent(now, intent);
             }
             (Some(intent), _) if intent.durable_count == self.context.spec.shard_count => {
-                let id = intent.id;
+                let RunningIntent { id, is_clone, .. } = *intent;
                 match std::mem::replace(&mut intent.next_step, NextStep::Commit) {
                     NextStep::Restart => {
                         self.intent = None;
@@ -51,6 +53,11 @@ impl VolumeController {
                         self.context.broadcast_command(Command::CompleteIntent(id));
                     }
                     NextStep::Commit if self.context.committer.is_idle() => {
+                        if is_clone && self.judge_clone(id) != CloneVerdict::Permitted {
+                            tracing::debug!("clone starts again after the eviction of a member");
+                            self.intent = None;
+                            return self.advance_intent(now);
+                        }
                         self.propose_change(now, |membership| membership.completed_intent = id);
                     }
                     NextStep::Commit => {}
@@ -62,19 +69,29 @@ impl VolumeController {
 
     fn start_intent(&mut self, now: Instant, Intent { id, action }: Intent) {
         let statuses = &self.context.shard_statuses;
+        let is_clone = matches!(action, IntentAction::Clone { .. });
         // A clone that waited for space would hold back the snapshot deletions that free some.
-        let lacks_space = matches!(action, IntentAction::Clone { .. })
+        let lacks_space = is_clone
             && (self.blocked_intent == Some(id)
                 || statuses.iter().any(|status| status.has_exhausted_member));
         let space_reason = lacks_space.then_some("a member's disk has no free space");
-        match space_reason.or_else(|| find_refusal_reason(statuses, action)) {
+        let reason = space_reason.or_else(|| find_refusal_reason(statuses, action));
+        let lacks_log_space = statuses.iter().any(|status| status.lacks_log_space);
+        let verdict = (is_clone && reason.is_none()).then(|| self.judge_clone(id));
+        let lacks_blocks = verdict == Some(CloneVerdict::Refused);
+        match reason.or(lacks_blocks.then_some("no member can read some blocks")) {
             // A running intent would stop the rebuild that moves the member to another disk.
-            None if statuses.iter().any(|status| status.lacks_log_space) => {}
+            None if lacks_log_space || verdict == Some(CloneVerdict::Checking) => {}
             None => {
                 let (command, next_step) =
                     plan_first_step(&self.context.shard_statuses, id, action);
-                self.intent =
-                    Some(RunningIntent { id, next_step, sequenced_count: 0, durable_count: 0 });
+                self.intent = Some(RunningIntent {
+                    id,
+                    is_clone,
+                    next_step,
+                    sequenced_count: 0,
+                    durable_count: 0,
+                });
                 self.context.broadcast_command(command);
             }
             Some(reason) if self.context.committer.is_idle() => {
@@ -82,7 +99,9 @@ impl VolumeController {
                 self.propose_change(now, |membership| {
                     (membership.completed_intent, membership.failed_intent) = (id, id);
                     membership.no_space_intent = lacks_space.then_some(id);
+                    membership.lost_block_intent = lacks_blocks.then_some(id);
                 });
+                self.cancel_clone_check();
             }
             Some(_) => {}
         }

@@ -4,6 +4,7 @@
 //! state alone.
 
 mod attempt;
+mod clone_guard;
 mod committer;
 mod context;
 mod erasure_guard;
@@ -29,6 +30,7 @@ use pipevol_protocol::{
 pub use queries::VerifyError;
 pub use writer::HostEvidence;
 
+use self::clone_guard::CloneGuard;
 use self::committer::{Committer, Settlement};
 use self::context::VolumeContext;
 use self::erasure_guard::ErasureGuard;
@@ -79,6 +81,7 @@ pub struct VolumeController {
     policy: ClientPolicy,
     record_copy: Arc<RecordCopy>,
     erasure_guard: ErasureGuard,
+    clone_guard: CloneGuard,
     erasable_replicas: Vec<DiskId>,
     intent: Option<RunningIntent>,
     verifications: Aggregates<Verification>,
@@ -111,6 +114,7 @@ impl VolumeController {
             record_copy: Arc::default(),
             erasable_replicas: Vec::new(),
             erasure_guard: ErasureGuard::default(),
+            clone_guard: CloneGuard::default(),
             intent: None,
             verifications: BTreeMap::new(),
             usage_queries: BTreeMap::new(),
@@ -251,6 +255,9 @@ impl VolumeController {
                 if summary.mismatch_count > 0 {
                     self.handle_damage(now, shard, &summary);
                 }
+            }
+            (Report::Checked { check: Check::BeforeClone(id), summary }, ..) => {
+                self.clone_guard.handle_result(id, &summary)
             }
             (Report::Checked { check: Check::Verify(id), summary }, ..) => {
                 self.handle_verified(shard, id, summary)
@@ -407,6 +414,7 @@ impl VolumeController {
         tracing::debug!("controller takes over from itself");
         let mut takeover = Takeover::new(now, Some(self.context.list_watermarks()));
         self.erasure_guard.end_operation(&mut self.context);
+        self.cancel_clone_check();
         takeover.restart(&mut self.context, now);
         self.fail_queries("its controller is restarting; try again");
         (self.phase, self.intent) = (Phase::TakingOver(takeover.into()), None);

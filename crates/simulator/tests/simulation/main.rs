@@ -4,6 +4,7 @@
 mod damage_recovery;
 mod data_loss;
 mod data_path;
+mod degraded_clones;
 mod erasure;
 mod exhausted_disks;
 mod failed_exports;
