@@ -11,7 +11,6 @@ violation is a wrong read, but a replay ends at its first violation, so none rea
 | Group | Seeds | Verdict | Data | Origin |
 |---|---|---|---|---|
 | Recreated segment | 586119783742 | Product bug | **Lost** | Code of 0.4.0 |
-| Withdrawn retirement | 475174371268 | Product bug | **Hidden** | A gap that 4c968e8 left |
 | Truncated log on a full disk | 475174283798 | Product bug | Volume unavailable | A gap that 7cce7cd left |
 | Abandoned metadata read | 475174342661 | Product bug | Needless eviction | Code of 0.4.0 |
 | Late acceptance of a loss | 475174260863 | Probably a checker gap | One block unreadable on the only member | 988cb02 |
@@ -34,22 +33,6 @@ store's own removal takes a name from that set.
 **Not established.** That the power loss dropped the file follows from the requests; the disk image was not inspected. The real
 daemon needs two more conditions. The descriptor must have left the file cache, or `check_linked` (`io/src/disk/file.rs`) fails
 the sync. And the file system must not persist a new name with `fdatasync`, which was not tested on ext4 or XFS.
-
-## Withdrawn retirement
-
-**Replay.** The count falls from 3 to 2, the check passes, and the commit that retires disk 3 is delayed. The count returns to 3, and
-the controller withdraws the removal at 0.572 s. The manager pauses. One remaining member loses a segment file, and the
-other is wiped. At 1.806 s the manager resumes, and the removal arrives before its withdrawal. The only intact copy of block 0
-leaves the healthy set. Its files still exist when the replay ends.
-
-**Cause.** A withdrawal (`replication/src/volume/late_removal.rs`) only competes with the requests already sent.
-`CommitRequest::needs_current_spec` (`protocol/src/membership.rs`) is false for a retirement, so the manager accepts one from an
-old specification.
-
-**Fix to try.** Require the current specification for a removal that does not raise `eviction_count`. A delayed retirement under an
-unchanged specification also needs a new check before its store is deleted.
-
-**Not established.** Whether disk 3 would have been used for a repair or deleted, and whether a client had flushed that version.
 
 
 

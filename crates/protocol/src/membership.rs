@@ -197,12 +197,15 @@ pub struct CommitRequest {
 
 impl CommitRequest {
     /// Whether this commit, which replaces `current`, is valid only for the current specification: it
-    /// belongs to a takeover, or decides which export may write. An eviction never waits for an assignment.
+    /// belongs to a takeover, retires a member, or decides which export may write. An eviction never waits for an assignment.
     pub fn needs_current_spec(&self, current: &Membership) -> bool {
         let get_exports = |membership: &Membership| {
             (membership.writer.map(|writer| writer.export), membership.min_export)
         };
+        let is_retirement = self.membership.healthy_set.len() < current.healthy_set.len()
+            && self.membership.eviction_count == current.eviction_count;
         self.membership.epoch != current.get_served_stamp().epoch
+            || is_retirement
             || get_exports(&self.membership) != get_exports(current)
     }
 }

@@ -2,6 +2,7 @@
 
 use pipevol_api::{DiskFault, ReplicaDeletion, UpdateVolumeRequest};
 use pipevol_manager::rules::{Operation, VolumeAction};
+use pipevol_protocol::CommitOutcome;
 
 use crate::fleet::Fleet;
 
@@ -74,4 +75,24 @@ fn node_loses_an_order_whose_permit_ended_just_before_it_reported_the_deletion()
     fleet.run_seconds(10);
     assert_eq!(fleet.nodes[&name].assignments.deletions, []);
     fleet.assert_converged();
+}
+
+#[test]
+fn retirement_from_an_old_specification_is_refused_and_an_eviction_is_not() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    fleet.create_volume("db", 3).unwrap();
+    submit_replica_count(&mut fleet, 2);
+    fleet.deliver_assignments("c0");
+    let assignment = fleet.nodes["c0"].assignments.volumes[0].clone();
+    submit_replica_count(&mut fleet, 3);
+    let [retirement, eviction] = [0, 1].map(|added_eviction_count| {
+        fleet.commit_change("c0", &assignment, |membership| {
+            membership.healthy_set.pop();
+            membership.eviction_count += added_eviction_count;
+        })
+    });
+    assert_eq!(retirement, Ok(CommitOutcome::Outdated));
+    assert!(
+        matches!(eviction, Ok(CommitOutcome::Current(stored)) if stored.healthy_set.len() == 2)
+    );
 }

@@ -269,12 +269,12 @@ impl VolumeController {
         if self.context.spec.count_copies(&remaining) >= needed_count
             && self.is_removable(member.disk)
             && (is_lost
-                || self.erasure_guard.permits_erasure(
+                || (self.erasure_guard.permits_erasure(
                     now,
                     &mut self.context,
                     member.disk,
                     &remaining,
-                ))
+                ) && self.context.check_spec_is_current(now)))
         {
             self.propose_removal(now, member.disk, is_lost);
         }

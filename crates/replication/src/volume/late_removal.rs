@@ -43,6 +43,8 @@ impl VolumeController {
             self.context.get_tracker(disk).was_removed_late = was_removed_late;
             if was_removed_late {
                 self.late_removal_at = Some(now);
+                // The check that permitted a retirement is as old as its commit.
+                self.erasure_guard.expire_clean_check();
             }
         }
     }

@@ -142,3 +142,20 @@ fn lower_replica_count_needs_a_new_check_while_a_replica_is_kept() -> CheckResul
     assert!(simulation.read_block(200)? == expected);
     Ok(())
 }
+
+#[test]
+fn replica_whose_retirement_was_delayed_is_deleted_only_after_a_new_check() -> CheckResult {
+    let mut simulation = start_volume(2, 2)?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.run_for(2 * SECOND)?;
+    let update = pipevol_api::UpdateVolumeRequest { replica_count: Some(1), ..Default::default() };
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+    simulation.cluster.pause_node(NodeId::Manager);
+    simulation.run_for(3 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[..2]);
+    damage_block(&mut simulation, REPLICAS[0], &expected);
+    simulation.cluster.start_node(NodeId::Manager);
+    wait_for_deletion(&mut simulation, REPLICAS[1])?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
