@@ -17,5 +17,4 @@ expected-failure test unless it names one, because we ran out of time.
 
 - With no free byte, [trims and snapshot commands are finite](bug-log-reserve-runs-out.md). `scripts/known_bugs/trims_fail_on_full_disk.py` is expected to fail.
 - On [full disks](bug-trim-evicts-full-members.md), some reads wait behind blocked writes, and a trim can evict down to one copy.
-- Below `--min-replicas`, a bad block on the only source [delays the repair](bug-repair-delayed-below-minimum.md) by 30 s.
 - A controller that can neither replace nor delete its [export cache](bug-outdated-export-cache.md) gives the old size until a manager answers.

@@ -14,7 +14,9 @@ counts only while its admitted rebuild does not run. It is not zero, so that a r
 `replica_that_cannot_rebuild_is_replaced_early_while_writes_wait`, which fail without the fix. On real processes, the
 write after each of seven crashes took at most 0.2 s.
 
-**What remains.** In the second scenario the only source also has a bad block, and writes returned after 31 s. A rebuild
-retries an unreadable block for 30 s before it marks it as lost, so a write can still time out there.
+**A remainder.** In the second scenario the only source also had a bad block, and writes returned after 31 s, because a rebuild
+retried an unreadable block for 30 s. Below the minimum it now does that for 2 s, as a takeover does. The source keeps its copy,
+so a later repair can undo the target's lost mark. `bad_block_on_the_only_member_does_not_time_out_a_write_below_the_minimum`
+fails without that.
 
 **Cost.** Below the minimum, a replica that is slow to open can cause a needless replacement, and a flapping one more rebuilds.

@@ -13,7 +13,6 @@ violation is a wrong read, but a replay ends at its first violation, so none rea
 | Recreated segment | 586119783742 | Product bug | **Lost** | Code of 0.4.0 |
 | Truncated log on a full disk | 475174283798 | Product bug | Volume unavailable | A gap that 7cce7cd left |
 | Abandoned metadata read | 475174342661 | Product bug | Needless eviction | Code of 0.4.0 |
-| Late acceptance of a loss | 475174260863 | Probably a checker gap | One block unreadable on the only member | 988cb02 |
 
 Paths are relative to `crates/`. Times are those of the replay.
 
@@ -64,16 +63,10 @@ the file has 28,672 bytes allocated, and a write at offset 7,108 fails.
 
 **Not established.** Whether other callers abandon reads, and the effect on a volume with one replica.
 
-## Late acceptance of a loss
 
-**Replay.** After a lossy recovery, the only member cannot read one block. Two rebuilds run in turn, each for 36 s, and stop before a lost mark
-replaces data. The operator accepts the loss at 170.555 s, and the third rebuild starts. The checker's deadline comes 30 s later.
 
-**Cause.** `wait_with_salvage` (`simulator/src/checkers/progress.rs`) extends its deadline only for replicas that got a lost mark, and these rebuilds stop before one.
 
-**Fix to try.** Skip the retries of a version whose loss is accepted, which also shortens the time with one copy. Otherwise count stopped rebuilds in the deadline.
 
-**Not established.** That the volume becomes healthy with more time, and whether the kept replicas have a current or an old version of that block. Until then this seed counts as a bug.
 
 ## The run on commit e1a65b4
 

@@ -26,8 +26,9 @@ const MAX_READ_REPAIR_COUNT: usize = 4;
 const URGENT_SCRUB_INTERVAL: Duration = Duration::from_millis(10);
 const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Every request waits for a takeover. The source keeps its copy, so a later repair can undo a mark.
-const TAKEOVER_UNREADABLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a takeover, for a rebuild that writes wait for, and after an operator has accepted the loss. The
+/// source keeps its copy, so a later repair can undo a mark.
+const SHORT_UNREADABLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this many, an inspection reports the remaining blocks as unreadable too.
 const MAX_UNREADABLE_RANGE_COUNT: usize = 1024;
 
@@ -239,6 +240,19 @@ impl ShardController {
         }
     }
 
+    fn get_unreadable_timeout(&self, purpose: Purpose) -> Duration {
+        let is_urgent = match purpose {
+            _ if self.phase != Phase::Serving => true,
+            Purpose::Rebuild(link) => {
+                let target = self.replicas.find_by_link(link);
+                !self.replicas.outbox.has_enough_members()
+                    || target.is_some_and(|index| self.replicas.peers[index].permits_lost_marks)
+            }
+            _ => false,
+        };
+        if is_urgent { SHORT_UNREADABLE_TIMEOUT } else { UNREADABLE_TIMEOUT }
+    }
+
     /// Returns whether the job has ended.
     fn advance_traversal(
         &mut self,
@@ -249,6 +263,7 @@ impl ShardController {
     ) -> bool {
         let has_active_client = self.phase == Phase::Serving
             && is_recent(self.last_request_at, now, CLIENT_ACTIVITY_PERIOD);
+        let unreadable_timeout = self.get_unreadable_timeout(purpose);
         let mut restorations = Vec::new();
         let context = &mut Context {
             now,
@@ -262,10 +277,7 @@ impl ShardController {
             },
             copy_version_count: self.limits.copy_version_count,
             concurrency: if has_active_client { 1 } else { IDLE_CONCURRENCY },
-            unreadable_timeout: match self.phase {
-                Phase::Serving => UNREADABLE_TIMEOUT,
-                _ => TAKEOVER_UNREADABLE_TIMEOUT,
-            },
+            unreadable_timeout,
             restorations: &mut restorations,
         };
         traversal.advance(context);

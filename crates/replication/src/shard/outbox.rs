@@ -86,6 +86,11 @@ impl Outbox {
         }
     }
 
+    /// Otherwise the replies to writes and flushes wait for another member.
+    pub fn has_enough_members(&self) -> bool {
+        self.has_enough_members
+    }
+
     /// A new member has every committed mutation on stable storage.
     pub fn set_member_count(&mut self, member_count: usize) {
         self.has_enough_members = member_count >= self.policy.min_member_count;

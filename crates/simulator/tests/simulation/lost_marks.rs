@@ -87,3 +87,35 @@ fn takeover_replaces_a_damaged_store_from_two_sources_with_different_bad_blocks(
     assert!([simulation.read_block(0)?, simulation.read_block(1)?] == expected);
     Ok(())
 }
+
+#[test]
+fn bad_block_on_the_only_member_does_not_time_out_a_write_below_the_minimum() -> CheckResult {
+    let mut simulation = start_volume(2, 2)?;
+    let update =
+        pipevol_api::UpdateVolumeRequest { min_replica_count: Some(2), ..Default::default() };
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+    let damaged = write_durable_block(&mut simulation)?;
+    simulation.run_for(2 * SECOND)?;
+    damage_block(&mut simulation, REPLICAS[0], &damaged);
+    simulation.cluster.wipe_disk(REPLICAS[1])?;
+    simulation.cluster.start_node(REPLICAS[1]);
+    let started_at = simulation.cluster.get_time();
+    simulation.execute_request(build_write(1))?.expect("the write succeeds");
+    let duration = simulation.cluster.get_time() - started_at;
+    assert!(duration < 15 * SECOND, "the write took {duration:?}");
+    Ok(())
+}
+
+#[test]
+fn rebuild_does_not_retry_a_block_whose_loss_is_accepted() -> CheckResult {
+    let mut simulation = start_volume(2, 2)?;
+    write_durable_block(&mut simulation)?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    let damaged = write_durable_block(&mut simulation)?;
+    simulation.run_for(2 * SECOND)?;
+    damage_block(&mut simulation, REPLICAS[0], &damaged);
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.run_for(60 * SECOND)?;
+    simulation.execute_command(build_acceptance(1))?;
+    simulation.wait_for_members(&REPLICAS[..2])
+}
