@@ -6,7 +6,6 @@ Models that tested the product had no time for these. They come from reading unl
 
 - Seen once: a node that restarted during `volume delete` deleted that store six times.
 - Seen: `disk add` just after `disk remove` can fail with "it is locked". A retry works.
-- Seen: a volume with a kept replica and an unreadable block is `healthy`.
 - A deleted journal directory on the copy that stays in a drain.
 - A permanent error in a clone's directory fails the source's store. A takeover waits for a slow clone.
 - `snapshot list` asks only the first member, without a timeout.

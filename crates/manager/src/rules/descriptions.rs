@@ -153,7 +153,7 @@ impl Manager {
             && volume.is_available()
         {
             if view == View::Head { VolumeState::Unavailable } else { VolumeState::Degraded }
-        } else if self.is_healthy(volume) {
+        } else if self.is_healthy(volume) && volume.describe_retention().is_none() {
             VolumeState::Healthy
         } else if volume.is_available() {
             VolumeState::Degraded
@@ -209,7 +209,8 @@ impl Manager {
             return format!("{reason}; {}", self.advise_on_outage(record, outage));
         }
         let mut reasons = Vec::from_iter(volume.find_listener_failure().map(|(_, reason)| reason));
-        if reasons.is_empty() || !self.is_healthy(volume) {
+        if !self.is_healthy(volume) || (reasons.is_empty() && volume.describe_retention().is_none())
+        {
             reasons.push(status.reason.clone().unwrap_or_else(|| {
                 format!("fewer than {} replicas are healthy", record.replica_count)
             }));
@@ -259,8 +260,7 @@ impl Manager {
             state,
             reason: (state != VolumeState::Healthy)
                 .then(|| self.explain_volume_state(volume))
-                .or_else(|| self.recovery.explain_state(self.get_view(), record.id))
-                .or_else(|| volume.describe_retention()),
+                .or_else(|| self.recovery.explain_state(self.get_view(), record.id)),
             eviction_count: record.membership.eviction_count,
             uri: record.find_export(View::Head).and_then(|export| export.uri.clone()),
             controller: record.controller.clone(),

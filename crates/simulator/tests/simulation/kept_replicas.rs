@@ -5,6 +5,7 @@ use pipevol_manager::rules::{NodeAction, VolumeAction};
 use pipevol_protocol::VolumeState;
 
 use crate::erasure::{build_acceptance, get_retention, start_volume};
+use crate::rebuild::damage_block;
 use crate::support::*;
 
 fn salvage_volume(simulation: &mut Simulation) -> CheckResult {
@@ -99,5 +100,24 @@ fn replica_on_a_removed_node_is_not_reported_as_kept() -> CheckResult {
     simulation.run_for(10 * SECOND)?;
     let VolumeInfo { state, reason, .. } = describe_volume(&mut simulation);
     assert_eq!((state, reason), (VolumeState::Healthy, None));
+    Ok(())
+}
+
+#[test]
+fn volume_is_degraded_while_it_keeps_a_replica_for_an_unreadable_block() -> CheckResult {
+    let mut simulation = start_volume(2, 3)?;
+    let damaged = write_durable_block(&mut simulation)?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    damage_block(&mut simulation, REPLICAS[1], &damaged);
+    simulation.run_for(200 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    let VolumeInfo { state, reason, .. } = describe_volume(&mut simulation);
+    assert_eq!(state, VolumeState::Degraded);
+    assert!(reason.as_ref().unwrap().starts_with("the replica on replica-0 is kept"), "{reason:?}");
+
+    simulation.execute_command(build_acceptance(1))?;
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(describe_volume(&mut simulation).state, VolumeState::Healthy);
     Ok(())
 }

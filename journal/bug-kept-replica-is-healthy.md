@@ -1,0 +1,13 @@
+# A volume with a kept replica was `healthy`
+
+**Found by** a model that tested the erasure guard and did not write it.
+
+**Symptom.** A volume read `EIO` in a block for which it kept a replica. It was `healthy`, and `pipevol status` did not list it.
+
+**Cause.** The state counted only the members, and only `volume show` printed the reason.
+
+**Fix.** A volume is `degraded` for as long as it reports a kept replica. Placement, drains and deletions do not use that state.
+
+**Test.** `volume_is_degraded_while_it_keeps_a_replica_for_an_unreadable_block` fails without that.
+
+**Cost.** The alert for degraded volumes fires until an operator decides.
