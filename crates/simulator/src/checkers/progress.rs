@@ -57,14 +57,22 @@ pub(crate) fn wait_with_salvage(
                     .operator
                     .queue_request(AdminRequest::Volume(volume, VolumeAction::Salvage));
             }
-            for (volume, block_count) in simulation.cluster.list_confirmed_losses() {
+            for loss in simulation.cluster.list_confirmed_losses() {
                 tracing::debug!("operator accepts the loss of unreadable blocks");
-                let action = VolumeAction::AcceptLoss(AcceptLossRequest { block_count });
-                simulation.operator.queue_request(AdminRequest::Volume(volume, action));
+                accept_loss(simulation, loss);
             }
+        }
+        for loss in simulation.cluster.list_salvage_losses() {
+            tracing::debug!("operator releases a replica from before a salvage");
+            accept_loss(simulation, loss);
         }
     }
     Ok(())
+}
+
+fn accept_loss(simulation: &mut Simulation, (volume, block_count): (VolumeId, u64)) {
+    let action = VolumeAction::AcceptLoss(AcceptLossRequest { block_count });
+    simulation.operator.queue_request(AdminRequest::Volume(volume, action));
 }
 
 /// Also ends the drains that old metadata has brought back.

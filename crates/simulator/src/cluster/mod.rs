@@ -322,16 +322,30 @@ impl Cluster {
         let inspector = build_inspector(&self.replicas, &self.context.config);
         let find_loss = |volume| {
             let loss = self.get_volume_status(volume)?.retention?.loss?;
-            let membership = self.get_membership(volume);
-            let is_salvaged = membership.unreached_members.iter().any(|member| {
-                member.predates_salvage && member.lost_write_count == loss.block_count
-            });
+            let members = self.get_membership(volume).healthy_set;
             let mut keys = observations.iter_shards(volume);
-            ((is_salvaged && loss.offsets.is_empty())
-                || keys.any(|key| inspector.has_block_without_copy(&membership.healthy_set, key)))
-            .then_some((volume, loss.block_count))
+            keys.any(|key| inspector.has_block_without_copy(&members, key))
+                .then_some((volume, loss.block_count))
         };
         observations.list_volumes().into_iter().filter_map(find_loss).collect()
+    }
+
+    /// The volumes that keep a replica for writes that a salvage has given up, and the count of those.
+    pub(crate) fn list_salvage_losses(&self) -> Vec<(VolumeId, u64)> {
+        let find_loss = |volume| {
+            let retention = self.get_volume_status(volume)?.retention?;
+            let member =
+                self.get_membership(volume).find_unreached_member(*retention.disks.first()?)?;
+            (member.predates_salvage && member.lost_write_count > 0)
+                .then_some((volume, member.lost_write_count))
+        };
+        self.context
+            .checkers
+            .observations
+            .list_volumes()
+            .into_iter()
+            .filter_map(find_loss)
+            .collect()
     }
 
     pub(crate) fn find_overdue_operation(&self) -> Option<OperationId> {

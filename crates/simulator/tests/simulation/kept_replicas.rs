@@ -14,7 +14,19 @@ fn salvage_volume(simulation: &mut Simulation) -> CheckResult {
     simulation.restore_export(VOLUME)
 }
 
-pub fn describe_volume(simulation: &mut Simulation) -> VolumeInfo {
+/// Starts a volume with one shard on replicas 0 and 1. Any further node is a spare.
+fn start_on_first_nodes(replica_node_count: usize) -> CheckResult<Simulation> {
+    let mut simulation = start_volume(2, replica_node_count)?;
+    for &spare in &REPLICAS[2..replica_node_count] {
+        simulation.execute_command(AdminRequest::Node(spare, NodeAction::Drain))?;
+        simulation.run_for(10 * SECOND)?;
+        simulation.execute_command(AdminRequest::Node(spare, NodeAction::Uncordon))?;
+    }
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[..2]);
+    Ok(simulation)
+}
+
+fn describe_volume(simulation: &mut Simulation) -> VolumeInfo {
     simulation.cluster.call_manager(|manager, _| manager.get_volume("volume-1")).unwrap().unwrap()
 }
 
@@ -24,7 +36,7 @@ fn return_after_salvage(
     replica_node_count: usize,
     restarts_controller: bool,
 ) -> CheckResult<(Simulation, [Vec<u8>; 2])> {
-    let mut simulation = start_volume(2, replica_node_count)?;
+    let mut simulation = start_on_first_nodes(replica_node_count)?;
     let old = write_durable_block(&mut simulation)?;
     simulation.cluster.kill_node(REPLICAS[1])?;
     simulation.wait_for_members(&REPLICAS[..1])?;
@@ -65,7 +77,7 @@ fn replica_from_before_a_salvage_is_rebuilt_once_its_loss_is_accepted() -> Check
     let loss = get_retention(&simulation).loss.unwrap();
     simulation.execute_command(build_acceptance(loss.block_count))?;
     simulation.wait_for_members(&REPLICAS[..2])?;
-    simulation.reduce_members(&REPLICAS[..1])?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
     assert!(simulation.read_block(0)? == old);
     Ok(())
 }
@@ -105,7 +117,7 @@ fn replica_on_a_removed_node_is_not_reported_as_kept() -> CheckResult {
 
 #[test]
 fn volume_is_degraded_while_it_keeps_a_replica_for_an_unreadable_block() -> CheckResult {
-    let mut simulation = start_volume(2, 3)?;
+    let mut simulation = start_on_first_nodes(3)?;
     let damaged = write_durable_block(&mut simulation)?;
     simulation.run_for(2 * SECOND)?;
     simulation.cluster.kill_node(REPLICAS[0])?;
