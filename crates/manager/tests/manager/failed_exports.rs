@@ -27,7 +27,10 @@ fn old_specification_commits_an_eviction_but_no_takeover_and_no_writer() {
         membership.begin_epoch(membership.epoch.successor(1), OwnerId(99))
     });
     let writer_change = build_commit(&fleet, |membership| membership.writer = None);
-    let eviction = build_commit(&fleet, |membership| membership.healthy_set.truncate(2));
+    let eviction = build_commit(&fleet, |membership| {
+        membership.healthy_set.truncate(2);
+        membership.eviction_count += 1;
+    });
     fleet.change_volume("db", VolumeAction::Detach).unwrap();
     for request in [&takeover, &writer_change] {
         assert_eq!(send_commit(&mut fleet, "c0", request), Ok(CommitOutcome::Outdated));

@@ -192,7 +192,10 @@ fn commit_swaps_once_and_only_for_the_assigned_controller() {
     let empty = build_commit(&fleet, |membership| membership.healthy_set.clear());
     assert_refused(send_commit(&mut fleet, "c0", &empty), InvalidArgument, "healthy_set");
 
-    let eviction = build_commit(&fleet, |membership| membership.healthy_set.truncate(2));
+    let eviction = build_commit(&fleet, |membership| {
+        membership.healthy_set.truncate(2);
+        membership.eviction_count += 1;
+    });
     assert_refused(send_commit(&mut fleet, "r0", &eviction), PermissionDenied, "controller");
     assert_eq!(send_commit(&mut fleet, "c1", &eviction), Ok(CommitOutcome::NotAssigned));
     let late = build_commit(&fleet, |_| {});
