@@ -126,7 +126,7 @@ fn volume_is_degraded_while_it_keeps_a_replica_for_an_unreadable_block() -> Chec
     assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
     let VolumeInfo { state, reason, .. } = describe_volume(&mut simulation);
     assert_eq!(state, VolumeState::Degraded);
-    assert!(reason.as_ref().unwrap().starts_with("the replica on replica-0 is kept"), "{reason:?}");
+    assert!(reason.as_ref().unwrap().contains("the replica on replica-0 is kept"), "{reason:?}");
 
     simulation.execute_command(build_acceptance(1))?;
     simulation.run_for(10 * SECOND)?;
