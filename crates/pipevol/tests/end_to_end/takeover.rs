@@ -183,6 +183,9 @@ fn salvage_continues_from_the_best_remaining_replica() {
     let volume = cluster.attach_volume("db");
     assert_pattern(&volume.uri, DATA, Pattern(2));
     cluster.start_stopped_nodes();
+    let reason = volume.wait_for_reason("a salvage has given up").reason.unwrap();
+    let advice = reason.split('`').find_map(|text| text.strip_prefix("pipevol volume accept-loss"));
+    cluster.run_command(&format!("volume accept-loss{} --yes", advice.unwrap()));
     volume.assert_converged();
     assert_pattern(&volume.uri, DATA, Pattern(2));
 }
