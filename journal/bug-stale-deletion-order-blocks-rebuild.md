@@ -1,6 +1,7 @@
 # A node kept an executed deletion order, and refused the next replica
 
 **Found by** the simulator, with seed 475174256147 on commit 8ed28fd. A model that did not write the code read the replay.
+Seed 854935746218 on commit e1a65b4 ends in the same state.
 
 **Symptom.** A node deleted a store and reported that, but got no new assignments. When the volume was placed there again,
 the node closed every connection, and the volume stayed degraded.

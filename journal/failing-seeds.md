@@ -33,11 +33,6 @@ store's own removal takes a name from that set.
 daemon needs two more conditions. The descriptor must have left the file cache, or `check_linked` (`io/src/disk/file.rs`) fails
 the sync. And the file system must not persist a new name with `fdatasync`, which was not tested on ext4 or XFS.
 
-
-
-
-
-
 ## Truncated log on a full disk
 
 **Replay.** A fault truncates one copy of a log on replica-0 at 0.162 s. The store notices and makes a checkpoint. It later reuses that
@@ -63,17 +58,8 @@ the file has 28,672 bytes allocated, and a write at offset 7,108 fails.
 
 **Not established.** Whether other callers abandon reads, and the effect on a volume with one replica.
 
-
-
-
-
-
 ## The run on commit e1a65b4
 
-200,000 fresh seeds from 854935717085 had 8 violations. They replay on that commit. Seven came from a
-[hidden loss](bug-salvage-trusts-old-boot-id.md), a [blocked takeover](bug-protected-members-block-takeover.md) and a
-[false report](bug-blocked-member-counts-as-unproven.md), which are fixed.
-
-| Seeds | Violation |
-|---|---|
-| 854935746218 | A volume stays degraded, with one replica "unreachable". |
+200,000 fresh seeds from 854935717085 had 8 violations. They replay on that commit. They came from a
+[hidden loss](bug-salvage-trusts-old-boot-id.md), a [blocked takeover](bug-protected-members-block-takeover.md), a
+[false report](bug-blocked-member-counts-as-unproven.md) and a [stale order](bug-stale-deletion-order-blocks-rebuild.md), which are fixed.
