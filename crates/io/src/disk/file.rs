@@ -18,6 +18,7 @@ use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use rustix::io::{Errno, pread, pwritev, retry_on_intr};
 use smallvec::SmallVec;
 
+use super::sync_proxy::SyncProxy;
 use super::transfer::allocate_aligned;
 use crate::{MAX_IO_SLICES, lock_mutex};
 
@@ -126,12 +127,21 @@ impl OpenFile {
     }
 
     pub fn sync_data(&self) -> io::Result<()> {
+        self.sync_through(None)
+    }
+
+    /// A buffered file ignores `proxy`, which writes back no page.
+    pub fn sync_through(&self, proxy: Option<&SyncProxy>) -> io::Result<()> {
         let mut has_sync_failed = lock_mutex(&self.has_sync_failed);
         if *has_sync_failed {
             return Err(io::Error::other("an earlier sync of the file failed"));
         }
         self.is_dirty.store(false, Ordering::SeqCst);
-        self.file.sync_data().inspect_err(|_| *has_sync_failed = true)?;
+        let result = match proxy.filter(|_| self.is_direct) {
+            Some(proxy) => proxy.sync_file(&self.file),
+            None => self.file.sync_data(),
+        };
+        result.inspect_err(|_| *has_sync_failed = true)?;
         self.check_linked()
     }
 

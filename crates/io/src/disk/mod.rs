@@ -16,6 +16,7 @@ mod queue;
 mod request_timer;
 mod ring;
 mod store_files;
+mod sync_proxy;
 mod transfer;
 mod workers;
 
@@ -41,6 +42,7 @@ use self::queue::PendingRequest;
 pub use self::request_timer::DiskRecorders;
 use self::ring::{RingTask, RingTransfer};
 use self::store_files::{StoreFiles, list_store_directory};
+use self::sync_proxy::SyncProxy;
 use self::workers::Workers;
 use crate::event_loop::{Context, DedicatedLoop, Mailbox};
 use crate::lock_mutex;
@@ -76,6 +78,7 @@ pub struct Disk {
     directory: DirectoryHandle,
     engine: DiskEngine,
     uses_direct_io: bool,
+    sync_proxy: Option<SyncProxy>,
     file_cache: FileCache,
     workers: Workers,
     fault_injector: Option<FaultInjector>,
@@ -111,6 +114,7 @@ impl Disk {
             tasks: Mutex::default(),
             has_recent_error: AtomicBool::default(),
             recorders: DiskRecorders::default(),
+            sync_proxy: SyncProxy::create_if_required(&directory)?,
             directory,
             engine,
             uses_direct_io,

@@ -65,7 +65,11 @@ impl StoreFiles {
         let open_existing = |file| self.open_file(volume, file, false);
         match operation {
             DiskOperation::List => return self.list_files(volume).map(DiskOutput::Files),
-            DiskOperation::Sync { file } => open_existing(file)?.sync_data()?,
+            DiskOperation::Sync { file } => {
+                // No read or write waits for a journal file, whose own sync is cheaper.
+                let proxy = self.disk.sync_proxy.as_ref().filter(|_| self.key.is_some());
+                open_existing(file)?.sync_through(proxy)?
+            }
             DiskOperation::SyncDirectory => {
                 self.disk.directory.sync_directory(self.get_directory(volume))?
             }
