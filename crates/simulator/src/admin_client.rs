@@ -216,6 +216,8 @@ fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
         }
         AdminRequest::Snapshot(source, _, SnapshotAction::Clone { id, .. }) => {
             checkers.register_volume(id, checkers.observations.get_shard_count(source));
+            let min_replica_count = checkers.observations.get_min_replica_count(source);
+            checkers.observations.set_min_replica_count(id, min_replica_count);
             checkers.unreadable.register_clone(source, id);
             checkers.losses.register_clone(source, id);
         }

@@ -149,6 +149,7 @@ fn run_simulation(
         simulation.wait_for_replies()?;
     }
     tracing::trace!("fault: all faults end");
+    injector.stop_injection(&mut simulation.cluster);
     planner
         .take_uncordon_request()
         .into_iter()
@@ -162,6 +163,7 @@ fn run_simulation(
         Ok(()) if fills_disks && random.random_ratio(1, 3) => {
             let mut nodes = simulation.cluster.list_nodes();
             nodes.retain(|_| random.random_ratio(1, 3));
+            simulation.cluster.get_checkers().faults_end_at = Time::MAX;
             progress::check_reads_from_full_disks(simulation, &nodes)
         }
         result => result,

@@ -6,13 +6,15 @@ use std::time::{Duration, Instant};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{DiskId, OperationError, View};
 
-use super::observations::BLOCK_BYTES;
+use super::observations::{BLOCK_BYTES, is_serving};
 use super::{CheckResult, CheckerKind, Checkers, Invocation, Violation};
 use crate::cluster::Cluster;
 
 const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
 /// A partial write shares the read of its block with earlier ones, which may be this old.
 const SHARED_READ_AGE: Duration = Duration::from_secs(10);
+/// A volume that serves has recovered this long after the last fault and the last change of its members.
+const SETTLING_DURATION: Duration = Duration::from_secs(3);
 
 /// `deadline` is absent if `id` is not outstanding. A paused process answers when it resumes.
 pub(crate) fn check_reply_time(
@@ -45,6 +47,26 @@ pub(crate) fn explain_stall(cluster: &Cluster, violation: Violation) -> Violatio
     }
 }
 
+/// Whether a fault, a recovery from one, or a lack of usable members can have delayed `invocation` until now.
+/// The progress checker limits how long a volume may stay without such members.
+fn may_time_out(checkers: &Checkers, invocation: &Invocation) -> bool {
+    let Checkers { now, faults_end_at, observations, losses, metadata, .. } = checkers;
+    let volume = invocation.volume;
+    let Some((committed_at, membership)) = observations.list_commits(volume).last() else {
+        return true;
+    };
+    let durable_count = losses.list_durable_members(observations, volume).len();
+    let min_count = usize::from(observations.get_min_replica_count(volume));
+    now.saturating_sub(*faults_end_at.max(committed_at)) < SETTLING_DURATION
+        || !is_serving(membership)
+        || membership.owner != invocation.owner
+        || durable_count < min_count
+        // Recovery mode refuses commits until an operator ends it.
+        || metadata.was_replaced
+        // A read of such a block is retried, also for a partial write, and later requests can wait for that.
+        || losses.get_allowances(volume).unreadable_blocks
+}
+
 pub(super) fn check_error(
     checkers: &Checkers,
     invocation: &Invocation,
@@ -74,9 +96,9 @@ pub(super) fn check_error(
             .is_some_and(|time| *time < invocation.invoked_at));
     let may_be_given_up = allowances.old_data && checkers.history.may_need_lost_data(invocation);
     let is_explained = match (error, invocation.request) {
-        (OperationError::TimedOut, _) => true,
+        (OperationError::TimedOut, _) => may_time_out(checkers, invocation),
         (OperationError::NoSpace, Request::Write { .. } | Request::Zero { .. }) => {
-            losses.has_full_disk()
+            losses.has_full_disk(since)
         }
         // It has passed the revocation checker.
         (OperationError::Revoked, _) => true,

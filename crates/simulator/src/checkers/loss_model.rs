@@ -41,6 +41,7 @@ pub(crate) enum DiskFault {
     DamagedData,
     ReadError,
     Full,
+    SpaceFreed,
 }
 
 impl DiskFault {
@@ -80,6 +81,8 @@ pub(super) struct DiskRecord {
     pub has_damaged_index: bool,
     pub damaged_at: Option<Time>,
     pub first_filled_at: Option<Time>,
+    /// The maximum while the disk is full.
+    full_until: Option<Time>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -300,8 +303,8 @@ impl LossModel {
         })
     }
 
-    pub(super) fn has_full_disk(&self) -> bool {
-        self.disks.values().any(|disk| disk.first_filled_at.is_some())
+    pub(super) fn has_full_disk(&self, since: Time) -> bool {
+        self.disks.values().any(|disk| disk.full_until >= Some(since))
     }
 
     pub(super) fn get_disk(&self, disk: DiskId) -> DiskRecord {
@@ -343,6 +346,7 @@ impl LossModel {
                 (record.unsynced_lost_at, record.rebooted_at) = (Some(now), Some(now))
             }
             DiskFault::Wipe | DiskFault::OldImage => {
+                record.full_until = record.full_until.min(Some(now));
                 // An image can bring back damage that was repaired since.
                 (record.replaced_at, record.damaged_at) =
                     (Some(now), record.damaged_at.and(Some(now)));
@@ -365,7 +369,11 @@ impl LossModel {
                 record.has_damaged_data = true;
             }
             DiskFault::ReadError => record.read_failed_at = Some(now),
-            DiskFault::Full => _ = record.first_filled_at.get_or_insert(now),
+            DiskFault::Full => {
+                record.first_filled_at.get_or_insert(now);
+                record.full_until = Some(Time::MAX);
+            }
+            DiskFault::SpaceFreed => record.full_until = record.full_until.min(Some(now)),
             DiskFault::FailedSync(key) => {
                 self.stores.entry((disk, key)).or_default().sync_failed_at = Some(now);
             }

@@ -99,6 +99,8 @@ enum Inspection {
 pub(crate) struct Checkers {
     pub now: Time,
     pub are_errors_forbidden: bool,
+    /// When the last temporary fault ends. A script, which does not announce that, leaves it at the maximum.
+    pub faults_end_at: Time,
     pub observations: Observations,
     pub losses: LossModel,
     pub history: HistoryChecker,
@@ -120,6 +122,7 @@ impl Checkers {
         Self {
             now: Time::ZERO,
             are_errors_forbidden: false,
+            faults_end_at: Time::MAX,
             metadata: MetadataChecker::default(),
             observations: Observations::default(),
             losses: LossModel::default(),

@@ -8,18 +8,19 @@ use pipevol_checker::{Checker, OperationId, Request};
 use pipevol_manager::rules::VolumeAction;
 use pipevol_protocol::{
     BLOCK_SIZE, BlockData, BlockRun, Checksum, Continuity, DiskId, LostRange, OpenedShard,
-    Operation, Output, Position, Response, ScanEntry, Sequence, ShardIndex, ShardKey, ShardState,
-    StoreReply, StoreResponse, Tag, View, VolumeId,
+    Operation, OperationError, Output, Position, Response, ScanEntry, Sequence, ShardIndex,
+    ShardKey, ShardState, StoreReply, StoreResponse, Tag, View, VolumeId,
 };
 use pipevol_store::StoreTuning;
 use pipevol_store::disk::{FileId, FileKind};
 
 use super::acknowledgement::{StorageClaim, check_stored_data};
+use super::completion::check_error;
 use super::erasure::{LostMark, check_departure, check_lost_mark};
 use super::identity::check_reported_damage;
 use super::loss_model::Loss;
 use super::progress::forget_lost_objects;
-use super::{CheckResult, CheckerKind, DiskFault, InspectedHost, Inspector, LinkKey};
+use super::{CheckResult, CheckerKind, DiskFault, InspectedHost, Inspector, Invocation, LinkKey};
 use crate::{
     AdminRequest, ClusterConfig, Damage, DiskImage, NodeId, Simulation, VolumeConfig,
     WorkloadConfig,
@@ -362,4 +363,42 @@ fn old_zeros_do_not_prove_that_a_concurrent_trim_has_taken_effect() {
         let (id, _) = model.invoke(VOLUME, View::Head, read);
         assert_eq!(model.complete(id, &Ok(Output::Data([data].into()))).is_ok(), may_be_old);
     }
+}
+
+/// Whether the checker accepts `error` for a write that starts and fails now.
+fn is_error_explained(simulation: &mut Simulation, error: OperationError) -> bool {
+    let client = simulation.find_client(VOLUME, View::Head).unwrap();
+    let invocation = Invocation {
+        id: OperationId(0),
+        owner: client.owner,
+        volume: VOLUME,
+        view: View::Head,
+        export: client.export,
+        request: Request::Write { offset: 0, length: BLOCK_SIZE as u64, is_durable: false },
+        invoked_at: simulation.cluster.get_time(),
+    };
+    check_error(simulation.cluster.get_checkers(), &invocation, error).is_ok()
+}
+
+#[test]
+fn ended_fault_excuses_a_timeout_only_until_the_volume_has_settled() -> CheckResult {
+    let mut simulation = start_volume()?;
+    simulation.run_for(5 * SECOND)?;
+    simulation.cluster.get_checkers().faults_end_at = simulation.cluster.get_time();
+    assert!(is_error_explained(&mut simulation, OperationError::TimedOut));
+    simulation.run_for(5 * SECOND)?;
+    assert!(!is_error_explained(&mut simulation, OperationError::TimedOut));
+    Ok(())
+}
+
+#[test]
+fn full_disk_excuses_no_space_only_until_its_space_is_free_again() -> CheckResult {
+    let mut simulation = start_volume()?;
+    simulation.cluster.limit_free_space(REPLICAS[0], Some(0));
+    simulation.run_for(20 * SECOND)?;
+    assert!(is_error_explained(&mut simulation, OperationError::NoSpace));
+    simulation.cluster.limit_free_space(REPLICAS[0], None);
+    simulation.run_for(20 * SECOND)?;
+    assert!(!is_error_explained(&mut simulation, OperationError::NoSpace));
+    Ok(())
 }

@@ -238,9 +238,8 @@ impl Cluster {
         replica.disk.loses_released_space = false;
         replica.disk.image.lacks_deallocated_space = false;
         let DiskImage { id, files, .. } = &mut replica.disk.image;
-        if available_bytes.is_some() {
-            context.checkers.observe_fault(*id, DiskFault::Full);
-        }
+        let change = available_bytes.map_or(DiskFault::SpaceFreed, |_| DiskFault::Full);
+        context.checkers.observe_fault(*id, change);
         let available_bytes =
             available_bytes.unwrap_or(MemoryDisk::default().get_available_bytes());
         files.set_capacity_bytes(files.get_used_bytes() + available_bytes);

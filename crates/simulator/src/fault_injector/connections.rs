@@ -30,6 +30,7 @@ impl FaultInjector {
             .map(|()| self.random.sample_log_uniform(Duration::from_micros(10), MAX_REQUEST_STALL));
         let queue = self.random.choose_value(&[RequestQueue::Socket, RequestQueue::Shards]);
         cluster.stall_requests(&client, queue, stall);
+        self.stalls_end_at = self.stalls_end_at.max(cluster.get_time() + stall);
         for _ in 0..self.random.random_range(1..=4) {
             cluster.submit_request(&client, workload.generate_request(&client));
         }

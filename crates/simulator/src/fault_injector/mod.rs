@@ -71,6 +71,8 @@ pub(crate) struct FaultInjector {
     metadata_copy: Option<Records>,
     /// Damage stays on one node, so that an intact copy usually exists.
     damaged_node: Option<NodeId>,
+    /// When the last stall of a client's requests ends, which needs no repair.
+    stalls_end_at: Time,
 }
 
 impl FaultInjector {
@@ -82,10 +84,12 @@ impl FaultInjector {
             images: BTreeMap::new(),
             metadata_copy: None,
             damaged_node: None,
+            stalls_end_at: Time::ZERO,
         };
         for node in cluster.list_replica_nodes() {
             injector.set_delay(cluster, node, Duration::ZERO);
         }
+        injector.announce_end_of_faults(cluster);
         injector
     }
 
@@ -96,6 +100,7 @@ impl FaultInjector {
     pub fn handle_timeout(&mut self, simulation: &mut Simulation) -> CheckResult {
         let Simulation { cluster, workload, operator, .. } = simulation;
         let now = cluster.get_time();
+        cluster.get_checkers().faults_end_at = Time::MAX;
         for (_, repair) in Vec::from_iter(self.repairs.extract_if(.., |(time, _)| *time <= now)) {
             match repair {
                 Repair::StartNode(node) => cluster.start_node(node),
@@ -146,13 +151,26 @@ impl FaultInjector {
                 }
             }
         }
+        self.announce_end_of_faults(cluster);
         Ok(())
+    }
+
+    /// Drops the scheduled steps, before [`Cluster::remove_all_faults`].
+    pub fn stop_injection(mut self, cluster: &mut Cluster) {
+        self.repairs.clear();
+        self.announce_end_of_faults(cluster);
+    }
+
+    fn announce_end_of_faults(&self, cluster: &mut Cluster) {
+        let ends_at = if self.repairs.is_empty() { cluster.get_time() } else { Time::MAX };
+        cluster.get_checkers().faults_end_at = ends_at.max(self.stalls_end_at);
     }
 
     pub fn inject_fault(&mut self, simulation: &mut Simulation) -> CheckResult {
         let Some(&kind) = self.config.kinds.iter().choose(&mut self.random) else { return Ok(()) };
         tracing::trace!("fault: {kind:?} is chosen");
         let cluster = &mut simulation.cluster;
+        cluster.get_checkers().faults_end_at = Time::MAX;
         let [node, replica] = [cluster.list_nodes(), cluster.list_replica_nodes()]
             .map(|nodes| self.config.only_node.unwrap_or_else(|| self.random.choose_value(&nodes)));
         let repairs = match kind {
@@ -242,6 +260,7 @@ impl FaultInjector {
         for repair in repairs {
             self.schedule_repair(simulation.cluster.get_time() + min_duration, repair);
         }
+        self.announce_end_of_faults(&mut simulation.cluster);
         Ok(())
     }
 
