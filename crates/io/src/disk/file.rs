@@ -130,14 +130,13 @@ impl OpenFile {
         self.sync_through(None)
     }
 
-    /// A buffered file ignores `proxy`, which writes back no page.
     pub fn sync_through(&self, proxy: Option<&SyncProxy>) -> io::Result<()> {
         let mut has_sync_failed = lock_mutex(&self.has_sync_failed);
         if *has_sync_failed {
             return Err(io::Error::other("an earlier sync of the file failed"));
         }
         self.is_dirty.store(false, Ordering::SeqCst);
-        let result = match proxy.filter(|_| self.is_direct) {
+        let result = match proxy {
             Some(proxy) => proxy.sync_file(&self.file),
             None => self.file.sync_data(),
         };

@@ -1,12 +1,16 @@
-//! Syncs a direct file on xfs without taking its inode lock.
+//! Syncs a file on xfs without taking its inode lock.
 //!
 //! Before Linux 6.18, `fdatasync` on xfs holds the file's inode lock until the device has flushed, so reads and writes
-//! of that file wait for a stalled flush. xfs has one log, which it commits in order, and a direct write has logged
-//! its metadata when it completes. So the `fsync` of a later change to any other file commits that metadata too, and
-//! flushes the device.
+//! of that file wait for a stalled flush. xfs has one log, which it commits in order, and a direct write or a writeback
+//! has logged its metadata when it completes. So the `fsync` of a later change to any other file commits that metadata
+//! too, and flushes the device.
+
+#![allow(unsafe_code)]
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::time::SystemTime;
 
@@ -14,8 +18,9 @@ use pipevol_files::DirectoryHandle;
 use rustix::fs::{OFlags, fstatfs};
 
 const XFS_MAGIC: u32 = 0x5846_5342;
-/// The major and minor number of the first kernel whose `fdatasync` takes no inode lock.
-const LOCK_FREE_SYNC_VERSION: [u32; 2] = [6, 18];
+/// Major and minor numbers. In earlier kernels `sync_file_range` can skip pages, and in later ones `fdatasync`
+/// takes no inode lock.
+const KERNEL_VERSIONS: Range<[u32; 2]> = [5, 2]..[6, 18];
 
 /// An empty, unnamed file that no request reads or writes.
 pub(super) struct SyncProxy {
@@ -44,11 +49,12 @@ impl SyncProxy {
         Ok(Self { device_id: file.metadata()?.dev(), file })
     }
 
-    /// Makes the completed writes of `direct_file` durable.
-    pub fn sync_file(&self, direct_file: &File) -> io::Result<()> {
-        if direct_file.metadata()?.dev() != self.device_id {
-            return direct_file.sync_data();
+    /// Makes the completed writes of `file` durable.
+    pub fn sync_file(&self, file: &File) -> io::Result<()> {
+        if file.metadata()?.dev() != self.device_id {
+            return file.sync_data();
         }
+        write_back_pages(file)?;
         // xfs logs an explicit change of a timestamp even under `lazytime`, and even to the same value.
         self.file.set_modified(SystemTime::now())?;
         // `fdatasync` would skip the log for a timestamp.
@@ -56,11 +62,23 @@ impl SyncProxy {
     }
 }
 
+/// Waits for the writeback of every dirty page, and reports its error as `fdatasync` would.
+fn write_back_pages(file: &File) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: The descriptor is open, and the call accesses no memory. A length of 0 selects the whole file.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 fn is_proxy_required(file_system_magic: u32, kernel_release: &str) -> bool {
     let mut numbers = kernel_release.split(|c: char| !c.is_ascii_digit()).map(str::parse::<u32>);
     match (numbers.next(), numbers.next()) {
         (Some(Ok(major)), Some(Ok(minor))) => {
-            file_system_magic == XFS_MAGIC && [major, minor] < LOCK_FREE_SYNC_VERSION
+            file_system_magic == XFS_MAGIC && KERNEL_VERSIONS.contains(&[major, minor])
         }
         _ => false,
     }
@@ -71,13 +89,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_xfs_before_linux_6_18_requires_a_proxy() {
+    fn only_xfs_from_linux_5_2_to_6_17_requires_a_proxy() {
         const EXT4_MAGIC: u32 = 0xef53;
         for release in ["5.14.0-427.el9.x86_64", "6.1.0-61-amd64", "6.2", "6.17-rc1"] {
             assert!(is_proxy_required(XFS_MAGIC, release), "{release}");
             assert!(!is_proxy_required(EXT4_MAGIC, release), "{release}");
         }
-        for release in ["6.18.0", "6.100.1", "7.0.0", "10.1", "6", "unknown", ""] {
+        for release in ["4.18.0-553.el8", "6.18.0", "6.100.1", "7.0.0", "10.1", "6", "unknown", ""]
+        {
             assert!(!is_proxy_required(XFS_MAGIC, release), "{release}");
         }
     }
