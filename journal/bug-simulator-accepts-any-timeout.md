@@ -1,0 +1,21 @@
+# The simulator accepted any timeout
+
+**Found by** a model that read the checkers and did not write them.
+
+**Symptom.** In seven of eight seeds, every `TimedOut` passed. `NoSpace` passed once any disk had ever been full. A controller that
+dropped a request, or stayed full after space was freed, could fail only the other seeds.
+
+**Fix.** The fault injector tells the checkers when its last fault ends. A timeout 3 s after that, and after the last commit, needs a
+lasting cause: too few members with every flushed write, a deposed controller, blocks without an intact copy, or replaced metadata.
+`NoSpace` needs a disk that was full at most 10 s before the request.
+
+**Wrong guesses.** The first rule lacked the last two causes, and failed 11 of 6,000 seeds. In nine, recovery mode refused a commit until
+the operator acted. One was a partial write to a block that was damaged on every member. In one, the checker did not know that a clone
+inherits `--min-replicas`. None was a product bug. 30,000 further seeds had no such violation.
+
+**Test.** `ended_fault_excuses_a_timeout_only_until_the_volume_has_settled` and `full_disk_excuses_no_space_only_until_its_space_is_free_again`.
+
+**Limits.** Replaced metadata and unreadable blocks excuse timeouts for the rest of a run. A scripted scenario announces no end of its
+faults, so it must forbid errors itself.
+
+**Cost.** None in the product.
