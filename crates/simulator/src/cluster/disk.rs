@@ -27,6 +27,8 @@ pub struct DiskFaults {
     pub constant_latency: Duration,
     /// The disk starts at most one read in this time. Every request waits for the earlier reads.
     pub read_interval: Duration,
+    /// The time in that queue for each written block.
+    pub block_write_interval: Duration,
     pub stalls_all_requests: bool,
     pub stalls_syncs: bool,
     /// The requests that an ending stall has held complete newest first, not oldest first.
@@ -291,9 +293,15 @@ impl VirtualDisk {
         let request = self.image.files.start_request(key.shard, request).copy_buffers();
         self.image.record_start(id, &request);
         let mut delay = environment.random.sample_latency(self.latency + self.faults.extra_latency);
-        if let DiskOperation::Read { .. } = request.operation {
-            self.last_read_at = self.last_read_at.max(environment.now) + self.faults.read_interval;
-        }
+        let service_time = match &request.operation {
+            DiskOperation::Read { .. } => self.faults.read_interval,
+            DiskOperation::Write { buffers, .. } | DiskOperation::WriteDurably { buffers, .. } => {
+                let byte_count: usize = buffers.iter().map(|buffer| buffer.len()).sum();
+                self.faults.block_write_interval * byte_count.div_ceil(BLOCK_SIZE) as u32
+            }
+            _ => Duration::ZERO,
+        };
+        self.last_read_at = self.last_read_at.max(environment.now) + service_time;
         delay += self.faults.constant_latency + self.last_read_at.saturating_sub(environment.now);
         self.requests.insert(id, (key, request));
         environment.schedule_disk_completion(self.node, id, delay);

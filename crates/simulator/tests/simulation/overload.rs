@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use pipevol_checker::Request;
-use pipevol_protocol::VolumeState;
+use pipevol_protocol::{Operation, VolumeState};
 use pipevol_replication::ShardLimits;
 
 use crate::support::*;
@@ -172,4 +173,43 @@ fn slow_open_does_not_evict_the_replica_after_its_join() -> CheckResult {
     }
     assert_eq!(simulation.get_eviction_count(), 1);
     Ok(())
+}
+
+/// Returns the eviction count after 20 s of writes. `write_rates` are the blocks per second of each disk.
+fn run_saturating_writes(write_rates: [u32; 3]) -> CheckResult<u64> {
+    const SIZE_BYTES: u64 = 16 << 20;
+    const QUEUE_DEPTH: usize = 256;
+    let volume = VolumeConfig { size_bytes: SIZE_BYTES, shard_count: 2, ..Default::default() };
+    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    for (node, write_rate) in REPLICAS.into_iter().zip(write_rates) {
+        let faults = DiskFaults { block_write_interval: SECOND / write_rate, ..Default::default() };
+        simulation.cluster.set_disk_faults(node, faults);
+    }
+    let (client, mut offset) = (simulation.get_client(), 0);
+    let data = Bytes::from(vec![1; BLOCK_BYTES as usize]);
+    for _ in 0..2000 {
+        for _ in simulation.cluster.count_outstanding_requests()..QUEUE_DEPTH {
+            offset = (offset + 769 * BLOCK_BYTES) % SIZE_BYTES;
+            let write = Operation::Write { offset, data: data.clone(), is_durable: false };
+            simulation.cluster.submit_unchecked_operation(&client, write);
+        }
+        simulation.run_for(10 * MILLISECOND)?;
+    }
+    Ok(simulation.get_eviction_count())
+}
+
+#[test]
+fn saturating_writes_evict_a_far_slower_disk_but_no_equal_one() -> CheckResult {
+    assert_eq!(run_saturating_writes([500, 500, 500])?, 0);
+    assert_ne!(run_saturating_writes([50, 4000, 4000])?, 0);
+    Ok(())
+}
+
+/// Open: see journal/bug-sustained-load.md.
+#[test]
+#[should_panic(expected = "load has evicted a working member")]
+fn saturating_writes_do_not_evict_a_slightly_slower_disk() {
+    let count_evictions =
+        |rate| run_saturating_writes([rate, rate * 21 / 20, rate * 11 / 10]).unwrap();
+    assert_eq!([400, 450, 500].map(count_evictions), [0; 3], "load has evicted a working member");
 }
