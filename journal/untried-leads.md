@@ -29,6 +29,13 @@ Models that tested the product had no time for these. They come from reading unl
 ## Clients
 
 - A long partition should leave QEMU waiting, as a host's crash does.
+- Seen: a forced move between two controller nodes of one machine, with the same `--listen`, can fail with "Address already in use". A retry works.
+- Each vhost-user region takes a mapping and a descriptor, so the clients of four exports could reach `vm.max_map_count`.
+- A vhost-user flush with 1,024 writable ranges holds 16 KiB outside the memory budget.
+- A descriptor whose `close` blocks can also be passed on an NBD Unix socket, where an event loop closes it.
+- During an outage, 64 closed connections with outstanding requests make an export refuse new ones until the I/O timeout.
+- Below `--min-replicas`, waiting writes can take every `--max-inflight` slot, and so delay reads.
+- An attach that is recorded while its controller is down can be undone at the node's start, if a cached export still has the port.
 
 ## Not tested
 
