@@ -15,3 +15,4 @@ members would suffice to evict it: two failure domains, or `--min-replicas`.
 (simulator). Both timed out without the fix. In the finder's case, it rejoined after each of three pauses and six restarts.
 
 **Cost.** A member with a constant round trip below 400 ms is no longer evicted under load, so every request takes that long.
+Beside a single member, a replica that keeps pausing for under 5 s now rejoins, and its pauses delay requests.
