@@ -88,7 +88,7 @@ pub struct NodeInfo {
     /// The volumes that have their controller or a replica on this node.
     pub volume_count: usize,
     pub disks: Vec<DiskInfo>,
-    /// The node's directories that are not used, because another node's disk has the same id.
+    /// The node's directories that are not used, because another node's disk has the same id, or may have.
     #[serde(default)]
     pub duplicate_disks: Vec<DuplicateDisk>,
 }
@@ -97,9 +97,9 @@ pub struct NodeInfo {
 pub struct DuplicateDisk {
     pub id: DiskId,
     pub path: PathBuf,
-    /// The node whose disk is in use.
-    pub owner: String,
-    /// The metadata has lost the record of `owner`.
+    /// The node whose disk is in use. Absent if neither the metadata nor this node knows the disk.
+    pub owner: Option<String>,
+    /// The metadata has no record of `owner`.
     #[serde(default)]
     pub is_owner_unlisted: bool,
 }
@@ -107,6 +107,14 @@ pub struct DuplicateDisk {
 impl fmt::Display for DuplicateDisk {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { path, owner, .. } = self;
+        let Some(owner) = owner else {
+            return write!(
+                formatter,
+                "{path:?} holds replicas and may be an old copy of another node's disk, because \
+                 neither the metadata nor this node has a record of it. It is not used. Start every \
+                 node; if none has the original, run `pipevol disk add` for it"
+            );
+        };
         let action = match self.is_owner_unlisted {
             true => "`pipevol disk add` for it".into(),
             false => format!("`pipevol node remove {owner}`"),

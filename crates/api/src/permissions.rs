@@ -36,14 +36,14 @@ impl Permissions {
         self.revocations.get(&node.name).is_some_and(|entry| node.serial < entry.min_serial)
     }
 
-    pub(crate) fn fill_report(&self, report: &mut NodeReport) {
+    pub fn fill_report(&self, report: &mut NodeReport) {
         report.revocations.clone_from(&self.revocations);
         report.permitted_disks.clone_from(&self.disks);
         report.duplicate_owners.clone_from(&self.duplicate_owners);
     }
 
     /// Keeps the revocations that `assigned` lacks, as it does if the metadata is old.
-    pub(crate) fn apply_assigned(&mut self, assigned: &Self) {
+    pub fn apply_assigned(&mut self, assigned: &Self) {
         self.disks.clone_from(&assigned.disks);
         self.duplicate_owners.clone_from(&assigned.duplicate_owners);
         for (name, revocation) in &assigned.revocations {

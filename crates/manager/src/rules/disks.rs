@@ -25,7 +25,7 @@ impl Manager {
         }
         self.track_disk_conflict(now, name, &reports);
         for report in reports {
-            if self.find_other_owner(name, report.id).is_none() {
+            if self.find_duplicate(name, &report).is_none() {
                 self.locate_disk(now, name, &report);
                 self.set_disk_report(report.id, Some(report));
             }
@@ -113,6 +113,22 @@ impl Manager {
         (disk.record.node != name && may_have_disk).then_some(&disk.record.node)
     }
 
+    /// Why node `name` may not use the disk of `report`. If that has stores and no record, only the
+    /// node's stored permission shows that it is the original.
+    fn find_duplicate(&self, name: &str, report: &DiskReport) -> Option<DuplicateDisk> {
+        let DiskReport { id, path, volumes, .. } = report;
+        let owner = self.find_other_owner(name, *id);
+        let is_unknown = !self.disks.contains_key(id)
+            && !volumes.is_empty()
+            && !self.nodes[name].session.as_ref()?.permitted_disks.contains(id);
+        (owner.is_some() || is_unknown).then(|| DuplicateDisk {
+            id: *id,
+            path: path.clone(),
+            owner: owner.map(String::from),
+            is_owner_unlisted: owner.is_none_or(|owner| !self.nodes.contains_key(owner)),
+        })
+    }
+
     /// Puts the duplicate at `path` into service, if no `node remove` can name its owner.
     pub(super) fn adopt_duplicate_disk(&mut self, now: Instant, name: &str, path: &Path) {
         let Some(session) = self.nodes.get_mut(name).and_then(|node| node.session.as_mut()) else {
@@ -123,6 +139,7 @@ impl Manager {
             && let Some(reports) = session.conflicting_disks.clone()
         {
             session.duplicate_owners.remove(&duplicate.id);
+            session.permitted_disks.insert(duplicate.id);
             self.apply_disk_reports(now, name, reports);
         }
     }
@@ -144,21 +161,16 @@ impl Manager {
         Permissions {
             disks: owned.chain(kept.iter().map(|disk| disk.id)).collect(),
             revocations: self.revocations.clone(),
-            duplicate_owners: unused.iter().map(|disk| (disk.id, disk.owner.clone())).collect(),
+            duplicate_owners: unused
+                .iter()
+                .filter_map(|disk| Some((disk.id, disk.owner.clone()?)))
+                .collect(),
         }
     }
 
     fn track_disk_conflict(&mut self, now: Instant, name: &str, reports: &[DiskReport]) {
         let duplicates =
-            Vec::from_iter(reports.iter().filter_map(|DiskReport { id, path, .. }| {
-                let owner = self.find_other_owner(name, *id)?;
-                Some(DuplicateDisk {
-                    id: *id,
-                    path: path.clone(),
-                    owner: owner.into(),
-                    is_owner_unlisted: !self.nodes.contains_key(owner),
-                })
-            }));
+            Vec::from_iter(reports.iter().filter_map(|report| self.find_duplicate(name, report)));
         let Some(session) = &mut self.get_node_mut(name).session else { return };
         session.conflicting_disks = (!duplicates.is_empty()).then(|| reports.to_vec());
         let previous = std::mem::replace(&mut session.duplicate_disks, duplicates.clone());

@@ -270,7 +270,7 @@ fn copy_of_a_disk_replaces_the_original_only_after_the_removal_of_its_node() {
     fleet.restart_manager();
     fleet.run_seconds(20);
     assert_eq!(fleet.list_replica_nodes("db"), ["r0"]);
-    assert_eq!(fleet.manager.get_node("r1").unwrap().duplicate_disks[0].owner, "r0");
+    assert_eq!(fleet.manager.get_node("r1").unwrap().duplicate_disks[0].owner, Some("r0".into()));
     assert!(fleet.nodes["r1"].assignments.permissions.disks.is_empty());
 
     fleet.change_node("r0", NodeAction::Remove).unwrap();

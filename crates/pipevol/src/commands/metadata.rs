@@ -101,6 +101,7 @@ async fn recover_metadata(
     let plan =
         show_progress("Collecting the nodes' reports".into(), client.get_recovery_plan(&query))
             .await?;
+    plan.unused_disks.iter().for_each(|description| eprintln!("warning: {description}"));
     if arguments.dry_run || (plan.volumes.is_empty() && plan.unrecorded_nodes.is_empty()) {
         return context.print_result(&plan, |plan| print!("{}", format_plan(plan)));
     }

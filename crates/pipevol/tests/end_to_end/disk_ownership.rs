@@ -4,16 +4,21 @@ use pipevol_protocol::VolumeState;
 
 use crate::harness::*;
 
+/// Stops both replica nodes, and gives replica-2 a copy of the disk of replica-1.
+fn copy_first_disk(cluster: &TestCluster) {
+    cluster.stop_node("replica-1").unwrap();
+    cluster.wipe_node("replica-2");
+    let paths = ["replica-1", "replica-2"].map(|node| cluster.get_data_dir(node));
+    build_command("cp", "--archive --sparse=always").args(paths).expect_success();
+}
+
 /// Volume `db` has its only replica on replica-1, and replica-2 runs on an unused copy of that disk.
 fn create_duplicate(cluster: &TestCluster) -> TestVolume<'_> {
     cluster.run_command("node cordon replica-2");
     let volume = cluster.create_named_volume("db", "--size 1G --replicas 1");
     write_pattern(&volume.uri, 0..MIB, Pattern(1));
     cluster.run_command("metadata backup backup.json");
-    cluster.stop_node("replica-1").unwrap();
-    cluster.wipe_node("replica-2");
-    let paths = ["replica-1", "replica-2"].map(|node| cluster.get_data_dir(node));
-    build_command("cp", "--archive --sparse=always").args(paths).expect_success();
+    copy_first_disk(cluster);
     cluster.start_nodes(&["replica-2"]).unwrap();
     wait_until(|| cluster.run_command("status"), |status| status.contains("is a copy of a disk"));
     // This returns once replica-2 has stored its permissions.
@@ -29,6 +34,25 @@ fn start_cluster() -> (tempfile::TempDir, TestCluster) {
     (witnesses, TestCluster::start_with_options(&options))
 }
 
+/// Recovers `db` from the original disk, which has pattern 2, or from its copy, which has pattern 1.
+fn assert_recovered_disk(cluster: &TestCluster, has_original: bool) {
+    if has_original {
+        cluster.start_stopped_nodes();
+    } else {
+        cluster.run_command(&format!(
+            "disk add replica-2 {}",
+            cluster.get_data_dir("replica-2").display()
+        ));
+    }
+    cluster.run_command("metadata recover --skip-losses --yes");
+    cluster.run_command("volume detach db");
+    assert_pattern(
+        &cluster.attach_volume("db").uri,
+        0..MIB,
+        Pattern(if has_original { 2 } else { 1 }),
+    );
+}
+
 #[test]
 fn copy_of_a_disk_stays_unused_with_empty_metadata() {
     for has_original in [true, false] {
@@ -40,21 +64,7 @@ fn copy_of_a_disk_stays_unused_with_empty_metadata() {
         ["manager-1", "controller-1"].into_iter().for_each(|node| cluster.wipe_node(node));
         cluster.run_command("up --detach --only manager-1,controller-1,replica-2");
         assert_contains(cluster.run_command("status"), "is a copy of a disk of node replica-1");
-        if has_original {
-            cluster.start_stopped_nodes();
-        } else {
-            cluster.run_command(&format!(
-                "disk add replica-2 {}",
-                cluster.get_data_dir("replica-2").display()
-            ));
-        }
-        cluster.run_command("metadata recover --skip-losses --yes");
-        cluster.run_command("volume detach db");
-        assert_pattern(
-            &cluster.attach_volume("db").uri,
-            0..MIB,
-            Pattern(if has_original { 2 } else { 1 }),
-        );
+        assert_recovered_disk(&cluster, has_original);
     }
 }
 
@@ -71,4 +81,25 @@ fn restore_keeps_a_disk_in_service_that_has_moved_since_the_backup() {
     cluster.run_command("metadata recover --skip-losses --yes");
     assert_pattern(&volume.uri, 0..MIB, Pattern(2));
     assert_eq!(volume.wait_for_state(VolumeState::Healthy).replicas[0].node, "replica-2");
+}
+
+#[test]
+fn copy_that_no_manager_has_seen_stays_unused_with_empty_metadata() {
+    for has_original in [true, false] {
+        let (_witnesses, cluster) = start_cluster();
+        cluster.run_command("node cordon replica-2");
+        let volume = cluster.create_named_volume("db", "--size 1G --replicas 1");
+        write_pattern(&volume.uri, 0..MIB, Pattern(1));
+        copy_first_disk(&cluster);
+        cluster.start_nodes(&["replica-1"]).unwrap();
+        write_pattern(&volume.uri, 0..MIB, Pattern(2));
+        cluster.kill_all_nodes().unwrap();
+        ["manager-1", "controller-1"].into_iter().for_each(|node| cluster.wipe_node(node));
+        cluster.run_command("up --detach --only manager-1,controller-1,replica-2");
+        cluster.run_command("metadata recover --skip-losses --yes");
+        assert_eq!(cluster.run_command("volume list --json"), "[]");
+        assert_contains(cluster.run_command("status"), "may be an old copy");
+        cluster.build_command("metadata backup backup.json").expect_failure("may be an old copy");
+        assert_recovered_disk(&cluster, has_original);
+    }
 }

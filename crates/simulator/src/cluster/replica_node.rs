@@ -240,7 +240,7 @@ impl ReplicaNode {
         if let Some(assignments) = process.agent.receive_assignments(now, turn) {
             process.pending_deletions.clone_from(&assignments.deletions);
             process.pending_deletions.retain(|deletion| deletion.disk == self.disk.image.id);
-            self.permissions.clone_from(&assignments.permissions);
+            self.permissions.apply_assigned(&assignments.permissions);
             process.assignments = assignments;
         }
         for deletion in std::mem::take(&mut process.pending_deletions) {
@@ -250,7 +250,9 @@ impl ReplicaNode {
         if let Some(process) = &mut self.process {
             let image = &self.disk.image;
             process.agent.send_heartbeat_if_due(&mut context.environment, || {
-                build_report(image, &process.inventory)
+                let mut report = build_report(image, &process.inventory);
+                self.permissions.fill_report(&mut report);
+                report
             });
         }
     }

@@ -123,8 +123,15 @@ impl Manager {
         Ok(())
     }
 
-    /// The nodes that have the volumes may all be down.
+    /// The nodes that have the volumes may all be down, or their disks unused.
     fn require_recorded_nodes(&self, action: &str) -> Result<(), ApiError> {
+        if self.volumes.is_empty()
+            && let Some(description) = self.get_view().describe_unused_disks().next()
+        {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "cannot {action}, because the metadata may lack the volumes of a disk; {description}"
+            )));
+        }
         let Some(name) = self.get_view().iter_unrecorded_nodes().next() else { return Ok(()) };
         Err(ErrorCode::FailedPrecondition.with_message(format!(
             "cannot {action} in recovery mode: the metadata had lost the record of node {name}, \

@@ -44,6 +44,16 @@ impl<'a> ClusterView<'a> {
         Some(&self.volumes.get(&id)?.record)
     }
 
+    /// Describes each unused disk of which the metadata lists no original.
+    fn describe_unused_disks(self) -> impl Iterator<Item = String> {
+        self.nodes.iter().flat_map(move |(name, node)| {
+            let duplicates = node.list_duplicate_disks().iter();
+            duplicates
+                .filter(move |duplicate| !self.disks.contains_key(&duplicate.id))
+                .map(move |duplicate| format!("node {name}: {duplicate}"))
+        })
+    }
+
     fn iter_unrecorded_nodes(self) -> impl Iterator<Item = &'a String> {
         self.nodes.iter().filter(|(_, node)| node.record.proves_metadata_loss).map(|(name, _)| name)
     }

@@ -40,7 +40,15 @@ impl Recovery {
         let loss_digest = (!losses.is_empty())
             .then(|| format!("{:016x}", Checksum::compute(losses.as_bytes()).0));
         let unrecorded_nodes = view.iter_unrecorded_nodes().cloned().collect();
-        RecoveryPlan { reported_nodes, unreported_nodes, unrecorded_nodes, volumes, loss_digest }
+        let unused_disks = view.describe_unused_disks().collect();
+        RecoveryPlan {
+            reported_nodes,
+            unreported_nodes,
+            unrecorded_nodes,
+            unused_disks,
+            volumes,
+            loss_digest,
+        }
     }
 
     pub fn is_serving(&self, view: ClusterView, id: VolumeId) -> bool {

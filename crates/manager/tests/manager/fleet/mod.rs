@@ -165,7 +165,9 @@ impl Fleet {
     /// Restarts the node with `disk` in place of its first disk, and returns that one.
     pub fn swap_disk(&mut self, name: &str, disk: DiskReport) -> DiskReport {
         self.stop_node(name);
-        let previous = std::mem::replace(&mut self.get_node_mut(name).report.disks[0], disk);
+        let report = &mut self.get_node_mut(name).report;
+        let previous = std::mem::replace(&mut report.disks[0], disk);
+        report.permitted_disks.retain(|id| report.disks.iter().any(|disk| disk.id == *id));
         self.start_node(name);
         previous
     }
