@@ -133,11 +133,14 @@ impl ReportEncoder {
         if self.previous.as_ref() == Some(&report) {
             return None;
         }
-        let previous = self.previous.replace(report.clone());
-        if previous.as_ref().is_some_and(|previous| previous.revocations == report.revocations) {
+        let Some(previous) = self.previous.replace(report.clone()) else { return Some(report) };
+        if previous.revocations == report.revocations {
             report.revocations.clear();
         }
-        if previous.is_some_and(|previous| previous.markers == report.markers) {
+        if previous.controller_serials == report.controller_serials {
+            report.controller_serials.clear();
+        }
+        if previous.markers == report.markers {
             report.markers = None;
         }
         Some(report)

@@ -29,6 +29,9 @@ pub struct Permissions {
     /// For each of this node's disks that is such a copy, the node of the original.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub duplicate_owners: BTreeMap<DiskId, String>,
+    /// Replica nodes only. The credential serial of each controller node, which old metadata may lack.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub controller_serials: BTreeMap<String, u64>,
 }
 
 impl Permissions {
@@ -40,9 +43,10 @@ impl Permissions {
         report.revocations.clone_from(&self.revocations);
         report.permitted_disks.clone_from(&self.disks);
         report.duplicate_owners.clone_from(&self.duplicate_owners);
+        report.controller_serials.clone_from(&self.controller_serials);
     }
 
-    /// Keeps the revocations that `assigned` lacks, as it does if the metadata is old.
+    /// Keeps the revocations and the controller nodes that `assigned` lacks, as it does if the metadata is old.
     pub fn apply_assigned(&mut self, assigned: &Self) {
         self.disks.clone_from(&assigned.disks);
         self.duplicate_owners.clone_from(&assigned.duplicate_owners);
@@ -50,6 +54,13 @@ impl Permissions {
             let entry = self.revocations.entry(name.clone()).or_default();
             *entry = *revocation.max(entry);
         }
+        for (name, serial) in &assigned.controller_serials {
+            let entry = self.controller_serials.entry(name.clone()).or_default();
+            *entry = *serial.max(entry);
+        }
+        self.controller_serials.retain(|name, serial| {
+            self.revocations.get(name).is_none_or(|entry| entry.min_serial <= *serial)
+        });
     }
 }
 

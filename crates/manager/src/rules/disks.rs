@@ -165,6 +165,7 @@ impl Manager {
                 .iter()
                 .filter_map(|disk| Some((disk.id, disk.owner.clone()?)))
                 .collect(),
+            controller_serials: self.list_controller_serials(node),
         }
     }
 

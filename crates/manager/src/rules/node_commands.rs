@@ -60,6 +60,10 @@ impl Manager {
         name: &str,
         action: &NodeAction,
     ) -> Result<(), ApiError> {
+        if matches!(action, NodeAction::Remove) && self.record_unlisted_controller(now, name) {
+            self.remove_node(now, name);
+            return Ok(());
+        }
         let node = self.find_node(name)?;
         let (verb, reason) = match action {
             NodeAction::Drain => ("drain", self.find_drain_refusal_reason(node)),

@@ -19,6 +19,7 @@ use super::state::Node;
 
 pub(super) const MAX_DISKS_PER_NODE: usize = 64;
 const MAX_EVIDENCE_COUNT: usize = 1 << 17;
+const MAX_CONTROLLER_COUNT: usize = 1 << 16;
 const MAX_STAGE_COUNT: usize = 1 << 17;
 const MAX_REPLACED_INCARNATIONS: usize = 8;
 pub(super) const MAX_PATH_LENGTH: usize = 4096;
@@ -325,6 +326,7 @@ impl Manager {
         }
         let was_down = node.session.is_none() && node.session_count > 0;
         let has_changed = is_new || node.record != record;
+        let has_new_credential = is_new || node.record.serial != record.serial;
         let [old_location, new_location] =
             [&node.record, &record].map(|NodeRecord { registration, .. }| {
                 (registration.address, &registration.host, &registration.rack)
@@ -335,6 +337,9 @@ impl Manager {
         if has_changed {
             self.update_node(name, |stored| *stored = record);
             self.notify_node(name);
+        }
+        if has_new_credential && identity.role == NodeRole::Controller {
+            self.announce_controllers();
         }
         if has_moved {
             self.nodes[name].disks.clone().into_iter().for_each(|disk| self.rank_disk(disk));
@@ -382,6 +387,7 @@ impl Manager {
                 self.confirm_closed_exports(name);
             }
             NodeRole::Replica => {
+                self.track_unlisted_controllers(name, report.controller_serials);
                 self.track_disk_changes(name, &mut report.disks);
                 self.apply_disk_reports(now, name, report.disks);
                 self.apply_evidence(now, name, report.stores, report.markers);
@@ -515,7 +521,9 @@ fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiEr
     let disk_count =
         disks.len().max(report.permitted_disks.len()).max(report.duplicate_owners.len());
     require_at_most("disks", disk_count, MAX_DISKS_PER_NODE)?;
-    report.duplicate_owners.values().try_for_each(|owner| validate_name("node", owner))?;
+    require_at_most("controller nodes", report.controller_serials.len(), MAX_CONTROLLER_COUNT)?;
+    let mut names = report.duplicate_owners.values().chain(report.controller_serials.keys());
+    names.try_for_each(|name| validate_name("node", name))?;
     disks.iter().try_for_each(|disk| {
         require_at_most("bytes in a disk path", disk.path.as_os_str().len(), MAX_PATH_LENGTH)
     })

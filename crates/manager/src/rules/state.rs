@@ -41,6 +41,8 @@ pub(super) struct Node {
     /// counter that closes the export, once one is known.
     pub closing_exports: BTreeMap<VolumeId, Option<u64>>,
     pub queries: BTreeMap<(VolumeId, u64), ActiveQuery>,
+    /// The controller nodes that this node has reported and that had no record, with their serials.
+    pub unlisted_controllers: BTreeMap<String, u64>,
     /// As last reported in this term, also while the node is down.
     pub software_version: Option<String>,
     pub certificate_expires_at_ms: Option<u64>,
@@ -62,6 +64,7 @@ impl Node {
             linked_store_count: 0,
             closing_exports: BTreeMap::new(),
             queries: BTreeMap::new(),
+            unlisted_controllers: BTreeMap::new(),
             software_version: None,
             certificate_expires_at_ms: None,
             refusal: None,

@@ -20,5 +20,6 @@ mod recovery;
 mod recovery_evidence;
 mod repair;
 mod scale;
+mod unlisted_controllers;
 mod versions;
 mod volume_commands;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use pipevol::units::format_size;
-use pipevol_api::{Client, NodeInfo, get_variant_name};
+use pipevol_api::{Client, ErrorCode, NodeInfo, get_variant_name};
 use pipevol_protocol::ReplicaState;
 
 use super::Context;
@@ -113,11 +113,22 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
                 .await
         }
         AdminCommand::Remove { node, confirmation } => {
-            let NodeInfo { role, volume_count, .. } = client.get_node(&node).await?;
-            confirmation.confirm(&format!(
-                "Remove {node}? Its credential is revoked, and the cluster loses the {} on it.",
-                format_count(volume_count, &format!("volume {role}"))
-            ))?;
+            let effect = match client.get_node(&node).await {
+                Ok(NodeInfo { role, volume_count, .. }) => format!(
+                    "the cluster loses the {} on it",
+                    format_count(volume_count, &format!("volume {role}"))
+                ),
+                // A recovery can wait for a controller node that the metadata lacks.
+                Err(error)
+                    if error.code == ErrorCode::NotFound
+                        && client.get_status().await?.recovering_volume_count > 0 =>
+                {
+                    "a recovery no longer waits for it; the metadata does not list it".into()
+                }
+                Err(error) => return Err(error.into()),
+            };
+            confirmation
+                .confirm(&format!("Remove {node}? Its credential is revoked, and {effect}."))?;
             client.remove_node(&node).await?;
             context.print_message(&format!("Removed {node}"))
         }

@@ -5,7 +5,6 @@ use std::time::Instant;
 use pipevol_api::{ApiError, ErrorCode, NodeRole, RecoveryAction};
 use pipevol_protocol::VolumeId;
 
-use super::assessment::Assessment;
 use crate::rules::Manager;
 
 pub(super) const RECOVERY_ADVICE: &str =
@@ -83,28 +82,6 @@ impl Manager {
             "volume {} accepts no request: {}",
             volume.record.name,
             self.explain_volume_state(volume)
-        )))
-    }
-
-    /// A silent controller may serve from the missing members, through which alone it could be fenced.
-    pub(super) fn require_reporting_controllers(
-        &self,
-        assessment: &Assessment,
-        action: &str,
-    ) -> Result<(), ApiError> {
-        let records = assessment.record.into_iter().chain(assessment.description);
-        let names =
-            records.flat_map(|record| record.unfenced_nodes.iter().chain([&record.controller]));
-        let mut nodes = names.filter_map(|name| self.nodes.get(name));
-        let Some(node) = nodes.find(|node| !node.is_up() && !self.is_revoked(&node.record)) else {
-            return Ok(());
-        };
-        Err(ErrorCode::FailedPrecondition.with_message(format!(
-            "cannot {action} volume {}: node {1} is down or cut off from the manager, and may still serve \
-             its clients. Start or reconnect that node, or stop it for good and run `pipevol node \
-             remove {1}`; then repeat this command",
-            assessment.get_name(),
-            node.record.name
         )))
     }
 

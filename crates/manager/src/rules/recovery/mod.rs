@@ -5,6 +5,7 @@
 //! in question, and [`driver`] applies its results to the manager's records.
 
 mod assessment;
+mod controllers;
 mod driver;
 mod evidence;
 mod exports;

@@ -71,7 +71,7 @@ impl Manager {
         Some(format!("it serves volume {volume}, which is in recovery mode; {RECOVERY_ADVICE}"))
     }
 
-    fn iter_assessments(&self) -> impl Iterator<Item = Assessment<'_>> {
+    pub(super) fn iter_assessments(&self) -> impl Iterator<Item = Assessment<'_>> {
         self.recovery
             .records
             .keys()

@@ -1,0 +1,137 @@
+//! Which controller nodes may serve a volume in recovery mode without the manager's knowledge.
+//!
+//! The volume may have moved to any of them since its reported replicas were last members, and the
+//! metadata may not list that node. So each replica node stores the names of all controller nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Instant;
+
+use pipevol_api::{ApiError, ErrorCode, FaultSettings, NodeRole, Registration};
+
+use super::assessment::Assessment;
+use crate::rules::Manager;
+use crate::rules::records::{NodeMode, NodeRecord};
+use crate::rules::state::Node;
+
+impl Manager {
+    /// See [`pipevol_api::Permissions::controller_serials`].
+    pub(in crate::rules) fn list_controller_serials(&self, node: &Node) -> BTreeMap<String, u64> {
+        match node.record.role {
+            NodeRole::Replica => {
+                self.iter_controllers().map(|record| (record.name.clone(), record.serial)).collect()
+            }
+            _ => BTreeMap::new(),
+        }
+    }
+
+    pub(in crate::rules) fn announce_controllers(&mut self) {
+        let replicas = self.nodes.iter().filter(|(_, node)| node.record.role == NodeRole::Replica);
+        for name in Vec::from_iter(replicas.map(|(name, _)| name.clone())) {
+            self.notify_node(&name);
+        }
+    }
+
+    /// `serials` is empty if it has not changed.
+    pub(in crate::rules) fn track_unlisted_controllers(
+        &mut self,
+        name: &str,
+        mut serials: BTreeMap<String, u64>,
+    ) {
+        if !serials.is_empty() {
+            serials.retain(|controller, _| !self.nodes.contains_key(controller));
+            self.get_node_mut(name).unlisted_controllers = serials;
+        }
+    }
+
+    /// A silent controller may serve from the missing members, through which alone it could be fenced.
+    pub(super) fn require_reporting_controllers(
+        &self,
+        assessment: &Assessment,
+        action: &str,
+    ) -> Result<(), ApiError> {
+        let is_silent = |name: &&String| {
+            self.nodes.get(*name).is_none_or(|node| !node.is_up() && !self.is_revoked(&node.record))
+        };
+        let listed = self.iter_controllers().map(|record| &record.name);
+        let unreported = listed.filter(|name| !self.warm_up.has_reported(name));
+        let names = assessment.iter_named_controllers().chain(unreported);
+        let names = names.chain(self.iter_reported_controllers());
+        let mut silent_names = BTreeSet::from_iter(names.filter(is_silent)).into_iter();
+        let Some(name) = silent_names.next() else { return Ok(()) };
+        let others = match silent_names.len() {
+            0 => String::new(),
+            count => format!(". Other such nodes: {count}"),
+        };
+        Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "cannot {action} volume {}: node {name} is down or cut off from the manager, and may still \
+             serve its clients. Start or reconnect that node, or stop it for good and run `pipevol node \
+             remove {name}`; then repeat this command{others}",
+            assessment.get_name()
+        )))
+    }
+
+    /// Gives a controller node that only other nodes know a record, so that it can be removed. Returns
+    /// whether `name` is such a node.
+    pub(in crate::rules) fn record_unlisted_controller(
+        &mut self,
+        now: Instant,
+        name: &str,
+    ) -> bool {
+        if self.nodes.contains_key(name) {
+            return false;
+        }
+        let is_reported = self.iter_reported_controllers().any(|other| other == name);
+        let is_named =
+            |assessment: Assessment| assessment.iter_named_controllers().any(|other| other == name);
+        if !is_reported && !self.iter_assessments().any(is_named) {
+            return false;
+        }
+        let record = NodeRecord {
+            name: name.into(),
+            role: NodeRole::Controller,
+            mode: NodeMode::Active,
+            // A serial is the time of its join. A node's report must not lock a name out for good.
+            serial: self.get_unix_time_ms(now),
+            replacement_serial: None,
+            registration: Registration {
+                cluster_id: self.options.cluster_id,
+                incarnation: 0,
+                host: name.into(),
+                rack: None,
+                address: SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), 0),
+                pid: 0,
+                data_dir: Default::default(),
+                core_count: 0,
+                is_returning: false,
+            },
+            faults: FaultSettings::default(),
+            proves_metadata_loss: false,
+            maintenance_ends_at_ms: None,
+        };
+        self.nodes.insert(name.into(), Node::new(record, now));
+        true
+    }
+
+    fn iter_controllers(&self) -> impl Iterator<Item = &NodeRecord> {
+        let records = self.nodes.values().map(|node| &node.record);
+        records.filter(|record| record.role == NodeRole::Controller && !record.is_removed())
+    }
+
+    /// The controller nodes that have a valid credential and no record.
+    fn iter_reported_controllers(&self) -> impl Iterator<Item = &String> {
+        let nodes = self.nodes.values().filter(|node| !self.is_revoked(&node.record));
+        let unlisted =
+            nodes.flat_map(|node| &node.unlisted_controllers).filter(|(name, serial)| {
+                !self.nodes.contains_key(*name) && **serial >= self.get_min_serial(name)
+            });
+        unlisted.map(|(name, _)| name)
+    }
+}
+
+impl<'a> Assessment<'a> {
+    fn iter_named_controllers(&self) -> impl Iterator<Item = &'a String> + use<'a> {
+        let records = self.record.into_iter().chain(self.description);
+        records.flat_map(|record| record.unfenced_nodes.iter().chain([&record.controller]))
+    }
+}
