@@ -341,11 +341,12 @@ impl Shared {
     }
 
     /// Adds the stored revocations to `assigned`.
-    async fn store_permissions(&self, assigned: Option<&mut Permissions>) {
+    async fn store_permissions(&self, assigned: Option<&mut Assignments>) {
         let Some(file) = &self.permission_file else { return };
         let update = |permissions: &mut Permissions| {
             let report = &mut self.lock_outbox().report;
-            if let Some(assigned) = assigned {
+            if let Some(Assignments { permissions: assigned, volumes, .. }) = assigned {
+                permissions.export_names.record_exports(volumes);
                 permissions.apply_assigned(assigned);
                 assigned.revocations.clone_from(&permissions.revocations);
                 permissions.fill_report(report);
@@ -375,7 +376,7 @@ impl Shared {
             match self.post_json_with::<Assignments>(&transport, path, &version, poll_timeout).await
             {
                 Ok(mut assignments) => {
-                    self.store_permissions(Some(&mut assignments.permissions)).await;
+                    self.store_permissions(Some(&mut assignments)).await;
                     self.assignments.send_replace(Some(Arc::new(assignments)));
                     if self
                         .assignments

@@ -140,6 +140,9 @@ impl ReportEncoder {
         if previous.controller_serials == report.controller_serials {
             report.controller_serials.clear();
         }
+        if previous.export_names == report.export_names {
+            report.export_names = Default::default();
+        }
         if previous.markers == report.markers {
             report.markers = None;
         }

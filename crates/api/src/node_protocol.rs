@@ -14,8 +14,8 @@ use pipevol_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EventKind, Evidence, FaultSettings, Frontend, IoCounters, IssuedCredential, Permissions,
-    Revocations, VolumeLimits, VolumeMarker,
+    EventKind, Evidence, ExportNames, FaultSettings, Frontend, IoCounters, IssuedCredential,
+    Permissions, Revocations, VolumeLimits, VolumeMarker,
 };
 
 /// The most events in one heartbeat.
@@ -110,6 +110,8 @@ pub struct NodeReport {
     /// The agent sets this to the stored [`Permissions::controller_serials`]. It is empty if it has not
     /// changed since the previous report.
     pub controller_serials: BTreeMap<String, u64>,
+    /// Likewise for [`Permissions::export_names`].
+    pub export_names: ExportNames,
 }
 
 /// The number of stores for which a node has file descriptors.

@@ -9,7 +9,7 @@ use pipevol_files::{encode_checked_json, load_checked_json, replace_private_file
 use pipevol_protocol::{AuthenticationTag, DiskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeIdentity, NodeReport};
+use crate::{ExportNames, NodeIdentity, NodeReport};
 
 /// One entry for each name of a node that was ever removed.
 pub type Revocations = BTreeMap<String, Revocation>;
@@ -32,6 +32,9 @@ pub struct Permissions {
     /// Replica nodes only. The credential serial of each controller node, which old metadata may lack.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub controller_serials: BTreeMap<String, u64>,
+    /// Controller nodes only. The agent derives this from the assignments, and no manager sends it.
+    #[serde(default, skip_serializing_if = "ExportNames::is_empty")]
+    pub export_names: ExportNames,
 }
 
 impl Permissions {
@@ -44,6 +47,7 @@ impl Permissions {
         report.permitted_disks.clone_from(&self.disks);
         report.duplicate_owners.clone_from(&self.duplicate_owners);
         report.controller_serials.clone_from(&self.controller_serials);
+        report.export_names.clone_from(&self.export_names);
     }
 
     /// Keeps the revocations and the controller nodes that `assigned` lacks, as it does if the metadata is old.
@@ -79,8 +83,11 @@ impl PermissionFile {
             replace_private_file(&path, upgraded)
         });
         let (stored_holder, permissions): (String, Permissions) = contents.unwrap_or_default();
-        let permissions =
-            if stored_holder == holder { permissions } else { Permissions::default() };
+        let permissions = match stored_holder == holder {
+            true => permissions,
+            // The clients of a host's ports outlast its credential.
+            false => Permissions { export_names: permissions.export_names, ..Default::default() },
+        };
         Self { path, holder, permissions }
     }
 

@@ -166,6 +166,7 @@ impl Manager {
                 .filter_map(|disk| Some((disk.id, disk.owner.clone()?)))
                 .collect(),
             controller_serials: self.list_controller_serials(node),
+            export_names: Default::default(),
         }
     }
 

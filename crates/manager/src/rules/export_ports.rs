@@ -2,26 +2,22 @@
 //!
 //! Without TLS, the export name is all that a client presents. On each port, a name therefore belongs
 //! for good to the first volume or snapshot that was exported under it. That includes the empty name.
+//! Each controller node also stores the names that it has served, in case the metadata loses them.
 
-use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 
-use pipevol_api::ExportSpec;
-use pipevol_protocol::{View, VolumeId};
+use pipevol_api::{ExportNames, NameOwners};
+use pipevol_protocol::VolumeId;
 use serde::{Deserialize, Serialize};
 
 use super::Manager;
-use super::records::{StoredRecord, VolumeRecord};
+use super::records::StoredRecord;
 
-/// Bounds a record. Further exports on its port have only their unique names.
-const MAX_NAME_COUNT: usize = 1024;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ExportPortRecord {
     /// The IP address of the controller node, and the listening address. Nodes on one machine share its ports.
     pub address: String,
-    /// The default volume id stands for an owner whose record was lost.
-    owners: BTreeMap<String, (VolumeId, View)>,
+    owners: NameOwners,
 }
 
 impl StoredRecord for ExportPortRecord {
@@ -33,39 +29,68 @@ impl StoredRecord for ExportPortRecord {
 impl Manager {
     /// Gives each export of the volume `id` those of its names that have no owner yet, and adds the others
     /// to its `ambiguous_names`. Those stay with the export, also through a recovery of the metadata.
-    pub(super) fn claim_export_names(&mut self, id: VolumeId) {
+    /// Returns whether it has added one.
+    pub(super) fn claim_export_names(&mut self, id: VolumeId) -> bool {
+        let mut has_changed = false;
         for index in 0..self.volumes[&id].record.exports.len() {
             let record = &self.volumes[&id].record;
             let mut spec = record.exports[index].spec.clone();
             // Its clients use its names, even if a restored backup gives them to a deleted volume.
             let has_listened = record.exports[index].uri.is_some();
-            let Some(address) = self.find_plaintext_port(record, &spec) else { continue };
+            let Some(listen) = spec.get_plaintext_address() else { continue };
+            let address = self.format_port_address(&record.controller, listen);
             let port = self.export_ports.entry(address.clone());
-            let port = port.or_insert(ExportPortRecord { address, owners: BTreeMap::new() });
+            let port = port.or_insert(ExportPortRecord { address, ..Default::default() });
             for name in [String::new(), spec.name.clone()] {
                 let is_ambiguous = spec.ambiguous_names.contains(&name);
-                if port.owners.len() < MAX_NAME_COUNT && !port.owners.contains_key(&name) {
-                    let owner = if is_ambiguous { VolumeId::default() } else { id };
-                    port.owners.insert(name.clone(), (owner, spec.view));
+                let owner = if is_ambiguous { VolumeId::default() } else { id };
+                if port.owners.find_owner(&name).is_none()
+                    && port.owners.record_use(&name, (owner, spec.view))
+                {
                     self.write_queue.put_record(port);
                 }
                 if !is_ambiguous
                     && !has_listened
-                    && port.owners.get(&name) != Some(&(id, spec.view))
+                    && port.owners.find_owner(&name) != Some((id, spec.view))
                 {
                     spec.ambiguous_names.push(name);
+                    has_changed = true;
                 }
             }
             self.get_volume_mut(id).record.exports[index].spec = spec;
         }
+        has_changed
     }
 
-    fn find_plaintext_port(&self, record: &VolumeRecord, spec: &ExportSpec) -> Option<String> {
-        let listen = spec.listen.filter(|_| !spec.requires_tls)?;
-        // A client of `localhost` tries both `::1` and `127.0.0.1`.
-        let ip = Some(listen.ip().to_canonical()).filter(|ip| ip.is_ipv4());
-        let listen = SocketAddr::new(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), listen.port());
-        let node = &self.nodes.get(&record.controller)?.record;
-        Some(format!("{}/{listen}", node.registration.address.ip()))
+    /// Adds the `names` that controller node `node` has served to the records of its ports.
+    pub(super) fn merge_export_names(&mut self, node: &str, names: ExportNames) {
+        let mut has_new_names = false;
+        for (listen, owners) in names.0 {
+            let address = self.format_port_address(node, listen);
+            let port = self.export_ports.entry(address.clone());
+            let port = port.or_insert(ExportPortRecord { address, ..Default::default() });
+            let added =
+                owners.iter_owners().filter(|(name, owner)| port.owners.record_use(name, **owner));
+            if added.count() > 0 {
+                self.write_queue.start_group();
+                self.write_queue.put_record(port);
+                has_new_names = true;
+            }
+        }
+        if !has_new_names {
+            return;
+        }
+        // An attach may have been recorded while the node was down.
+        for id in self.nodes[node].volumes.clone() {
+            self.write_queue.start_group();
+            // The record is stored once the export listens. Until then, each term repeats the claim.
+            if self.claim_export_names(id) {
+                self.notify_controller(id);
+            }
+        }
+    }
+
+    fn format_port_address(&self, controller: &str, listen: SocketAddr) -> String {
+        format!("{}/{listen}", self.nodes[controller].record.registration.address.ip())
     }
 }

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{
     ApiError, DiskAddition, DiskFault, DiskReport, DuplicateDisk, ErrorCode, EventKind, Evidence,
-    EvidenceKind, FaultSettings, Heartbeat, MAX_HEARTBEAT_EVENTS, NodeEvent, NodeIdentity,
-    NodeReport, NodeRole, Registration, StoreLimit, VolumeReport, validate_name,
+    EvidenceKind, ExportNames, FaultSettings, Heartbeat, MAX_EXPORT_NAMES_PER_NODE,
+    MAX_HEARTBEAT_EVENTS, NameOwners, NodeEvent, NodeIdentity, NodeReport, NodeRole, Registration,
+    StoreLimit, VolumeReport, validate_name,
 };
 use pipevol_protocol::{DiskId, StageReport, VolumeId, define_counter};
 
@@ -20,6 +21,8 @@ use super::state::Node;
 pub(super) const MAX_DISKS_PER_NODE: usize = 64;
 const MAX_EVIDENCE_COUNT: usize = 1 << 17;
 const MAX_CONTROLLER_COUNT: usize = 1 << 16;
+/// `VOLUME@SNAPSHOT` fits.
+const MAX_EXPORT_NAME_LENGTH: usize = 256;
 const MAX_STAGE_COUNT: usize = 1 << 17;
 const MAX_REPLACED_INCARNATIONS: usize = 8;
 pub(super) const MAX_PATH_LENGTH: usize = 4096;
@@ -380,6 +383,7 @@ impl Manager {
         }
         match identity.role {
             NodeRole::Controller => {
+                self.merge_export_names(name, report.export_names);
                 let evidence =
                     report.volumes.values_mut().filter_map(|volume| volume.evidence.take());
                 self.apply_evidence(now, name, evidence.collect(), report.markers);
@@ -522,10 +526,19 @@ fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiEr
         disks.len().max(report.permitted_disks.len()).max(report.duplicate_owners.len());
     require_at_most("disks", disk_count, MAX_DISKS_PER_NODE)?;
     require_at_most("controller nodes", report.controller_serials.len(), MAX_CONTROLLER_COUNT)?;
+    validate_export_names(&report.export_names)?;
     let mut names = report.duplicate_owners.values().chain(report.controller_serials.keys());
     names.try_for_each(|name| validate_name("node", name))?;
     disks.iter().try_for_each(|disk| {
         require_at_most("bytes in a disk path", disk.path.as_os_str().len(), MAX_PATH_LENGTH)
+    })
+}
+
+fn validate_export_names(names: &ExportNames) -> Result<(), ApiError> {
+    let count = names.count_names().max(names.0.len());
+    require_at_most("export names", count, MAX_EXPORT_NAMES_PER_NODE)?;
+    names.0.values().flat_map(NameOwners::iter_owners).try_for_each(|(name, _)| {
+        require_at_most("bytes in an export name", name.len(), MAX_EXPORT_NAME_LENGTH)
     })
 }
 

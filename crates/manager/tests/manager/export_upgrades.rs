@@ -87,3 +87,20 @@ fn serving_export_keeps_a_name_that_older_metadata_gives_to_another() {
     fleet.restart_manager();
     assert!(get_assigned_export(&mut fleet).ambiguous_names.is_empty());
 }
+
+#[test]
+fn export_that_was_recorded_while_its_node_was_down_refuses_the_names_that_the_node_reports() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    attach_new_volume(&mut fleet, "first", false);
+    let node = fleet.get_node_mut("c0");
+    node.report.export_names.record_exports(&node.assignments.volumes);
+    fleet.change_volume("first", VolumeAction::Detach).unwrap();
+    fleet.create_volume("second", 1).unwrap();
+    fleet.stop_node("c0");
+    fleet.records.retain(|key, _| !key.starts_with("export-ports/"));
+    fleet.restart_manager();
+    let request = AttachRequest { listen: "127.0.0.1:10809".parse().ok(), ..Default::default() };
+    fleet.change_volume("second", VolumeAction::Attach(request)).unwrap_err();
+    fleet.start_node("c0");
+    assert_eq!(get_assigned_export(&mut fleet).ambiguous_names, [""]);
+}

@@ -31,3 +31,25 @@ fn client_of_a_deleted_volume_does_not_reach_the_next_one_on_its_port() {
     write_pattern(&uri, 0..MIB, Pattern(1));
     assert_eq!(build_command("nbdinfo", &uri).expect_json()["exports"][0]["export-size"], 16 * MIB);
 }
+
+#[test]
+fn client_of_a_volume_that_the_metadata_lacks_does_not_reach_the_next_one_on_its_port() {
+    let cluster = TestCluster::start();
+    cluster.run_command("metadata backup backup.json");
+    let export = cluster.create_export(ExportKind::Tcp);
+    let address = format!("127.0.0.1:{}", export.get_port().unwrap());
+    cluster.run_command("volume detach tcp");
+    cluster.run_command("volume delete tcp --yes");
+    cluster.kill_node("controller-1").unwrap();
+    cluster.wipe_node("manager-1");
+    cluster
+        .run_command("metadata restore backup.json --manager-config nodes/manager-1/config.toml");
+    cluster.start_stopped_nodes();
+    cluster.run_command("metadata recover --yes");
+
+    cluster.run_command("volume create tcp --size 16M");
+    let uri = cluster.run_command(&format!("volume attach tcp --listen {address}"));
+    let can_connect = |name: &str| BlockClient::connect(&format!("nbd://{address}/{name}")).is_ok();
+    assert_eq!(["", "tcp"].map(can_connect), [false; 2]);
+    write_pattern(&uri, 0..MIB, Pattern(1));
+}
