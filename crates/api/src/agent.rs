@@ -28,6 +28,8 @@ pub const ASSIGNMENTS_POLL_WAIT: Duration = Duration::from_secs(20);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 /// Each concurrent commit takes a connection to the manager.
 const MAX_CONCURRENT_COMMITS: usize = 4;
+/// Below [`RESPONSE_TIMEOUT`], so that the controller gets the result.
+const FORWARDING_TIMEOUT: Duration = Duration::from_secs(2);
 const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// While no manager answers, the oldest events beyond this count are dropped.
 const MAX_QUEUED_EVENTS: usize = 4096;
@@ -184,6 +186,11 @@ impl NodeAgent {
             *lock_backoff() = Backoff::default();
         }
         result.inspect_err(|error| tracing::debug!(%error, "membership commit failed")).ok()
+    }
+
+    /// Managers only.
+    pub async fn forward_commit(&self, commit: &ForwardedCommit) -> Result<CommitReply, ApiError> {
+        self.shared.post_json("agent/forwarded-commit", commit, FORWARDING_TIMEOUT).await
     }
 }
 

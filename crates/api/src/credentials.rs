@@ -63,7 +63,7 @@ pub enum Principal {
     JoiningNode(JoinScope),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeIdentity {
     pub role: NodeRole,
     pub name: String,

@@ -8,14 +8,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pipevol_protocol::{
-    ClusterId, CommitOutcome, DiskId, ExportId, Membership, SnapshotId, StageReport, VerifyReport,
-    View, VolumeId, VolumeSpec, VolumeStatus,
+    ClusterId, CommitOutcome, CommitRequest, DiskId, ExportId, Membership, SnapshotId, StageReport,
+    VerifyReport, View, VolumeId, VolumeSpec, VolumeStatus,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     EventKind, Evidence, ExportNames, FaultSettings, Frontend, IoCounters, IssuedCredential,
-    Permissions, Revocations, VolumeLimits, VolumeMarker,
+    NodeIdentity, Permissions, Revocations, VolumeLimits, VolumeMarker,
 };
 
 /// The most events in one heartbeat.
@@ -242,6 +242,13 @@ impl Assignments {
         self.permissions.disks.contains(&disk)
             && self.deletions.iter().all(|order| (order.disk, order.volume) != (disk, volume))
     }
+}
+
+/// A commit that a standby has received from `controller`, and sends to the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForwardedCommit {
+    pub controller: NodeIdentity,
+    pub request: CommitRequest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,8 +33,9 @@ pub struct Candidate {
     writer: Option<FencedWriter>,
     registration: Registration,
     credential: TlsCredential,
-    /// Sends this manager's heartbeats to the leader at the URL, which may be its own.
-    agent: Option<(String, NodeAgent)>,
+    /// Sends this manager's heartbeats to the leader at `leader_url`, which may be its own.
+    agent: watch::Sender<Option<NodeAgent>>,
+    leader_url: Option<String>,
     node_refused_at: watch::Receiver<Option<Instant>>,
 }
 
@@ -56,13 +57,18 @@ impl Candidate {
             store,
             current_term: watch::Sender::new(None),
             writer: None,
-            agent: None,
+            agent: watch::Sender::new(None),
+            leader_url: None,
             node_refused_at,
         }
     }
 
     pub fn subscribe_term(&self) -> watch::Receiver<Option<Arc<Term>>> {
         self.current_term.subscribe()
+    }
+
+    pub fn subscribe_agent(&self) -> watch::Receiver<Option<NodeAgent>> {
+        self.agent.subscribe()
     }
 
     pub async fn run_elections(&mut self) -> Result<Infallible, ManagerError> {
@@ -188,15 +194,16 @@ impl Candidate {
     }
 
     fn report_to_leader(&mut self, url: &str) -> Result<(), ManagerError> {
-        if self.agent.as_ref().is_none_or(|(current_url, _)| current_url != url) {
+        if self.leader_url.as_deref() != Some(url) {
             let agent = NodeAgent::start_with_registration(
                 &[url.into()],
                 &self.credential,
                 self.registration.clone(),
             );
-            self.agent = Some((url.into(), agent.map_err(ManagerError::Config)?));
+            self.agent.send_replace(Some(agent.map_err(ManagerError::Config)?));
+            self.leader_url = Some(url.into());
         }
-        if let Some((_, agent)) = &self.agent {
+        if let Some(agent) = &*self.agent.borrow() {
             let refused_at = *self.node_refused_at.borrow();
             let is_recent = refused_at.is_some_and(|time| time.elapsed() < NODE_RETRY_INTERVAL);
             agent.update_report_lazily(|report| report.receives_node_requests = is_recent);

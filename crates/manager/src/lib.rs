@@ -77,6 +77,7 @@ pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result
         config: config.clone(),
         store,
         current_term: candidate.subscribe_term(),
+        agent: candidate.subscribe_agent(),
         open_requests: open_requests.clone(),
         node_refused_at,
     };

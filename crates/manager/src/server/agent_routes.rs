@@ -5,10 +5,9 @@ use std::sync::Arc;
 use axum::routing::post;
 use axum::{Json, Router};
 use pipevol_api::{
-    ASSIGNMENTS_POLL_WAIT, ApiError, Assignments, AssignmentsVersion, CommitReply, ErrorCode,
-    Grant, Heartbeat, Registration, ReplicaDeletion,
+    ASSIGNMENTS_POLL_WAIT, ApiError, Assignments, AssignmentsVersion, ErrorCode, Heartbeat,
+    Registration, ReplicaDeletion,
 };
-use pipevol_protocol::{CommitOutcome, CommitRequest};
 
 use super::Server;
 use super::credential_routes::{join_node, renew_certificate};
@@ -20,7 +19,6 @@ pub fn build_router() -> Router<Arc<Server>> {
         .route("/v1/agent/register", post(register_node))
         .route("/v1/agent/heartbeat", post(receive_heartbeat))
         .route("/v1/agent/assignments", post(poll_assignments))
-        .route("/v1/agent/commit", post(commit_membership))
         .route("/v1/agent/confirm-deletion", post(confirm_deletion))
         .route("/v1/agent/join", post(join_node))
         .route("/v1/agent/renew", post(renew_certificate))
@@ -42,22 +40,6 @@ async fn receive_heartbeat(
     // A node repeats its report to the next leader, so only events must wait for the store. If
     // every heartbeat waited, a backlog of commits would make running nodes time out.
     Ok(Json(if has_events { term.call_rules(handle).await } else { term.update_rules(handle)? }?))
-}
-
-async fn commit_membership(
-    NodeCall { server, term, identity, .. }: NodeCall,
-    Input(body): Input<CommitRequest>,
-) -> Reply<CommitReply> {
-    let (volume, requested_epoch) = (body.volume, body.membership.epoch);
-    let outcome = term.call_rules(|rules, now| rules.handle_commit(now, &identity, body)).await?;
-    let grant = match &outcome {
-        CommitOutcome::Current(stored) if stored.epoch >= requested_epoch => {
-            let grant = Grant { controller: &identity, volume, epoch: stored.epoch };
-            Some(server.config.credentials.authority.sign_grant(&grant)?)
-        }
-        _ => None,
-    };
-    Ok(Json(CommitReply { outcome, grant }))
 }
 
 async fn confirm_deletion(

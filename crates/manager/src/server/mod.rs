@@ -2,6 +2,7 @@
 
 mod admin_routes;
 mod agent_routes;
+mod commit_routes;
 mod connections;
 mod credential_routes;
 mod metrics;
@@ -17,7 +18,7 @@ use axum::middleware::map_response_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use pipevol_api::{ApiError, ErrorCode, ManagerConfig, STANDBYS_HEADER};
+use pipevol_api::{ApiError, ErrorCode, ManagerConfig, NodeAgent, STANDBYS_HEADER};
 use tokio::sync::watch;
 
 pub use self::connections::bind_listener;
@@ -30,6 +31,8 @@ pub struct Server {
     pub config: ManagerConfig,
     pub store: Arc<MetadataStore>,
     pub current_term: watch::Receiver<Option<Arc<Term>>>,
+    /// This manager's connection to the leader. It is replaced when the leader changes.
+    pub agent: watch::Receiver<Option<NodeAgent>>,
     /// Each request holds a receiver until it has a response.
     pub open_requests: watch::Sender<()>,
     /// When a node's request was last refused because this manager does not lead.
@@ -41,6 +44,7 @@ impl Server {
         let server = Arc::new(self);
         admin_routes::build_router()
             .merge(agent_routes::build_router())
+            .merge(commit_routes::build_router())
             .layer(map_response_with_state(server.clone(), add_standbys_header))
             .route("/metrics", get(metrics::get_metrics))
             .route("/health/live", get(async || Json("live")))

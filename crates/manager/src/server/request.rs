@@ -1,5 +1,5 @@
 //! Authentication, authorization and decoding of requests. A handler can reach the rules only
-//! through [`Operator`], [`NodeCall`] or [`JoinCall`], which check the credential before any body
+//! through [`Operator`], [`NodeSender`], [`NodeCall`] or [`JoinCall`], which check the credential before any body
 //! is read.
 
 use std::sync::Arc;
@@ -130,7 +130,27 @@ impl FromRequestParts<Arc<Server>> for Operator {
     }
 }
 
-/// A request with a node's credential.
+/// The sender of a request with a node's credential, to the leader or a standby.
+pub struct NodeSender {
+    pub peer: Arc<Peer>,
+    pub identity: NodeIdentity,
+}
+
+impl FromRequestParts<Arc<Server>> for NodeSender {
+    type Rejection = ErrorResponse;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        server: &Arc<Server>,
+    ) -> Result<Self, ErrorResponse> {
+        match authenticate_request(parts, server)? {
+            (Principal::Node(identity), peer) => Ok(Self { peer, identity }),
+            _ => Err(create_denial("this request needs a node's credential")),
+        }
+    }
+}
+
+/// A request with a node's credential, to the leader.
 pub struct NodeCall {
     pub server: Arc<Server>,
     pub peer: Arc<Peer>,
@@ -145,15 +165,11 @@ impl FromRequestParts<Arc<Server>> for NodeCall {
         parts: &mut Parts,
         server: &Arc<Server>,
     ) -> Result<Self, ErrorResponse> {
-        match authenticate_request(parts, server)? {
-            (Principal::Node(identity), peer) => {
-                let term = server.get_term().inspect_err(|_| {
-                    server.node_refused_at.send_replace(Some(std::time::Instant::now()));
-                })?;
-                Ok(Self { server: server.clone(), peer, term, identity })
-            }
-            _ => Err(create_denial("this request needs a node's credential")),
-        }
+        let NodeSender { peer, identity } = NodeSender::from_request_parts(parts, server).await?;
+        let term = server.get_term().inspect_err(|_| {
+            server.node_refused_at.send_replace(Some(std::time::Instant::now()));
+        })?;
+        Ok(Self { server: server.clone(), peer, term, identity })
     }
 }
 

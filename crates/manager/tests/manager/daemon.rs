@@ -353,7 +353,7 @@ async fn every_route_checks_its_credential() {
     }
     assert!(routes.len() > 25);
     routes.extend(
-        ["register", "heartbeat", "assignments", "commit", "join", "renew"]
+        ["register", "heartbeat", "assignments", "commit", "forwarded-commit", "join", "renew"]
             .map(|name| (Method::POST, format!("/v1/agent/{name}"))),
     );
     for (method, path) in routes {

@@ -164,14 +164,20 @@ fn start_etcd_members(
     (0..peer_ports.len()).map(start_member).collect()
 }
 
-/// Cuts the leader's links to the nodes that `is_cut` selects by name. The leader still reaches etcd.
-fn check_replacement_of_unreachable_leader(is_cut: impl Fn(&str) -> bool) {
+/// Starts two managers and their etcd, with proxies.
+fn start_cluster_with_standby(options: &str) -> (impl Sized + use<>, TestCluster) {
     let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports(2).unwrap());
-    let _members = start_etcd_members(directory.path(), &ports[..1], &ports[1..]);
+    let members = start_etcd_members(directory.path(), &ports[..1], &ports[1..]);
     let cluster = TestCluster::start_with_options(&format!(
-        "has_proxies = true\nmanager_count = 2\netcd_endpoints = [{:?}]",
+        "has_proxies = true\nmanager_count = 2\netcd_endpoints = [{:?}]\n{options}",
         format_url(&ports[0])
     ));
+    ((members, directory, ports), cluster)
+}
+
+/// Cuts the leader's links to the nodes that `is_cut` selects by name. The leader still reaches etcd.
+fn check_replacement_of_unreachable_leader(is_cut: impl Fn(&str) -> bool) {
+    let (_etcd, cluster) = start_cluster_with_standby("");
     let volume = cluster.create_volume();
     let leader = block_on(cluster.client.get_status()).unwrap().leader;
     for node in REPLICAS.into_iter().chain(["controller-1", "manager-1", "manager-2"]) {
@@ -181,7 +187,21 @@ fn check_replacement_of_unreachable_leader(is_cut: impl Fn(&str) -> bool) {
     }
     cluster.kill_node("replica-1").unwrap();
     write_pattern(&volume.uri, DATA, Pattern(1));
-    assert_ne!(block_on(cluster.client.get_status()).unwrap().leader, leader);
+    // A forwarded commit can precede the replacement.
+    wait_until(|| block_on(cluster.client.get_status()).unwrap().leader, |name| *name != leader);
+}
+
+#[test]
+fn controller_that_reaches_only_a_standby_evicts_a_replica() {
+    let (_etcd, cluster) = start_cluster_with_standby("controller_count = 2");
+    let volume = cluster.create_volume();
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    let controller = block_on(cluster.client.get_volume("db")).unwrap().controller;
+    let leader = block_on(cluster.client.get_status()).unwrap().leader;
+    cluster.get_network().cut(&leader, &controller);
+    cluster.kill_node("replica-1").unwrap();
+    write_pattern(&volume.uri, DATA, Pattern(2));
+    assert_pattern(&volume.uri, DATA, Pattern(2));
 }
 
 #[test]
