@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use pipevol_api::{ApiError, ErrorCode, Query, QueryKind, QueryResult, SnapshotInfo};
-use pipevol_protocol::{VerifyReport, VolumeId};
+use pipevol_protocol::{CatalogChange, IntentAction, IntentId, VerifyReport, VolumeId};
 
 use super::Manager;
 use super::state::Node;
@@ -12,13 +12,15 @@ use super::state::Node;
 const MAX_QUERIES_PER_VOLUME: usize = 8;
 /// A query that no client has polled for this long is cancelled.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// After this long, snapshots are listed without their space.
+/// After this long, snapshots are listed without their space, and without those that are being created.
 const USAGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) struct ActiveQuery {
     kind: QueryKind,
     started_at: Instant,
     polled_at: Instant,
+    /// The last snapshot creation that was unfinished at `started_at`.
+    awaited_intent: Option<IntentId>,
 }
 
 impl Node {
@@ -53,7 +55,8 @@ impl Manager {
             .with_message(format!("cannot verify volume {name}: {reason}")))
     }
 
-    /// Lists the snapshots with their space, and is repeated like [`Self::poll_verify`].
+    /// Lists the snapshots with their space, and is repeated like [`Self::poll_verify`]. It waits for the
+    /// creations that were recorded earlier, so that the list settles an interrupted `snapshot create`.
     pub fn poll_snapshot_list(
         &mut self,
         now: Instant,
@@ -101,20 +104,30 @@ impl Manager {
         let controller = volume.record.controller.clone();
         let mut results = volume.get_report().into_iter().flat_map(|report| &report.query_results);
         let mut result = results.find(|(id, _)| *id == query.id).map(|(_, result)| result.clone());
+        let completed_intent = volume.record.membership.completed_intent;
+        let last_creation = volume.record.intents.iter().rfind(|intent| {
+            matches!(intent.action, IntentAction::ChangeCatalog(CatalogChange::CreateSnapshot(_)))
+        });
+        let awaited_intent =
+            last_creation.map(|intent| intent.id).filter(|_| query.kind == QueryKind::Usage);
         let node = self.get_node_mut(&controller);
         let key = (id, query.id);
         if let Some(active) = node.queries.get_mut(&key) {
             active.polled_at = now;
             if active.kind == QueryKind::Usage && now - active.started_at >= USAGE_TIMEOUT {
                 result.get_or_insert(QueryResult::Usage(Vec::new()));
+            } else if active.awaited_intent > Some(completed_intent) {
+                result = None;
             }
             if result.is_some() {
                 node.queries.remove(&key);
                 self.notify_node(&controller);
             }
         } else if result.is_none() && node.list_queries(id).len() < MAX_QUERIES_PER_VOLUME {
-            node.queries
-                .insert(key, ActiveQuery { kind: query.kind, started_at: now, polled_at: now });
+            node.queries.insert(
+                key,
+                ActiveQuery { kind: query.kind, started_at: now, polled_at: now, awaited_intent },
+            );
             self.notify_node(&controller);
         }
         result.ok_or_else(|| {

@@ -11,6 +11,7 @@ mod etcd_cluster;
 mod export_upgrades;
 mod failed_exports;
 mod fleet;
+mod interrupted_snapshots;
 mod joins;
 mod maintenance;
 mod metadata_damage;

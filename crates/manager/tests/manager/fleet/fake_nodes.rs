@@ -7,7 +7,7 @@ use super::*;
 const REBUILD_STEP_COUNT: u64 = 6;
 
 impl Fleet {
-    pub(super) fn activate_controllers(&mut self) {
+    pub fn activate_controllers(&mut self) {
         let controllers =
             self.nodes.iter().filter(|(_, node)| !node.assignments.volumes.is_empty());
         if self.step_count > 0 {
@@ -192,7 +192,9 @@ impl Fleet {
                 members.push(disk);
             }
         }
-        if let Some(intent) = spec.intent.filter(|intent| intent.id > membership.completed_intent) {
+        if let Some(intent) = spec.intent.filter(|intent| intent.id > membership.completed_intent)
+            && !self.are_intents_stalled
+        {
             membership.completed_intent = intent.id;
             if let IntentAction::Clone { volume, .. } = intent.action {
                 membership.healthy_set.iter().for_each(|disk| self.create_store(*disk, volume));

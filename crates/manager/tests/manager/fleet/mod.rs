@@ -43,6 +43,8 @@ pub struct Fleet {
     pub has_record_copies: bool,
     /// Whether a controller node still reports a volume in recovery mode, as it does until it restarts.
     pub keeps_frozen_volumes: bool,
+    /// Whether controllers leave their intents unfinished, as while a sync is slow.
+    pub are_intents_stalled: bool,
     /// The usage that each member of a volume reports.
     pub data_bytes: BTreeMap<VolumeId, u64>,
     /// The fence that the stores of each disk report.
@@ -87,6 +89,7 @@ impl Fleet {
             active_controllers: BTreeSet::new(),
             has_record_copies: true,
             keeps_frozen_volumes: false,
+            are_intents_stalled: false,
             data_bytes: BTreeMap::new(),
             fences: BTreeMap::new(),
             record_copies: BTreeMap::new(),
