@@ -97,6 +97,8 @@ pub struct NodeReport {
     pub is_inspecting_stores: bool,
     /// Controller nodes only.
     pub volumes: BTreeMap<VolumeId, VolumeReport>,
+    /// Controller nodes only. It can neither replace nor delete the file of its earlier exports.
+    pub has_outdated_cache: bool,
     /// Empty while the node is idle.
     pub stages: Vec<StageReport>,
     /// The node's [`VolumeMarker`]s. Absent if they have not changed since the previous report.

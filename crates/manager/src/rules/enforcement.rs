@@ -45,6 +45,20 @@ impl Manager {
         self.require_applied(now, node, volume.assignments_counter)
     }
 
+    /// Succeeds if no restart of the volume's controller node can give a client an earlier size.
+    pub(super) fn require_stored_size(&self, volume: &Volume) -> Result<(), ApiError> {
+        let (name, node) = (&volume.record.name, &self.nodes[&volume.record.controller]);
+        if node.session.as_ref().is_none_or(|session| !session.has_outdated_cache) {
+            return Ok(());
+        }
+        Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "the size of volume {name} is recorded, but node {} can neither replace nor delete exports.json \
+             in {:?}, so after a restart it could give clients the old size. Repair that file system, and \
+             repeat this command before the new space is used",
+            node.record.name, node.record.registration.data_dir
+        )))
+    }
+
     /// Succeeds once no node other than `exempt_node` can serve an export that was taken from it.
     pub(super) fn require_closed_exports(
         &self,

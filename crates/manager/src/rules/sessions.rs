@@ -43,6 +43,8 @@ pub(super) struct Session {
     pub applied_counter: Option<u64>,
     pub allows_fault_injection: bool,
     pub lacks_staging_ring: bool,
+    /// See [`NodeReport::has_outdated_cache`].
+    pub has_outdated_cache: bool,
     pub store_limit: Option<StoreLimit>,
     /// The node reports a disk for each entry of its `data_dirs`.
     pub reports_all_disks: bool,
@@ -106,6 +108,7 @@ impl Manager {
             applied_counter: None,
             allows_fault_injection: false,
             lacks_staging_ring: false,
+            has_outdated_cache: false,
             receives_node_requests: false,
             store_limit: None,
             reports_all_disks: false,
@@ -369,6 +372,7 @@ impl Manager {
         session.allows_fault_injection = report.allows_fault_injection;
         session.lacks_staging_ring = report.lacks_staging_ring;
         session.receives_node_requests = report.receives_node_requests;
+        session.has_outdated_cache = report.has_outdated_cache;
         session.store_limit = report.store_limit;
         session.permitted_disks = report.permitted_disks;
         session.duplicate_owners = report.duplicate_owners;

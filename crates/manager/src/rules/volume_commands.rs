@@ -126,8 +126,12 @@ impl Manager {
             Ok(volume)
         };
         Ok(match action {
-            VolumeAction::Update(_) => {
-                Outcome::Volume(self.describe_volume(find_updated_volume()?).into())
+            VolumeAction::Update(request) => {
+                let volume = find_updated_volume()?;
+                if request.size_bytes.is_some() {
+                    self.require_stored_size(volume)?;
+                }
+                Outcome::Volume(self.describe_volume(volume).into())
             }
             VolumeAction::Attach(_) => {
                 self.get_attach_outcome(now, self.find_volume(name)?, View::Head)?

@@ -94,6 +94,11 @@ impl AssignmentCache {
         self.write_contents(contents).await;
     }
 
+    /// Whether a restart would load other exports than the current ones.
+    pub fn has_outdated_exports(&self) -> bool {
+        self.has_outdated_exports
+    }
+
     /// Completes when a failed write is due for [`Self::write_file`]. Cancel safe.
     pub async fn wait_for_retry(&self) {
         match self.retry_at {
@@ -104,11 +109,15 @@ impl AssignmentCache {
 
     pub async fn write_file(&mut self) {
         let (path, bytes) = (self.path.clone(), encode_checked_json(&self.contents));
-        let has_outdated_exports = self.has_outdated_exports;
+        let mut is_outdated = self.has_outdated_exports;
         let written = tokio::task::spawn_blocking(move || {
-            replace_cache_file(&path, &bytes, has_outdated_exports)
+            (replace_cache_file(&path, &bytes, &mut is_outdated), is_outdated)
         });
-        match written.await.map_err(io::Error::other).flatten() {
+        let result = written.await.map_err(io::Error::other).and_then(|(result, is_outdated)| {
+            self.has_outdated_exports = is_outdated;
+            result
+        });
+        match result {
             Ok(()) => (self.retry_at, self.has_outdated_exports) = (None, false),
             Err(error) => {
                 if self.retry_at.replace(Instant::now() + WRITE_RETRY_INTERVAL).is_none() {
@@ -129,11 +138,12 @@ impl AssignmentCache {
 
 /// A file with outdated exports would give clients an old size after a restart, so it is deleted if it cannot
 /// be replaced. On a full disk, that also frees the space for its successor.
-fn replace_cache_file(path: &Path, bytes: &[u8], has_outdated_exports: bool) -> io::Result<()> {
+fn replace_cache_file(path: &Path, bytes: &[u8], is_outdated: &mut bool) -> io::Result<()> {
     match replace_private_file(path, bytes) {
-        Err(_) if has_outdated_exports => {
+        Err(_) if *is_outdated => {
             ignore_not_found(fs::remove_file(path))?;
             sync_directory(&path.with_file_name("."))?;
+            *is_outdated = false;
             replace_private_file(path, bytes)
         }
         result => result,

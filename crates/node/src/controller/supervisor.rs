@@ -85,7 +85,10 @@ impl Supervisor {
                     let Some(assignments) = receiver.borrow_and_update().clone() else { continue };
                     self.apply_assignments(assignments).await;
                 }
-                () = self.cache.wait_for_retry() => self.cache.write_file().await,
+                () = self.cache.wait_for_retry() => {
+                    self.cache.write_file().await;
+                    self.report_cache_state();
+                }
                 Some(Ok((volume, _))) = self.tasks.join_next() => self.handle_task_exit(volume),
             }
         }
@@ -107,6 +110,7 @@ impl Supervisor {
         self.context.agent.update_report_lazily(|report| report.markers = Some(markers));
         // An export is reported only once it would return after a restart.
         self.cache.store_volumes(&self.tracker, &assignments).await;
+        self.report_cache_state();
         let (version, pending_versions) = (assignments.version, self.pending_versions.clone());
         lock_mutex(&pending_versions).push_back((version, false));
         let agent = self.context.agent.clone();
@@ -114,6 +118,11 @@ impl Supervisor {
         for (volume, assignment) in updates {
             self.send_update(volume, VolumeUpdate { assignment, guard: Some(guard.clone()) });
         }
+    }
+
+    fn report_cache_state(&self) {
+        let is_outdated = self.cache.has_outdated_exports();
+        self.context.agent.update_report_lazily(|report| report.has_outdated_cache = is_outdated);
     }
 
     fn handle_task_exit(&mut self, volume: VolumeId) {

@@ -42,11 +42,13 @@ fn controller_that_cannot_write_its_cache_leaves_no_outdated_size() {
     fs::remove_file(&path).unwrap();
     fs::create_dir(&path).unwrap();
     cluster.resume_node("controller-1").unwrap();
-    cluster.run_command("volume resize db --size 2G");
+    let mut resize = cluster.build_command("volume resize db --size 2G");
+    resize.expect_failure("can neither replace nor delete exports.json");
     fs::remove_dir(&path).unwrap();
     // This fails only if the controller was faster.
     let _ = pipevol_files::create_private_file(&path, &old_contents);
     wait_until(|| fs::read(&path).unwrap() != old_contents, |is_replaced| *is_replaced);
+    wait_until(|| resize.output().unwrap(), |output| output.status.success());
     cluster.kill_nodes(&["manager-1", "controller-1"]).unwrap();
     cluster.start_nodes(&["controller-1"]).unwrap();
     assert_eq!(
