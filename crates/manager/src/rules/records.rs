@@ -54,7 +54,7 @@ pub(super) struct NodeRecord {
     pub mode: NodeMode,
     /// The highest credential serial that the node has registered with.
     pub serial: u64,
-    /// The serial of a credential that replaces the node's own once it registers.
+    /// The serial of the latest credential that replaces the node's own once it registers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replacement_serial: Option<u64>,
     pub registration: Registration,

@@ -89,11 +89,9 @@ impl Manager {
             }
         }
         self.write_queue.start_group();
-        if self
-            .nodes
-            .get(name)
-            .is_some_and(|node| node.record.replacement_serial == Some(identity.serial))
-        {
+        if self.nodes.get(name).is_some_and(|Node { record, .. }| {
+            record.replacement_serial.is_some() && identity.serial > record.serial
+        }) {
             self.revoke_credentials(now, name, identity.serial);
         }
         self.store_registration(now, identity, registration);
