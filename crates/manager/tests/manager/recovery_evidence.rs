@@ -22,18 +22,31 @@ fn get_disk_id(fleet: &Fleet, node: &str) -> DiskId {
     fleet.nodes[node].report.disks[0].id
 }
 
-#[test]
-fn serving_controller_evicts_no_unreported_member_until_that_loss_is_accepted() {
+/// `hide_store` takes the evidence of `r1` from the manager.
+fn assert_eviction_is_refused(hide_store: impl FnOnce(&mut Fleet)) {
     let mut fleet = create_fleet(2);
     let assignment = fleet.nodes["c0"].assignments.volumes[0].clone();
     fleet.keeps_frozen_volumes = true;
-    fleet.get_node_mut("r1").is_running = false;
+    hide_store(&mut fleet);
     fleet.restore_backup(fleet.records.clone());
     let healthy_set = vec![get_disk_id(&fleet, "r0")];
     let outcome =
         fleet.commit_change("c0", &assignment, |membership| membership.healthy_set = healthy_set);
     assert_eq!(outcome, Ok(CommitOutcome::Recovering));
     assert_eq!(fleet.recover_metadata()[0].loss.as_deref(), Some("any writes that are only on r1"));
+}
+
+#[test]
+fn serving_controller_evicts_no_unreported_member_until_that_loss_is_accepted() {
+    assert_eviction_is_refused(|fleet| fleet.get_node_mut("r1").is_running = false);
+}
+
+#[test]
+fn serving_controller_evicts_no_unreadable_member_until_that_loss_is_accepted() {
+    assert_eviction_is_refused(|fleet| {
+        let unreadable_disk = get_disk_id(fleet, "r1");
+        fleet.record_copies.retain(|(disk, _), _| *disk != unreadable_disk);
+    });
 }
 
 #[test]

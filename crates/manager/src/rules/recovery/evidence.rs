@@ -71,6 +71,11 @@ impl Claim {
             && self.evidence.version != RecordVersion::default()
     }
 
+    /// Whether this is a store on `disk` that would show a later fence. An empty or unreadable one would not.
+    pub fn is_readable_store(&self, disk: DiskId) -> bool {
+        self.get_store_disk() == Some(disk) && self.has_record_copy()
+    }
+
     fn is_from_duplicate(&self, view: ClusterView) -> bool {
         let is_foreign = |id| view.disks.get(&id).is_none_or(|disk| disk.record.node != self.node);
         self.evidence.disk.is_some_and(is_foreign)

@@ -128,11 +128,8 @@ impl Recovery {
     /// Whether the volume's controller node and the store of each of its replicas have reported. One
     /// of them would know of a later history.
     pub fn is_confirmed(&self, view: ClusterView, id: VolumeId) -> bool {
-        let has_reported_store = |disk| {
-            self.evidence
-                .iter_claims(view, id)
-                .any(|claim| claim.get_store_disk() == Some(disk) && claim.has_record_copy())
-        };
+        let has_reported_store =
+            |disk| self.evidence.iter_claims(view, id).any(|claim| claim.is_readable_store(disk));
         view.find_record(id).is_some_and(|record| {
             view.warm_up.has_reported(&record.controller)
                 && record.iter_disks().all(has_reported_store)
@@ -157,7 +154,7 @@ impl Recovery {
         let are_controllers_known = !(is_eviction && self.is_recovering(id))
             && (view.find_record(id).is_some() || view.warm_up.has_timed_out());
         members.all(|disk| {
-            self.evidence.iter_claims(view, id).any(|claim| claim.get_store_disk() == Some(*disk))
+            self.evidence.iter_claims(view, id).any(|claim| claim.is_readable_store(*disk))
         }) || (are_controllers_known && view.warm_up.have_controllers_reported())
     }
 

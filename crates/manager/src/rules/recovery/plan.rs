@@ -108,12 +108,13 @@ impl Assessment<'_> {
         let missing_nodes = self.list_node_names(missing_members.iter().copied()).join(", ");
         let mut losses = Vec::new();
         // A successor of the serving controller would have fenced one of its members.
-        let is_controller_current =
-            self.keeps_controller()
-                && self.list_conflicting_nodes().is_empty()
-                && self.membership.healthy_set.iter().all(|disk| {
-                    self.iter_stores().any(|claim| claim.get_store_disk() == Some(*disk))
-                });
+        let is_controller_current = self.keeps_controller()
+            && self.list_conflicting_nodes().is_empty()
+            && self
+                .membership
+                .healthy_set
+                .iter()
+                .all(|disk| self.iter_stores().any(|claim| claim.is_readable_store(*disk)));
         match action {
             RecoveryAction::Wait => return None,
             RecoveryAction::Remove if !self.is_deleted() => {
