@@ -89,9 +89,8 @@ fn backup_of_empty_metadata_is_refused_while_no_replica_node_has_returned() {
     assert_refused(fleet.manager.validate_backup(fleet.now), FailedPrecondition, "no replica node");
 }
 
-#[test]
-fn empty_store_of_the_first_release_is_a_missing_member() {
-    let mut fleet = create_fleet(2);
+/// Restores a backup from release 0.1.0, of which the stores on `fenced_nodes` have data.
+fn restore_first_release(fleet: &mut Fleet, fenced_nodes: &[&str]) {
     fleet.stop_node("c0");
     // That release had epochs without a random id, and no record copies.
     let epoch = fleet.record_copies.values().next().unwrap().membership.epoch;
@@ -99,10 +98,26 @@ fn empty_store_of_the_first_release_is_a_missing_member() {
     let mut backup = fleet.records.clone();
     backup.values_mut().for_each(|value| *value = value.replace(&current, &old));
     fleet.record_copies.clear();
-    fleet.fences.insert(get_disk_id(&fleet, "r0"), Epoch(1));
+    fleet.fences = fenced_nodes.iter().map(|node| (get_disk_id(fleet, node), Epoch(1))).collect();
     fleet.start_node("c0");
     fleet.restore_backup(backup);
+}
+
+#[test]
+fn empty_store_of_the_first_release_is_a_missing_member() {
+    let mut fleet = create_fleet(2);
+    restore_first_release(&mut fleet, &["r0"]);
     assert_eq!(fleet.recover_metadata()[0].loss.as_deref(), Some("any writes that are only on r1"));
+}
+
+#[test]
+fn any_unreported_disk_may_have_a_volume_of_the_first_release() {
+    let mut fleet = create_fleet(2);
+    fleet.add_node("r2", NodeRole::Replica, 2);
+    fleet.run_seconds(2);
+    fleet.stop_node("r2");
+    restore_first_release(&mut fleet, &["r0", "r1"]);
+    assert_eq!(fleet.recover_metadata()[0].loss.as_deref(), Some("any writes that are only on r2"));
 }
 
 #[test]

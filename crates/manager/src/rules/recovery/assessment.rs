@@ -198,11 +198,13 @@ impl<'a> Assessment<'a> {
         let is_unwritten = self.membership.watermarks.is_empty();
         let branches =
             self.branches.iter().filter(|branch| covers_writes(branch, &self.membership));
-        let placed = self
-            .record
-            .filter(|_| self.lacks_record_copies())
-            .into_iter()
-            .flat_map(VolumeRecord::iter_disks);
+        // Stores without a copy cannot name a later placement, which may be on any unreported disk.
+        let is_unreported =
+            |id: &DiskId| !self.view.disks[id].record.is_lost && !self.is_inspected(id);
+        let placed =
+            self.record.filter(|_| self.lacks_record_copies()).into_iter().flat_map(|record| {
+                record.iter_disks().chain(self.view.disks.keys().copied().filter(is_unreported))
+            });
         let members = branches.flat_map(|branch| branch.healthy_set.iter().copied()).chain(placed);
         // The member that a join and an eviction have replaced may know of neither.
         let unreported = self.description.into_iter().flat_map(VolumeRecord::iter_disks);
