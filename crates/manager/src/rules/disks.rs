@@ -10,6 +10,18 @@ use super::Manager;
 use super::records::DiskRecord;
 use super::state::{Disk, Node};
 
+impl Node {
+    /// Whether the node may be serving the disk `id`, which the metadata does not place on it.
+    fn may_serve_unlisted_disk(&self, id: DiskId) -> bool {
+        match self.session.as_ref().filter(|_| self.is_up()) {
+            Some(session) => {
+                session.permitted_disks.contains(&id) && self.unused_disks.contains(&id)
+            }
+            None => !self.record.is_removed(),
+        }
+    }
+}
+
 impl Manager {
     pub(super) fn apply_disk_reports(
         &mut self,
@@ -88,7 +100,8 @@ impl Manager {
     /// If `disk` is out of reach, another node that waits to use a disk with its id.
     pub(super) fn find_duplicate_holder(&self, disk: &Disk) -> Option<&str> {
         let has_duplicate = |node: &&Node| {
-            node.list_duplicate_disks().iter().any(|duplicate| duplicate.id == disk.record.id)
+            node.record.name != disk.record.node
+                && node.find_duplicate_disk(disk.record.id).is_some()
         };
         let node = (!disk.is_reachable()).then(|| self.nodes.values().find(has_duplicate))??;
         Some(&node.record.name)
@@ -99,13 +112,14 @@ impl Manager {
     /// a manager last told node `name` takes the place of the record.
     fn find_other_owner(&self, name: &str, id: DiskId) -> Option<&str> {
         let session = self.nodes[name].session.as_ref()?;
-        let Some(disk) = self.disks.get(&id) else {
-            let owner = session.duplicate_owners.get(&id)?;
-            let node = self.nodes.get(owner);
-            return node
-                .is_none_or(|node| !node.is_up() && !node.record.is_removed())
-                .then_some(owner);
-        };
+        let disk = self.disks.get(&id);
+        if let Some(owner) = session.duplicate_owners.get(&id)
+            && disk.is_none_or(|disk| !disk.is_reachable() && disk.record.node != *owner)
+            && self.nodes.get(owner).is_none_or(|node| node.may_serve_unlisted_disk(id))
+        {
+            return Some(owner);
+        }
+        let disk = disk?;
         let owner = self.get_disk_node(id);
         let has_moved = self.is_revoked(&owner.record) && session.permitted_disks.contains(&id);
         let may_have_disk =
@@ -176,7 +190,9 @@ impl Manager {
         let Some(session) = &mut self.get_node_mut(name).session else { return };
         session.conflicting_disks = (!duplicates.is_empty()).then(|| reports.to_vec());
         let previous = std::mem::replace(&mut session.duplicate_disks, duplicates.clone());
+        self.get_node_mut(name).unused_disks = duplicates.iter().map(|disk| disk.id).collect();
         if previous != duplicates {
+            self.recovery.handle_moved_disk(name);
             self.notify_node(name);
         }
         for duplicate in duplicates.iter().filter(|duplicate| !previous.contains(duplicate)) {

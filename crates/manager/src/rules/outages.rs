@@ -73,6 +73,9 @@ impl Manager {
                  it or stop the node, and then salvage"
             ));
         }
+        if let Some(duplicate) = self.get_disk_node(id).find_duplicate_disk(id) {
+            return Some(format!("node {}: {duplicate}", disk.record.node));
+        }
         let (owner, holder) = (&disk.record.node, self.find_duplicate_holder(disk)?);
         Some(format!(
             "node {holder} has the disk of {owner}, or a copy of it. Start {owner} if that host still \

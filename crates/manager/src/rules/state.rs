@@ -33,6 +33,8 @@ pub(super) struct Node {
     pub event_count: u64,
     pub assignments_counter: u64,
     pub disks: BTreeSet<DiskId>,
+    /// The ids of its last [duplicates](Self::list_duplicate_disks). Like its evidence, they outlast a session.
+    pub unused_disks: BTreeSet<DiskId>,
     /// The volumes whose controller is on this node.
     pub volumes: BTreeSet<VolumeId>,
     /// The stores of `volumes`. The node has one link to each.
@@ -60,6 +62,7 @@ impl Node {
             event_count: 0,
             assignments_counter: 0,
             disks: BTreeSet::new(),
+            unused_disks: BTreeSet::new(),
             volumes: BTreeSet::new(),
             linked_store_count: 0,
             closing_exports: BTreeMap::new(),
@@ -81,6 +84,10 @@ impl Node {
 
     pub fn list_duplicate_disks(&self) -> &[DuplicateDisk] {
         self.session.as_ref().map_or(&[], |session| &session.duplicate_disks)
+    }
+
+    pub fn find_duplicate_disk(&self, id: DiskId) -> Option<&DuplicateDisk> {
+        self.list_duplicate_disks().iter().find(|duplicate| duplicate.id == id)
     }
 
     pub fn accepts_volumes(&self) -> bool {

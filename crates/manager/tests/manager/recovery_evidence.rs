@@ -145,3 +145,34 @@ fn unrecorded_volume_without_a_readable_store_can_be_given_up() {
     fleet.manager.validate_backup(fleet.now).unwrap();
     assert_eq!(fleet.manager.get_node("r0").unwrap().disks[0].orphans.len(), 1);
 }
+
+#[test]
+fn restore_does_not_return_a_disk_to_a_node_that_knows_its_copy_to_be_old() {
+    for (is_listed, is_late) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut fleet = create_fleet(1);
+        let first_backup = fleet.records.clone();
+        fleet.add_node("r1", NodeRole::Replica, 1);
+        fleet.run_seconds(2);
+        let backup = if is_listed { fleet.records.clone() } else { first_backup };
+        let other_disk = fleet.create_disk("data");
+        let disk = fleet.swap_disk("r0", other_disk);
+        fleet.swap_disk("r1", disk.clone());
+        fleet.run_seconds(3);
+        fleet.swap_disk("r0", disk.clone());
+        fleet.run_seconds(3);
+
+        fleet.get_node_mut("r1").is_running = !is_late;
+        fleet.restore_backup(backup);
+        if is_late {
+            let plan = fleet.manager.get_recovery_plan(fleet.now, None).unwrap();
+            assert_eq!(plan.volumes[0].action, RecoveryAction::Wait);
+            fleet.get_node_mut("r1").is_running = true;
+            fleet.run_seconds(3);
+        }
+        let is_permitted =
+            |node| fleet.nodes[node].assignments.permissions.disks.contains(&disk.id);
+        assert_eq!(["r0", "r1"].map(is_permitted), [false, true]);
+        assert_eq!(fleet.recover_metadata()[0].loss, None);
+        assert_eq!(fleet.list_replica_nodes("db"), ["r1"]);
+    }
+}

@@ -78,7 +78,8 @@ impl Claim {
 
     fn is_from_duplicate(&self, view: ClusterView) -> bool {
         let is_foreign = |id| view.disks.get(&id).is_none_or(|disk| disk.record.node != self.node);
-        self.evidence.disk.is_some_and(is_foreign)
+        let unused_disks = &view.nodes[&self.node].unused_disks;
+        self.evidence.disk.is_some_and(|id| is_foreign(id) || unused_disks.contains(&id))
     }
 
     /// Whether current metadata could not have `record`, or could not lack it.
