@@ -60,7 +60,10 @@ impl Manager {
         name: &str,
         action: &NodeAction,
     ) -> Result<(), ApiError> {
-        if matches!(action, NodeAction::Remove) && self.record_unlisted_controller(now, name) {
+        if matches!(action, NodeAction::Remove)
+            && self.find_node(name).is_err()
+            && self.is_unlisted_controller(name)
+        {
             self.remove_node(now, name);
             return Ok(());
         }
@@ -139,6 +142,9 @@ impl Manager {
     }
 
     fn remove_node(&mut self, now: Instant, name: &str) {
+        if self.is_unlisted_controller(name) {
+            self.record_unlisted_controller(now, name);
+        }
         self.revoke_credentials(now, name, self.nodes[name].record.get_next_serial());
         self.warm_up.record_report(name);
         self.set_node_mode(name, NodeMode::Removed);

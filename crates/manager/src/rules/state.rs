@@ -43,7 +43,7 @@ pub(super) struct Node {
     /// counter that closes the export, once one is known.
     pub closing_exports: BTreeMap<VolumeId, Option<u64>>,
     pub queries: BTreeMap<(VolumeId, u64), ActiveQuery>,
-    /// The controller nodes that this node has reported and that had no record, with their serials.
+    /// The controller nodes that this node has reported with a newer serial than that of their record, if any.
     pub unlisted_controllers: BTreeMap<String, u64>,
     /// As last reported in this term, also while the node is down.
     pub software_version: Option<String>,

@@ -56,3 +56,16 @@ fn recovery_awaits_a_controller_that_no_reported_record_names() {
         assert_awaited(fleet, backup, "c1");
     }
 }
+
+#[test]
+fn recovery_awaits_a_controller_that_has_joined_again_since_its_removal() {
+    let mut fleet = create_fleet();
+    fleet.start_node("r1");
+    fleet.change_node("c1", NodeAction::Remove).unwrap();
+    let backup = fleet.records.clone();
+    fleet.get_node_mut("c1").identity.serial += 1;
+    fleet.run_seconds(5);
+    fleet.stop_node("r1");
+    fleet.run_seconds(1);
+    assert_awaited(fleet, backup, "c1");
+}

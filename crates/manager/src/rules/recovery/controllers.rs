@@ -39,7 +39,9 @@ impl Manager {
         mut serials: BTreeMap<String, u64>,
     ) {
         if !serials.is_empty() {
-            serials.retain(|controller, _| !self.nodes.contains_key(controller));
+            serials.retain(|controller, serial| {
+                self.nodes.get(controller).is_none_or(|node| node.record.serial < *serial)
+            });
             self.get_node_mut(name).unlisted_controllers = serials;
         }
     }
@@ -56,8 +58,8 @@ impl Manager {
         let listed = self.iter_controllers().map(|record| &record.name);
         let unreported = listed.filter(|name| !self.warm_up.has_reported(name));
         let names = assessment.iter_named_controllers().chain(unreported);
-        let names = names.chain(self.iter_reported_controllers());
-        let mut silent_names = BTreeSet::from_iter(names.filter(is_silent)).into_iter();
+        let names = names.filter(is_silent).chain(self.iter_reported_controllers());
+        let mut silent_names = BTreeSet::from_iter(names).into_iter();
         let Some(name) = silent_names.next() else { return Ok(()) };
         let others = match silent_names.len() {
             0 => String::new(),
@@ -71,28 +73,27 @@ impl Manager {
         )))
     }
 
-    /// Gives a controller node that only other nodes know a record, so that it can be removed. Returns
-    /// whether `name` is such a node.
-    pub(in crate::rules) fn record_unlisted_controller(
-        &mut self,
-        now: Instant,
-        name: &str,
-    ) -> bool {
-        if self.nodes.contains_key(name) {
-            return false;
-        }
-        let is_reported = self.iter_reported_controllers().any(|other| other == name);
+    /// Whether `name` is a controller node whose current credential the metadata lacks.
+    pub(in crate::rules) fn is_unlisted_controller(&self, name: &str) -> bool {
         let is_named =
             |assessment: Assessment| assessment.iter_named_controllers().any(|other| other == name);
-        if !is_reported && !self.iter_assessments().any(is_named) {
-            return false;
+        self.iter_reported_controllers().any(|other| other == name)
+            || (!self.nodes.contains_key(name) && self.iter_assessments().any(is_named))
+    }
+
+    /// Gives such a node a record, so that it can be removed.
+    pub(in crate::rules) fn record_unlisted_controller(&mut self, now: Instant, name: &str) {
+        // A serial is the time of its join. A reported one could lock the name out for good.
+        let serial = self.get_unix_time_ms(now);
+        if let Some(node) = self.nodes.get_mut(name) {
+            node.record.serial = node.record.serial.max(serial);
+            return;
         }
         let record = NodeRecord {
             name: name.into(),
             role: NodeRole::Controller,
             mode: NodeMode::Active,
-            // A serial is the time of its join. A node's report must not lock a name out for good.
-            serial: self.get_unix_time_ms(now),
+            serial,
             replacement_serial: None,
             registration: Registration {
                 cluster_id: self.options.cluster_id,
@@ -110,7 +111,6 @@ impl Manager {
             maintenance_ends_at_ms: None,
         };
         self.nodes.insert(name.into(), Node::new(record, now));
-        true
     }
 
     fn iter_controllers(&self) -> impl Iterator<Item = &NodeRecord> {
@@ -118,12 +118,16 @@ impl Manager {
         records.filter(|record| record.role == NodeRole::Controller && !record.is_removed())
     }
 
-    /// The controller nodes that have a valid credential and no record.
+    /// The controller nodes that have a valid credential of which the metadata has no record.
     fn iter_reported_controllers(&self) -> impl Iterator<Item = &String> {
         let nodes = self.nodes.values().filter(|node| !self.is_revoked(&node.record));
         let unlisted =
             nodes.flat_map(|node| &node.unlisted_controllers).filter(|(name, serial)| {
-                !self.nodes.contains_key(*name) && **serial >= self.get_min_serial(name)
+                let is_outdated = |Node { record, .. }: &Node| {
+                    record.role == NodeRole::Controller && self.is_revoked(record)
+                };
+                self.nodes.get(*name).is_none_or(is_outdated)
+                    && **serial >= self.get_min_serial(name)
             });
         unlisted.map(|(name, _)| name)
     }
