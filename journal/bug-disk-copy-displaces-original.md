@@ -18,5 +18,20 @@ manager has seen, a newer record on the unused disk appears in the plan as a los
 
 **Cost.** A field in the permissions file, and two in a node's report.
 
-**What remains.** A copy that no manager of this release has seen can still win, if it registers first and the original is
-down or has the same record.
+## A copy that no manager has seen
+
+The first fix left a copy that won if it registered first, while the original was down or had the same record.
+
+| Option | Result |
+|---|---|
+| Store the owner's name on each disk | Rejected on paper. A copy from before the upgrade has none, and after two moves it names a node that runs without the disk. |
+| Use the disk, and list a loss in the plan | Rejected on paper. Once another volume has written to the copy, the original may no longer displace it. |
+| Use a disk that has stores and no record only if its node has a stored permission for it | Chosen. `Manager::find_duplicate` lists any other as a duplicate without an owner. |
+
+**Test.** `copy_that_no_manager_has_seen_stays_unused_with_empty_metadata` (real processes). Without the fix, `--skip-losses`
+recovered the volume from the copy.
+
+**Cost.** If the metadata lacks a disk, and the disk has moved or its node has a new credential or last ran release 0.1.0, it needs `disk add`.
+While metadata without volumes meets such a disk, backups and new volumes are refused. `owner` in `duplicate_disks` can be `null`.
+
+A copy that is mounted in place of the original on the same node is a [restored image](bug-restored-replicas-serve-old-data.md).

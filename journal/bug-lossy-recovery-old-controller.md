@@ -15,4 +15,26 @@ removed although a volume in recovery mode is attached there.
 
 **Cost.** A dead controller node needs `node remove` before such a recovery.
 
-**What remains.** A controller node that the metadata does not list cannot be awaited or removed.
+## A controller node that the metadata lacks
+
+The first fix awaited only a node that the metadata listed and that a reported record named. A stale replica does not know of a
+later move, and empty metadata lists no node.
+
+**Fix.** Each replica node stores the name and the credential serial of every controller node, and reports them.
+`recovery/controllers.rs` awaits each of those, each that a record names, and each listed one that has not reported to this leader.
+`node remove` accepts such a name, and revokes the credentials that were issued until then.
+
+**Tests.** `recovery_awaits_an_unlisted_controller_that_a_store_names`, `recovery_awaits_a_controller_that_no_reported_record_names` and
+`recovery_awaits_a_controller_that_has_joined_again_since_its_removal` (manager). Each failed without the fix.
+
+**Cost.** Any dead controller node needs `node remove` before a lossy recovery, also one that never had the volume. A controller's join
+sends new assignments to every replica node, and those grow with the number of controller nodes.
+
+## What remains
+
+A controller node joins after the backup, and after every reporting replica node has last heard from a manager. The volume moves to it,
+and it is then cut off together with the members.
+
+No fix is possible while a healthy volume serves without a manager. The manager and the reporting replica nodes have the same state as
+in a run in which that node never joined, and in that run the recovery must proceed. The earlier controller node may know that the volume has left it, but
+not whether its successor still runs. `scripts/known_bugs/recovery_misses_new_controller.py` shows the case, and is expected to fail.

@@ -15,5 +15,11 @@ file system, and so root: the original case covers it, and now gets the new size
 
 **Cost.** Between the deletion and the next successful write, the file's evidence against old metadata is only in memory.
 
-**What remains.** A file system that also refuses the deletion, from the resize until the controller's exit, keeps the old
-size until a manager answers.
+## A file system that also refuses the deletion
+
+The resize succeeded, and the old file survived a restart. The node now reports that state, and `volume resize` fails until the file is replaced or deleted.
+The test above expects that error, and failed without the fix.
+
+Holding the size back on the node was rejected on paper: a volume that has grown elsewhere would then be served with its old size.
+
+**Cost.** No volume of that node can be resized successfully meanwhile. As after a resize on a silent node, the size stays recorded.

@@ -7,9 +7,6 @@ expected-failure test unless it names one, because we ran out of time.
 
 | Case | Avoid it by |
 |---|---|
-| With empty metadata, an [old copy of a disk](bug-disk-copy-displaces-original.md) registers first, while the original is down or has the same record | Keeping copies offline |
-| A lossy recovery does not await a [controller that the metadata lacks](bug-lossy-recovery-old-controller.md), which can keep serving | Stopping cut-off controllers first |
-| A deleted volume's client reaches the [next volume on its port](bug-reused-port.md), if the manager has no record of the old export | TLS, or a new port |
 | A flush is lost if, within 8 ms, power fails and [a marker file](bug-unmarked-flush.md) and the data are both damaged | Two or more copies |
 | A [device's lost cache](bug-device-cache-loss.md) goes unnoticed without sysfs, or on a file system other than ext4 and xfs | Mounting `/sys` |
 
@@ -17,4 +14,3 @@ expected-failure test unless it names one, because we ran out of time.
 
 - With no free byte, [trims and snapshot commands are finite](bug-log-reserve-runs-out.md). `scripts/known_bugs/trims_fail_on_full_disk.py` is expected to fail.
 - On [full disks](bug-trim-evicts-full-members.md), some reads wait behind blocked writes, and a trim can evict down to one copy.
-- A controller that can neither replace nor delete its [export cache](bug-outdated-export-cache.md) gives the old size until a manager answers.

@@ -13,3 +13,6 @@ revoked on every node. Until then the old one works, so a failed join locks nobo
 **Tests.** `replaced_credential_is_revoked_once_its_successor_registers` (manager), which failed before the fix.
 
 **Cost.** After joining again, a replica node serves its disks only once a manager has answered.
+
+**Two joins.** A model that read the fix noticed that only the latest join's credential caused the revocation. Now any higher serial does.
+`replaced_credential_is_revoked_by_the_first_of_two_successors` failed before that.

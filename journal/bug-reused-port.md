@@ -32,5 +32,22 @@ URI if the plain name is refused. A record has at most 1,024 names; later export
 **Cost.** A new kind of metadata record, which is never deleted. A script that reuses a port must name its export, and must use
 the printed URI if it reuses a volume's name too.
 
-**Limit.** The manager does not know of exports that ended before the upgrade, or that a restored backup lacks. A controller that
-gets another IP address knows only the names of its current exports.
+The tests of the first and the third fault were later run without their fixes, and failed.
+
+## Exports that the metadata lacks
+
+After a restore, or with a new IP address of the controller node, the manager had no record of the ended exports.
+
+**Fix.** A controller node stores each name that it has served, before the export listens, and reports them. The manager merges them
+into the records of that node's current address. A name with two owners goes to neither.
+
+**Tests.** `client_of_a_volume_that_the_metadata_lacks_does_not_reach_the_next_one_on_its_port` (real processes) and
+`export_that_was_recorded_while_its_node_was_down_refuses_the_names_that_the_node_reports` (manager). Both failed without the fix.
+
+**Cost.** A file write for each new name. A node stores at most 32,768.
+
+## What remains
+
+An export has ended before the upgrade to 0.5.0, or neither the metadata nor a running node has its names. Nothing then distinguishes its
+port from an unused one, or its client's handshake from that of a new client. The only fix would refuse every plain name, which the
+table above rejects. `scripts/known_bugs/forgotten_client_reaches_next_volume.py` shows the case, and is expected to fail.

@@ -25,10 +25,18 @@ Without the fix, the write of each failed with `EIO`.
 **First attempt.** It counted both roles together. A model that tested the fix and did not write it cut off only the controller, and
 got `EIO` again: only controllers commit, and they can be the minority. `standby_replaces_a_leader_that_no_controller_reaches` shows that.
 
-**Still open.** A minority of controllers that reach only a standby stall after a replica's failure, as they do without a manager.
-A standby would have to forward their requests.
-
 **Cost.** While every standby and most nodes are really down, commits wait for up to 5.5 s, at intervals that grow from 20 s to 160 s.
 Two managers that each lack half of one role alternate as the leader.
 
-`scripts/known_bugs/controller_reaches_only_standby.py` shows the open case, and is expected to fail.
+## A minority of controllers
+
+At most half of the controller nodes reached only a standby, so the leader stayed. They stalled after a replica's failure.
+
+**Fix.** A standby forwards a commit to the leader, with the controller's identity (`server/commit_routes.rs`). It does so only while the leader
+answers its heartbeats, and gives up after 2 s or when the leader changes. Sessions are not forwarded, because the leader takes a closed
+poll for a crash, and its count of sessions decides when it steps down.
+
+**Test.** `controller_that_reaches_only_a_standby_evicts_a_replica`, whose write failed with `EIO` without the fix. The three older tests now
+wait for the new leader, because their write can succeed first.
+
+**Cost.** A new route. The first commit still waits 3 s for the leader. The node gets no assignments, so it starts no volume or rebuild until it reaches the leader.

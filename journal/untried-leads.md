@@ -22,7 +22,6 @@ Models that tested the product had no time for these. They come from reading unl
 - A waiting salvage ignores a current replica that starts later.
 - Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
 - A salvage exempts its controller by name, which a replaced host shares.
-- After two joins with a `--node` token, a start with the first credential revokes nothing.
 - A forced snapshot attach on another node revokes the volume's TLS credential, and issues none.
 - A lease can pass to a standby that fewer nodes reach. After a compaction of etcd, a standby may reload at each refresh.
 

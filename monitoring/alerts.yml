@@ -125,7 +125,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Volume {{ $labels.volume }} serves no requests."
+          summary: "Volume {{ $labels.volume }} serves no requests, or only reads."
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#unavailable-volume
 
       - alert: PipevolVolumeHasOneReplica

@@ -189,11 +189,14 @@ class FaultCluster(TemporaryCluster):
         (self.get_data_directory(name) / "metadata.identity").unlink(missing_ok=True)
 
     def restore_backup(self, backup_path):
+        self.restore_metadata(backup_path)
+        self.start_nodes()
+
+    def restore_metadata(self, backup_path):
         self.stop_nodes("manager-1")
         shutil.rmtree(self.get_data_directory("manager-1"))
         config_path = self.directory / "nodes/manager-1/config.toml"
         self.run_command("metadata", "restore", backup_path, "--manager-config", config_path)
-        self.start_nodes()
 
     def simulate_reboot(self):
         self.change_boot_id()
