@@ -19,7 +19,6 @@ Models that tested the product had no time for these. They come from reading unl
 
 - Seen: an unrecorded volume that was never attached leaves the recovery plan after a restart of every node.
 - A backup during a pending clone may lead a recovery to delete the finished clone.
-- A waiting salvage ignores a current replica that starts later.
 - Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
 - A salvage exempts its controller by name, which a replaced host shares.
 - A forced snapshot attach on another node revokes the volume's TLS credential, and issues none.

@@ -273,6 +273,7 @@ impl Manager {
         if was_reachable != disk.is_reachable() {
             for volume in disk.volumes.clone() {
                 self.restart_grace_period(volume, id);
+                self.add_salvage_candidate(volume, id);
                 self.queue_repair(volume);
             }
             self.withdraw_deletions(id);

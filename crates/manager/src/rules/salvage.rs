@@ -42,6 +42,21 @@ impl Manager {
         self.notify_controller(id);
     }
 
+    /// A replica that returns while a salvage waits may be the newest, so the salvage waits for it too.
+    pub(super) fn add_salvage_candidate(&mut self, id: VolumeId, disk: DiskId) {
+        let volume = &self.volumes[&id];
+        if volume.salvage_count > volume.record.membership.salvage_count
+            && self.disks[&disk].reports_store(id)
+            && !volume.salvage_candidates.contains(&disk)
+            && !self.recovery.is_recovering(id)
+        {
+            // The new version refuses the commit of a selection from the earlier candidates.
+            self.update_volume(id, |_| {});
+            self.get_volume_mut(id).salvage_candidates.push(disk);
+            self.notify_controller(id);
+        }
+    }
+
     /// A salvage that has ended, or that the volume recovered without, must not let a later takeover
     /// lose data.
     pub(super) fn clear_ended_salvage(&mut self, id: VolumeId) {

@@ -139,7 +139,12 @@ impl Manager {
             VolumeAction::Detach => find_updated_volume().map(|_| Outcome::Done)?,
             VolumeAction::Salvage => {
                 let volume = self.find_volume(name)?;
-                self.require_available(now, volume)?;
+                self.require_available(now, volume).map_err(|error| match volume.salvage_count {
+                    0 => error,
+                    _ => error.code.with_message(format!(
+                        "{error}. The salvage continues until the volume serves or the leading manager changes"
+                    )),
+                })?;
                 Outcome::Volume(self.describe_volume(volume).into())
             }
             VolumeAction::AcceptLoss(_) | VolumeAction::Delete => Outcome::Done,

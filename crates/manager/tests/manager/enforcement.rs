@@ -120,3 +120,24 @@ fn attach_records_no_export_on_a_removed_node() {
     fleet.run_seconds(1);
     fleet.change_volume("db", attach).unwrap();
 }
+
+#[test]
+fn waiting_salvage_also_waits_for_a_replica_that_returns() {
+    let mut fleet = Fleet::new(1, 2, 2);
+    fleet.create_volume("db", 2).unwrap();
+    for node in ["r0", "r1"] {
+        fleet.stop_node(node);
+        fleet.run_seconds(6);
+    }
+    // These nodes report to the manager, and serve no controller.
+    fleet.get_node_mut("r0").is_running = true;
+    fleet.run_seconds(2);
+    assert_refused(
+        fleet.change_volume("db", VolumeAction::Salvage),
+        FailedPrecondition,
+        "continues",
+    );
+    fleet.get_node_mut("r1").is_running = true;
+    fleet.run_seconds(2);
+    assert_eq!(fleet.nodes["c0"].assignments.volumes[0].spec.salvage_candidates.len(), 2);
+}
