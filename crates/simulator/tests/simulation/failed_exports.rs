@@ -151,6 +151,7 @@ fn lossy_recovery_distrusts_the_boot_id_of_an_old_writer() -> CheckResult {
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(backup)?;
     simulation.start_nodes(&[NodeId::Manager, CONTROLLER, REPLICAS[0], REPLICAS[1]]);
+    simulation.cluster.start_node(OTHER_CONTROLLER);
     simulation.run_for(10 * SECOND)?;
     recover_metadata(&mut simulation, true)?;
     simulation.run_for(10 * SECOND)?;
@@ -244,6 +245,7 @@ fn full_history_hides_no_lossy_recovery_from_a_cleanly_stopped_controller() -> C
     let cuts = REPLICAS.map(|node| (CONTROLLER, node));
     cuts.into_iter().for_each(|(from, to)| simulation.cluster.cut_one_way(from, to));
     simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
+    simulation.cluster.start_node(OTHER_CONTROLLER);
     simulation.run_for(SECOND)?;
     simulation.start_admin_request(AdminRequest::RecoverMetadata { accepts_losses: true });
     simulation.run_for(10 * SECOND)?;

@@ -239,6 +239,7 @@ fn salvage_after_a_metadata_restore_keeps_no_incomplete_snapshot() -> CheckResul
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(backup)?;
     simulation.start_nodes(&[REPLICAS[0], NodeId::Manager, CONTROLLER]);
+    simulation.cluster.start_node(OTHER_CONTROLLER);
     recover_metadata(&mut simulation, true)?;
     simulation.run_for(5 * SECOND)?;
     assert_eq!(simulation.cluster.count_events(VolumeEventKind::VolumeSalvaged), 1);
@@ -489,6 +490,7 @@ fn orphan_that_returns_after_a_salvage_stops_no_later_takeover() -> CheckResult 
     simulation.cluster.restore_metadata(backup)?;
     simulation.cluster.restore_disk(old_node, old_image)?;
     simulation.start_nodes(&[old_node, NodeId::Manager, CONTROLLER]);
+    simulation.cluster.start_node(OTHER_CONTROLLER);
     recover_metadata(&mut simulation, true)?;
     replace_revoked_export(&mut simulation)?;
     let expected = write_durable_block(&mut simulation)?;
@@ -946,6 +948,7 @@ fn recovery_that_gives_up_writes_fails_the_export_of_a_cleanly_stopped_controlle
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(backup)?;
     simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
+    simulation.cluster.start_node(OTHER_CONTROLLER);
     recover_metadata(&mut simulation, true)?;
     replace_revoked_export(&mut simulation)?;
     assert!(simulation.read_block(0)? == expected);
