@@ -56,7 +56,7 @@ impl Manager {
             DiskAction::Add => None,
             DiskAction::Drain => Some(DiskRetirement::Draining),
             DiskAction::Remove => {
-                if let Some(reason) = self.find_recovering_last_copy(&[disk.record.id].into()) {
+                if let Some(reason) = self.find_recovering_replica(&[disk.record.id].into()) {
                     return create_refusal(format!("cannot remove disk {path:?}: {reason}"));
                 }
                 if let Some(volume) = self.list_last_copies(&[disk.record.id].into()).first() {

@@ -186,7 +186,7 @@ impl Manager {
         };
         self.find_recovering_export(&node.record.name)
             .or(controller_reason)
-            .or_else(|| self.find_recovering_last_copy(&node.disks))
+            .or_else(|| self.find_recovering_replica(&node.disks))
             .or_else(|| {
             Some(format!(
                 "it holds the last healthy replica of volume {}; start and drain the node, or wait until \

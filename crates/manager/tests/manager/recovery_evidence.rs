@@ -176,3 +176,54 @@ fn restore_does_not_return_a_disk_to_a_node_that_knows_its_copy_to_be_old() {
         assert_eq!(fleet.list_replica_nodes("db"), ["r1"]);
     }
 }
+
+/// Restores a backup under the running controller, and returns its assignment.
+fn restore_under_controller(fleet: &mut Fleet) -> VolumeAssignment {
+    let assignment = fleet.nodes["c0"].assignments.volumes[0].clone();
+    fleet.keeps_frozen_volumes = true;
+    fleet.restore_backup(fleet.records.clone());
+    assignment
+}
+
+#[test]
+fn member_of_a_serving_volume_is_not_removed_in_recovery_mode() {
+    let mut fleet = create_fleet(3);
+    restore_under_controller(&mut fleet);
+    let (node, path) = ("r0".into(), "data".into());
+    let result =
+        fleet.execute_operation(Operation::Disk { node, path, action: DiskAction::Remove });
+    assert_refused(result, FailedPrecondition, "serves from it");
+    assert_refused(
+        fleet.change_node("r0", NodeAction::Remove),
+        FailedPrecondition,
+        "serves from it",
+    );
+    fleet.recover_metadata();
+    fleet.change_node("r0", NodeAction::Remove).unwrap();
+}
+
+#[test]
+fn member_that_was_removed_while_the_controller_was_silent_does_not_become_the_only_one() {
+    let mut fleet = create_fleet(2);
+    fleet.get_node_mut("c0").is_running = false;
+    let assignment = restore_under_controller(&mut fleet);
+    fleet.change_node("r0", NodeAction::Remove).unwrap();
+    fleet.get_node_mut("c0").is_running = true;
+    fleet.run_seconds(3);
+    let healthy_set = vec![get_disk_id(&fleet, "r0")];
+    let outcome =
+        fleet.commit_change("c0", &assignment, |membership| membership.healthy_set = healthy_set);
+    assert_eq!(outcome, Ok(CommitOutcome::Recovering));
+}
+
+#[test]
+fn member_whose_disk_fails_after_its_report_is_evicted_in_recovery_mode() {
+    let mut fleet = create_fleet(2);
+    let assignment = restore_under_controller(&mut fleet);
+    fleet.get_node_mut("r1").report.disks.clear();
+    fleet.run_seconds(2);
+    let healthy_set = vec![get_disk_id(&fleet, "r0")];
+    let outcome =
+        fleet.commit_change("c0", &assignment, |membership| membership.healthy_set = healthy_set);
+    assert!(matches!(outcome, Ok(CommitOutcome::Current(stored)) if stored.healthy_set.len() == 1));
+}

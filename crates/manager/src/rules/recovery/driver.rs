@@ -176,6 +176,10 @@ impl Manager {
             .iter_claims(view, id)
             .filter(|claim| !is_current && claim.lacks_copy(view.find_record(id)));
         let names = BTreeSet::from_iter(claims.map(|claim| claim.node.clone()));
+        if matches!(diagnosis, Diagnosis::Old { .. }) {
+            let stamps = self.recovery.list_store_stamps(view, id);
+            self.recovery.store_stamps.entry(id).or_default().extend(stamps);
+        }
         let mut changed_nodes = self.recovery.evidence.request_copies(id, &names);
         if self.recovery.apply_diagnosis(
             id,

@@ -71,6 +71,9 @@ pub(super) struct Recovery {
     abandoned_volumes: BTreeSet<VolumeId>,
     /// The volumes that the last `metadata recover` of this term left in recovery mode.
     deferred_volumes: BTreeSet<VolumeId>,
+    /// For each volume in recovery mode, the commits that each readable store last reported in this term.
+    /// They outlast the failure of its disk.
+    store_stamps: BTreeMap<VolumeId, BTreeMap<DiskId, Vec<RecordStamp>>>,
     /// The volumes to assess again.
     changed_volumes: BTreeSet<VolumeId>,
 }
@@ -154,7 +157,9 @@ impl Recovery {
         let are_controllers_known = !(is_eviction && self.is_recovering(id))
             && (view.find_record(id).is_some() || view.warm_up.has_timed_out());
         members.all(|disk| {
-            self.evidence.iter_claims(view, id).any(|claim| claim.is_readable_store(*disk))
+            let stamps = self.store_stamps.get(&id).and_then(|stores| stores.get(disk));
+            stamps.is_some_and(|stamps| stamps.iter().all(|stamp| current.supersedes(*stamp)))
+                || self.evidence.iter_claims(view, id).any(|claim| claim.is_readable_store(*disk))
         }) || (are_controllers_known && view.warm_up.have_controllers_reported())
     }
 
@@ -175,8 +180,13 @@ impl Recovery {
         let is_swapped = current.get_stamp() == *expected
             && validate_proposal(current, proposal, description.shard_count).is_ok()
             && proposal.healthy_set.iter().all(is_placed);
+        let is_lost = |disk| view.disks.get(disk).is_some_and(|disk| disk.record.is_lost);
+        let leaves_only_lost_members =
+            proposal.healthy_set != current.healthy_set && proposal.healthy_set.iter().all(is_lost);
         match is_swapped {
-            true if proposal.owner != current.owner => CommitOutcome::Recovering,
+            true if proposal.owner != current.owner || leaves_only_lost_members => {
+                CommitOutcome::Recovering
+            }
             true => CommitOutcome::Current(proposal.clone()),
             false => CommitOutcome::Current(current.clone()),
         }
@@ -192,6 +202,17 @@ impl Recovery {
             record.adopted_membership = Some(membership.clone());
             write_queue.put_record(record);
         }
+    }
+
+    fn list_store_stamps(
+        &self,
+        view: ClusterView,
+        id: VolumeId,
+    ) -> Vec<(DiskId, Vec<RecordStamp>)> {
+        let claims = self.evidence.iter_claims(view, id).filter(|claim| claim.has_record_copy());
+        claims
+            .filter_map(|claim| Some((claim.get_store_disk()?, claim.iter_stamps().collect())))
+            .collect()
     }
 
     fn iter_volumes(&self) -> impl Iterator<Item = VolumeId> {
@@ -260,6 +281,7 @@ impl Recovery {
             }
             (diagnosis, stored) => {
                 stored.iter().for_each(|stored| write_queue.delete_record(stored));
+                self.store_stamps.remove(&id);
                 self.disputed_volumes
                     .extend(matches!(diagnosis, Diagnosis::Disputed).then_some(id));
             }

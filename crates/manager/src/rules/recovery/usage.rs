@@ -37,11 +37,30 @@ impl Manager {
         format!("volume {name} is in recovery mode, in which nothing moves; {RECOVERY_ADVICE}")
     }
 
-    /// Why `disks` cannot be removed: a volume in recovery mode may have its newest writes only there.
-    pub(in crate::rules) fn find_recovering_last_copy(
+    /// Why a volume in recovery mode prevents the removal of `disks`.
+    pub(in crate::rules) fn find_recovering_replica(
         &self,
         disks: &BTreeSet<DiskId>,
     ) -> Option<String> {
+        self.find_recovering_last_copy(disks).or_else(|| self.find_recovering_member(disks))
+    }
+
+    /// A serving controller gets no assignment, so it would go on counting a removed member.
+    fn find_recovering_member(&self, disks: &BTreeSet<DiskId>) -> Option<String> {
+        let is_served = |assessment: &Assessment| {
+            let mut members = assessment.membership.healthy_set.iter();
+            assessment.find_serving_node().is_some()
+                && members.any(|disk| disks.contains(disk) && self.is_protected_disk(*disk))
+        };
+        let name = self.iter_assessments().find(is_served)?.get_name();
+        Some(format!(
+            "volume {name} serves from it, and cannot be changed in recovery mode; end that first with \
+             `pipevol metadata recover`"
+        ))
+    }
+
+    /// A volume in recovery mode may have its newest writes only on `disks`.
+    fn find_recovering_last_copy(&self, disks: &BTreeSet<DiskId>) -> Option<String> {
         let is_last_copy = |assessment: &Assessment| {
             let (members, holders) =
                 (&assessment.membership.healthy_set, assessment.list_holders());
