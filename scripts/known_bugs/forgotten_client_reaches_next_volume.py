@@ -3,22 +3,17 @@
 Expected: its client does not reach the next volume on that port. --control keeps the node's file.
 """
 
-import contextlib
+import subprocess
 
-from harness.commands import HarnessError
-from harness.nbd import NbdClient
-from known_bugs.fault_cluster import (
-    IS_CONTROL,
-    NEW_DATA,
-    OLD_DATA,
-    FaultCluster,
-    check_read,
-    connect_client,
-    run_test,
-    write_and_flush,
-)
+from known_bugs.fault_cluster import IS_CONTROL, SETUP_TIMEOUT_S, FaultCluster, run_test
 
 ATTACH_FLAGS = ["--listen", "127.0.0.1:10809"]
+
+
+def run_qemu_io(uri, command):
+    """Returns whether the command has succeeded."""
+    arguments = ["qemu-io", "-f", "raw", "-c", command, uri]
+    return subprocess.run(arguments, timeout=SETUP_TIMEOUT_S).returncode == 0
 
 
 def find_violation():
@@ -34,11 +29,11 @@ def find_violation():
             path.unlink()
         cluster.restore_backup(backup_path)
         cluster.run_command("metadata", "recover", "--yes")
-        client = connect_client(cluster.create_volume("db", "16M", [], ATTACH_FLAGS))
-        write_and_flush(client, NEW_DATA)
-        with contextlib.suppress(HarnessError, OSError):
-            write_and_flush(NbdClient(old_uri), OLD_DATA)
-        return check_read(client, NEW_DATA)
+        new_uri = cluster.create_volume("db", "16M", [], ATTACH_FLAGS)
+        assert run_qemu_io(new_uri, "write -P 2 0 4k")
+        has_written = run_qemu_io(old_uri, "write -P 1 0 4k")
+        assert run_qemu_io(new_uri, f"read -P {1 if has_written else 2} 0 4k")
+        return "the old URI has overwritten the new volume" if has_written else None
 
 
 run_test(find_violation)

@@ -5,6 +5,7 @@ Expected: a lossy recovery from replica-3 is refused, or that controller stops s
 """
 
 import shutil
+import signal
 
 from known_bugs.fault_cluster import (
     IS_CONTROL,
@@ -62,7 +63,11 @@ def find_violation():
         isolate_nodes(cluster)
 
         cluster.restore_metadata(backup_path)
+        # `up` waits for the registration of every node that is not paused.
+        for name in ISOLATED_NODES:
+            cluster.pause_node(name)
         cluster.start_nodes("manager-1", "replica-3")
+        cluster.signal_nodes(signal.SIGCONT, *ISOLATED_NODES)
         result = cluster.try_command("metadata", "recover", "--yes")
         if "node remove controller-2" in result.stderr:
             return None
