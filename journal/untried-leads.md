@@ -12,7 +12,7 @@ Models that tested the product had no time for these. They come from reading unl
 - A refused deletion may never be repeated on an idle volume, so a drain would not end.
 - `volume accept-loss` may never match read errors that vary between checks.
 - A returning node makes all its former volumes read every member, without an admission limit.
-- A drain ends if its disk's path changes. A volume does not move off a filling disk while another of its nodes is down.
+- A volume does not move off a filling disk while another of its nodes is down.
 - The read window is per shard, so many volumes on one disk multiply it. One blocked retry may hold up other reads.
 
 ## Recovery and credentials

@@ -57,13 +57,15 @@ impl Manager {
             self.notify_node(name);
         }
         for record in Vec::from_iter(self.iter_removed_disks(&self.nodes[name]).cloned()) {
-            let is_open = reports
-                .extract_if(.., |report| report.id == record.id && report.path == record.path)
-                .count()
-                > 0;
-            if !is_open && self.nodes[name].find_open_error(&record.path).is_none() {
+            let updated = match reports.extract_if(.., |report| report.id == record.id).last() {
+                // A restart can renumber the mount points, and the order names the path to drop.
+                Some(DiskReport { path, .. }) => DiskRecord { path, ..record.clone() },
+                None if self.nodes[name].find_open_error(&record.path).is_some() => continue,
+                None => DiskRecord { retirement: None, ..record.clone() },
+            };
+            if updated != record {
                 self.write_queue.start_group();
-                self.store_disk(DiskRecord { retirement: None, ..record });
+                self.store_disk(updated);
                 self.notify_node(name);
             }
         }
@@ -209,16 +211,16 @@ impl Manager {
 
     fn locate_disk(&mut self, now: Instant, name: &str, report: &DiskReport) {
         let (id, path) = (report.id, &report.path);
+        let previous = self.disks.get(&id).map(|disk| &disk.record);
+        let unmoved = previous.filter(|known| known.node == name && !known.is_lost);
         let record = DiskRecord {
             id,
             node: name.into(),
             path: path.clone(),
             is_lost: false,
-            retirement: None,
+            retirement: unmoved.and_then(|known| known.retirement),
         };
-        let previous = self.disks.get(&id).map(|disk| &disk.record);
-        if previous.is_some_and(|known| known.node == name && known.path == *path && !known.is_lost)
-        {
+        if previous == Some(&record) {
             return;
         }
         let was_lost = previous.map(|previous| previous.is_lost);

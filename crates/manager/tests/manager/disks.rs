@@ -166,3 +166,19 @@ fn restore_repeats_no_disk_removal() {
     assert_eq!(fleet.nodes["r0"].assignments.removed_disks, []);
     assert_eq!(get_disk(&fleet, "r0").state, DiskState::Healthy);
 }
+
+#[test]
+fn drain_and_removal_follow_a_disk_to_another_path() {
+    for action in [DiskAction::Drain, DiskAction::Remove] {
+        let mut fleet = Fleet::new(1, 1, 1);
+        fleet.stop_node("r0");
+        change_disk(&mut fleet, "r0", action).unwrap();
+        let disk = DiskReport { path: "other".into(), ..fleet.nodes["r0"].report.disks[0].clone() };
+        fleet.swap_disk("r0", disk.clone());
+        fleet.run_seconds(5);
+        assert_eq!(fleet.create_volume("db", 1).unwrap_err().code, PlacementRefused);
+        let expected =
+            Vec::from_iter((action == DiskAction::Remove).then_some((disk.id, disk.path)));
+        assert_eq!(fleet.nodes["r0"].assignments.removed_disks, expected);
+    }
+}
