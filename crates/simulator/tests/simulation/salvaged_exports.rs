@@ -44,6 +44,7 @@ fn salvage_of_a_recovery_keeps_an_export_that_was_attached_afterwards() -> Check
     simulation.kill_all_nodes()?;
     simulation.cluster.restore_metadata(Records::new())?;
     simulation.start_nodes(&[NodeId::Manager, CONTROLLER, REPLICAS[0], REPLICAS[1]]);
+    simulation.cluster.start_node(OTHER_CONTROLLER);
     simulation.run_for(10 * SECOND)?;
     // The salvage waits for this replica until the export is replaced.
     let cut = (CONTROLLER, REPLICAS[0]);
