@@ -52,7 +52,7 @@ def find_violation():
         if IS_CONTROL:
             join_controller(cluster)
             # This returns once the node has stored its assignments.
-            cluster.run_command("fault", "clear", "replica-3")
+            cluster.run_command("node", "delete-orphans", "replica-3", "--yes")
         cluster.kill_nodes("replica-3")
         if not IS_CONTROL:
             join_controller(cluster)
