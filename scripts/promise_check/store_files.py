@@ -70,8 +70,8 @@ def find_frame_headers(data_directory, copy_index):
 
 
 def find_markers(data_directory, copy_index):
-    """Yields (path, offset) of a checksummed byte in one copy of each of the two marker files."""
-    for name in ("0.journal", "1.journal"):
+    """Yields (path, offset) of a checksummed byte in one copy of each of the four marker files."""
+    for name in ("0.journal", "1.journal", "2.journal", "3.journal"):
         pages = _read_pages([data_directory / "volumes/journal" / name])
         copies = [(path, offset) for path, offset, page in pages if page.startswith(MARKER_MAGIC)]
         path, offset = copies[copy_index]

@@ -24,7 +24,7 @@ use crate::log::sync::{request_file_sync, wait_until_synced, wait_until_written}
 use crate::maintenance::{
     MemtableLevel, get_memtable_level, request_checkpoint, wait_for_checkpoint,
 };
-use crate::metadata_check::repair_metadata;
+use crate::metadata_check::{leave_damaged_journal, repair_metadata};
 use crate::query::Cut;
 use crate::slot::Slot;
 use crate::space::slots::MemtableKind;
@@ -242,6 +242,7 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
             reply_later!(tag, context = context.clone(), {
                 if wait_for_checkpoint(&context, log_number).await {
                     wait_until_synced(&context, batch).await;
+                    leave_damaged_journal(&context).await;
                     Result::Ok(StoreReply::Done)
                 } else {
                     Result::Ok(StoreReply::NoSpace)

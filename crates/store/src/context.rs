@@ -1,14 +1,14 @@
 //! The state that a store shares with its tasks. No borrow of it is held across an `await`.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pipevol_protocol::ShardKey;
 
 use crate::cache::{CacheClient, IndexCache};
 use crate::contents::StoreContents;
 use crate::damage::DamageTracker;
-use crate::directory::Directory;
+use crate::directory::{Directory, DurableNames};
 use crate::disk::{FileCopies, FileId, FileInfo};
 use crate::log::Log;
 use crate::log::record::LogOperation;
@@ -31,6 +31,8 @@ pub struct FileUsage {
     /// The host space in the last listing. It may include blocks of the file system's own, so nothing
     /// is staged on its account.
     pub listed_bytes: u64,
+    /// The file was damaged since its last allocation, so that space may be gone.
+    pub may_have_hole: bool,
 }
 
 /// The sizes of the superblock, manifest and log files, in whole pages.
@@ -67,6 +69,10 @@ impl MetadataFiles {
         usage
     }
 
+    pub fn mark_damaged(&mut self, files: FileCopies) {
+        files.into_iter().for_each(|file| self.files.entry(file).or_default().may_have_hole = true);
+    }
+
     /// Returns whether the file existed.
     pub fn forget_file(&mut self, file: FileId) -> bool {
         self.files
@@ -82,6 +88,7 @@ impl MetadataFiles {
             size_bytes: first.size_bytes.max(second.size_bytes),
             allocated_bytes: first.allocated_bytes.min(second.allocated_bytes),
             listed_bytes: first.listed_bytes.min(second.listed_bytes),
+            may_have_hole: first.may_have_hole || second.may_have_hole,
         }
     }
 }
@@ -113,7 +120,7 @@ pub struct Context {
     pub maintenance: RefCell<PendingMaintenance>,
     pub metadata_files: RefCell<MetadataFiles>,
     running_jobs: [Cell<bool>; 6],
-    durable_names: RefCell<BTreeSet<FileId>>,
+    pub durable_names: RefCell<DurableNames>,
 }
 
 impl Context {

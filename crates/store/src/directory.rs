@@ -47,12 +47,30 @@ pub async fn await_all(
     Ok(())
 }
 
+/// The files whose names are known to survive power loss.
+#[derive(Default)]
+pub struct DurableNames {
+    files: BTreeSet<FileId>,
+    /// A directory sync proves nothing if this has changed since its start.
+    removal_count: u64,
+}
+
+impl DurableNames {
+    pub fn contains_file(&self, file: FileId) -> bool {
+        self.files.contains(&file)
+    }
+
+    pub fn remove_file(&mut self, file: FileId) {
+        self.files.remove(&file);
+        self.removal_count += 1;
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Directory<'a> {
     pub scheduler: &'a Scheduler,
     pub volume: VolumeId,
-    /// The files whose names are known to survive power loss.
-    pub durable_names: &'a RefCell<BTreeSet<FileId>>,
+    pub durable_names: &'a RefCell<DurableNames>,
 }
 
 impl<'a> Directory<'a> {
@@ -157,11 +175,16 @@ impl<'a> Directory<'a> {
 
     /// Makes the contents and the names of `files` durable.
     pub async fn sync_files(self, files: &[FileId]) -> Result<()> {
-        let has_new_name = files.iter().any(|file| !self.durable_names.borrow().contains(file));
+        let has_new_name =
+            files.iter().any(|file| !self.durable_names.borrow().contains_file(*file));
+        let removal_count = self.durable_names.borrow().removal_count;
         let syncs = files.iter().map(|file| DiskOperation::Sync { file: *file });
         let directory_sync = has_new_name.then_some(DiskOperation::SyncDirectory);
         self.execute_all("sync", syncs.chain(directory_sync), AbsentFile::Fail).await?;
-        self.durable_names.borrow_mut().extend(files);
+        let names = &mut *self.durable_names.borrow_mut();
+        if names.removal_count == removal_count {
+            names.files.extend(files);
+        }
         Ok(())
     }
 
@@ -171,7 +194,7 @@ impl<'a> Directory<'a> {
             return Ok(());
         }
         for file in files {
-            self.durable_names.borrow_mut().remove(file);
+            self.durable_names.borrow_mut().remove_file(*file);
         }
         let removals = files.iter().map(|file| DiskOperation::Remove { file: *file });
         self.execute_all("remove file", removals, AbsentFile::Fail).await?;

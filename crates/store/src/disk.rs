@@ -74,6 +74,15 @@ pub struct DiskRequest {
     /// from the store's own volume only while a clone is created.
     pub volume: VolumeId,
     pub operation: DiskOperation,
+    /// The operation fails with `NotFound` instead of creating its file. The store has synced that name, and
+    /// must know if it is new again.
+    pub requires_file: bool,
+}
+
+impl DiskRequest {
+    pub fn new(id: DiskRequestId, volume: VolumeId, operation: DiskOperation) -> Self {
+        Self { id, volume, operation, requires_file: false }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -138,6 +147,16 @@ pub enum DiskOperation {
 impl DiskOperation {
     pub fn is_sync(&self) -> bool {
         matches!(self, Self::Sync { .. } | Self::SyncDirectory | Self::WriteDurably { .. })
+    }
+
+    /// The file that this operation creates if it is absent.
+    pub fn get_created_file(&self) -> Option<FileId> {
+        match self {
+            Self::Write { file, .. }
+            | Self::WriteDurably { file, .. }
+            | Self::Allocate { file, .. } => Some(*file),
+            _ => None,
+        }
     }
 
     pub fn is_journal_commit(&self) -> bool {

@@ -8,30 +8,53 @@ use pipevol_protocol::BLOCK_SIZE;
 use crate::Result;
 use crate::context::Context;
 use crate::damage::retry_read;
-use crate::directory::ReadSource;
+use crate::directory::{AbsentFile, ReadSource, await_all};
 use crate::disk::{FileCopies, FileId};
 use crate::envelope::{OVERHEAD_BYTES, Structure};
 use crate::journal::format::MARKER_FILE_COUNT;
 use crate::journal::request::JournalOperation;
 use crate::log::commit::start_journal_request;
-use crate::log::record::get_log_files;
+use crate::log::record::{LogOperation, get_log_files};
+use crate::log::sync::sync_all_batches;
 use crate::maintenance::{request_checkpoint, wait_for_checkpoint};
 use crate::manifest::get_manifest_files;
 use crate::scheduler::join_all;
 use crate::superblock::{SUPERBLOCK_FILES, Superblock};
 
+/// The first write to each pair of deleted files fails, and only closes them.
+const MARKER_REPAIR_ATTEMPT_COUNT: usize = 3;
+
 /// The reads run concurrently, because the controller times the scan that waits for them.
 pub async fn repair_metadata(context: &Context) {
+    let marker_repair = repair_markers(context);
+    repair_store_files(context).await;
+    // The journal logs and repeats a failed write.
+    marker_repair.await;
+}
+
+/// Starts at once. Returns whether the marker files are intact, or the store does not use the journal.
+fn repair_markers(context: &Context) -> impl Future<Output = bool> {
     let uses_journal = context.superblock.borrow().current.journal.is_some();
-    let marker_repairs =
+    let repairs =
         Vec::from_iter((0..MARKER_FILE_COUNT).filter(|_| uses_journal).map(|number| {
             start_journal_request(context, JournalOperation::RepairMarkers { number })
         }));
-    repair_store_files(context).await;
-    for repair in marker_repairs {
-        // The journal logs and repeats a failed write.
-        _ = repair.await;
+    async move { await_all("repair markers", repairs, AbsentFile::Fail).await.is_ok() }
+}
+
+/// Stops using a journal whose markers cannot be repaired, until the next open. Without its markers, the
+/// store would open as rolled back after a reboot.
+pub async fn leave_damaged_journal(context: &Context) {
+    for _ in 0..MARKER_REPAIR_ATTEMPT_COUNT {
+        if repair_markers(context).await {
+            return;
+        }
     }
+    let (volume, shard) = (context.key.volume, context.key.shard);
+    tracing::warn!(%volume, %shard, "the journal cannot write its markers, so the store flushes to its own files");
+    context.superblock.borrow_mut().current.journal = None;
+    context.execute_operation(&LogOperation::Padding);
+    sync_all_batches(context).await;
 }
 
 /// A checkpoint replaces all three. A concurrent write can look like damage, which costs only that.
@@ -48,6 +71,9 @@ async fn repair_store_files(context: &Context) {
             && !has_intact_copies(context, structure, files, size_bytes as usize).await
         {
             tracing::debug!("store found a bad copy of its metadata");
+            if structure == Structure::LogRecord {
+                context.metadata_files.borrow_mut().mark_damaged(files);
+            }
             wait_for_checkpoint(context, request_checkpoint(context)).await;
             return;
         }

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::damage::increment_damage_count;
 use crate::disk::{FileInfo, FileKind};
 use crate::journal::request::Incarnation;
-use crate::log::record::LogOperation;
+use crate::log::record::{LogOperation, get_log_files};
 use crate::log::replay::{Replay, ReplayOutcome};
 use crate::log::reserve::find_unreserved_copy;
 use crate::log::sync::sync_all_batches;
@@ -64,14 +64,19 @@ pub async fn open_store(context: &Context, options: StoreOptions) -> Result<()> 
     }
     let unreserved_copy = recovered.and_then(|_| find_unreserved_copy(context, &files));
     context.space_retries.borrow_mut().optional_file = unreserved_copy;
-    outcome.has_single_copy |= unreserved_copy.is_some();
+    context.space_retries.borrow_mut().selects_optional_file = recovered.is_some();
     start_incarnation(context, superblock, &options).await?;
     // No record may follow before the first is durable, or two recoveries could fork the chain after it.
     if outcome.has_damaged_block {
         increment_damage_count(context);
         sync_all_batches(context).await;
     }
-    if outcome.has_single_copy {
+    context.space_retries.borrow_mut().selects_optional_file = false;
+    let optional_file = context.space_retries.borrow().optional_file;
+    if let Some(file) = optional_file {
+        context.metadata_files.borrow_mut().mark_damaged(get_log_files(file.number));
+    }
+    if outcome.has_single_copy || optional_file.is_some() {
         tracing::debug!("store rewrites metadata of which one copy is bad");
         request_checkpoint(context);
     }

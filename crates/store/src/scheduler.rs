@@ -51,7 +51,7 @@ impl Scheduler {
         let state = &mut *self.0.borrow_mut();
         let id = state.next_request_id;
         state.next_request_id = id.successor();
-        state.requests.push_back(DiskRequest { id, volume, operation });
+        state.requests.push_back(DiskRequest::new(id, volume, operation));
         id
     }
 

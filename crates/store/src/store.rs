@@ -168,9 +168,15 @@ impl Store {
     }
 
     fn deliver_result(&mut self, now: Instant, id: DiskRequestId, result: DiskResult) {
-        let result = self.context.space_retries.borrow_mut().filter_result(id, result);
+        let result = self.context.space_retries.borrow_mut().filter_result(
+            id,
+            result,
+            &mut self.context.durable_names.borrow_mut(),
+        );
         match result.and_then(|result| self.context.scheduler.deliver_result(id, result)) {
             None => self.context.scheduler.notify_change(),
+            // Its task no longer needs the result.
+            Some(_) if self.context.log.borrow().writeback.find_group(id).is_none() => return,
             Some(Err(error)) => self.fail(build_io_error("write batch", &error)),
             Some(Ok(_)) if self.context.log.borrow_mut().handle_completion(&self.context, id) => {}
             Some(Ok(_)) => return,
@@ -219,10 +225,16 @@ impl Store {
         }
         let retries = &mut *self.context.space_retries.borrow_mut();
         retries.poll_request().or_else(|| {
-            self.context.scheduler.pop_request().inspect(|request| {
-                retries.record_request(request);
-                self.concurrent_syncs.record_request(request);
-            })
+            let mut request = self.context.scheduler.pop_request()?;
+            let names = self.context.durable_names.borrow();
+            request.requires_file = request.volume == self.context.key.volume
+                && request
+                    .operation
+                    .get_created_file()
+                    .is_some_and(|file| names.contains_file(file));
+            retries.record_request(&request);
+            self.concurrent_syncs.record_request(&request);
+            Some(request)
         })
     }
 

@@ -17,6 +17,9 @@ pub struct StoreTuning {
     /// Whether flushes commit to the disk's journal. It gains nothing in memory, where a sync is
     /// free, so the node sets it for each disk. See `journal/disk-journal.md`.
     pub uses_journal: bool,
+    /// Whether the node would notice that the device has lost its write cache without a reboot. Otherwise
+    /// a bad block that is not flushed is a torn tail, even before the witness.
+    pub detects_cache_loss: bool,
     /// A commit copies at most this many blocks to the journal.
     pub(crate) max_journaled_blocks: u64,
     /// The bounds of the host space that is allocated ahead of the writes.
@@ -71,6 +74,7 @@ impl Default for StoreTuning {
             spare_slots: 65_536,
             full_reserve_bytes: 96 << 20,
             uses_journal: true,
+            detects_cache_loss: true,
             max_journaled_blocks: 24,
             min_reserve_slots: 32,
             max_reserve_slots: 2048,
@@ -111,6 +115,7 @@ impl StoreTuning {
             spare_slots: 16,
             full_reserve_bytes: 2 << 20,
             uses_journal: true,
+            detects_cache_loss: true,
             max_journaled_blocks: 6,
             min_reserve_slots: 8,
             max_reserve_slots: 16,

@@ -6,13 +6,12 @@ use std::fs::File;
 use std::io::{self, IoSlice};
 use std::num::NonZeroU64;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use bytes::{Bytes, BytesMut};
-use pipevol_files::DirectoryHandle;
+use pipevol_files::{DirectoryHandle, InodeId};
 use pipevol_protocol::BLOCK_SIZE;
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use rustix::io::{Errno, pread, pwritev, retry_on_intr};
@@ -31,6 +30,7 @@ const MAX_FOLIO_BYTES: u64 = 2 << 20;
 
 pub(super) struct OpenFile {
     file: File,
+    pub inode: InodeId,
     is_direct: bool,
     /// A lower bound of the length of a direct file.
     known_length: AtomicU64,
@@ -56,8 +56,10 @@ impl OpenFile {
         flags.set(OFlags::CREATE, creates);
         flags.set(OFlags::DIRECT, is_direct);
         let file = directory.open_file(name, flags)?;
+        let metadata = file.metadata()?;
         Ok(Self {
-            known_length: AtomicU64::new(if is_direct { file.metadata()?.len() } else { 0 }),
+            known_length: AtomicU64::new(if is_direct { metadata.len() } else { 0 }),
+            inode: metadata.into(),
             file,
             is_direct,
             space_change_count: 0.into(),
@@ -140,16 +142,7 @@ impl OpenFile {
             Some(proxy) => proxy.sync_file(&self.file),
             None => self.file.sync_data(),
         };
-        result.inspect_err(|_| *has_sync_failed = true)?;
-        self.check_linked()
-    }
-
-    /// A file that another program has deleted still accepts reads, writes and syncs.
-    pub fn check_linked(&self) -> io::Result<()> {
-        if self.file.metadata()?.nlink() == 0 {
-            return Err(io::ErrorKind::NotFound.into());
-        }
-        Ok(())
+        result.inspect_err(|_| *has_sync_failed = true)
     }
 
     /// Whether a write would probably wait for the inode's lock.

@@ -80,7 +80,7 @@ impl BlockingDirectory for StoreFiles {
     }
 
     fn execute_operation(&mut self, operation: DiskOperation) -> DiskResult {
-        Self::execute_operation(self, JOURNAL_KEY.volume, operation)
+        Self::execute_operation(self, JOURNAL_KEY.volume, operation, true)
             .map_err(|error| convert_error(&error))
     }
 

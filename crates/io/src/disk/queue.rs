@@ -13,6 +13,7 @@ use pipevol_store::disk::{
 use rustix::io::Errno;
 
 use super::faults::{ActiveFaults, FaultInjector};
+use super::file::OpenFile;
 use super::journal_task::JournalMessage;
 use super::request_timer::RequestTimer;
 use super::ring::RingTransfer;
@@ -192,8 +193,8 @@ impl DiskQueue {
         Some(stall.map_or(release_time, |remaining| release_time.max(now + remaining)))
     }
 
-    fn start_request(&mut self, DiskRequest { id, volume, operation }: DiskRequest) {
-        let workers = &self.shared.files.disk.workers;
+    fn start_request(&mut self, DiskRequest { id, volume, operation, requires_file }: DiskRequest) {
+        let (workers, creates_file) = (&self.shared.files.disk.workers, !requires_file);
         let pool = match operation {
             DiskOperation::Read { file, bypasses_cache: true, .. }
                 if !self.is_transfer_uncached(volume, file) =>
@@ -204,17 +205,17 @@ impl DiskQueue {
                 return self.start_transfer(id, volume, Transfer::for_read(file, offset, length));
             }
             DiskOperation::Write { file, offset, buffers } => {
-                return self.start_transfer(id, volume, Transfer::for_write(file, offset, buffers));
+                let transfer = Transfer::for_write(file, offset, buffers);
+                return self.start_transfer(id, volume, Transfer { creates_file, ..transfer });
             }
             DiskOperation::WriteDurably { file, offset, buffers } => {
-                return self.start_transfer(
-                    id,
-                    volume,
-                    Transfer::for_durable_write(file, offset, buffers),
-                );
+                let transfer = Transfer::for_durable_write(file, offset, buffers);
+                return self.start_transfer(id, volume, Transfer { creates_file, ..transfer });
             }
             DiskOperation::Sync { .. } if self.engine == DiskEngine::Inline => {
-                return self.create_pending_request(id, volume).execute_operation(operation);
+                return self
+                    .create_pending_request(id, volume)
+                    .execute_operation(operation, creates_file);
             }
             DiskOperation::Journal(request) => {
                 let (journal, key) = self
@@ -237,7 +238,7 @@ impl DiskQueue {
         let mut request = self.create_pending_request(id, volume);
         pool.spawn_job(move || {
             request.wait_while_stalled(operation.is_sync());
-            request.execute_operation(operation);
+            request.execute_operation(operation, creates_file);
             request.shared.waker.wake_by_ref();
         });
     }
@@ -247,7 +248,9 @@ impl DiskQueue {
         let files = &self.shared.files;
         (self.engine == DiskEngine::Inline
             || (file.kind == FileKind::Segment && files.is_direct(file)))
-            && files.find_open_file(volume, file).is_none_or(|file| file.check_linked().is_ok())
+            && files
+                .find_open_file(volume, file)
+                .is_none_or(|open| files.check_name(volume, file, &open).is_ok())
     }
 
     fn create_pending_request(&self, id: DiskRequestId, volume: VolumeId) -> PendingRequest {
@@ -320,6 +323,11 @@ impl PendingRequest {
         self.deliver_result(result.map_err(|error| convert_error(&error)));
     }
 
+    /// See [`StoreFiles::check_name`].
+    pub fn check_name(&self, id: FileId, file: &OpenFile) -> io::Result<()> {
+        self.shared.files.check_name(self.volume, id, file)
+    }
+
     pub fn fail_transfer(&mut self, transfer: &Transfer, error: io::Error) {
         if transfer.is_durable {
             self.shared.files.handle_failed_sync(transfer.file);
@@ -342,10 +350,10 @@ impl PendingRequest {
     }
 
     /// Blocks, and does not wake the task.
-    fn execute_operation(&mut self, operation: DiskOperation) {
+    fn execute_operation(&mut self, operation: DiskOperation, creates_file: bool) {
         let synced_file =
             if let DiskOperation::Sync { file } = operation { Some(file) } else { None };
-        let result = self.shared.files.execute_operation(self.volume, operation);
+        let result = self.shared.files.execute_operation(self.volume, operation, creates_file);
         let mut completions = lock_mutex(&self.shared.completions);
         // The store's recovery needs new descriptors. A sync on one of them could succeed, so the
         // files are closed under the lock, which keeps that success behind this failure.

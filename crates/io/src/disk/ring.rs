@@ -68,7 +68,7 @@ impl RingTransfer {
         let Self { mut request, file, transfer } = self;
         if usize::try_from(result) == Ok(transfer.length) {
             if transfer.is_durable
-                && let Err(error) = file.check_linked()
+                && let Err(error) = request.check_name(transfer.file, &file)
             {
                 return request.fail_transfer(&transfer, error);
             }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
-use pipevol_files::DirectoryHandle;
+use pipevol_files::{DirectoryHandle, InodeId};
 use pipevol_protocol::{ShardKey, VolumeId};
 use pipevol_store::disk::{DiskOperation, DiskOutput, FileId, FileInfo};
 use rustix::fs::{AtFlags, OFlags, linkat};
@@ -47,10 +47,21 @@ impl StoreFiles {
         lock_mutex(&self.cached_files).get(&file).filter(|_| self.is_own_volume(volume))?.get_file()
     }
 
+    /// Gives `NotFound` unless the name `id` still leads to `file`. A file that another program has deleted
+    /// or replaced still accepts reads, writes and syncs, and a clone's link keeps its link count above zero.
+    /// The open file keeps its path in the kernel's cache, so success waits for no device.
+    pub fn check_name(&self, volume: VolumeId, id: FileId, file: &OpenFile) -> io::Result<()> {
+        let inode = InodeId::from(self.disk.directory.stat_file(self.get_path(volume, id))?);
+        if inode == file.inode { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+    }
+
     pub fn execute_transfer(&self, volume: VolumeId, transfer: Transfer) -> io::Result<DiskOutput> {
         let (id, is_durable) = (transfer.file, transfer.is_durable);
-        let file = self.open_file(volume, id, transfer.is_write())?;
-        let result = transfer.execute_blocking(&file);
+        let file = self.open_file(volume, id, transfer.creates_file)?;
+        let result = transfer.execute_blocking(&file).and_then(|output| match is_durable {
+            true => self.check_name(volume, id, &file).map(|()| output),
+            false => Ok(output),
+        });
         if is_durable && result.is_err() {
             self.handle_failed_sync(id);
         }
@@ -61,6 +72,7 @@ impl StoreFiles {
         &self,
         volume: VolumeId,
         operation: DiskOperation,
+        creates_file: bool,
     ) -> io::Result<DiskOutput> {
         let open_existing = |file| self.open_file(volume, file, false);
         match operation {
@@ -68,7 +80,9 @@ impl StoreFiles {
             DiskOperation::Sync { file } => {
                 // No read or write waits for a journal file, whose own sync is cheaper.
                 let proxy = self.disk.sync_proxy.as_ref().filter(|_| self.key.is_some());
-                open_existing(file)?.sync_through(proxy)?
+                let open = open_existing(file)?;
+                open.sync_through(proxy)?;
+                self.check_name(volume, file, &open)?
             }
             DiskOperation::SyncDirectory => {
                 self.disk.directory.sync_directory(self.get_directory(volume))?
@@ -78,7 +92,8 @@ impl StoreFiles {
             }
             DiskOperation::Allocate { file, offset, length } => {
                 let keeps_size = !file.kind.has_whole_blocks();
-                self.open_file(volume, file, true)?.allocate_range(offset, length, keeps_size)?
+                self.open_file(volume, file, creates_file)?
+                    .allocate_range(offset, length, keeps_size)?
             }
             DiskOperation::WriteDurably { file, offset, buffers } => {
                 let mut transfer = Transfer::for_durable_write(file, offset, buffers);

@@ -17,6 +17,7 @@ pub(super) struct Transfer {
     pub memory: Memory,
     /// A write that includes its own sync.
     pub is_durable: bool,
+    pub creates_file: bool,
 }
 
 pub(super) enum Memory {
@@ -32,12 +33,26 @@ impl Transfer {
             FileKind::Segment | FileKind::Journal => allocate_aligned(length),
             _ => BytesMut::with_capacity(length),
         };
-        Self { file, offset, length, memory: Memory::Destination(buffer), is_durable: false }
+        Self {
+            file,
+            offset,
+            length,
+            memory: Memory::Destination(buffer),
+            is_durable: false,
+            creates_file: false,
+        }
     }
 
     pub fn for_write(file: FileId, offset: u64, buffers: SmallVec<[Bytes; 1]>) -> Self {
         let length = buffers.iter().map(Bytes::len).sum();
-        Self { file, offset, length, memory: Memory::Source(buffers), is_durable: false }
+        Self {
+            file,
+            offset,
+            length,
+            memory: Memory::Source(buffers),
+            is_durable: false,
+            creates_file: true,
+        }
     }
 
     pub fn for_durable_write(file: FileId, offset: u64, buffers: SmallVec<[Bytes; 1]>) -> Self {

@@ -63,7 +63,8 @@ fn generate_request(random: &mut SmallRng) -> DiskRequest {
         }
     };
     let volume = if random.random_bool(0.8) { KEY.volume } else { CLONE_VOLUME };
-    DiskRequest { id: DiskRequestId(0), volume, operation }
+    let requires_file = random.random_ratio(1, 4);
+    DiskRequest { requires_file, ..DiskRequest::new(DiskRequestId(0), volume, operation) }
 }
 
 /// Removes error texts and space usage. A direct segment may also end in preallocated zeros.
@@ -88,11 +89,8 @@ fn normalize_result(result: DiskResult, operation: &DiskOperation, is_direct: bo
 
 fn compare_with_memory_disk(driver: &DiskDriver) {
     let (mut model, mut random) = (MemoryDisk::default(), SmallRng::seed_from_u64(1));
-    let listings = [KEY.volume, CLONE_VOLUME].map(|volume| DiskRequest {
-        id: DiskRequestId(0),
-        volume,
-        operation: DiskOperation::List,
-    });
+    let listings = [KEY.volume, CLONE_VOLUME]
+        .map(|volume| DiskRequest::new(DiskRequestId(0), volume, DiskOperation::List));
     for request in listings.into_iter().chain((0..500).map(|_| generate_request(&mut random))) {
         driver.mailbox.send(Some(request.clone()));
         let expected = model.execute_request(KEY.shard, request.clone());
@@ -128,7 +126,7 @@ fn every_engine_completes_more_requests_than_its_queue_holds() {
             let offset = index * BLOCK_SIZE as u64;
             let operation =
                 DiskOperation::Read { file, offset, length: BLOCK_SIZE, bypasses_cache: false };
-            Some(DiskRequest { id: DiskRequestId(index), volume: KEY.volume, operation })
+            Some(DiskRequest::new(DiskRequestId(index), KEY.volume, operation))
         });
         driver.mailbox.send_batch(&mut reads.collect());
         let mut unread: Vec<_> = blocks.iter().map(Some).collect();

@@ -99,11 +99,7 @@ impl DiskDriver {
     }
 
     pub fn submit_operation(&self, id: u64, operation: DiskOperation) {
-        self.mailbox.send(Some(DiskRequest {
-            id: DiskRequestId(id),
-            volume: KEY.volume,
-            operation,
-        }));
+        self.mailbox.send(Some(DiskRequest::new(DiskRequestId(id), KEY.volume, operation)));
     }
 
     /// Returns the id of the next completion, which must be a success.

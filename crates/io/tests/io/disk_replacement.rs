@@ -58,3 +58,17 @@ fn durable_write_to_a_deleted_file_fails_and_the_next_one_creates_it() {
         assert!(driver.get_path(file).exists());
     }
 }
+
+#[test]
+fn device_read_and_sync_fail_for_an_open_segment_that_only_another_name_links() {
+    for directory in [create_memory_directory(), create_device_directory()] {
+        let (driver, file) = (DiskDriver::start(directory, DEFAULT_OPTIONS), build_segment_id(0));
+        driver.execute_operation(build_write(0)).unwrap();
+        fs::rename(driver.get_path(file), driver.get_path(build_segment_id(1))).unwrap();
+        let read =
+            DiskOperation::Read { file, offset: 0, length: BLOCK_SIZE, bypasses_cache: true };
+        for operation in [read, DiskOperation::Sync { file }] {
+            assert_eq!(driver.execute_operation(operation).err(), Some(DiskError::NotFound));
+        }
+    }
+}

@@ -67,6 +67,7 @@ impl DataDirectoryError {
 
 pub(super) struct DataDirectory {
     pub id: DiskId,
+    cluster: ClusterId,
     /// Another disk may be mounted there by now, so file operations use `handle`.
     pub path: PathBuf,
     /// It is locked.
@@ -102,7 +103,7 @@ impl DataDirectory {
         let staging_bytes = config.staging_bytes.max(MIN_STAGING_BYTES);
         let witnesses =
             WitnessDirectory::open(witness_root.clone(), witness_handle, id, staging_bytes);
-        Ok(Self { id, path, handle, disk, witnesses, markers })
+        Ok(Self { id, cluster: config.cluster.id, path, handle, disk, witnesses, markers })
     }
 
     /// Accepts a data directory, an empty directory, and a new one whose parent exists.
@@ -122,6 +123,11 @@ impl DataDirectory {
     /// Gives `NotFound` if `path` no longer leads to the directory that was opened. Blocks.
     pub fn check_presence(&self) -> io::Result<()> {
         self.handle.check_presence().and_then(|()| self.disk.check_presence())
+    }
+
+    /// Rewrites each identity file that is missing or damaged, without which the disk would not open again. Blocks.
+    pub fn restore_identity(&self) -> io::Result<()> {
+        restore_identity_files(&self.handle, (self.cluster, self.id))
     }
 
     /// Blocks. An unreadable directory counts as empty, since its stores would not open.
@@ -174,6 +180,21 @@ fn load_or_create_identity(
     // An earlier process may have been killed before it synced the names.
     directory.sync_directory(".")?;
     Ok(identity.1)
+}
+
+/// A directory without volumes may be in the middle of a deliberate wipe, and opens without its identity.
+fn restore_identity_files(
+    directory: &DirectoryHandle,
+    identity: (ClusterId, DiskId),
+) -> io::Result<()> {
+    for name in IDENTITY_FILE_NAMES {
+        let bytes = directory.read_file(name).unwrap_or_default();
+        if matches!(decode_identity(&bytes), Ok(None)) && has_volumes(directory)? {
+            directory.replace_file(name, &encode_identity(IDENTITY_VERSION, identity))?;
+            tracing::warn!(disk = %identity.1, name, "restored a missing or damaged identity file");
+        }
+    }
+    Ok(())
 }
 
 fn has_volumes(directory: &DirectoryHandle) -> io::Result<bool> {
@@ -242,6 +263,17 @@ mod tests {
             fs::write(directory.path().join(name), b"damaged").unwrap();
             assert_eq!(load_identity(directory.path()).unwrap(), id);
         }
+    }
+
+    #[test]
+    fn open_disk_restores_its_deleted_identity() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let id = load_identity(path).unwrap();
+        fs::create_dir_all(path.join("volumes/1")).unwrap();
+        IDENTITY_FILE_NAMES.iter().for_each(|name| fs::remove_file(path.join(name)).unwrap());
+        restore_identity_files(&DirectoryHandle::open(path).unwrap(), (CLUSTER, id)).unwrap();
+        assert_eq!(load_identity(path).unwrap(), id);
     }
 
     #[test]

@@ -93,6 +93,7 @@ fn check_disk(directory: &DataDirectory, needs_probe: bool) -> io::Result<()> {
     if rustix::fs::fstatvfs(&*directory.handle)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
         return Err(Errno::ROFS.into());
     }
+    directory.restore_identity()?;
     if needs_probe { directory.disk.probe_device() } else { Ok(()) }
 }
 

@@ -13,6 +13,7 @@ use pipevol_store::{MaintenanceBudget, SpaceBudget, StoreTuning};
 use tokio::sync::Notify;
 
 use super::data_directory::DataDirectory;
+use super::mount_instance::find_mount_instance;
 use super::run_blocking;
 use super::space_reserve::update_reserve;
 
@@ -46,8 +47,11 @@ impl DiskMonitor {
     pub fn new(directory: DataDirectory, capacity_limit_bytes: Option<u64>) -> io::Result<Self> {
         let report = measure_disk(&directory, capacity_limit_bytes)?;
         let mut store_tuning = StoreTuning::default().with_journal(directory.disk.uses_journal());
-        store_tuning.unlent_bytes = (!is_memory_file_system(&directory.handle)?)
-            .then_some(report.capacity_bytes / UNLENT_CAPACITY_DIVISOR);
+        let is_in_memory = is_memory_file_system(&directory.handle)?;
+        store_tuning.detects_cache_loss =
+            is_in_memory || find_mount_instance(&directory.handle).is_some();
+        store_tuning.unlent_bytes =
+            (!is_in_memory).then_some(report.capacity_bytes / UNLENT_CAPACITY_DIVISOR);
         let space_budget = SpaceBudget::default();
         space_budget.start_measurement().record_result(report.available_bytes);
         Ok(Self {

@@ -1,8 +1,9 @@
 //! The disks that the node serves. It follows the manager's orders to add and remove them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use pipevol_api::{DiskAddition, NodeAgent, NodeReport};
 use pipevol_protocol::DiskId;
@@ -16,6 +17,8 @@ use super::disk_monitor::DiskMonitor;
 use super::disk_opener::{DiskOpener, OpenedDisk};
 use super::{SHUTDOWN_TIMEOUT, run_blocking};
 
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
 pub(super) struct DiskSet {
     /// Notified after each measurement of any disk.
     pub space_measured: Arc<Notify>,
@@ -28,6 +31,8 @@ pub(super) struct DiskSet {
     additions: Vec<DiskAddition>,
     changes: JoinSet<DiskChange>,
     closing_disks: Vec<DiskId>,
+    /// The paths of removed disks, whose locks this process may still hold.
+    closed_paths: BTreeSet<PathBuf>,
 }
 
 struct ServedDisk {
@@ -53,6 +58,7 @@ impl DiskSet {
             additions: Vec::new(),
             changes: JoinSet::new(),
             closing_disks: Vec::new(),
+            closed_paths: BTreeSet::new(),
         }
     }
 
@@ -69,6 +75,7 @@ impl DiskSet {
     }
 
     pub fn insert_disk(&mut self, monitor: Arc<DiskMonitor>) {
+        self.closed_paths.remove(&monitor.directory.path);
         let mut tasks = JoinSet::new();
         tasks.spawn(
             monitor.clone().run_measurements(self.agent.clone(), self.space_measured.clone()),
@@ -93,10 +100,10 @@ impl DiskSet {
         });
         for addition in additions.iter().filter(|addition| !started.contains(addition)) {
             let (opener, addition) = (self.opener.clone(), addition.clone());
-            self.changes.spawn_blocking(move || match opener.add_disk(&addition.path) {
-                Ok(disk) => DiskChange::Added(disk),
-                Err(error) => DiskChange::Refused(addition, error),
-            });
+            let may_be_closing = self.closed_paths.contains(&addition.path);
+            let deadline =
+                Instant::now() + if may_be_closing { SHUTDOWN_TIMEOUT } else { Duration::ZERO };
+            self.changes.spawn(add_disk(opener, addition, deadline));
         }
     }
 
@@ -113,6 +120,7 @@ impl DiskSet {
             return;
         }
         self.closing_disks.push(id);
+        self.closed_paths.extend((disk.is_some() && !is_path_reused).then(|| path.clone()));
         let opener = self.opener.clone();
         self.changes.spawn(async move {
             let removed_path = path.clone();
@@ -163,6 +171,27 @@ impl DiskChange {
             }
         }
         report.configured_disk_count = Some(report.disks.len() + report.unopened_disks.len());
+    }
+}
+
+/// Waits until `deadline` for the locks of the directory and of its witnesses.
+async fn add_disk(
+    opener: Arc<DiskOpener>,
+    addition: DiskAddition,
+    deadline: Instant,
+) -> DiskChange {
+    loop {
+        let (opener, path) = (opener.clone(), addition.path.clone());
+        let result = tokio::task::spawn_blocking(move || opener.add_disk(&path)).await;
+        match result.expect("a disk addition panicked") {
+            Ok(disk) => return DiskChange::Added(disk),
+            Err(DataDirectoryError::Locked | DataDirectoryError::DuplicateDisk(_))
+                if Instant::now() < deadline =>
+            {
+                tokio::time::sleep(LOCK_RETRY_INTERVAL).await
+            }
+            Err(error) => return DiskChange::Refused(addition, error),
+        }
     }
 }
 

@@ -146,7 +146,7 @@ mod tests {
         };
         assert!(confirm_store(&mut tracker).is_some());
         let operation = DiskOperation::SyncDirectory;
-        tracker.record_disk_request(&DiskRequest { id, volume: VolumeId(1), operation });
+        tracker.record_disk_request(&DiskRequest::new(id, VolumeId(1), operation));
         tracker.handle_disk_completion(id, &Err(DiskError::Device));
         assert_eq!(confirm_store(&mut tracker), None);
     }

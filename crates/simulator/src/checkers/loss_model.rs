@@ -22,7 +22,7 @@ use crate::environment::Time;
 const REPORT_DELAY: Duration = Duration::from_millis(20);
 
 /// The files of the journal below this number have its markers, and no data.
-const MARKER_FILE_COUNT: u64 = 2;
+const MARKER_FILE_COUNT: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum DiskFault {

@@ -117,10 +117,7 @@ impl DiskImage {
     fn list_cache_only_blocks(&self, key: ShardKey, file: FileId) -> Vec<Checksum> {
         let (mut device, operation) = (self.files.clone(), DiskOperation::DropCache { file });
         device
-            .execute_request(
-                key.shard,
-                DiskRequest { id: DiskRequestId(0), volume: key.volume, operation },
-            )
+            .execute_request(key.shard, DiskRequest::new(DiskRequestId(0), key.volume, operation))
             .ok();
         let [cached, stored] =
             [&self.files, &device].map(|files| files.read_file(key, file).unwrap_or_default());

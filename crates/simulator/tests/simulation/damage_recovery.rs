@@ -113,7 +113,7 @@ fn verify_repairs_one_copy_of_metadata_before_the_other_is_damaged() -> CheckRes
 #[test]
 fn verify_and_the_scrub_repair_the_markers_of_the_journal() -> CheckResult {
     let damage_markers = |simulation: &mut Simulation, copy_index: u64| {
-        for file in [0, 1].map(|number| FileId { kind: FileKind::Journal, number }) {
+        for file in [0, 1, 2, 3].map(|number| FileId { kind: FileKind::Journal, number }) {
             let damage = Damage::FlipBit { bit_offset: 8 * (copy_index * BLOCK_BYTES + 14) };
             simulation.cluster.damage_file(REPLICAS[0], JOURNAL_KEY, file, damage);
         }

@@ -289,8 +289,8 @@ fn host_space_returns_after_snapshot_deletion_and_trim() -> CheckResult {
     let size_bytes = VolumeConfig::default().size_bytes;
     // Each of two shards keeps two copies of its superblock, its manifest and its preallocated log.
     const EMPTY_REPLICA_BYTES: u64 = (2 * 2 * (4 + 4 + 64)) << 10;
-    // Two marker files, the current segment and a spare one.
-    const IDLE_JOURNAL_BYTES: u64 = (2 * 2 + 2 * 24) * BLOCK_BYTES;
+    // Four marker files, the current segment and a spare one.
+    const IDLE_JOURNAL_BYTES: u64 = (4 * 2 + 2 * 24) * BLOCK_BYTES;
     let get_used_bytes =
         |simulation: &Simulation| simulation.cluster.get_disk(REPLICAS[0]).files.get_used_bytes();
     let config = ClusterConfig { inspection_probability: 0.0, ..Default::default() };

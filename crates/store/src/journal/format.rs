@@ -12,8 +12,14 @@ use crate::log::record::LogPosition;
 use crate::slot::SLOT_BYTES;
 use crate::stored::StoredKey;
 
-/// The files below this number hold the durable markers, and are written in turn. The others are segments.
-pub const MARKER_FILE_COUNT: u64 = 2;
+/// The files below this number hold the durable markers. The others are segments.
+pub const MARKER_FILE_COUNT: u64 = 2 * MARKER_PAIR_COUNT;
+/// The pairs of marker files are written in turn, because a power loss can tear both files of one.
+pub const MARKER_PAIR_COUNT: u64 = 2;
+
+pub fn get_marker_numbers(pair: u64) -> [u64; 2] {
+    [pair, pair + MARKER_PAIR_COUNT]
+}
 
 /// Covers the other fields of an [`EntryHeader`], and the envelope.
 const MAX_ENTRY_OVERHEAD_BYTES: usize = 112;

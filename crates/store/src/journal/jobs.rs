@@ -40,11 +40,11 @@ impl<P> JobQueue<P> {
     ) -> Option<P> {
         let Some(operation) = remaining.next() else { return Some(purpose) };
         self.last_id = self.last_id.successor();
-        self.requests.push_back(DiskRequest {
-            id: self.last_id,
-            volume: JOURNAL_KEY.volume,
-            operation,
-        });
+        // A power loss would drop a file that is created again without a sync of its name.
+        let requires_file =
+            !remaining.as_slice().iter().any(|later| matches!(later, DiskOperation::SyncDirectory));
+        let request = DiskRequest::new(self.last_id, JOURNAL_KEY.volume, operation);
+        self.requests.push_back(DiskRequest { requires_file, ..request });
         self.jobs.insert(self.last_id, (purpose, remaining));
         None
     }

@@ -1,21 +1,25 @@
-//! Decides when the durable markers are written, and to which file.
+//! Decides when the durable markers are written, and to which pair of files.
 
 use std::time::{Duration, Instant};
 
-use super::format::MARKER_FILE_COUNT;
+use super::format::MARKER_PAIR_COUNT;
 
-/// The time from the write of one file to that of the other, for which no flush waits.
+/// The time from the write of one pair to that of the other, for which no flush waits.
 const WRITE_DELAY: Duration = Duration::from_millis(8);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// `T` identifies a request that waits for its marker.
 pub struct MarkerSchedule<T> {
-    pub next_file: u64,
+    pub next_pair: u64,
     /// The last write failed.
     pub has_failed: bool,
+    /// The next writes that may create their files, and so must sync the directory.
+    new_pair_count: u64,
     write_count: u64,
-    /// Every file gets the latest markers, so that the loss of one rolls nothing back.
-    outdated_file_count: u64,
+    /// The unfinished writes of the pair in flight, and whether one of its writes has failed.
+    running_file_count: usize,
+    has_file_error: bool,
+    outdated_pair_count: u64,
     deadline: Option<Instant>,
     waiters: Vec<T>,
     /// Those of the write in flight, if there is one.
@@ -24,13 +28,16 @@ pub struct MarkerSchedule<T> {
 
 impl<T> MarkerSchedule<T> {
     pub fn new() -> Self {
-        let (next_file, outdated_file_count, deadline, waiters, covered_waiters) =
+        let (next_pair, outdated_pair_count, deadline, waiters, covered_waiters) =
             Default::default();
         Self {
-            next_file,
+            next_pair,
             has_failed: false,
+            new_pair_count: 0,
             write_count: 0,
-            outdated_file_count,
+            running_file_count: 0,
+            has_file_error: false,
+            outdated_pair_count,
             deadline,
             waiters,
             covered_waiters,
@@ -38,7 +45,16 @@ impl<T> MarkerSchedule<T> {
     }
 
     pub fn record_change(&mut self) {
-        self.outdated_file_count = MARKER_FILE_COUNT;
+        self.outdated_pair_count = MARKER_PAIR_COUNT;
+    }
+
+    /// A deletion may have hit every file, and their directory.
+    pub fn expect_deleted_files(&mut self) {
+        (self.new_pair_count, self.outdated_pair_count) = (MARKER_PAIR_COUNT, MARKER_PAIR_COUNT);
+    }
+
+    pub fn may_create_files(&self) -> bool {
+        self.new_pair_count > 0
     }
 
     pub fn add_waiter(&mut self, now: Instant, waiter: T) {
@@ -55,27 +71,35 @@ impl<T> MarkerSchedule<T> {
         self.deadline.filter(|_| self.covered_waiters.is_none())
     }
 
-    /// Returns whether to write `next_file` now.
+    /// Returns whether to write `next_pair` now.
     pub fn poll_write(&mut self, now: Instant) -> bool {
         let is_due = self.get_deadline().is_some_and(|deadline| deadline <= now);
         if is_due {
             self.write_count += 1;
-            self.outdated_file_count = self.outdated_file_count.saturating_sub(1);
-            self.deadline = (self.outdated_file_count > 0).then(|| now + WRITE_DELAY);
+            (self.running_file_count, self.has_file_error) = (2, false);
+            self.outdated_pair_count = self.outdated_pair_count.saturating_sub(1);
+            self.deadline = (self.outdated_pair_count > 0).then(|| now + WRITE_DELAY);
             self.covered_waiters = Some(std::mem::take(&mut self.waiters));
         }
         is_due
     }
 
-    /// Returns the waiters to answer. A failed write is repeated on the same file, so the other stays intact.
-    pub fn finish_write(&mut self, now: Instant, is_success: bool) -> Vec<T> {
+    /// Call it for each file. Returns the waiters to answer. A failed write is repeated on the same pair, so the other stays intact.
+    pub fn finish_write(&mut self, now: Instant, is_file_written: bool) -> Vec<T> {
+        self.has_file_error |= !is_file_written;
+        self.running_file_count -= 1;
+        if self.running_file_count > 0 {
+            return Vec::new();
+        }
+        let is_success = !self.has_file_error;
         let mut answered = self.covered_waiters.take().unwrap_or_default();
         self.has_failed = !is_success;
         if is_success {
-            self.next_file = (self.next_file + 1) % MARKER_FILE_COUNT;
+            self.new_pair_count = self.new_pair_count.saturating_sub(1);
+            self.next_pair = (self.next_pair + 1) % MARKER_PAIR_COUNT;
         } else {
-            (self.outdated_file_count, self.deadline) =
-                (MARKER_FILE_COUNT, Some(now + RETRY_DELAY));
+            self.deadline = Some(now + RETRY_DELAY);
+            self.expect_deleted_files();
             answered.append(&mut self.waiters);
         }
         answered

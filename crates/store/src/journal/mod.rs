@@ -21,8 +21,8 @@ use smallvec::smallvec;
 
 use self::entries::EntryTable;
 use self::format::{
-    EntryHeader, FrameHeader, FrameSize, MARKER_FILE_COUNT, StoreId, build_durable_write,
-    encode_markers, get_journal_file, join_copies,
+    EntryHeader, FrameHeader, FrameSize, MARKER_FILE_COUNT, MARKER_PAIR_COUNT, StoreId,
+    build_durable_write, encode_markers, get_journal_file, get_marker_numbers, join_copies,
 };
 use self::jobs::JobQueue;
 use self::markers::MarkerSchedule;
@@ -174,7 +174,7 @@ impl<T> Journal<T> {
                     let purpose = Purpose::CheckMarkers { token, number, version };
                     return self.jobs.start_job(purpose, vec![read]);
                 }
-                DiskOutput::Done
+                return self.finish_skipped_check(now, token);
             }
             JournalOperation::Release { end } => {
                 self.entries.release_entries(store, end);
@@ -197,18 +197,25 @@ impl<T> Journal<T> {
             Some(Purpose::WriteFrame(frame)) => self.finish_frame(now, frame, result.err()),
             Some(Purpose::WriteMarkers) => {
                 let waiters = self.markers.finish_write(now, result.is_ok());
-                let result = result.map_err(|_| DiskError::NoSpace);
+                let result = if self.markers.has_failed {
+                    Err(DiskError::NoSpace)
+                } else {
+                    Ok(DiskOutput::Done)
+                };
                 self.completions.extend(waiters.into_iter().map(|token| (token, result.clone())));
             }
             Some(Purpose::CheckMarkers { token, number, version }) => {
                 let expected = &self.marker_contents[number as usize];
                 let is_intact = matches!(&result, Ok(DiskOutput::Data(bytes)) if bytes == expected);
-                if is_intact || self.markers.get_idle_version() != Some(version) {
+                if is_intact {
                     return self.completions.push_back((token, Ok(DiskOutput::Done)));
+                } else if self.markers.get_idle_version() != Some(version) {
+                    return self.finish_skipped_check(now, token);
                 }
                 tracing::warn!(number, "a marker file of the journal is damaged, and is rewritten");
-                // A write to the other file could tear the only intact one.
-                self.markers.next_file = number;
+                // A write to the other pair could tear the only intact files.
+                self.markers.next_pair = number % MARKER_PAIR_COUNT;
+                self.markers.expect_deleted_files();
                 self.markers.add_waiter(now, token);
             }
             Some(Purpose::CreateSegment { number }) => {
@@ -245,19 +252,29 @@ impl<T> Journal<T> {
             self.write_frame(now);
         }
         if self.markers.poll_write(now) {
-            let write = self.build_marker_write(self.markers.next_file);
-            // After a deletion, this write creates the file.
-            let directory_sync = self.markers.has_failed.then_some(DiskOperation::SyncDirectory);
-            self.jobs.start_job(
-                Purpose::WriteMarkers,
-                std::iter::once(write).chain(directory_sync).collect(),
-            );
+            for number in get_marker_numbers(self.markers.next_pair) {
+                let write = self.build_marker_write(number);
+                // After a deletion, the listing creates the directory, and the write the file.
+                let operations = match self.markers.may_create_files() {
+                    true => vec![DiskOperation::List, write, DiskOperation::SyncDirectory],
+                    false => vec![write],
+                };
+                self.jobs.start_job(Purpose::WriteMarkers, operations);
+            }
         }
         if let Some(number) = self.segments.poll_creation(now) {
             self.create_segment(number);
         }
         for number in self.segments.take_surplus(now) {
             self.remove_segment(number);
+        }
+    }
+
+    /// Answers a check of marker files that are being rewritten, or whose contents are unknown.
+    fn finish_skipped_check(&mut self, now: Instant, token: T) {
+        match self.markers.may_create_files() {
+            true => self.markers.add_waiter(now, token),
+            false => self.completions.push_back((token, Ok(DiskOutput::Done))),
         }
     }
 

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use pipevol_protocol::{BLOCK_SIZE, VolumeId};
 
 use super::format::{
-    DurableMarker, FrameHeader, MARKER_FILE_COUNT, decode_markers, get_journal_file,
+    DurableMarker, FrameHeader, MARKER_FILE_COUNT, MARKER_PAIR_COUNT, decode_markers,
+    get_journal_file, get_marker_numbers,
 };
 use super::request::{JournalExtent, JournalId};
 use super::{Journal, JournalTuning};
@@ -43,7 +44,7 @@ impl<T> Journal<T> {
         files.retain(|info| info.file.kind == FileKind::Journal);
         let has_durable_names =
             files.is_empty() || try_operation(directory, DiskOperation::SyncDirectory);
-        let mut has_markers = [false; MARKER_FILE_COUNT as usize];
+        let mut has_markers = [false; MARKER_PAIR_COUNT as usize];
         let mut unopened_files = Vec::new();
         for FileInfo { file, size_bytes, .. } in files {
             let is_synced = try_operation(directory, DiskOperation::Sync { file });
@@ -55,7 +56,8 @@ impl<T> Journal<T> {
             let block_count = (size_bytes / SLOT_BYTES).min(MAX_FILE_BLOCKS) as u32;
             let (bytes, is_readable) = read_file(file.number, block_count, directory)?;
             if file.number < MARKER_FILE_COUNT {
-                has_markers[file.number as usize] = journal.load_markers(file.number, &bytes);
+                has_markers[(file.number % MARKER_PAIR_COUNT) as usize] |=
+                    journal.load_markers(file.number, &bytes);
             } else {
                 let is_reusable = has_durable_names
                     && is_synced
@@ -75,8 +77,8 @@ impl<T> Journal<T> {
             Some(_) => {}
             None => journal.unopened_segment = unopened_files.pop(),
         }
-        // The next write must not tear the only intact file.
-        journal.markers.next_file = has_markers[0].into();
+        // The next write must not tear the only intact pair.
+        journal.markers.next_pair = has_markers[0].into();
         journal.entries.remove_stores(|(key, _)| !volumes.contains(&key.volume));
         Ok(journal)
     }
@@ -85,15 +87,16 @@ impl<T> Journal<T> {
     pub fn prepare_markers(&mut self, random_seed: u64, directory: &mut impl BlockingDirectory) {
         let recovered_id = self.id;
         self.id.get_or_insert(JournalId(random_seed));
-        let first_number = self.markers.next_file;
-        let numbers =
-            (0..MARKER_FILE_COUNT).map(|count| (first_number + count) % MARKER_FILE_COUNT);
+        let first_pair = self.markers.next_pair;
+        let numbers = (0..MARKER_PAIR_COUNT)
+            .flat_map(|count| get_marker_numbers((first_pair + count) % MARKER_PAIR_COUNT));
         // The listing creates the directory.
         let mut operations = std::iter::once(DiskOperation::List)
             .chain(numbers.map(|number| self.build_marker_write(number)))
             .chain([DiskOperation::SyncDirectory]);
         if !operations.all(|operation| try_operation(directory, operation)) {
             (self.id, self.marker_contents) = (recovered_id, Default::default());
+            self.markers.expect_deleted_files();
         }
     }
 
@@ -169,7 +172,8 @@ fn read_file(
         directory.sleep(READ_RETRY_DELAY);
         retry_count += 1;
         // Nothing is given up while the whole disk fails, because it may return. A marker can be the bad sector.
-        let file = get_journal_file(failed_probe_count as u64 % MARKER_FILE_COUNT);
+        // Only the first file of each pair exists before format version 6.
+        let file = get_journal_file(failed_probe_count as u64 % MARKER_PAIR_COUNT);
         let probe =
             DiskOperation::Read { file, offset: 0, length: BLOCK_SIZE, bypasses_cache: true };
         if directory.execute_operation(probe).is_err_and(|error| error != DiskError::NotFound) {

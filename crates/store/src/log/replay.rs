@@ -162,7 +162,9 @@ impl<'a> Replay<'a> {
         self.reader.drop_caches(missing.iter().map(get_segment_file)).await?;
         let mut results = verify_blocks(context, &missing, ReadSource::PageCache).await.into_iter();
         for (record, blocks) in records.iter().zip(blocks) {
-            let is_witnessed = record.staged_data.is_none() && Some(record.start) < witnessed_end;
+            let is_witnessed = context.tuning.detects_cache_loss
+                && record.staged_data.is_none()
+                && Some(record.start) < witnessed_end;
             for ((location, _), result) in
                 blocks.iter().filter(|(_, bytes)| bytes.is_none()).zip(&mut results)
             {

@@ -75,7 +75,8 @@ fn get_reserved_bytes(end: LogPosition, reserve_bytes: u64) -> u64 {
 
 pub fn has_log_reserve(context: &Context, end: LogPosition) -> bool {
     let usage = context.metadata_files.borrow().get_usage(get_log_files(end.number));
-    usage.allocated_bytes >= get_reserved_bytes(end, get_reserve_bytes(context))
+    !usage.may_have_hole
+        && usage.allocated_bytes >= get_reserved_bytes(end, get_reserve_bytes(context))
 }
 
 pub async fn extend_log_reserve(context: &Context, end: LogPosition) -> Result<()> {
@@ -88,7 +89,11 @@ pub async fn extend_log_reserve(context: &Context, end: LogPosition) -> Result<(
         }
         let allocated_bytes = get_reserved_bytes(end, reserve_bytes);
         for file in get_log_files(end.number) {
-            context.metadata_files.borrow_mut().record_allocation(file, allocated_bytes);
+            context
+                .metadata_files
+                .borrow_mut()
+                .record_allocation(file, allocated_bytes)
+                .may_have_hole = false;
             context.log.borrow_mut().unsynced_allocations.insert(file);
             context.space_retries.borrow_mut().optional_file.take_if(|optional| *optional == file);
         }

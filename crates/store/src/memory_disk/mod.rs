@@ -30,6 +30,7 @@ pub struct PendingRequest {
     pub id: DiskRequestId,
     pub key: ShardKey,
     pub operation: DiskOperation,
+    requires_file: bool,
     start_time: u64,
 }
 
@@ -124,8 +125,14 @@ impl MemoryDisk {
 
     /// Starts a request of the store of `shard`. A sync covers what has completed by now.
     pub fn start_request(&self, shard: ShardIndex, request: DiskRequest) -> PendingRequest {
-        let DiskRequest { id, volume, operation } = request;
-        PendingRequest { id, key: ShardKey { volume, shard }, operation, start_time: self.time }
+        let DiskRequest { id, volume, operation, requires_file } = request;
+        PendingRequest {
+            id,
+            key: ShardKey { volume, shard },
+            operation,
+            requires_file,
+            start_time: self.time,
+        }
     }
 
     /// Starts and completes a request.
@@ -134,6 +141,7 @@ impl MemoryDisk {
     }
 
     pub fn complete_request(&mut self, request: PendingRequest) -> DiskResult {
+        self.check_required_file(&request)?;
         let PendingRequest { key, operation, start_time, .. } = request;
         self.time += 1;
         match operation {
@@ -237,6 +245,9 @@ impl MemoryDisk {
     pub fn interrupt_request(&mut self, request: PendingRequest, random: &mut impl Rng) {
         let probability = choose_probability(random);
         // No process is left to receive an error.
+        if self.check_required_file(&request).is_err() {
+            return;
+        }
         if let DiskOperation::Write { file, offset, buffers }
         | DiskOperation::WriteDurably { file, offset, buffers } = request.operation
         {
@@ -334,6 +345,11 @@ impl MemoryDisk {
         self.list_files(key).iter().for_each(|info| self.delete_file(key, info.file));
         self.directories.remove(&key);
         self.remove_unreachable_inodes();
+    }
+
+    fn check_required_file(&self, request: &PendingRequest) -> Result<(), DiskError> {
+        let file = request.operation.get_created_file().filter(|_| request.requires_file);
+        file.map_or(Ok(()), |file| self.find_inode(request.key, file).map(drop))
     }
 
     fn damage_file(&mut self, key: ShardKey, file: FileId, damage: impl Fn(&mut Contents)) {
@@ -439,7 +455,7 @@ impl BlockingDirectory for MemoryDisk {
     }
 
     fn execute_operation(&mut self, operation: DiskOperation) -> DiskResult {
-        let request = DiskRequest { id: DiskRequestId(0), volume: JOURNAL_KEY.volume, operation };
+        let request = DiskRequest::new(DiskRequestId(0), JOURNAL_KEY.volume, operation);
         self.execute_request(JOURNAL_KEY.shard, request)
     }
 

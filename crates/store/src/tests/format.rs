@@ -103,7 +103,7 @@ fn add_fixture(
         [creation, DiskOperation::Sync { file }, DiskOperation::SyncDirectory]
     });
     for operation in [DiskOperation::List].into_iter().chain(creations) {
-        let request = DiskRequest { id: DiskRequestId(0), volume, operation };
+        let request = DiskRequest::new(DiskRequestId(0), volume, operation);
         disk.execute_request(KEY.shard, request).unwrap();
     }
 }

@@ -122,7 +122,7 @@ impl Image {
         }
         let (offset, buffers) = (range.start as u64, [bytes.into()].into());
         let operation = DiskOperation::Write { file, offset, buffers };
-        let request = DiskRequest { id: DiskRequestId(0), volume: KEY.volume, operation };
+        let request = DiskRequest::new(DiskRequestId(0), KEY.volume, operation);
         self.disk.execute_request(KEY.shard, request).unwrap();
     }
 }

@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use super::driver::*;
 use crate::StoreOptions;
 use crate::disk::{DiskError, DiskOperation, DiskResult, FileId, FileInfo, FileKind};
+use crate::journal::format::MARKER_FILE_COUNT;
 use crate::journal::{BlockingDirectory, JOURNAL_KEY, Journal, JournalTuning};
 use crate::memory_disk::MemoryDisk;
 
@@ -52,7 +53,7 @@ fn small_commit_writes_only_a_frame_and_a_marker() {
     driver.io_counts = Default::default();
     driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { .. });
     assert!(commit_blocks(&mut driver, 1..2));
-    assert_eq!(driver.io_counts.map(|counts| counts.write_count), [0, 0, 0, 0, 2]);
+    assert_eq!(driver.io_counts.map(|counts| counts.write_count), [0, 0, 0, 0, 3]);
     driver.is_stalled = DiskOperation::is_sync;
     assert!(!commit_blocks(&mut driver, 2..3));
 }
@@ -71,7 +72,7 @@ fn large_commit_writes_its_data_once_and_needs_one_round_of_syncs_before_its_mar
     }
     assert_eq!(driver.store.get_progress().durable, driver.store.get_state().position);
     let [.., segment_bytes, journal_bytes] = driver.io_counts.map(|counts| counts.written_bytes);
-    assert_eq!([segment_bytes, journal_bytes], [7 * 4096, 4 * 4096]);
+    assert_eq!([segment_bytes, journal_bytes], [7 * 4096, 6 * 4096]);
 }
 
 #[test]
@@ -83,6 +84,18 @@ fn damaged_block_of_a_flush_never_passes_for_a_torn_tail() {
         let mut driver = Driver::open(disk, options).unwrap();
         assert_eq!(driver.read_blocks(0..3), [get_content(0), None, get_content(2)]);
         assert!(driver.store.get_progress().damage_count > 0);
+    }
+}
+
+#[test]
+fn damaged_block_of_the_last_flush_is_detected_without_any_one_marker_file() {
+    for number in 0..MARKER_FILE_COUNT {
+        let (mut disk, options) = commit_to_journal_and_lose_power(true);
+        let (file, bit_offset) = find_in_journal(&disk, &get_block(2).bytes);
+        disk.flip_bit(JOURNAL_KEY, file, bit_offset);
+        disk.delete_file(JOURNAL_KEY, FileId { number, ..file });
+        let mut driver = Driver::open(disk, options).unwrap();
+        assert_eq!(driver.read_blocks(0..3), [get_content(0), get_content(1), None]);
     }
 }
 
@@ -105,7 +118,7 @@ fn one_bad_copy_of_each_header_and_marker_loses_nothing() {
             let (file, bit_offset) = find_in_journal(&disk, &get_block(block).bytes);
             disk.flip_bit(JOURNAL_KEY, file, bit_offset - 8 * (4096 * (2 - copy_index) - 40));
         }
-        for number in 0..2 {
+        for number in 0..MARKER_FILE_COUNT {
             let file = FileId { kind: FileKind::Journal, number };
             disk.flip_bit(JOURNAL_KEY, file, 8 * (4096 * copy_index + 22));
         }

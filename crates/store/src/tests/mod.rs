@@ -9,6 +9,7 @@ mod fuzz;
 mod index_damage;
 mod index_read_errors;
 mod journal;
+mod lost_files;
 mod model;
 mod requests;
 mod staging;

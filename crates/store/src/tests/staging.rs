@@ -92,13 +92,15 @@ fn bad_unflushed_block_is_damage_only_if_the_log_reaches_the_witness() {
     let held = driver.store.get_progress().held;
     let beyond = Position { sequence: Sequence(held.sequence.0 + 1), ..held };
     let id = driver.store.get_witness_id();
-    for (witness, is_damage) in [
-        (Some((id, held)), true),
-        (Some((id, beyond)), false),
-        (Some((WitnessId(!id.0), held)), false),
-        (None, false),
+    for (witness, detects_cache_loss, is_damage) in [
+        (Some((id, held)), true, true),
+        (Some((id, held)), false, false),
+        (Some((id, beyond)), true, false),
+        (Some((WitnessId(!id.0), held)), true, false),
+        (None, true, false),
     ] {
-        let options = StoreOptions { witness, ..driver.options.clone() };
+        let mut options = StoreOptions { witness, ..driver.options.clone() };
+        options.tuning.detects_cache_loss = detects_cache_loss;
         let mut copy = Driver::open(driver.disk.clone(), options).unwrap();
         assert_eq!(copy.read_blocks(0..1), [get_content(0).filter(|_| !is_damage)]);
         assert_eq!(copy.read_blocks(1..2) == [get_content(9)], is_damage);

@@ -1,0 +1,115 @@
+//! Files that another program deletes or truncates under an open store.
+
+use pipevol_protocol::*;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use super::driver::*;
+use crate::disk::{DiskError, DiskOperation, FileId, FileKind};
+use crate::journal::JOURNAL_KEY;
+use crate::log::record::get_log_files;
+use crate::manifest::get_manifest_files;
+use crate::memory_disk::MemoryDisk;
+use crate::{StoreOptions, StoreTuning};
+
+fn open_empty_store() -> Driver {
+    Driver::open(MemoryDisk::default(), build_options(StoreTuning::tiny(), 1 << 20)).unwrap()
+}
+
+fn write_and_sync(driver: &mut Driver, block: BlockIndex) {
+    driver.apply_mutations([build_write(block, block)]);
+    driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
+}
+
+fn cut_power(driver: &Driver, seed: u64) -> Driver {
+    let mut disk = driver.disk.clone();
+    disk.lose_power(&mut SmallRng::seed_from_u64(seed));
+    Driver::open(disk, StoreOptions { staging_ring: None, ..driver.options.clone() }).unwrap()
+}
+
+#[test]
+fn blocks_that_are_synced_in_a_recreated_segment_survive_power_loss() {
+    let mut driver = open_empty_store();
+    write_and_sync(&mut driver, 0);
+    driver.disk.delete_file(KEY, FileId { kind: FileKind::Segment, number: 0 });
+    write_and_sync(&mut driver, 1);
+    for seed in 0..20 {
+        assert_eq!(cut_power(&driver, seed).read_blocks(1..2), [get_content(1)]);
+    }
+}
+
+#[test]
+fn failed_read_that_the_metadata_check_no_longer_needs_does_not_fail_the_store() {
+    let mut driver = open_empty_store();
+    write_and_sync(&mut driver, 0);
+    driver.send_request(StoreRequest::Checkpoint { tag: TAG }).unwrap();
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Read { file, .. } if *file == get_manifest_files(1)[1]);
+    get_manifest_files(1).into_iter().for_each(|file| driver.disk.delete_file(KEY, file));
+    let scan =
+        StoreRequest::Scan { tag: TAG, ranges: vec![ALL_BLOCKS], limit: 9, verifies_data: true };
+    driver.send_request(scan).unwrap();
+    let read = driver.pending.pop().expect("the second copy is being read");
+    driver.deliver_result(KEY, read.id, Err(DiskError::NotFound));
+    driver.take_reply().unwrap();
+    assert_eq!(driver.read_blocks(0..1), [get_content(0)]);
+}
+
+#[test]
+fn truncated_log_gets_its_space_back_after_the_metadata_check() {
+    let options = build_options(StoreTuning::default(), 1 << 20);
+    let mut driver = Driver::open(MemoryDisk::default(), options).unwrap();
+    write_and_sync(&mut driver, 0);
+    let [truncated, intact] = get_log_files(0);
+    driver.disk.truncate_file(KEY, truncated, 0);
+    driver.scan_all().unwrap();
+    driver.send_request(StoreRequest::Checkpoint { tag: TAG }).unwrap();
+    let files = driver.disk.list_files(KEY);
+    let get_allocated_bytes =
+        |file| files.iter().find(|info| info.file == file).unwrap().allocated_bytes;
+    assert_eq!(get_allocated_bytes(truncated), get_allocated_bytes(intact));
+}
+
+#[test]
+fn store_opens_on_a_full_disk_with_a_hole_at_the_end_of_one_log() {
+    let options = build_options(StoreTuning::default(), 1 << 20);
+    let mut driver = Driver::open(MemoryDisk::default(), options).unwrap();
+    write_and_sync(&mut driver, 0);
+    let punch = DiskOperation::PunchHole { file: get_log_files(0)[0], offset: 0, length: 4096 };
+    driver
+        .disk
+        .execute_request(
+            KEY.shard,
+            crate::disk::DiskRequest::new(Default::default(), KEY.volume, punch),
+        )
+        .unwrap();
+    driver.disk.set_capacity_bytes(driver.disk.get_used_bytes());
+    let mut driver = Driver::new(driver.disk, driver.options);
+    driver.complete_requests();
+    driver.run_for(std::time::Duration::from_secs(1));
+    assert_eq!(driver.read_blocks(0..1), [get_content(0)]);
+}
+
+#[test]
+fn checkpoint_request_leaves_no_dependence_on_a_deleted_journal_directory() {
+    for can_write_markers in [true, false] {
+        let mut driver = Driver::open_staging_store();
+        driver.run_for(std::time::Duration::from_millis(20));
+        driver.disk.delete_directory(JOURNAL_KEY);
+        if !can_write_markers {
+            driver.is_failing = |operation| matches!(operation, DiskOperation::WriteDurably { .. });
+        }
+        let reply = driver.send_request(StoreRequest::Checkpoint { tag: TAG });
+        assert_eq!(reply, Ok(Some(StoreReply::Done)));
+        assert!(!cut_power(&driver, 0).store.is_rolled_back());
+    }
+}
+
+#[test]
+fn journal_creates_its_deleted_directory_again() {
+    let mut driver = Driver::open_staging_store();
+    driver.run_for(std::time::Duration::from_millis(20));
+    driver.disk.delete_directory(JOURNAL_KEY);
+    driver.scan_all().unwrap();
+    driver.run_for(std::time::Duration::from_secs(1));
+    assert!(!cut_power(&driver, 0).store.is_rolled_back());
+}
