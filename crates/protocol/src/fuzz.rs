@@ -72,6 +72,7 @@ fn mutated_request_frame_is_refused_or_round_trips() {
         owner: OwnerId(4),
         link_number: 5,
         discards_damaged: false,
+        accepts_loss: false,
     };
     let mutations =
         vec![Mutation::Write { first_block: 1, data: build_data() }, Mutation::Trim(3..900)];

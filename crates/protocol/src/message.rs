@@ -49,6 +49,8 @@ pub struct OpenRequest {
     pub link_number: u64,
     /// Replace the store with an empty one if its metadata is damaged.
     pub discards_damaged: bool,
+    /// Give up the flushed writes that only unreadable sectors of the journal have. `discards_damaged` implies it.
+    pub accepts_loss: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -145,6 +145,7 @@ pub(crate) enum Command {
         address: SocketAddr,
         attempt: AttemptId,
         discards_damaged: bool,
+        accepts_loss: bool,
     },
     SetAddress {
         disk: DiskId,

@@ -56,7 +56,14 @@ impl Replica {
 
     fn send_open(&mut self) {
         let (disk, key, owner) = (DiskId(1), self.key, OwnerId(1));
-        let request = OpenRequest { disk, key, owner, link_number: 1, discards_damaged: false };
+        let request = OpenRequest {
+            disk,
+            key,
+            owner,
+            link_number: 1,
+            discards_damaged: false,
+            accepts_loss: false,
+        };
         self.send_request(Request::Open(request));
     }
 
@@ -146,8 +153,14 @@ fn late_clone_does_not_write_to_a_store_that_is_opening() {
 fn delayed_open_does_not_displace_a_newer_link() {
     let (mut replica, _, mut disk) = create_replicas();
     let (key, owner) = (replica.key, OwnerId(1));
-    let request =
-        OpenRequest { disk: DiskId(1), key, owner, link_number: 0, discards_damaged: false };
+    let request = OpenRequest {
+        disk: DiskId(1),
+        key,
+        owner,
+        link_number: 0,
+        discards_damaged: false,
+        accepts_loss: false,
+    };
     let frame = Frame { epoch: Epoch(1), message: Request::Open(request) };
     replica.shard.handle_request(replica.now, LinkId(2), frame);
     replica.collect_actions();

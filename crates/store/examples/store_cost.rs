@@ -204,6 +204,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             maintenance_budget: Default::default(),
             space_budget,
             discards_damaged: false,
+            accepts_loss: false,
             random_seed: 1,
             staging_ring: None,
             witness: None,

@@ -131,7 +131,8 @@ async fn load_state(
         free_unused_space(context);
     }
     let ring = options.staging_ring.as_ref();
-    let replay = Replay::apply_synced_records(context, *superblock, ring).await?;
+    let accepts_loss = options.accepts_loss || options.discards_damaged;
+    let replay = Replay::apply_synced_records(context, *superblock, ring, accepts_loss).await?;
     let has_short_file = has_short_file(context, files);
     let mut outcome =
         replay.apply_tail(options.find_witnessed_position(superblock.witness_id)).await?;

@@ -42,6 +42,8 @@ pub struct StoreOptions {
     pub space_budget: SpaceBudget,
     /// Replace the store with an empty one if its metadata is damaged.
     pub discards_damaged: bool,
+    /// See [`pipevol_protocol::OpenRequest::accepts_loss`].
+    pub accepts_loss: bool,
     /// Makes the log of a new store differ from that of any other.
     pub random_seed: u64,
     /// Without one, a change is held only once it is in the store's files.

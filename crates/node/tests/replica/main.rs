@@ -7,8 +7,8 @@ use std::fs;
 use std::time::Duration;
 
 use pipevol_api::{
-    CertificateAuthority, FaultSettings, IssuedCredential, NodeIdentity, NodeRole, ReplicaConfig,
-    ReplicaDeletion, StallKind, StallSettings,
+    CertificateAuthority, DiskAddition, FaultSettings, IssuedCredential, NodeIdentity, NodeReport,
+    NodeRole, ReplicaConfig, ReplicaDeletion, StallKind, StallSettings,
 };
 use pipevol_node::run_replica;
 use pipevol_protocol::*;
@@ -37,8 +37,14 @@ async fn send_open_on_link(
     volume: VolumeId,
 ) -> (TestLink, Option<Response>) {
     let key = ShardKey { volume, shard: ShardIndex(0) };
-    let request =
-        OpenRequest { disk, key, owner: OwnerId(1), link_number: 1, discards_damaged: false };
+    let request = OpenRequest {
+        disk,
+        key,
+        owner: OwnerId(1),
+        link_number: 1,
+        discards_damaged: false,
+        accepts_loss: false,
+    };
     link.send_request(Request::Open(request));
     let response = link.find_response(|_| true).await;
     (link, response)
@@ -325,4 +331,25 @@ async fn grant_opens_one_volume_in_one_epoch_for_one_node_until_its_removal() {
     fixture.stop_daemon().await;
     let _manager = fixture.start_daemon_without_manager().await;
     assert_refused(send_open(&fixture, disk, VOLUME).await.1, "was removed");
+}
+
+#[tokio::test]
+async fn disk_is_added_again_while_its_removal_is_unfinished() {
+    let mut fixture = Fixture::new().await;
+    let disk = fixture.start_daemon().await.disks.remove(1);
+    let path = fixture.config.data_dirs[1].clone();
+    let _link = open_store(&fixture, disk.id, VOLUME).await;
+    fixture
+        .change_assignments(|assignments| {
+            assignments.removed_disks = vec![(disk.id, path.clone())];
+            assignments.disk_additions = vec![DiskAddition { path, version: assignments.version }];
+        })
+        .await;
+    let has_disk = |report: &NodeReport| report.disks.iter().any(|other| other.id == disk.id);
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let report = fixture
+        .wait_for_report(|report| has_disk(report) || !report.failed_disk_additions.is_empty())
+        .await;
+    assert_eq!(report.failed_disk_additions, []);
+    fixture.stop_daemon().await;
 }

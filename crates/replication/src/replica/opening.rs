@@ -38,7 +38,7 @@ impl ReplicaShard {
         } else if let Some(session) = &self.session {
             check_fence(session.fence, fence)?;
         } else if self.store.is_none() {
-            self.open_store(now, request.discards_damaged)?;
+            self.open_store(now, request.discards_damaged, request.accepts_loss)?;
         }
         match self.session.take() {
             Some(old) if old.fence != fence => {
@@ -62,10 +62,15 @@ impl ReplicaShard {
         self.close_session();
         self.close_store();
         self.continuity.handle_restart();
-        self.open_store(now, false)
+        self.open_store(now, false, false)
     }
 
-    fn open_store(&mut self, now: Instant, discards_damaged: bool) -> Result<(), Refusal> {
+    fn open_store(
+        &mut self,
+        now: Instant,
+        discards_damaged: bool,
+        accepts_loss: bool,
+    ) -> Result<(), Refusal> {
         if self.disk_request_count > 0 {
             let cause = "disk requests from before an earlier failure have not completed";
             return Err(Refusal::Store(StoreError::Io(cause.to_owned())));
@@ -82,6 +87,7 @@ impl ReplicaShard {
             tuning: self.config.tuning.clone(),
             cache: self.config.cache.clone(),
             discards_damaged,
+            accepts_loss,
             random_seed: self.config.random_seed,
             maintenance_budget: self.config.maintenance_budget.clone(),
             space_budget: self.config.space_budget.clone(),

@@ -19,9 +19,14 @@ impl ShardController {
             Command::Suspend => self.suspend(),
             Command::SuspendWithoutWrites => self.suspend_without_writes(),
             Command::BeginEpoch(fence) => self.replicas.outbox.fence = fence,
-            Command::Open { disk, address, attempt, discards_damaged } => {
+            Command::Open { disk, address, attempt, discards_damaged, accepts_loss } => {
                 self.replicas.peers.push(Peer::new(disk, address, attempt, now));
-                self.replicas.dial_peer(now, self.replicas.peers.len() - 1, discards_damaged);
+                self.replicas.dial_peer(
+                    now,
+                    self.replicas.peers.len() - 1,
+                    discards_damaged,
+                    accepts_loss,
+                );
             }
             Command::SetAddress { disk, address } => {
                 if let Some(index) = self.replicas.find_by_disk(disk) {

@@ -193,7 +193,7 @@ impl ShardController {
             let peer = &self.replicas.peers[index];
             let Some(link) = &peer.link else {
                 if peer.redial_at <= now {
-                    self.replicas.dial_peer(now, index, false);
+                    self.replicas.dial_peer(now, index, false, false);
                 }
                 continue;
             };

@@ -161,14 +161,26 @@ impl ReplicaSet {
         sequences.into_iter().rfind(is_redundant).unwrap_or_default()
     }
 
-    pub fn dial_peer(&mut self, now: Instant, index: usize, discards_damaged: bool) {
+    pub fn dial_peer(
+        &mut self,
+        now: Instant,
+        index: usize,
+        discards_damaged: bool,
+        accepts_loss: bool,
+    ) {
         self.last_link = self.last_link.successor();
         let (link, peer) = (self.last_link, &mut self.peers[index]);
         peer.link = Some(LinkState::new(link, now));
         let (disk, owner) = (peer.disk, self.outbox.fence.owner);
         self.outbox.actions.push_back(ShardAction::Connect { link, disk, address: peer.address });
-        let request =
-            OpenRequest { disk, key: self.key, owner, link_number: link.0, discards_damaged };
+        let request = OpenRequest {
+            disk,
+            key: self.key,
+            owner,
+            link_number: link.0,
+            discards_damaged,
+            accepts_loss,
+        };
         self.outbox.send_request(link, Request::Open(request));
     }
 

@@ -170,7 +170,13 @@ mod tests {
             let (address, continuity) = (([127, 0, 0, 1], 1).into(), Continuity::Unproven);
             shard.handle_command(
                 now,
-                ShardCommand(Command::Open { disk, address, attempt, discards_damaged }),
+                ShardCommand(Command::Open {
+                    disk,
+                    address,
+                    attempt,
+                    discards_damaged,
+                    accepts_loss: false,
+                }),
             );
             let opened = Response::Opened(
                 OpenedShard { state, continuity, space, damage_count, known_stamps }.into(),
@@ -206,7 +212,7 @@ mod tests {
             shard.handle_link_closed(now, LinkId(1));
             // This takes the sequence under which the member has another mutation.
             shard.sequence_mutation(Mutation::Trim(0..1).into());
-            shard.replicas.dial_peer(now, 0, false);
+            shard.replicas.dial_peer(now, 0, false, false);
             let (damage_count, space, known_stamps) = Default::default();
             let continuity = Continuity::Uninterrupted;
             let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };

@@ -128,9 +128,13 @@ impl VolumeContext {
             inspections: BTreeMap::new(),
             has_failed_inspection: false,
         });
+        let accepts_loss = self.spec.salvage_count > self.committer.membership.salvage_count;
         for shard in self.get_striping().iter_shards() {
             let discards_damaged = discards_damaged(shard);
-            self.send_command(shard, Command::Open { disk, address, attempt, discards_damaged });
+            self.send_command(
+                shard,
+                Command::Open { disk, address, attempt, discards_damaged, accepts_loss },
+            );
         }
     }
 

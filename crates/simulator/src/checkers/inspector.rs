@@ -150,6 +150,7 @@ impl Inspector<'_> {
             maintenance_budget: Default::default(),
             space_budget: Default::default(),
             discards_damaged: false,
+            accepts_loss: false,
             random_seed: 0,
             staging_ring,
             witness,

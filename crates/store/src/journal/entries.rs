@@ -44,6 +44,12 @@ impl EntryTable {
         stores.map(build_marker).collect()
     }
 
+    /// The stores that may need an entry for their flushed writes.
+    pub fn list_stores(&self) -> Vec<StoreId> {
+        let stores = self.stores.iter().filter(|(_, store)| store.durable_marker > store.released);
+        stores.map(|(id, _)| *id).collect()
+    }
+
     /// Returns the entries from `start`, and the marker.
     pub fn load_tail(
         &mut self,

@@ -108,6 +108,9 @@ pub struct Journal<T> {
     segments: SegmentTable,
     /// See [`JournalTail::unopened_segment`].
     unopened_segment: Option<(FileId, DiskError)>,
+    /// A later start may read them, so each has a reference while one of `unrecovered_stores` is left.
+    unread_segments: Vec<FileId>,
+    unrecovered_stores: Vec<StoreId>,
     entries: EntryTable,
     markers: MarkerSchedule<T>,
     /// What was last written to each marker file, or nothing if that is unknown.
@@ -127,6 +130,8 @@ impl<T> Journal<T> {
             id: None,
             segments: SegmentTable::new(tuning, random_seed),
             unopened_segment: None,
+            unread_segments: Vec::new(),
+            unrecovered_stores: Vec::new(),
             entries: EntryTable::default(),
             markers: MarkerSchedule::new(),
             marker_contents: Default::default(),
@@ -155,6 +160,11 @@ impl<T> Journal<T> {
                         entries,
                         durable_marker,
                         unopened_segment: self.unopened_segment.clone(),
+                        unread_segment: self
+                            .unread_segments
+                            .first()
+                            .copied()
+                            .filter(|_| self.unrecovered_stores.contains(&store)),
                     }
                     .into(),
                 )
@@ -245,6 +255,14 @@ impl<T> Journal<T> {
     }
 
     fn advance(&mut self, now: Instant) {
+        if !self.unread_segments.is_empty() {
+            let stores = self.entries.list_stores();
+            self.unrecovered_stores.retain(|store| stores.contains(store));
+            if self.unrecovered_stores.is_empty() {
+                let numbers = self.unread_segments.drain(..).map(|file| file.number);
+                self.entries.released_segments.extend(numbers);
+            }
+        }
         for number in self.entries.released_segments.drain(..) {
             self.segments.remove_reference(now, number);
         }

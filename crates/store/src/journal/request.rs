@@ -88,4 +88,6 @@ pub struct JournalTail {
     pub(crate) durable_marker: LogPosition,
     /// A segment that may have further entries. It is neither reused nor removed.
     pub(crate) unopened_segment: Option<(FileId, DiskError)>,
+    /// A segment with blocks that were unreadable at the node's start, and may be further entries.
+    pub(crate) unread_segment: Option<FileId>,
 }

@@ -65,6 +65,10 @@ impl<T> Journal<T> {
                     && block_count >= tuning.segment_blocks;
                 journal.segments.add_segment(now, file.number, is_reusable);
                 journal.load_frames(file.number, &bytes);
+                if !is_readable {
+                    journal.segments.add_reference(file.number);
+                    journal.unread_segments.push(file);
+                }
             }
         }
         // Only the markers tell which stores need a segment that did not open.
@@ -80,6 +84,9 @@ impl<T> Journal<T> {
         // The next write must not tear the only intact pair.
         journal.markers.next_pair = has_markers[0].into();
         journal.entries.remove_stores(|(key, _)| !volumes.contains(&key.volume));
+        if !journal.unread_segments.is_empty() {
+            journal.unrecovered_stores = journal.entries.list_stores();
+        }
         Ok(journal)
     }
 

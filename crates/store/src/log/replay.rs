@@ -5,10 +5,11 @@
 //! A damaged entry of the staging ring ends the chain as a missing one does, so that the controller sends its
 //! writes again or reports their loss, and the flushed versions remain.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use pipevol_protocol::{BLOCK_SIZE, Checksum, Fence, Position, ShardState};
+use pipevol_protocol::{BLOCK_SIZE, Checksum, Fence, Position, ShardState, StoreError};
 
 use super::reader::{LogReader, Record};
 use super::record::{LogOperation, LogPosition};
@@ -21,6 +22,7 @@ use crate::directory::{ReadResult, ReadSource};
 use crate::disk::{FileId, FileKind};
 use crate::envelope::Structure;
 use crate::index::entry::Location;
+use crate::journal::format::get_journal_file;
 use crate::journal::request::{JournalExtent, JournalOperation};
 use crate::slot::build_file_id;
 use crate::space::slots::MemtableKind;
@@ -48,6 +50,12 @@ pub struct Replay<'a> {
     has_lost_journal: bool,
     /// The segments with replayed blocks that only they have.
     unsynced_files: BTreeSet<FileId>,
+    /// See [`crate::StoreOptions::accepts_loss`].
+    accepts_loss: bool,
+    /// A segment of the journal whose unreadable blocks may be headers.
+    unread_segment: Option<FileId>,
+    /// The slots whose copy in the journal is unreadable, with its segment.
+    unread_slots: RefCell<BTreeMap<u32, FileId>>,
     outcome: ReplayOutcome,
 }
 
@@ -61,9 +69,11 @@ impl<'a> Replay<'a> {
         context: &'a Context,
         superblock: Superblock,
         ring: Option<&StagingRing>,
+        accepts_loss: bool,
     ) -> Result<Self> {
         let tail = superblock.load_journal_tail(context.directory()).await?;
         let has_lost_journal = superblock.journal.is_some() && superblock.journal != tail.id;
+        let unread_segment = tail.unread_segment;
         let mut reader = LogReader::new(context.directory(), &superblock, tail);
         reader.repairing_store = Some(context);
         if let Some(ring) = ring {
@@ -83,7 +93,17 @@ impl<'a> Replay<'a> {
             apply_record(context, &record).await?;
         }
         let unsynced_files = BTreeSet::new();
-        Ok(Self { context, superblock, reader, has_lost_journal, unsynced_files, outcome })
+        Ok(Self {
+            context,
+            superblock,
+            reader,
+            has_lost_journal,
+            unsynced_files,
+            accepts_loss,
+            unread_segment,
+            unread_slots: RefCell::default(),
+            outcome,
+        })
     }
 
     /// Applies the other records, and queues them for the writeback, with the blocks that came from the
@@ -106,10 +126,23 @@ impl<'a> Replay<'a> {
             }
         }
         let end = self.context.log.borrow().appended.log;
+        if end < self.reader.durable_marker {
+            self.check_unread_segment(self.unread_segment)?;
+        }
         self.outcome.is_rolled_back = end < self.reader.durable_marker
             || (self.has_lost_journal && witnessed_end.is_none_or(|witnessed| end < witnessed));
         self.context.directory().sync_files(&Vec::from_iter(self.unsynced_files)).await?;
         Ok(self.outcome)
+    }
+
+    /// Call before giving up flushed data, which `segment` may return later. The error persists nothing.
+    fn check_unread_segment(&self, segment: Option<FileId>) -> Result<()> {
+        segment.filter(|_| !self.accepts_loss).map_or(Ok(()), |file| {
+            Err(StoreError::Damaged(format!(
+                "flushed writes are in unreadable sectors of journal/{}; restart the node once they are readable",
+                file.to_file_name()
+            )))
+        })
     }
 
     /// Where `records`, which follow `start`, last arrive at the fence epoch and the sequence of `target`.
@@ -175,6 +208,9 @@ impl<'a> Replay<'a> {
                     self.unsynced_files.insert(get_segment_file(location));
                 } else if is_witnessed || record.start < self.reader.durable_marker {
                     self.reader.check_journal_complete()?;
+                    self.check_unread_segment(
+                        self.unread_slots.borrow().get(&location.slot.0).copied(),
+                    )?;
                     self.outcome.has_damaged_block = true;
                 } else {
                     tracing::debug!("store recovery ended at a record with torn data");
@@ -220,6 +256,10 @@ impl<'a> Replay<'a> {
                 };
                 if block.is_none() {
                     let bytes = retry_read(self.context, result, read_block).await?;
+                    if bytes.is_none() {
+                        let segment = get_journal_file(extent.segment);
+                        self.unread_slots.borrow_mut().insert(location.slot.0, segment);
+                    }
                     *block = bytes.and_then(|bytes| verify_block(location, bytes));
                 }
             }

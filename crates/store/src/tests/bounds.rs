@@ -17,7 +17,7 @@ const GIB: u64 = 1 << 30;
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// Two copies of the superblock, the manifest and the preallocated log.
 const EMPTY_STORE_BYTES: u64 = (2 * (4 + 4 + 64)) << 10;
-const JOURNAL_MARKER_BYTES: u64 = 16 << 10;
+const JOURNAL_MARKER_BYTES: u64 = 4 * 2 * 4096;
 const SNAPSHOT: SnapshotId = SnapshotId(1);
 
 fn open_filled(size_bytes: u64, options: StoreOptions) -> Driver {

@@ -45,6 +45,7 @@ pub fn build_options(tuning: StoreTuning, budget_bytes: u64) -> StoreOptions {
         maintenance_budget: Default::default(),
         space_budget: Default::default(),
         discards_damaged: false,
+        accepts_loss: false,
         random_seed: 7,
         staging_ring: None,
         witness: None,

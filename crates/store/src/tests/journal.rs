@@ -204,6 +204,31 @@ fn scan_outlasts_a_short_read_error_and_gives_nothing_up_in_a_long_one() {
     }
 }
 
+#[test]
+fn flushed_writes_in_unreadable_sectors_are_given_up_only_with_permission() {
+    let (disk, options) = commit_to_journal_and_lose_power(false);
+    let (file, bit_offset) = find_in_journal(&disk, &get_block(1).bytes);
+    let data_offset = bit_offset / 8;
+    for bad_offsets in [vec![data_offset], vec![data_offset - 4096, data_offset - 8192]] {
+        let open_store = |accepts_loss| {
+            let mut disk = disk.clone();
+            bad_offsets.iter().for_each(|offset| disk.add_bad_sector(JOURNAL_KEY, file, *offset));
+            let mut driver = Driver::new(disk, StoreOptions { accepts_loss, ..options.clone() });
+            driver.wait_until_idle();
+            driver
+        };
+        let mut refused = open_store(false);
+        assert!(refused.take_reply().unwrap_err().to_string().contains(&file.to_file_name()));
+        assert!(refused.disk.list_files(JOURNAL_KEY).iter().any(|info| info.file == file));
+        for info in disk.list_files(KEY) {
+            assert_eq!(refused.disk.read_file(KEY, info.file), disk.read_file(KEY, info.file));
+        }
+        let mut opened = open_store(true);
+        assert_eq!(opened.read_blocks(0..1), [get_content(0)]);
+        assert!(opened.store.is_rolled_back() || opened.read_blocks(1..2) == [None]);
+    }
+}
+
 /// Fails every operation on one file.
 struct DirectoryWithBadFile<'a>(&'a mut MemoryDisk, FileId);
 
