@@ -17,4 +17,13 @@ root, so only the original case covers the identification.
 
 **Cost.** A crash followed by a harmless unmount and mount now counts as a power loss of that member.
 
-**What remains.** Without sysfs, or on another file system, the mount is unknown and the witness is trusted as before.
+## An unknown mount
+
+**Symptom.** Without sysfs, or on another file system, the mount was unknown and the witness was trusted as before. This follows from the code, and was not run on such a device.
+
+**Fix.** Recovery verifies every unsynced block in any case, so the mount decides only what a bad one means. Where the mount is unknown, it is now a torn tail. The store
+then falls short of its witness and is unproven, so the controller sends the writes again. Counting every restart there as a power loss would have failed exports after plain crashes.
+
+**Test.** A case of `bad_unflushed_block_is_damage_only_if_the_log_reaches_the_witness`, which opened with damage before.
+
+**Cost.** On such a file system, real damage to an unflushed block drops the later unflushed writes too. If no member and no controller has them, the export fails.

@@ -7,8 +7,6 @@ expected-failure test unless it names one, because we ran out of time.
 
 | Case | Avoid it by |
 |---|---|
-| A flush is lost if, within 8 ms, power fails and [a marker file](bug-unmarked-flush.md) and the data are both damaged | Two or more copies |
-| A [device's lost cache](bug-device-cache-loss.md) goes unnoticed without sysfs, or on a file system other than ext4 and xfs | Mounting `/sys` |
 
 ## Outages
 

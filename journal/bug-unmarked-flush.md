@@ -16,5 +16,13 @@ the journal refuses commits until a marker write succeeds. The simulator's allow
 **Cost.** A second, serial sync in each flush, which the stores of a disk share. Reads and writes do not wait for it.
 The median flush takes about 45% longer; [docs/performance.md](../docs/performance.md#the-flush-marker) has each run.
 
-**What remains.** For up to 8 ms only one of the two marker files has the flush, in two copies. Losing that whole file as well
-brings the old result back.
+## The second marker file
+
+**Symptom.** For up to 8 ms only one of the two marker files had the flush. Losing that whole file as well brought the old result back.
+
+**Fix.** There are four files, and a flush waits for the concurrent writes of one pair. Writing both of two files would let a power loss tear every
+marker, and taking a bad marker file for a rollback would make an ordinary torn write need a salvage.
+
+**Test.** `damaged_block_of_the_last_flush_is_detected_without_any_one_marker_file` read zeros without the second file.
+
+**Cost.** One more durable write of 8 KiB for each marker write, beside the first.

@@ -5,8 +5,6 @@ Models that tested the product had no time for these. They come from reading unl
 ## Replicas and disks
 
 - Seen once: a node that restarted during `volume delete` deleted that store six times.
-- Seen: `disk add` just after `disk remove` can fail with "it is locked". A retry works.
-- A deleted journal directory on the copy that stays in a drain.
 - A permanent error in a clone's directory fails the source's store. A takeover waits for a slow clone.
 - `snapshot list` asks only the first member, without a timeout.
 - A refused deletion may never be repeated on an idle volume, so a drain would not end.

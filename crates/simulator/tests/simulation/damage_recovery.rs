@@ -2,7 +2,7 @@
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::VolumeAction;
-use pipevol_protocol::ShardKey;
+use pipevol_protocol::{ShardKey, VolumeState};
 use pipevol_store::disk::{FileId, FileKind};
 use pipevol_store::journal::JOURNAL_KEY;
 
