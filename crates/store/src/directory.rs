@@ -137,20 +137,20 @@ impl<'a> Directory<'a> {
         result.map_err(|error| build_io_error(&format!("read {}", file.to_file_name()), &error))
     }
 
-    /// Returns the first copy that `verify` accepts, and whether it accepts both. Otherwise a read error
+    /// Returns the first copy that `verify` accepts, and the second if it accepts both. Otherwise a read error
     /// takes precedence, because it may pass.
     pub async fn read_copies(
         self,
         files: FileCopies,
         length: usize,
         verify: impl Fn(&[u8]) -> Result<()>,
-    ) -> Result<(Bytes, bool)> {
+    ) -> Result<(Bytes, Option<Bytes>)> {
         let read_copy = async |file| {
             self.read_file(file, 0, length).await.and_then(|bytes| verify(&bytes).map(|()| bytes))
         };
         match (read_copy(files[0]).await, read_copy(files[1]).await) {
             (Err(error @ StoreError::UnknownFormat(_)), _) => Err(error),
-            (Ok(bytes), other) | (other, Ok(bytes)) => Ok((bytes, other.is_ok())),
+            (Ok(bytes), other) | (other, Ok(bytes)) => Ok((bytes, other.ok())),
             (_, Err(error @ StoreError::Io(_))) | (Err(error), _) => Err(error),
         }
     }

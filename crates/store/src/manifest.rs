@@ -92,7 +92,7 @@ pub async fn read_manifest(
         false => Err(structure.build_damage_error("is not the committed one")),
     };
     let (files, length) = (get_manifest_files(log_number), manifest.size_bytes as usize);
-    let (bytes, has_both_copies) = directory.read_copies(files, length, verify).await?;
+    let (bytes, second_copy) = directory.read_copies(files, length, verify).await?;
     let OpenedEnvelope { mut payload, version, .. } = structure.open_envelope(&bytes)?;
     let (header, partitions) = if version == version2::VERSION {
         let header: version2::ManifestHeader = structure.take_value(&mut payload)?;
@@ -121,7 +121,7 @@ pub async fn read_manifest(
         damage.retained = take_items(directory.scheduler, &mut payload).await?;
         damage.retained.iter().try_for_each(|runs| check_retained_runs(structure, runs))?;
     }
-    Ok((Manifest { metadata, damage, index }, has_both_copies))
+    Ok((Manifest { metadata, damage, index }, second_copy.is_some()))
 }
 
 /// Encodes a list in slices, because a 4 TiB store has tens of thousands of items.

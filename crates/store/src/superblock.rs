@@ -93,14 +93,24 @@ impl Superblock {
             has_blank_copy.update(|is_blank| is_blank || bytes.iter().all(|byte| *byte == 0));
             structure.open_envelope(bytes).map(drop)
         };
-        let bytes = match directory.read_copies(SUPERBLOCK_FILES, SECTOR_BYTES, verify).await {
-            // Both copies are durable before any other file is created.
-            Err(StoreError::Damaged(_)) if !has_other_files && has_blank_copy.get() => {
-                return Ok(None);
-            }
-            result => result?.0,
-        };
-        let payload = &mut structure.open_envelope(&bytes)?.payload;
+        let (bytes, other) =
+            match directory.read_copies(SUPERBLOCK_FILES, SECTOR_BYTES, verify).await {
+                // Both copies are durable before any other file is created.
+                Err(StoreError::Damaged(_)) if !has_other_files && has_blank_copy.get() => {
+                    return Ok(None);
+                }
+                result => result?,
+            };
+        let Some(first) = Self::decode(&bytes, key)? else { return Ok(None) };
+        // The first copy is written first, so it is behind only if an old version has replaced it.
+        let get_progress = |copy: &Self| (copy.log_number, copy.durable_marker);
+        let second = other.and_then(|bytes| Self::decode(&bytes, key).ok()?);
+        Ok(second.filter(|second| get_progress(second) > get_progress(&first)).or(Some(first)))
+    }
+
+    fn decode(bytes: &[u8], key: ShardKey) -> Result<Option<Self>> {
+        let structure = Structure::Superblock;
+        let payload = &mut structure.open_envelope(bytes)?.payload;
         let (stored_key, mut superblock): (StoredKey, Self) = structure.take_value(payload)?;
         superblock.incarnation = structure.take_added_value(payload)?;
         let added: Option<_> = structure.take_added_value(payload)?;

@@ -60,6 +60,10 @@ pub struct LogReader<'a> {
     checksum: Checksum,
     pub durable_marker: LogPosition,
     min_log_end: LogPosition,
+    /// The log after the superblock's. Only a committed checkpoint lets the store switch to a further one.
+    max_log_number: u64,
+    /// The chain continues beyond that log, so the superblock is older than the other files.
+    pub has_outdated_superblock: bool,
     journal_entries: Vec<JournalEntry>,
     /// Why `journal_entries` may be incomplete.
     journal_error: Option<StoreError>,
@@ -88,6 +92,8 @@ impl<'a> LogReader<'a> {
             checksum: superblock.log_checksum,
             durable_marker: superblock.durable_marker.max(tail.durable_marker),
             min_log_end: superblock.min_log_end,
+            max_log_number: superblock.log_number + 1,
+            has_outdated_superblock: false,
             journal_entries: tail.entries,
             journal_error: tail.unopened_segment.map(|(file, error)| {
                 build_io_error(
@@ -117,6 +123,10 @@ impl<'a> LogReader<'a> {
             self.fill_buffer(index).await?;
         }
         let Some(record) = self.select_record()? else { return self.check_end().map(|()| None) };
+        if record.end.number > self.max_log_number {
+            self.has_outdated_superblock = true;
+            return self.check_end().map(|()| None);
+        }
         (self.position, self.checksum) = (record.end, record.checksum);
         for FileBuffer { bytes, .. } in &mut self.buffers {
             bytes.advance(record.bytes.len().min(bytes.len()));

@@ -130,6 +130,7 @@ impl<'a> Replay<'a> {
             self.check_unread_segment(self.unread_segment)?;
         }
         self.outcome.is_rolled_back = end < self.reader.durable_marker
+            || self.reader.has_outdated_superblock
             || (self.has_lost_journal && witnessed_end.is_none_or(|witnessed| end < witnessed));
         self.context.directory().sync_files(&Vec::from_iter(self.unsynced_files)).await?;
         Ok(self.outcome)

@@ -1,15 +1,16 @@
-//! Files that another program deletes or truncates under an open store.
+//! Files that another program deletes, truncates or replaces with old versions.
 
 use pipevol_protocol::*;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::driver::*;
-use crate::disk::{DiskError, DiskOperation, FileId, FileKind};
+use crate::disk::{DiskError, DiskOperation, DiskRequest, FileId, FileKind};
 use crate::journal::JOURNAL_KEY;
 use crate::log::record::get_log_files;
 use crate::manifest::get_manifest_files;
 use crate::memory_disk::MemoryDisk;
+use crate::superblock::SUPERBLOCK_FILES;
 use crate::{StoreOptions, StoreTuning};
 
 fn open_empty_store() -> Driver {
@@ -77,10 +78,7 @@ fn store_opens_on_a_full_disk_with_a_hole_at_the_end_of_one_log() {
     let punch = DiskOperation::PunchHole { file: get_log_files(0)[0], offset: 0, length: 4096 };
     driver
         .disk
-        .execute_request(
-            KEY.shard,
-            crate::disk::DiskRequest::new(Default::default(), KEY.volume, punch),
-        )
+        .execute_request(KEY.shard, DiskRequest::new(Default::default(), KEY.volume, punch))
         .unwrap();
     driver.disk.set_capacity_bytes(driver.disk.get_used_bytes());
     let mut driver = Driver::new(driver.disk, driver.options);
@@ -112,4 +110,51 @@ fn journal_creates_its_deleted_directory_again() {
     driver.scan_all().unwrap();
     driver.run_for(std::time::Duration::from_secs(1));
     assert!(!cut_power(&driver, 0).store.is_rolled_back());
+}
+
+fn replace_file(disk: &mut MemoryDisk, source: &MemoryDisk, file: FileId) {
+    disk.delete_file(KEY, file);
+    if let Some(bytes) = source.read_file(KEY, file) {
+        let write = DiskOperation::Write { file, offset: 0, buffers: [bytes].into() };
+        disk.execute_request(KEY.shard, DiskRequest::new(Default::default(), KEY.volume, write))
+            .unwrap();
+    }
+}
+
+/// Returns a store that has committed one checkpoint and started the next, and its disk before both.
+fn write_across_two_log_switches() -> (Driver, MemoryDisk) {
+    let options = build_options(StoreTuning::default(), 1 << 20);
+    let mut driver = Driver::open(MemoryDisk::default(), options).unwrap();
+    write_and_sync(&mut driver, 0);
+    let old_image = driver.disk.clone();
+    driver.send_request(StoreRequest::Checkpoint { tag: TAG }).unwrap();
+    write_and_sync(&mut driver, 1);
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { file } if file.kind == FileKind::Index);
+    assert_eq!(driver.send_request(StoreRequest::Checkpoint { tag: TAG }), Ok(None));
+    (driver, old_image)
+}
+
+#[test]
+fn backup_whose_logs_are_two_checkpoints_ahead_of_its_superblock_opens_at_a_prefix_as_stale() {
+    let (mut driver, old_image) = write_across_two_log_switches();
+    SUPERBLOCK_FILES.into_iter().for_each(|file| replace_file(&mut driver.disk, &old_image, file));
+    let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+    let write_count = driver.store.get_state().position.sequence.0;
+    assert!(write_count > 0);
+    assert_eq!(
+        driver.read_blocks(0..write_count),
+        Vec::from_iter((0..write_count).map(get_content))
+    );
+    assert!(driver.store.is_rolled_back());
+}
+
+#[test]
+fn one_outdated_copy_of_the_superblock_loses_nothing() {
+    for file in SUPERBLOCK_FILES {
+        let (mut driver, old_image) = write_across_two_log_switches();
+        replace_file(&mut driver.disk, &old_image, file);
+        let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+        assert_eq!(driver.read_blocks(0..2), [0, 1].map(get_content));
+        assert!(!driver.store.is_rolled_back());
+    }
 }
