@@ -44,6 +44,10 @@ pub enum Damage {
         size_bytes: u64,
     },
     Delete,
+    /// Reads of the page at `offset` fail until it is written again.
+    BadSector {
+        offset: u64,
+    },
 }
 
 impl Cluster {
@@ -262,6 +266,7 @@ impl Cluster {
             Damage::FlipDeviceBit { bit_offset } => files.flip_device_bit(key, file, bit_offset),
             Damage::Truncate { size_bytes } => files.truncate_file(key, file, size_bytes),
             Damage::Delete => files.delete_file(key, file),
+            Damage::BadSector { offset } => files.add_bad_sector(key, file, offset),
         }
         if file.kind == FileKind::Log && matches!(damage, Damage::Truncate { .. } | Damage::Delete)
         {

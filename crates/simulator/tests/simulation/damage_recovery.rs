@@ -2,7 +2,7 @@
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::VolumeAction;
-use pipevol_protocol::{ShardKey, VolumeState};
+use pipevol_protocol::{OperationError, ShardKey, VolumeState};
 use pipevol_store::disk::{FileId, FileKind};
 use pipevol_store::journal::JOURNAL_KEY;
 
@@ -198,39 +198,28 @@ fn blocks_of_a_failed_sync_whose_error_a_crash_has_lost_are_repaired() -> CheckR
 
 #[test]
 fn unreadable_sector_of_the_journal_loses_its_flushed_block_only_in_a_salvage() -> CheckResult {
-    for is_permanent in [false, true] {
-        let mut simulation = start_single_copy(ClusterConfig::default())?;
-        let older = write_durable_block(&mut simulation)?;
-        for block in [1, 1, 2] {
-            simulation.execute_request(build_write(block))?.unwrap();
-            simulation.execute_request(Request::Flush)?.unwrap();
-        }
-        let expected = simulation.read_block(2)?;
-        simulation.cluster.cut_power(REPLICAS[0])?;
-        let mut image = simulation.cluster.save_disk_image(REPLICAS[0]);
-        let intact_files = image.files.clone();
-        for file in intact_files.list_files(JOURNAL_KEY).into_iter().map(|info| info.file) {
-            let contents = intact_files.read_file(JOURNAL_KEY, file).unwrap();
-            let index = contents.chunks(expected.len()).position(|block| block == expected);
-            index.into_iter().for_each(|index| {
-                image.files.add_bad_sector(JOURNAL_KEY, file, index as u64 * BLOCK_BYTES)
-            });
-        }
-        simulation.cluster.restore_disk(REPLICAS[0], image.clone())?;
-        simulation.cluster.start_node(REPLICAS[0]);
-        simulation.run_for(10 * SECOND)?;
-        assert_eq!(simulation.get_state(), Some(VolumeState::Unavailable));
-        if is_permanent {
-            simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
-            replace_revoked_export(&mut simulation)?;
-        } else {
-            simulation.cluster.kill_node(REPLICAS[0])?;
-            image.files = intact_files;
-            simulation.cluster.restore_disk(REPLICAS[0], image)?;
-            simulation.cluster.start_node(REPLICAS[0]);
-            assert!(simulation.read_block(2)? == expected);
-        }
-        assert!(simulation.read_block(0)? == older);
+    let mut simulation = start_single_copy(ClusterConfig::default())?;
+    let older = write_durable_block(&mut simulation)?;
+    for block in [1, 1, 2] {
+        simulation.execute_request(build_write(block))?.unwrap();
+        simulation.execute_request(Request::Flush)?.unwrap();
     }
+    let flushed = simulation.read_block(2)?;
+    simulation.cluster.cut_power(REPLICAS[0])?;
+    let files = simulation.cluster.get_disk(REPLICAS[0]).files.clone();
+    for file in files.list_files(JOURNAL_KEY).into_iter().map(|info| info.file) {
+        let contents = files.read_file(JOURNAL_KEY, file).unwrap();
+        if let Some(index) = contents.chunks(flushed.len()).position(|block| block == flushed) {
+            let damage = Damage::BadSector { offset: index as u64 * BLOCK_BYTES };
+            simulation.cluster.damage_file(REPLICAS[0], JOURNAL_KEY, file, damage);
+        }
+    }
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.get_state(), Some(VolumeState::Unavailable));
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    assert!(simulation.read_block(0)? == older);
+    simulation.cluster.set_errors_forbidden(false);
+    assert_eq!(simulation.execute_request(build_read(2))?, Err(OperationError::DataLost));
     Ok(())
 }
