@@ -25,10 +25,16 @@ write in ms, beside flushes that stall for 6 s.
 |---|---|---|
 | Without the fix | **6,149; 5,495** | 1,483; **6,338** |
 | Segments only | 100; 68 | 137; **5,801** |
-| Every file of a store | 113; 83 and 178; 102 | 114; 74 and 64; 61 |
+| Every file of a store, worst of three runs | 178; 102 | 129; 103 |
 
 CI does not run it, because it needs a guest and an idle machine: a loop device queues every request behind a flush. The unit tests
 cover only the choice of kernels and the fallback for another file system.
+
+**Durability.** A build that also uses the unnamed file on Linux 7.3 passed `power-loss` on xfs, with 20 rounds of each load. That is weak
+evidence: with the `fsync` of that file skipped, the test noticed nothing within 15 minutes, probably because a sync of the journal soon
+follows. So a script made the same calls on a buffered and a direct file under `lazytime`, and then shut the file system down without a
+flush of its log. It lost none of 20 files, and all 20 without the `fsync`. That tests the order of the log on Linux 7.3. The flush of
+the device's cache, and the older kernels, rest on reading `xfs_file_fsync` and `sync_file_range`.
 
 **Cost.** On those kernels each sync of a store's file writes to the xfs log, even if only its data changed. That was not timed. One
 descriptor for each disk. A disk that is too full for the unnamed file, and Linux before 5.2, keep the old behaviour.
