@@ -31,7 +31,10 @@ The first fix left a copy that won if it registered first, while the original wa
 **Test.** `copy_that_no_manager_has_seen_stays_unused_with_empty_metadata` (real processes). Without the fix, `--skip-losses`
 recovered the volume from the copy.
 
-**Cost.** If the metadata lacks a disk, and the disk has moved or its node has a new credential or last ran release 0.1.0, it needs `disk add`.
+**What this fix got wrong.** Simulator seed 144750959897 showed that a salvage ignored such a disk, and that the simulated operator never added it. The
+salvage is now refused (`salvage_is_refused_while_a_disk_without_a_record_has_the_volume`), and that operator runs `disk add`.
+
+**Cost.** If the metadata lacks a disk, and the disk has moved, or its node has run without it, has a new credential or last ran release 0.1.0, it needs `disk add`.
 While metadata without volumes meets such a disk, backups and new volumes are refused. `owner` in `duplicate_disks` can be `null`.
 
 A copy that is mounted in place of the original on the same node is a [restored image](bug-restored-replicas-serve-old-data.md).

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use pipevol_api::{ApiError, AttachRequest, CreateVolumeRequest, ErrorCode, RecoverRequest};
 use pipevol_checker::OperationId;
 use pipevol_manager::rules::{
-    Command, Manager, NodeAction, Operation, SnapshotAction, VolumeAction,
+    Command, DiskAction, Manager, NodeAction, Operation, SnapshotAction, VolumeAction,
 };
 use pipevol_protocol::{SnapshotId, VerifyReport, VolumeId};
 
@@ -26,6 +26,8 @@ pub enum AdminRequest {
     /// Names the snapshot.
     Snapshot(VolumeId, String, SnapshotAction),
     Node(NodeId, NodeAction),
+    /// Confirms the use of a disk that the metadata lacks.
+    AddDisk(NodeId),
     Verify(VolumeId),
     ListSnapshots(VolumeId),
     /// `metadata recover`, which skips the volumes with a loss unless `accepts_losses`.
@@ -97,6 +99,11 @@ impl AdminRequest {
             Self::Snapshot(volume, snapshot, action) => {
                 Operation::Snapshot { volume: get_volume_name(volume), snapshot, action }
             }
+            Self::AddDisk(node) => Operation::Disk {
+                node: node.to_string(),
+                path: "data".into(),
+                action: DiskAction::Add,
+            },
             Self::Node(node, action) => Operation::Node { node: node.to_string(), action },
         };
         let command = Command {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use pipevol_api::{DiskAddition, DiskReport, DuplicateDisk, EventKind, Permissions};
-use pipevol_protocol::DiskId;
+use pipevol_protocol::{DiskId, VolumeId};
 
 use super::Manager;
 use super::records::DiskRecord;
@@ -142,6 +142,27 @@ impl Manager {
             path: path.clone(),
             owner: owner.map(String::from),
             is_owner_unlisted: owner.is_none_or(|owner| !self.nodes.contains_key(owner)),
+        })
+    }
+
+    /// How to use a disk without a record that has a store of `volume`.
+    pub(super) fn advise_on_unrecorded_store(&self, volume: VolumeId) -> Option<String> {
+        self.nodes.iter().find_map(|(name, node)| {
+            let mut reports = node.session.as_ref()?.conflicting_disks.iter().flatten();
+            let report = reports.find(|report| {
+                report.volumes.contains(&volume) && !self.disks.contains_key(&report.id)
+            })?;
+            Some(format!("node {name}: {}", node.find_duplicate_disk(report.id)?))
+        })
+    }
+
+    /// Whether the next heartbeat of `node` puts one of its duplicates into service.
+    pub(super) fn is_disk_move_due(&self, node: &Node) -> bool {
+        let mut reports =
+            node.session.iter().flat_map(|session| session.conflicting_disks.iter().flatten());
+        reports.any(|report| {
+            node.unused_disks.contains(&report.id)
+                && self.find_duplicate(&node.record.name, report).is_none()
         })
     }
 

@@ -91,6 +91,11 @@ impl Manager {
                 "that would ignore a replica that still exists; {advice}"
             ));
         }
+        if let Some(advice) = self.advise_on_unrecorded_store(record.id) {
+            return create_refusal(&format!(
+                "that would ignore a replica that still exists; {advice}"
+            ));
+        }
         let holders = self.disks.values().filter(|disk| disk.reports_store(record.id));
         let mut disks =
             Vec::from_iter(holders.map(|disk| disk.record.id).filter(|id| !record.is_placed(*id)));

@@ -182,3 +182,20 @@ fn drain_and_removal_follow_a_disk_to_another_path() {
         assert_eq!(fleet.nodes["r0"].assignments.removed_disks, expected);
     }
 }
+
+#[test]
+fn salvage_is_refused_while_a_disk_without_a_record_has_the_volume() {
+    let mut fleet = Fleet::new(1, 2, 2);
+    fleet.create_volume("db", 2).unwrap();
+    for node in ["r1", "r0"] {
+        fleet.stop_node(node);
+        fleet.run_seconds(1);
+    }
+    let volumes = [fleet.get_volume("db").id].into();
+    let disk = DiskReport { volumes, ..fleet.create_disk("other") };
+    fleet.get_node_mut("r1").report.disks.push(disk);
+    fleet.start_node("r1");
+    fleet.run_seconds(6);
+    let salvage = Operation::Volume { volume: "db".into(), action: VolumeAction::Salvage };
+    assert_refused(fleet.submit_operation(salvage), FailedPrecondition, "may be an old copy");
+}

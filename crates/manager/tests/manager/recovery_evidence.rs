@@ -227,3 +227,22 @@ fn member_whose_disk_fails_after_its_report_is_evicted_in_recovery_mode() {
         fleet.commit_change("c0", &assignment, |membership| membership.healthy_set = healthy_set);
     assert!(matches!(outcome, Ok(CommitOutcome::Current(stored)) if stored.healthy_set.len() == 1));
 }
+
+#[test]
+fn plan_waits_for_a_disk_that_is_about_to_move() {
+    let mut fleet = create_fleet(1);
+    fleet.add_node("r1", NodeRole::Replica, 1);
+    fleet.run_seconds(2);
+    let backup = fleet.records.clone();
+    let other_disk = fleet.create_disk("data");
+    let disk = fleet.swap_disk("r0", other_disk);
+    fleet.swap_disk("r1", disk);
+    fleet.run_seconds(3);
+    fleet.stop_node("r0");
+    fleet.restore_backup(backup);
+    fleet.start_node("r0");
+    while fleet.manager.get_node("r0").unwrap().state != NodeState::Up {
+        fleet.run_step();
+    }
+    assert_eq!(fleet.recover_metadata()[0].action, RecoveryAction::Update);
+}

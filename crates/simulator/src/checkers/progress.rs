@@ -46,7 +46,9 @@ pub(crate) fn wait_with_salvage(
         if simulation.has_aborted_wait || simulation.cluster.get_time() >= deadline {
             return report_stall(simulation, description);
         }
-        if simulation.may_salvage && is_recovering(simulation) == Some(true) {
+        if add_unknown_disks(simulation) {
+            tracing::debug!("operator confirms a disk that the metadata lacks");
+        } else if simulation.may_salvage && is_recovering(simulation) == Some(true) {
             let accepts_losses = recovery_count > 0;
             simulation.cluster.get_checkers().metadata.has_every_report = true;
             simulation.operator.queue_request(AdminRequest::RecoverMetadata { accepts_losses });
@@ -78,6 +80,9 @@ fn accept_loss(simulation: &mut Simulation, (volume, block_count): (VolumeId, u6
 /// Also ends the drains that old metadata has brought back.
 pub(crate) fn wait_for_recovered_metadata(simulation: &mut Simulation) -> CheckResult {
     simulation.run_for(STABLE_DURATION)?;
+    if add_unknown_disks(simulation) {
+        simulation.run_for(STABLE_DURATION)?;
+    }
     wait_with_salvage(simulation, "the end of recovery mode", |simulation| {
         is_recovering(simulation) == Some(false)
     })?;
@@ -115,6 +120,19 @@ pub(super) fn forget_lost_objects(simulation: &mut Simulation) -> CheckResult {
         };
     }
     Ok(())
+}
+
+/// Runs `disk add` for each disk that old metadata holds back as a possible copy. Returns whether there is one.
+fn add_unknown_disks(simulation: &mut Simulation) -> bool {
+    let mut nodes = simulation.cluster.list_replica_nodes();
+    nodes.retain(|node| {
+        let info =
+            simulation.cluster.call_manager(|manager, _| manager.get_node(&node.to_string()));
+        let duplicates = info.and_then(Result::ok).map(|info| info.duplicate_disks);
+        duplicates.iter().flatten().any(|duplicate| duplicate.owner.is_none())
+    });
+    nodes.iter().for_each(|node| simulation.operator.queue_request(AdminRequest::AddDisk(*node)));
+    !nodes.is_empty()
 }
 
 fn is_recovering(simulation: &mut Simulation) -> Option<bool> {

@@ -161,6 +161,7 @@ impl Manager {
 
     pub(super) fn is_collecting_reports(&self, now: Instant) -> bool {
         !self.warm_up.has_timed_out()
+            || self.nodes.values().any(|node| self.is_disk_move_due(node))
             || self.nodes.iter().any(|(name, node)| {
                 node.session.is_some()
                     && !self.is_report_complete(name)
