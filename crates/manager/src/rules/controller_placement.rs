@@ -91,6 +91,7 @@ impl Manager {
         if !self.volumes[&id].record.exports.is_empty() {
             self.track_closing_export(id);
         }
+        self.record_former_volume(id);
         self.notify_controller(id);
         let volume = self.get_volume_mut(id);
         (volume.observation, volume.last_available_at) = (None, now);

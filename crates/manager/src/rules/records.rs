@@ -65,6 +65,10 @@ pub(super) struct NodeRecord {
     /// Unix time. The leader removes it once it has passed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub maintenance_ends_at_ms: Option<u64>,
+    /// The volumes that this controller node had when one was taken from it in its absence. Its report of
+    /// one that has been deleted since is no sign of old metadata.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_volumes: BTreeSet<VolumeId>,
 }
 
 impl NodeRecord {

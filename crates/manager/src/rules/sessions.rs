@@ -310,10 +310,12 @@ impl Manager {
                 None => is_returning && self.volumes.is_empty(),
             },
             maintenance_ends_at_ms: None,
+            former_volumes: BTreeSet::new(),
         };
         let is_new = !self.nodes.contains_key(name);
         let node = self.nodes.entry(name.clone()).or_insert_with(|| Node::new(record.clone(), now));
         record.serial = record.serial.max(node.record.serial);
+        record.former_volumes.clone_from(&node.record.former_volumes);
         record.replacement_serial =
             node.record.replacement_serial.filter(|serial| *serial > record.serial);
 
@@ -391,6 +393,7 @@ impl Manager {
                 self.apply_evidence(now, name, evidence.collect(), report.markers);
                 self.apply_volume_reports(now, name, report.volumes);
                 self.confirm_closed_exports(name);
+                self.forget_former_volumes(name);
             }
             NodeRole::Replica => {
                 self.track_unlisted_controllers(name, report.controller_serials);

@@ -207,6 +207,7 @@ impl Manager {
         let disks: Vec<DiskId> =
             self.volumes[&record.clone_source.unwrap_or(id)].record.iter_disks().collect();
         let cause = DeletionCause::DeletedVolume(record.membership.get_stamp());
+        self.record_former_volume(id);
         self.remove_volume(id);
         self.cancel_recovery(now, id);
         disks.into_iter().for_each(|disk| self.create_tombstone(now, disk, id, cause));

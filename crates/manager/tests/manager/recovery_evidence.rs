@@ -246,3 +246,24 @@ fn plan_waits_for_a_disk_that_is_about_to_move() {
     }
     assert_eq!(fleet.recover_metadata()[0].action, RecoveryAction::Update);
 }
+
+#[test]
+fn controller_node_that_returns_with_a_long_deleted_volume_starts_no_recovery() {
+    let mut fleet = create_fleet(1);
+    fleet.change_volume("db", VolumeAction::Detach).unwrap();
+    let id = fleet.get_volume("db").id;
+    let marker = VolumeMarker::Assignment(fleet.record_copies.values().next().unwrap().clone());
+    fleet.stop_node("c0");
+    fleet.add_node("c1", NodeRole::Controller, 0);
+    fleet.run_seconds(15);
+    fleet.change_volume("db", VolumeAction::Delete).unwrap();
+    fleet.run_seconds(700);
+    fleet.restart_manager();
+    fleet.run_seconds(5);
+
+    fleet.get_node_mut("c0").report.markers = Some(vec![marker.to_evidence(id, None)]);
+    fleet.start_node("c0");
+    fleet.run_seconds(3);
+    assert_eq!(fleet.manager.count_recovering_volumes(), 0);
+    assert!(fleet.nodes["c0"].assignments.recovering_volumes.is_empty());
+}

@@ -8,6 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Instant;
 
 use pipevol_api::{ApiError, ErrorCode, FaultSettings, NodeRole, Registration};
+use pipevol_protocol::VolumeId;
 
 use super::assessment::Assessment;
 use crate::rules::Manager;
@@ -43,6 +44,26 @@ impl Manager {
                 self.nodes.get(controller).is_none_or(|node| node.record.serial < *serial)
             });
             self.get_node_mut(name).unlisted_controllers = serials;
+        }
+    }
+
+    /// Call this before the volume `id` leaves its controller node. See [`NodeRecord::former_volumes`].
+    pub(in crate::rules) fn record_former_volume(&mut self, id: VolumeId) {
+        let node = &self.nodes[&self.volumes[&id].record.controller];
+        if !node.is_up() && !node.record.former_volumes.contains(&id) {
+            // One write then covers the moves of all its volumes.
+            let (name, volumes) = (node.record.name.clone(), node.volumes.clone());
+            self.update_node(&name, |record| record.former_volumes.extend(volumes));
+        }
+    }
+
+    pub(in crate::rules) fn forget_former_volumes(&mut self, name: &str) {
+        let node = &self.nodes[name];
+        // During the warm-up, a node keeps the volumes that its assignments omit.
+        if !node.record.former_volumes.is_empty() && node.has_applied_all() && !self.is_warming_up()
+        {
+            self.write_queue.start_group();
+            self.update_node(name, |record| record.former_volumes.clear());
         }
     }
 
@@ -109,6 +130,7 @@ impl Manager {
             faults: FaultSettings::default(),
             proves_metadata_loss: false,
             maintenance_ends_at_ms: None,
+            former_volumes: BTreeSet::new(),
         };
         self.nodes.insert(name.into(), Node::new(record, now));
     }

@@ -236,6 +236,8 @@ impl Recovery {
         let record = view.find_record(id);
         let is_contradicted = self.evidence.iter_claims(view, id).any(|claim| {
             claim.contradicts(record)
+                && (record.is_some()
+                    || !view.nodes[&claim.node].record.former_volumes.contains(&id))
                 && (claim.evidence.kind == EvidenceKind::Store
                     || !self.abandoned_volumes.contains(&id))
         });
