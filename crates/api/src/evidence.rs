@@ -121,13 +121,17 @@ impl ReportEncoder {
         let controllers = report.volumes.values_mut().filter_map(|volume| volume.evidence.as_mut());
         let markers = report.markers.iter_mut().flatten();
         let mut description_bytes = 0;
+        // The request for a volume ends only with all its copies, so they are sent together.
+        let mut selected_volumes = BTreeSet::new();
         for Evidence { volume, copy, .. } in
             report.stores.iter_mut().chain(controllers).chain(markers)
         {
-            copy.take_if(|_| {
-                !requested_copies.contains(volume)
-                    || description_bytes > MAX_REPORTED_DESCRIPTION_BYTES
-            });
+            if requested_copies.contains(volume)
+                && description_bytes <= MAX_REPORTED_DESCRIPTION_BYTES
+            {
+                selected_volumes.insert(*volume);
+            }
+            copy.take_if(|_| !selected_volumes.contains(volume));
             description_bytes += copy.as_ref().map_or(0, |copy| copy.description.json.len());
         }
         if self.previous.as_ref() == Some(&report) {
@@ -147,5 +151,31 @@ impl ReportEncoder {
             report.markers = None;
         }
         Some(report)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn report_at_the_size_limit_has_every_copy_of_some_volume() {
+        let mut copy = RecordCopy::default();
+        copy.description.json = " ".repeat(MAX_REPORTED_DESCRIPTION_BYTES + 1);
+        let volumes = [VolumeId(1), VolumeId(2)];
+        let copy = Arc::new(copy);
+        let evidence = volumes
+            .map(|id| Evidence::from_copy(id, None, EvidenceKind::Store, Some(copy.clone())));
+        let report = NodeReport {
+            stores: evidence.to_vec(),
+            markers: Some(evidence.into()),
+            ..Default::default()
+        };
+        let report = ReportEncoder::default().encode_report(report, &volumes.into()).unwrap();
+        let entries = report.stores.iter().chain(report.markers.iter().flatten());
+        assert_eq!(
+            Vec::from_iter(entries.map(|entry| entry.copy.is_some())),
+            [true, false, true, false]
+        );
     }
 }
