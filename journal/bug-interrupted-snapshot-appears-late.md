@@ -6,7 +6,8 @@
 have, and failed. No block was wrong in the 29 rounds before.
 
 **Cause.** The manager had recorded the creation, and the controller executes it after its takeover, beside client requests. `volume attach` does not wait for
-that, and `snapshot list` omitted an unfinished snapshot. REPRODUCTION
+that, and `snapshot list` omitted an unfinished snapshot. On real processes, with the nodes killed during the command and 100 ms of disk latency after the restart,
+the snapshot appeared late in 8 of 8 runs, also with release 0.4.0. Without the latency it did in 0 of 25.
 
 **Fix.** `snapshot list` waits for the creations that were recorded before it began, while the volume is available and for up to 20 s.
 
