@@ -15,10 +15,15 @@ Models that tested the product had no time for these. They come from reading unl
 
 ## Recovery and credentials
 
-- Seen: an unrecorded volume that was never attached leaves the recovery plan after a restart of every node.
+- Seen once: an unrecorded volume that was never attached left the recovery plan after a restart of every node. Three later runs, also with a
+  clone and a reboot, did not repeat it.
+- Seen once: after an upgrade from 0.4.0, a reboot, three killed starts and a restore, an idle export failed.
 - A backup during a pending clone may lead a recovery to delete the finished clone.
 - Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
 - A salvage exempts its controller by name, which a replaced host shares.
+- A removal of a down node's disk ends if the node returns without it, so a later mount brings it back.
+- A restore of a backup of 0.1.0 reverses later detaches, with their TLS credentials.
+- A node that was replaced at a new address under 0.4.0 is refused after a restore of an earlier backup.
 - A forced snapshot attach on another node revokes the volume's TLS credential, and issues none.
 - A lease can pass to a standby that fewer nodes reach. After a compaction of etcd, a standby may reload at each refresh.
 
