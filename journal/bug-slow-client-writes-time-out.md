@@ -16,4 +16,13 @@ shards. In the other order, a write could take effect after it had failed.
 **Test.** `write_does_not_time_out_while_its_client_receives_no_reply` (real processes), which got `EIO` without the fix.
 In the original case, all 487 writes succeeded.
 
-**Cost.** A dead connection keeps such writes, at most 16 MiB and one request, until TCP gives up on it.
+**What the first fix got wrong.** A model that tested it, and did not write it, found these regressions. Each test fails without its fix.
+
+- A connection that had used all its proof bytes recorded a probe that it had not sent. In an outage its writes then never timed out, and had
+  no reply afterwards either (`writes_time_out_after_their_connection_has_used_every_probe`).
+- Writes that already had their proof were extended too, and by any probe in flight. Now the write must lack its proof, and the probe must be a
+  quarter of the timeout old (`only_an_unproven_write_of_a_blocked_connection_outlives_its_timeout`).
+- The extended writes kept their memory, for which other connections' large requests waited without end. Such a connection now counts as
+  stalled (`connection_whose_write_awaits_an_acknowledgement_counts_as_stalled`).
+
+**Cost.** A dead connection keeps such writes, at most 16 MiB and one request, until TCP gives up on it or another connection needs the memory.

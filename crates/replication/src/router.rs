@@ -56,7 +56,8 @@ struct PendingRequest {
     remaining_part_count: u32,
     outputs: SmallVec<[(u32, ShardOutput); 1]>,
     error: Option<OperationError>,
-    has_needed_proof: bool,
+    /// A part is held until the connection is proven open after this instant.
+    needs_proof_after: Option<Instant>,
 }
 
 /// `C` is what the caller needs to reply to a request.
@@ -115,19 +116,23 @@ impl<C> RequestRouter<C> {
         self.answer_proof_requests();
     }
 
-    /// Restarts the I/O timeout of each write that has waited for a proof and has used half of it. Call
-    /// it only while no reply could reach the client.
+    /// No reply could reach the client since `blocked_since`. If that is a quarter of the I/O timeout ago,
+    /// this restarts the timeout of each write that still lacks its proof and has used half of it.
     ///
     /// A shard learns of the new deadline later, so it never keeps a change beyond the router's deadline.
-    pub fn extend_held_writes(&mut self, now: Instant) {
+    pub fn extend_held_writes(&mut self, now: Instant, blocked_since: Instant) {
         let RouterConfig { client, io_timeout, .. } = self.config;
         let (threshold, deadline) = (now + io_timeout / 2, now + io_timeout);
-        if self.next_expiry.is_none_or(|expiry| threshold < expiry) {
+        if now < blocked_since + io_timeout / 4
+            || self.next_expiry.is_none_or(|expiry| threshold < expiry)
+        {
             return;
         }
         let mut keys = Vec::new();
         for (key, (_, request)) in &mut self.requests {
-            if request.has_needed_proof && request.deadline <= threshold {
+            if request.needs_proof_after >= Some(self.proof.open_at)
+                && request.deadline <= threshold
+            {
                 request.deadline = deadline;
                 keys.push(key);
             }
@@ -191,7 +196,7 @@ impl<C> RequestRouter<C> {
             (request.earliest, request.latest) =
                 (request.earliest.min(since), request.latest.max(since));
             if let Some((_, request)) = self.requests.get_mut(reply.request) {
-                request.has_needed_proof = true;
+                request.needs_proof_after = request.needs_proof_after.max(Some(since));
             }
             return self.answer_proof_requests();
         }
@@ -279,7 +284,7 @@ impl<C> RequestRouter<C> {
             remaining_part_count: 0,
             outputs: SmallVec::new(),
             error: None,
-            has_needed_proof: false,
+            needs_proof_after: None,
         })
     }
 
@@ -383,5 +388,48 @@ impl<C> RequestRouter<C> {
             }
         };
         self.actions.push_back(RouterAction::Complete { context, result });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unproven_write_of_a_blocked_connection_outlives_its_timeout() {
+        let start = Instant::now();
+        let after = |seconds| start + Duration::from_secs(seconds);
+        for (proof_s, blocked_s, has_timed_out) in [(0, 2, false), (2, 2, true), (0, 20, true)] {
+            let mut router = RequestRouter::new(RouterConfig {
+                client: ClientId::default(),
+                export: ExportId(1),
+                open_at: start,
+                view: View::Head,
+                size_bytes: BLOCK_BYTES,
+                shard_count: 1,
+                io_timeout: Duration::from_secs(30),
+            });
+            router.submit(
+                start,
+                (),
+                Operation::Zero { offset: 0, length: BLOCK_BYTES, is_durable: false },
+            );
+            let Some(RouterAction::Submit {
+                shard,
+                request: ShardRequest(ClientMessage::Part(requester, _)),
+            }) = router.poll_action()
+            else {
+                panic!("the router has not submitted the write");
+            };
+            router.handle_reply(
+                requester.into_reply(Ok(ShardOutput::ProofNeeded { shard, since: after(1) })),
+            );
+            router.handle_open_proof(after(proof_s));
+            router.extend_held_writes(after(21), after(blocked_s));
+            router.handle_timeout(after(30));
+            let mut actions = std::iter::from_fn(|| router.poll_action());
+            let is_complete = actions.any(|action| matches!(action, RouterAction::Complete { .. }));
+            assert_eq!(is_complete, has_timed_out, "{proof_s} s, {blocked_s} s");
+        }
     }
 }

@@ -147,16 +147,24 @@ impl Transmission {
         self.prefix_length
     }
 
-    /// Appends one more byte of the next reply, unless that byte depends on the reply. A request must
-    /// be outstanding.
-    pub fn encode_prefix_byte(&mut self, output: &mut impl ReplyWriter) {
-        let common_prefix = if self.has_structured_replies {
+    /// Whether [`Self::encode_prefix_byte`] would append a byte.
+    pub fn has_prefix_byte(&self) -> bool {
+        self.prefix_length < self.build_common_prefix().len()
+    }
+
+    fn build_common_prefix(&self) -> Vec<u8> {
+        if self.has_structured_replies {
             [&STRUCTURED_REPLY_MAGIC.to_be_bytes()[..], &REPLY_FLAG_DONE.to_be_bytes()].concat()
         } else {
             // Every error value is below 256.
             [&SIMPLE_REPLY_MAGIC.to_be_bytes()[..], &[0; 3]].concat()
-        };
-        if let Some(&byte) = common_prefix.get(self.prefix_length) {
+        }
+    }
+
+    /// Appends one more byte of the next reply, unless that byte depends on the reply. A request must
+    /// be outstanding.
+    pub fn encode_prefix_byte(&mut self, output: &mut impl ReplyWriter) {
+        if let Some(&byte) = self.build_common_prefix().get(self.prefix_length) {
             output.append_slice(&[byte]);
             self.prefix_length += 1;
         }

@@ -34,8 +34,15 @@ enum Reservation {
 /// A period in which the connection holds memory that only its client can release.
 struct Stall {
     started_at: Instant,
-    /// The unsent bytes, and the `socket_bytes` of [`ClientMemory::check_stall`]. A change ends the period.
-    buffered_bytes: (u64, [u64; 2]),
+    /// The unsent bytes and the socket's queues. A change ends the period.
+    buffered_bytes: (u64, SocketQueues),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct SocketQueues {
+    pub unparsed_bytes: usize,
+    /// The kernel's send queue, if an unsent reply or a write waits for its delivery. Otherwise 0.
+    pub awaited_bytes: u64,
 }
 
 impl ClientMemory {
@@ -104,15 +111,16 @@ impl ClientMemory {
     }
 
     /// Returns whether the connection must close: another one of its volume waits for memory, and this
-    /// client has neither read a reply nor continued its request for `timeout`. `socket_bytes` are the
-    /// lengths of its unparsed input and of the kernel's send queue.
-    pub fn check_stall(&mut self, now: Instant, socket_bytes: [u64; 2], timeout: Duration) -> bool {
+    /// client has neither read a reply nor continued its request for `timeout`.
+    pub fn check_stall(&mut self, now: Instant, queues: SocketQueues, timeout: Duration) -> bool {
         let is_waiting = matches!(self.reservation, Reservation::Waiting(_));
         let depends_on_client = self.account.has_charge()
-            && (self.unsent_bytes > 0 || matches!(self.reservation, Reservation::Granted(_)));
+            && (self.unsent_bytes > 0
+                || queues.awaited_bytes > 0
+                || matches!(self.reservation, Reservation::Granted(_)));
         let interval = if is_waiting { RESERVATION_RETRY_INTERVAL } else { STALL_CHECK_INTERVAL };
         self.next_check_at = (is_waiting || depends_on_client).then(|| now + interval);
-        let buffered_bytes = (self.unsent_bytes, socket_bytes);
+        let buffered_bytes = (self.unsent_bytes, queues);
         self.stall.take_if(|stall| !depends_on_client || stall.buffered_bytes != buffered_bytes);
         depends_on_client && {
             let stall = self.stall.get_or_insert(Stall { started_at: now, buffered_bytes });
@@ -132,6 +140,7 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
+    const EMPTY: SocketQueues = SocketQueues { unparsed_bytes: 0, awaited_bytes: 0 };
     const TIMEOUT: Duration = Duration::from_secs(15);
 
     #[test]
@@ -142,17 +151,33 @@ mod tests {
         let start = Instant::now();
         stalled.update_usage(20 << 20);
         assert!(!stalled.reserve_payload(8 * MIB));
-        assert!(!stalled.check_stall(start, [0; 2], TIMEOUT));
-        assert!(!stalled.check_stall(start + TIMEOUT, [0; 2], TIMEOUT));
+        assert!(!stalled.check_stall(start, EMPTY, TIMEOUT));
+        assert!(!stalled.check_stall(start + TIMEOUT, EMPTY, TIMEOUT));
 
         assert!(active.has_capacity(MIB) && active.reserve_payload(MIB));
         assert!(!active.reserve_payload(8 * MIB) && !active.has_capacity(0));
-        assert!(stalled.check_stall(start + TIMEOUT, [0; 2], TIMEOUT));
+        assert!(stalled.check_stall(start + TIMEOUT, EMPTY, TIMEOUT));
         stalled.update_usage(19 << 20);
-        assert!(!stalled.check_stall(start + TIMEOUT, [0; 2], TIMEOUT));
+        assert!(!stalled.check_stall(start + TIMEOUT, EMPTY, TIMEOUT));
 
         drop(stalled);
         active.update_usage(0);
         assert!(active.has_capacity(0) && active.reserve_payload(8 * MIB));
+    }
+
+    #[test]
+    fn connection_whose_write_awaits_an_acknowledgement_counts_as_stalled() {
+        let share = MemoryShare::new(&MemoryBudget::new(64 * MIB).clients);
+        let [mut stalled, mut active] =
+            [(); 2].map(|()| ClientMemory::new(MemoryAccount::new(&share)));
+        stalled.set_request_bytes(20 * MIB);
+        stalled.update_usage(0);
+        assert!(!active.reserve_payload(8 * MIB));
+        let start = Instant::now();
+        for (awaited_bytes, expected) in [(0, false), (2, true)] {
+            let queues = SocketQueues { awaited_bytes, ..EMPTY };
+            assert!(!stalled.check_stall(start, queues, TIMEOUT));
+            assert_eq!(stalled.check_stall(start + TIMEOUT, queues, TIMEOUT), expected);
+        }
     }
 }

@@ -68,13 +68,13 @@ impl NbdProver {
         }
     }
 
-    /// While this holds, no later reply has reached the client.
-    pub fn has_unacknowledged_probe(&self) -> bool {
-        self.tcp.as_ref().is_some_and(|tcp| tcp.open_at < tcp.probed_at)
+    /// When the unacknowledged probe was sent. No later reply has reached the client.
+    pub fn get_pending_probe_time(&self) -> Option<Instant> {
+        self.tcp.as_ref().filter(|tcp| tcp.open_at < tcp.probed_at).map(|tcp| tcp.probed_at)
     }
 
     /// For a write that waits for a proof: returns how many header bytes to send now, each in its own
-    /// segment. `prefix_length` bytes of the next header are already sent.
+    /// segment. `prefix_length` bytes of the next header are already sent, and at least one must be left.
     pub fn start_probe(&mut self, now: Instant, prefix_length: usize) -> usize {
         let Some(tcp) = &mut self.tcp else { return 0 };
         // Linux delays the acknowledgement of one small segment by 40 ms, and not that of two. Only

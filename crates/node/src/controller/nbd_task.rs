@@ -8,6 +8,7 @@ use pipevol_frontend::nbd::{ClientMessage, ReplyContext, ReplyWriter, Transmissi
 use pipevol_io::{Connection, Context, SendQueue, Stream, Task, Turn};
 use pipevol_protocol::Operation;
 
+use super::client_memory::SocketQueues;
 use super::connection_set::ConnectionHandle;
 use super::nbd_prover::NbdProver;
 use super::pipeline::{ClientInput, Pipeline};
@@ -45,8 +46,8 @@ impl Task for NbdTask {
         }
         let now = Instant::now();
         self.prover.update_proof(&mut self.socket, &mut self.pipeline, false);
-        if self.pipeline.needs_open_proof() && self.prover.has_unacknowledged_probe() {
-            self.pipeline.extend_held_writes(now);
+        if let Some(probed_at) = self.get_awaited_probe_time() {
+            self.pipeline.extend_held_writes(now, probed_at);
         }
         // Replies leave first, so that the client works while its next requests are hashed.
         self.advance_pipeline(now);
@@ -54,7 +55,7 @@ impl Task for NbdTask {
             self.advance_pipeline(now);
         }
         let proof_poll_time = self.pipeline.needs_open_proof().then(|| self.probe_client());
-        if self.pipeline.check_stall(now, self.count_buffered_bytes()) {
+        if self.pipeline.check_stall(now, self.measure_socket_queues()) {
             tracing::warn!(parent: &self.span, "closing a stalled NBD connection, because another waits for its memory");
             return Turn::Exit;
         }
@@ -147,19 +148,30 @@ impl NbdTask {
     /// Returns when to look for the acknowledgement.
     fn probe_client(&mut self) -> Instant {
         let now = Instant::now();
-        for _ in 0..self.prover.start_probe(now, self.transmission.get_prefix_length()) {
+        let byte_count = match self.is_sending && self.transmission.has_prefix_byte() {
+            true => self.prover.start_probe(now, self.transmission.get_prefix_length()),
+            false => 0,
+        };
+        for _ in 0..byte_count {
             self.transmission.encode_prefix_byte(&mut ReplyQueue(&mut self.socket.output));
             self.send_output();
         }
         self.prover.get_next_poll_time(now)
     }
 
-    /// See [`super::client_memory::ClientMemory::check_stall`].
-    fn count_buffered_bytes(&self) -> [u64; 2] {
+    /// Present while a write waits for the acknowledgement of a probe.
+    fn get_awaited_probe_time(&self) -> Option<Instant> {
+        self.prover.get_pending_probe_time().filter(|_| self.pipeline.needs_open_proof())
+    }
+
+    fn measure_socket_queues(&self) -> SocketQueues {
         // A full socket accepts no byte until the client has read a large part of its buffer.
-        let is_full = self.socket.output.queued_bytes() > 0;
-        let undelivered_bytes = if is_full { self.socket.count_undelivered_bytes() } else { 0 };
-        [self.socket.input.peek_bytes().len() as u64, undelivered_bytes]
+        let awaits_delivery =
+            self.socket.output.queued_bytes() > 0 || self.get_awaited_probe_time().is_some();
+        SocketQueues {
+            unparsed_bytes: self.socket.input.peek_bytes().len(),
+            awaited_bytes: if awaits_delivery { self.socket.count_undelivered_bytes() } else { 0 },
+        }
     }
 
     fn can_admit_request(&self) -> bool {

@@ -14,7 +14,7 @@ use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig, S
 
 use super::batch_timer::BatchTimer;
 use super::circuit_breaker::{CircuitBreaker, Probe};
-use super::client_memory::ClientMemory;
+use super::client_memory::{ClientMemory, SocketQueues};
 use super::connection_set::SocketState;
 use super::limiter::{Admission, ClientLimiter, VolumeLimiter};
 use super::shard_task::ShardInput;
@@ -187,8 +187,8 @@ impl<C> Pipeline<C> {
     }
 
     /// See [`ClientMemory::check_stall`]. The waiting request keeps half of its I/O timeout.
-    pub fn check_stall(&mut self, now: Instant, socket_bytes: [u64; 2]) -> bool {
-        self.config.memory.check_stall(now, socket_bytes, self.config.settings.io_timeout / 2)
+    pub fn check_stall(&mut self, now: Instant, queues: SocketQueues) -> bool {
+        self.config.memory.check_stall(now, queues, self.config.settings.io_timeout / 2)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -215,8 +215,8 @@ impl<C> Pipeline<C> {
     }
 
     /// See [`RequestRouter::extend_held_writes`].
-    pub fn extend_held_writes(&mut self, now: Instant) {
-        self.router.extend_held_writes(now);
+    pub fn extend_held_writes(&mut self, now: Instant, blocked_since: Instant) {
+        self.router.extend_held_writes(now, blocked_since);
     }
 
     /// The client must not have closed the connection before `state.open_at`.

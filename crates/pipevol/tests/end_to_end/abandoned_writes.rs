@@ -349,3 +349,23 @@ fn write_does_not_time_out_while_its_client_receives_no_reply() {
     assert_eq!(client.receive_reply(), (3, 0));
     assert!(read_block(&export.uri, 0).unwrap() == [3; 4096]);
 }
+
+#[test]
+fn writes_time_out_after_their_connection_has_used_every_probe() {
+    const WRITE_COUNT: usize = 50;
+    let cluster = TestCluster::start();
+    let export = cluster.create_export(ExportKind::Tcp);
+    cluster.run_command("volume set tcp --min-replicas 3 --io-timeout 7s");
+    let mut clients = [(); 2].map(|()| RawClient::connect(&export.uri));
+    cluster.kill_node("replica-1").unwrap();
+    // The last probe is due after 4.3 s, and no reply renews the bytes before that.
+    for _ in 0..WRITE_COUNT {
+        for client in &mut clients {
+            client.send_request(CMD_WRITE, 1, 0, 4096);
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+    }
+    for client in &mut clients {
+        (0..WRITE_COUNT).for_each(|_| assert_ne!(client.receive_reply().1, 0));
+    }
+}
