@@ -30,3 +30,14 @@ On real disks, the reads now succeed in all three cases. The script with trims s
 
 On a disk without a free byte, trims get half of the reserve instead of all of it, and then `ENOSPC`. A store with hundreds of
 snapshots preallocates some MiB. The last quarter is finite too: the test restarts every process 20 times.
+
+## Why trims stay finite (open)
+
+`scripts/known_bugs/trims_fail_on_full_disk.py` takes every free byte before each trim, the released reserve included, and is expected to fail. Only a checkpoint
+empties the log, and it needs new pages before it frees any. These options were compared on paper, and none was built:
+
+| Option | Why not |
+|---|---|
+| Keep the space of a checkpoint allocated | Long trims can rewrite the whole index. That doubles the metadata, beyond its bound of 0.5%. |
+| Release the disk's reserve in small steps, each just before a write | It gives more trims, but still a finite number, because the other program takes what each checkpoint frees. |
+| Free a trimmed slot before the checkpoint, and extend the log with it | It races with the other program, and needs an index lookup and a wait for readers in each trim. |

@@ -5,7 +5,7 @@ Models that tested the product had no time for these. They come from reading unl
 ## Replicas and disks
 
 - Seen once: a node that restarted during `volume delete` deleted that store six times.
-- A permanent error in a clone's directory fails the source's store. A takeover waits for a slow clone.
+- A takeover waits for a slow clone.
 - `snapshot list` asks only the first member, without a timeout.
 - A refused deletion may never be repeated on an idle volume, so a drain would not end.
 - `volume accept-loss` may never match read errors that vary between checks.

@@ -54,6 +54,9 @@ pub struct Membership {
     /// It equals `failed_intent` if that was a clone of members that lack a block which a stale replica may have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_block_intent: Option<IntentId>,
+    /// It equals `failed_intent` if that was a clone during which the last member kept failing with I/O errors.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub io_error_intent: Option<IntentId>,
     pub salvage_count: u64,
     /// An acknowledged write may be lost, so each export of the head with a lower id fails every request.
     /// So does each export that follows one of those without a detach.

@@ -69,6 +69,12 @@ impl VolumeRecord {
                  `pipevol node delete-orphans` deletes what the attempt has left"
             ));
         }
+        if self.membership.io_error_intent == Some(intent) {
+            return Some(format!(
+                "a disk of volume {name} returned errors; `pipevol events` shows them; repair that disk and \
+                 clone again; `pipevol node delete-orphans` deletes what the attempt has left"
+            ));
+        }
         (self.membership.lost_block_intent == Some(intent)).then(|| {
             format!(
                 "volume {name} has unreadable blocks that its stale replica may restore, but not in a \

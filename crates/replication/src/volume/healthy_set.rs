@@ -75,6 +75,11 @@ impl VolumeController {
             {
                 self.take_over_again(now)
             }
+            Failure::Refused(Refusal::Store(StoreError::Io(_)))
+                if survivor_count == 0 && self.record_clone_error(now) =>
+            {
+                self.take_over_again(now)
+            }
             Failure::Refused(Refusal::Store(error)) if is_new => {
                 let node = self.context.get_node_name(disk);
                 let message = format!(

@@ -1,6 +1,6 @@
 //! Executes one intent at a time on every shard, and commits its completion.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{CatalogChange, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT};
 
@@ -8,6 +8,16 @@ use super::attempt::Stage;
 use super::clone_guard::CloneVerdict;
 use super::{Phase, VolumeController};
 use crate::exchange::{Command, ShardStatus};
+
+/// An error in a clone's directory fails the source's store, which then serves nothing. So a clone is given up
+/// once the last member has failed during it for this long.
+const CLONE_ERROR_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct CloneErrors {
+    intent: IntentId,
+    first_error_at: Instant,
+    is_timed_out: bool,
+}
 
 /// What follows once the running step is durable on every shard.
 #[derive(Clone, Copy)]
@@ -67,6 +77,21 @@ impl VolumeController {
         }
     }
 
+    /// Records an I/O error of the last member. Returns whether a takeover should abandon the running clone.
+    pub(super) fn record_clone_error(&mut self, now: Instant) -> bool {
+        let Some(RunningIntent { id: intent, is_clone: true, .. }) = self.intent else {
+            return false;
+        };
+        self.clone_errors.take_if(|errors| errors.intent != intent);
+        let errors = self.clone_errors.get_or_insert(CloneErrors {
+            intent,
+            first_error_at: now,
+            is_timed_out: false,
+        });
+        errors.is_timed_out = errors.first_error_at + CLONE_ERROR_TIMEOUT <= now;
+        errors.is_timed_out
+    }
+
     fn start_intent(&mut self, now: Instant, Intent { id, action }: Intent) {
         let statuses = &self.context.shard_statuses;
         let is_clone = matches!(action, IntentAction::Clone { .. });
@@ -75,7 +100,11 @@ impl VolumeController {
             && (self.blocked_intent == Some(id)
                 || statuses.iter().any(|status| status.has_exhausted_member));
         let space_reason = lacks_space.then_some("a member's disk has no free space");
-        let reason = space_reason.or_else(|| find_refusal_reason(statuses, action));
+        let has_io_error = (self.clone_errors.as_ref())
+            .is_some_and(|errors| errors.intent == id && errors.is_timed_out);
+        let error_reason = has_io_error.then_some("a member's disk returns errors");
+        let reason =
+            space_reason.or(error_reason).or_else(|| find_refusal_reason(statuses, action));
         let lacks_log_space = statuses.iter().any(|status| status.lacks_log_space);
         let verdict = (is_clone && reason.is_none()).then(|| self.judge_clone(id));
         let lacks_blocks = verdict == Some(CloneVerdict::Refused);
@@ -99,6 +128,7 @@ impl VolumeController {
                 self.propose_change(now, |membership| {
                     (membership.completed_intent, membership.failed_intent) = (id, id);
                     membership.no_space_intent = lacks_space.then_some(id);
+                    membership.io_error_intent = has_io_error.then_some(id);
                     membership.lost_block_intent = lacks_blocks.then_some(id);
                 });
                 self.cancel_clone_check();

@@ -95,6 +95,7 @@ pub struct VolumeController {
     late_removal_at: Option<Instant>,
     /// The intent that was running when a new epoch last dropped such changes.
     blocked_intent: Option<IntentId>,
+    clone_errors: Option<intents::CloneErrors>,
 }
 
 impl VolumeController {
@@ -124,6 +125,7 @@ impl VolumeController {
             has_probed_manager: false,
             late_removal_at: None,
             blocked_intent: None,
+            clone_errors: None,
         };
         controller.advance(now);
         controller

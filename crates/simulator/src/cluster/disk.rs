@@ -35,6 +35,7 @@ pub struct DiskFaults {
     pub reverses_stalled_requests: bool,
     pub read_error_probability: f64,
     pub fails_index_reads: bool,
+    pub fails_links: bool,
     /// For the reads of segments alone.
     pub data_read_error_probability: f64,
     pub write_error_probability: f64,
@@ -330,6 +331,7 @@ impl VirtualDisk {
             DiskOperation::Read { .. } => {
                 (false, faults.read_error_probability, Some(DiskFault::ReadError))
             }
+            DiskOperation::Link { .. } if faults.fails_links => (false, 1.0, None),
             _ => (false, faults.write_error_probability, None),
         };
         if faults.stalls_all_requests || (is_sync && faults.stalls_syncs) {

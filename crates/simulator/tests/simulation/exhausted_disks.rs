@@ -232,6 +232,29 @@ fn clone_that_meets_full_disks_fails_and_blocks_nothing() -> CheckResult {
 }
 
 #[test]
+fn clone_whose_files_cannot_be_created_fails_and_its_source_serves_again() -> CheckResult {
+    for replica_count in [1, 3] {
+        let (mut simulation, expected) = start_idle_volume(replica_count)?;
+        let clone = prepare_clone(&mut simulation)?;
+        for node in REPLICAS {
+            simulation
+                .cluster
+                .set_disk_faults(node, DiskFaults { fails_links: true, ..Default::default() });
+        }
+        simulation.start_admin_request(clone);
+        simulation.run_for(15 * SECOND)?;
+        let membership = simulation.cluster.get_membership(VOLUME);
+        assert_eq!(membership.io_error_intent, Some(membership.completed_intent));
+        assert_eq!(membership.healthy_set.len(), usize::from(replica_count));
+        assert!(simulation.read_block(0)? == expected);
+        simulation.cluster.remove_all_faults();
+        let action = SnapshotAction::Clone { id: VolumeId(3), name: "volume-3".into() };
+        simulation.execute_snapshot_action("old", action)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn member_that_hangs_during_a_clone_is_evicted() -> CheckResult {
     let (mut simulation, _) = start_idle_volume(3)?;
     let clone = prepare_clone(&mut simulation)?;
