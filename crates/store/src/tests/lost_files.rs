@@ -59,7 +59,8 @@ fn failed_read_that_the_metadata_check_no_longer_needs_does_not_fail_the_store()
 fn truncated_log_gets_its_space_back_after_the_metadata_check() {
     let options = build_options(StoreTuning::default(), 1 << 20);
     let mut driver = Driver::open(MemoryDisk::default(), options).unwrap();
-    write_and_sync(&mut driver, 0);
+    // The next records fill only the last of these pages again.
+    (0..300).for_each(|block| write_and_sync(&mut driver, block));
     let [truncated, intact] = get_log_files(0);
     driver.disk.truncate_file(KEY, truncated, 0);
     driver.scan_all().unwrap();
