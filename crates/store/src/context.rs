@@ -45,7 +45,9 @@ pub struct MetadataFiles {
 impl MetadataFiles {
     pub fn observe_file(&mut self, info: &FileInfo) {
         self.extend_file(info.file, info.size_bytes);
-        self.files.entry(info.file).or_default().listed_bytes = info.allocated_bytes;
+        let usage = self.files.entry(info.file).or_default();
+        usage.listed_bytes = info.allocated_bytes;
+        usage.may_have_hole |= info.allocated_bytes < usage.allocated_bytes;
     }
 
     pub fn extend_file(&mut self, file: FileId, size_bytes: u64) {

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::damage::increment_damage_count;
 use crate::disk::{FileInfo, FileKind};
 use crate::journal::request::Incarnation;
-use crate::log::record::{LogOperation, get_log_files};
+use crate::log::record::LogOperation;
 use crate::log::replay::{Replay, ReplayOutcome};
 use crate::log::reserve::find_unreserved_copy;
 use crate::log::sync::sync_all_batches;
@@ -72,11 +72,7 @@ pub async fn open_store(context: &Context, options: StoreOptions) -> Result<()> 
         sync_all_batches(context).await;
     }
     context.space_retries.borrow_mut().selects_optional_file = false;
-    let optional_file = context.space_retries.borrow().optional_file;
-    if let Some(file) = optional_file {
-        context.metadata_files.borrow_mut().mark_damaged(get_log_files(file.number));
-    }
-    if outcome.has_single_copy || optional_file.is_some() {
+    if outcome.has_single_copy || context.space_retries.borrow().optional_file.is_some() {
         tracing::debug!("store rewrites metadata of which one copy is bad");
         request_checkpoint(context);
     }

@@ -75,7 +75,9 @@ fn get_reserved_bytes(end: LogPosition, reserve_bytes: u64) -> u64 {
 
 pub fn has_log_reserve(context: &Context, end: LogPosition) -> bool {
     let usage = context.metadata_files.borrow().get_usage(get_log_files(end.number));
+    let optional_file = context.space_retries.borrow().optional_file;
     !usage.may_have_hole
+        && optional_file.is_none_or(|file| !get_log_files(end.number).contains(&file))
         && usage.allocated_bytes >= get_reserved_bytes(end, get_reserve_bytes(context))
 }
 

@@ -77,6 +77,9 @@ impl SpaceRetries {
         {
             tracing::debug!("store creates a deleted file again");
             names.remove_file(file);
+            if file.kind == FileKind::Log {
+                self.optional_file.get_or_insert(file);
+            }
             self.recreations.insert(id, file);
             self.unsent_recreations.push(id);
             return None;

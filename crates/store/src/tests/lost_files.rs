@@ -22,6 +22,10 @@ fn write_and_sync(driver: &mut Driver, block: BlockIndex) {
     driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
 }
 
+fn get_allocated_bytes(driver: &Driver, file: FileId) -> u64 {
+    driver.disk.list_files(KEY).iter().find(|info| info.file == file).unwrap().allocated_bytes
+}
+
 fn cut_power(driver: &Driver, seed: u64) -> Driver {
     let mut disk = driver.disk.clone();
     disk.lose_power(&mut SmallRng::seed_from_u64(seed));
@@ -65,10 +69,7 @@ fn truncated_log_gets_its_space_back_after_the_metadata_check() {
     driver.disk.truncate_file(KEY, truncated, 0);
     driver.scan_all().unwrap();
     driver.send_request(StoreRequest::Checkpoint { tag: TAG }).unwrap();
-    let files = driver.disk.list_files(KEY);
-    let get_allocated_bytes =
-        |file| files.iter().find(|info| info.file == file).unwrap().allocated_bytes;
-    assert_eq!(get_allocated_bytes(truncated), get_allocated_bytes(intact));
+    assert_eq!(get_allocated_bytes(&driver, truncated), get_allocated_bytes(&driver, intact));
 }
 
 #[test]
@@ -157,5 +158,26 @@ fn one_outdated_copy_of_the_superblock_loses_nothing() {
         let mut driver = Driver::open(driver.disk, driver.options).unwrap();
         assert_eq!(driver.read_blocks(0..2), [0, 1].map(get_content));
         assert!(!driver.store.is_rolled_back());
+    }
+}
+
+#[test]
+fn log_that_loses_its_space_gets_it_back_without_a_metadata_check() {
+    for is_deleted in [true, false] {
+        let options = build_options(StoreTuning::default(), 1 << 20);
+        let mut driver = Driver::open(MemoryDisk::default(), options).unwrap();
+        let [damaged, intact] = get_log_files(0);
+        if is_deleted {
+            driver.disk.delete_file(KEY, damaged);
+            write_and_sync(&mut driver, 0);
+        } else {
+            let punch = DiskOperation::PunchHole { file: damaged, offset: 8192, length: 8192 };
+            driver
+                .disk
+                .execute_request(KEY.shard, DiskRequest::new(Default::default(), KEY.volume, punch))
+                .unwrap();
+            driver.wait_until_idle();
+        }
+        assert_eq!(get_allocated_bytes(&driver, damaged), get_allocated_bytes(&driver, intact));
     }
 }
