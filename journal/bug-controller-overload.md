@@ -14,6 +14,9 @@ node at that limit no new, cloned or moved volume. The others are left for liste
 **Test.** `controller_node_refuses_volumes_before_it_exhausts_its_descriptors` (real processes), which fails without the manager's rule.
 The script that first showed the bug passes too.
 
+A model that tested the fix saw a forced attach wait for the dead node while every other was at its limit. It is now refused with that
+reason (`move_that_only_the_descriptor_limit_prevents_names_it`).
+
 **Cost.** With a limit of 1,024, a node takes about 40 volumes of two shards and three replicas. The package's limit is 1,048,576.
 
 **Limit.** A node keeps its volumes if it restarts with a lower limit, or if their replica counts grow. The reserve is shared by its clients.

@@ -16,7 +16,8 @@ shards. In the other order, a write could take effect after it had failed.
 **Test.** `write_does_not_time_out_while_its_client_receives_no_reply` (real processes), which got `EIO` without the fix.
 In the original case, all 487 writes succeeded.
 
-**What the first fix got wrong.** A model that tested it, and did not write it, found these regressions. Each test fails without its fix.
+**What the first fix got wrong.** A model that tested it, and did not write it, found these regressions. The first test fails only if
+the second fix is reverted too. The others fail without their own.
 
 - A connection that had used all its proof bytes recorded a probe that it had not sent. In an outage its writes then never timed out, and had
   no reply afterwards either (`writes_time_out_after_their_connection_has_used_every_probe`).

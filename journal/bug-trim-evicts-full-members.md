@@ -22,6 +22,7 @@ new path, and none failed.
 
 **Open.** A store that was idle has an old figure of its free space, and admits the first few MiB. If every member has, none returns the old
 version, and reads of those blocks still wait. `read_passes_a_write_that_every_member_has_admitted` is expected to fail.
+A read also waits if the write gives one of its blocks the content that it already has.
 
 ## Evictions: open
 

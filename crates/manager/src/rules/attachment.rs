@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use pipevol_api::{
-    ApiError, AttachRequest, Attachment, ErrorCode, ExportSpec, ExportState, Frontend, Subject,
+    ApiError, AttachRequest, Attachment, ErrorCode, EventKind, ExportSpec, ExportState, Frontend,
+    Subject,
 };
 use pipevol_protocol::{ExportId, View, VolumeId};
 
@@ -132,11 +133,9 @@ impl Manager {
         let moved_head = record.find_export(View::Head).filter(|_| is_moving && view != View::Head);
         let specs =
             Vec::from_iter(moved_head.map(|head| head.spec.clone()).into_iter().chain([spec]));
-        let moved_snapshots = (record.exports.iter().map(|export| &export.spec))
-            .filter(|other| is_moving && ![View::Head, view].contains(&other.view));
-        (specs.iter().chain(moved_snapshots))
-            .try_for_each(|spec| self.require_free_address(&controller, id, spec))?;
+        specs.iter().try_for_each(|spec| self.require_free_address(&controller, id, spec))?;
         if is_moving {
+            self.detach_conflicting_snapshots(now, id, view, &controller);
             self.move_controller(now, id, controller, "an attach request chose that node");
         }
         self.get_volume_mut(id).export_failure = None;
@@ -145,6 +144,36 @@ impl Manager {
         });
         self.notify_controller(id);
         Ok(())
+    }
+
+    /// For a move to `controller`. A snapshot's export must neither block it, nor compete for the address of
+    /// another volume's export. The caller replaces the export of `attached_view`.
+    fn detach_conflicting_snapshots(
+        &mut self,
+        now: Instant,
+        id: VolumeId,
+        attached_view: View,
+        controller: &str,
+    ) {
+        for ExportRecord { spec, .. } in self.volumes[&id].record.exports.clone() {
+            if ![View::Head, attached_view].contains(&spec.view)
+                && self.require_free_address(controller, id, &spec).is_err()
+            {
+                let message = format!(
+                    "{} is detached, because another export on the machine of node {controller} has its \
+                     address; attach it with another --listen",
+                    spec.name
+                );
+                self.record_event(
+                    now,
+                    EventKind::ControllerMoved,
+                    Some(id),
+                    Some(controller),
+                    message,
+                );
+                self.detach_view(id, spec.view);
+            }
+        }
     }
 
     pub(super) fn get_attach_outcome(

@@ -13,7 +13,8 @@ impl Node {
     /// Whether another volume would take the file descriptors that the clients of its volumes need.
     fn is_at_link_limit(&self) -> bool {
         let limit = self.session.as_ref().and_then(|session| session.store_limit);
-        limit.is_some_and(|limit| self.linked_store_count >= limit.max_store_count)
+        self.record.role == NodeRole::Controller
+            && limit.is_some_and(|limit| self.linked_store_count >= limit.max_store_count)
     }
 }
 
@@ -51,13 +52,17 @@ impl Manager {
     ) -> Result<String, ApiError> {
         let Some(name) = &request.node else {
             let current = &self.nodes[&record.controller];
-            if current.record.is_removed() {
-                return self.placement.choose_controller();
-            }
             let should_move = match record.exports.is_empty() {
                 true => !current.accepts_volumes(),
                 false => request.force && !current.is_up(),
             };
+            // Its error names the limit. Otherwise the request would wait for a node that is down.
+            let is_limited = |node: &Node| node.accepts_volumes() && node.is_at_link_limit();
+            if current.record.is_removed()
+                || (should_move && !current.is_up() && self.nodes.values().any(is_limited))
+            {
+                return self.placement.choose_controller();
+            }
             let alternative =
                 should_move.then(|| self.placement.choose_controller().ok()).flatten();
             return Ok(alternative.unwrap_or_else(|| record.controller.clone()));

@@ -2,6 +2,7 @@
 
 mod agent;
 mod capacity;
+mod controller_moves;
 mod copies;
 mod daemon;
 mod deletion_orders;
