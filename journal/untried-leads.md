@@ -18,7 +18,6 @@ Models that tested the product had no time for these. They come from reading unl
 - Seen once: an unrecorded volume that was never attached left the recovery plan after a restart of every node. Three later runs, also with a
   clone and a reboot, did not repeat it.
 - Seen once: after an upgrade from 0.4.0, a reboot, three killed starts and a restore, an idle export failed.
-- A backup during a pending clone may lead a recovery to delete the finished clone.
 - Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
 - A salvage exempts its controller by name, which a replaced host shares.
 - A removal of a down node's disk ends if the node returns without it, so a later mount brings it back.

@@ -267,3 +267,22 @@ fn controller_node_that_returns_with_a_long_deleted_volume_starts_no_recovery() 
     assert_eq!(fleet.manager.count_recovering_volumes(), 0);
     assert!(fleet.nodes["c0"].assignments.recovering_volumes.is_empty());
 }
+
+#[test]
+fn recovery_deletes_no_unreadable_store_of_a_clone_that_was_unfinished_at_the_backup() {
+    let mut fleet = create_fleet(1);
+    fleet.change_snapshot("db", "s", SnapshotAction::Create).unwrap();
+    let id = VolumeId(fleet.allocate_id().into());
+    let action = SnapshotAction::Clone { id, name: "clone".into() };
+    let (volume, snapshot) = ("db".into(), "s".into());
+    fleet.submit_operation(Operation::Snapshot { volume, snapshot, action }).unwrap();
+    let backup = fleet.records.clone();
+    fleet.run_seconds(3);
+    fleet.stop_node("c0");
+    fleet.record_copies.retain(|(_, volume), _| *volume != id);
+    fleet.start_node("c0");
+    fleet.records = prepare_restored_records(backup).unwrap();
+    fleet.restart_manager();
+    assert_eq!(fleet.recover_metadata()[0].loss, None);
+    assert_eq!(fleet.manager.get_node("r0").unwrap().disks[0].orphans, [id]);
+}

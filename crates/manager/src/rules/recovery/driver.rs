@@ -300,8 +300,11 @@ impl Manager {
             return;
         };
         for clone in record.iter_pending_clones() {
-            if successor
-                .is_none_or(|successor| successor.iter_pending_clones().all(|other| other != clone))
+            // One without a record may have been in use since, so its stores get no tombstone.
+            if self.volumes.contains_key(&clone)
+                && successor.is_none_or(|successor| {
+                    successor.iter_pending_clones().all(|other| other != clone)
+                })
             {
                 self.complete_clone(now, id, clone, record.membership.get_served_stamp().epoch);
             }
