@@ -32,7 +32,8 @@ The first fix left a copy that won if it registered first, while the original wa
 recovered the volume from the copy.
 
 **What this fix got wrong.** Simulator seed 144750959897 showed that a salvage ignored such a disk, and that the simulated operator never added it. The
-salvage is now refused (`salvage_is_refused_while_a_disk_without_a_record_has_the_volume`), and that operator runs `disk add`.
+salvage is now refused (`salvage_is_refused_while_a_disk_without_a_record_has_the_volume`), and that operator runs `disk add`. So does the promise check, if
+a node has started without its disk. From then on the disk may have moved elsewhere, and its return looks like that of an old copy.
 
 **Cost.** If the metadata lacks a disk, and the disk has moved, or its node has run without it, has a new credential or last ran release 0.1.0, it needs `disk add`.
 While metadata without volumes meets such a disk, backups and new volumes are refused. `owner` in `duplicate_disks` can be `null`.

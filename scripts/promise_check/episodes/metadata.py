@@ -2,7 +2,7 @@
 
 import time
 
-from harness import HarnessError, report_progress
+from harness import HarnessError, report_progress, wait_until
 
 from ..episode import register_episode
 from ..history import Kind, Outcome
@@ -45,6 +45,19 @@ def recover_with_all_nodes(cluster, volume):
     cluster.start_nodes()
     cluster.run_command("metadata", "recover", "--dry-run")
     volume.wait_for_recovery(lambda: recover_without_loss(cluster), "is recovered without a loss")
+
+
+def add_unknown_disks(cluster, node):
+    """A disk that its node has run without, and that the metadata lacks, needs `disk add`."""
+    cluster.start_nodes()
+
+    def show_node():
+        status = cluster.run_json_command("node", "show", node)
+        return status if status["state"] != "down" else None
+
+    for disk in wait_until(show_node, f"{node} is up")["duplicate_disks"]:
+        require_condition(disk["owner"] is None, Promise.METADATA, f"{disk} is no copy")
+        report_progress(cluster.run_logged_command("disk", "add", node, disk["path"]))
 
 
 def check_catalog(cluster, volumes):
@@ -102,7 +115,8 @@ def hide_current_replica(context, save_metadata, needs_evidence=False):
             cluster.halt_hosts(*context.draw_subset([survivor, *stale_nodes]))
             cluster.replace_metadata(metadata)
             current_image = cluster.capture_disks(survivor)
-            if context.draw_boolean(0.3):
+            runs_without_disk = context.draw_boolean(0.3)
+            if runs_without_disk:
                 # As if its disk were not mounted.
                 cluster.wipe_disks(survivor)
                 cluster.start_nodes(survivor)
@@ -110,6 +124,8 @@ def hide_current_replica(context, save_metadata, needs_evidence=False):
             cluster.start_nodes(*cluster.managers)
             require_outage(cluster, volume)
             cluster.restore_disks(current_image)
+            if runs_without_disk:
+                add_unknown_disks(cluster, survivor)
             recover_with_all_nodes(cluster, volume)
     actual_bytes = volume.get_status()["size_bytes"]
     message = f"size_bytes is {actual_bytes}, expected {size_bytes}"
