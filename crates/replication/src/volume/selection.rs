@@ -39,6 +39,7 @@ pub(super) enum SelectionError {
 struct Candidate {
     disk: DiskId,
     is_member: bool,
+    is_awaited: bool,
     store: OpenedSummary,
 }
 
@@ -50,7 +51,8 @@ impl Candidate {
 
     /// Whether no acknowledged write is lost if `best` is left out. An unproven store may be an old image.
     fn can_replace(&self, best: &Self) -> bool {
-        self.store.rank == best.store.rank || self.get_assurance() == (true, true)
+        self.store.rank == best.store.rank
+            || (!self.store.lacks_released_writes && is_proven_member(&self.store, self.is_awaited))
     }
 }
 
@@ -58,9 +60,11 @@ fn iter_candidates(
     replicas: &[ObservedReplica],
     shard_index: usize,
 ) -> impl Iterator<Item = Candidate> + Clone {
-    replicas.iter().filter_map(move |&ObservedReplica { disk, is_member, ref stores, .. }| {
-        Some(Candidate { disk, is_member, store: stores.as_ref()?[shard_index]? })
-    })
+    replicas.iter().filter_map(
+        move |&ObservedReplica { disk, is_member, is_awaited, ref stores, .. }| {
+            Some(Candidate { disk, is_member, is_awaited, store: stores.as_ref()?[shard_index]? })
+        },
+    )
 }
 
 /// Whether nothing shows that `store` lacks a flushed write.
@@ -68,6 +72,12 @@ pub(super) fn is_current(store: &OpenedSummary, watermark: Option<&Position>) ->
     !store.lacks_durable_writes
         && store.continuity != Continuity::RolledBack
         && watermark.is_none_or(|watermark| store.rank >= *watermark)
+}
+
+/// Whether the continuity of a member's `store` shows that a store with a higher rank has only unacknowledged
+/// writes. An awaited member may have been evicted by a commit that the recovered record lacks.
+pub(super) fn is_proven_member(store: &OpenedSummary, is_awaited: bool) -> bool {
+    store.continuity >= Continuity::ProcessCrash && !is_awaited
 }
 
 /// No write is acknowledged before the first takeover commits its watermarks.
@@ -156,7 +166,12 @@ pub(super) fn select_healthy_set(
     }
     let is_protected =
         replicas.iter().any(|replica| replica.is_protected && selected.contains(&replica.disk));
+    // After a recovery, an adopted replica may have replaced the members.
+    let has_awaited_adoption = replicas.iter().any(|replica| {
+        replica.is_awaited && !replica.is_member && selected.contains(&replica.disk)
+    });
     if is_protected
+        && !has_awaited_adoption
         && selected.len() > 1
         && let Some(disk) = find_sufficient_member(replicas, watermarks, shard_count, has_served)
     {
@@ -196,7 +211,7 @@ pub(super) fn has_acknowledged_writes(
     has_served: bool,
 ) -> bool {
     watermarks.iter().enumerate().all(|(index, watermark)| {
-        iter_candidates(replicas, index).any(|Candidate { disk, is_member, store }| {
+        iter_candidates(replicas, index).any(|Candidate { disk, is_member, store, .. }| {
             let is_proven = match has_served {
                 true => store.has_acknowledged_writes,
                 false => is_member && store.continuity >= Continuity::ProcessCrash,
@@ -231,7 +246,7 @@ pub(super) fn reaches_ranks(
     ranks: &[Position],
 ) -> bool {
     ranks.iter().enumerate().all(|(index, rank)| {
-        iter_candidates(replicas, index).any(|Candidate { disk, is_member, store }| {
+        iter_candidates(replicas, index).any(|Candidate { disk, is_member, store, .. }| {
             is_member && selected.contains(&disk) && is_current(&store, Some(rank))
         })
     })
@@ -268,4 +283,50 @@ pub(super) fn select_salvage_set(
         );
     }
     Some(selected)
+}
+
+#[cfg(test)]
+mod tests {
+    use pipevol_protocol::Sequence;
+
+    use super::*;
+
+    fn build_awaited_replica(disk: DiskId, sequence: u64) -> ObservedReplica {
+        let store = OpenedSummary {
+            rank: Position { epoch: Epoch(1), sequence: Sequence(sequence) },
+            known_stamps: Default::default(),
+            is_complete: true,
+            is_full: false,
+            used_bytes: 0,
+            lacks_durable_writes: false,
+            lacks_released_writes: false,
+            has_acknowledged_writes: false,
+            lost_write_count: 0,
+            unshared_write_count: 0,
+            continuity: Continuity::Uninterrupted,
+        };
+        ObservedReplica {
+            disk,
+            is_member: false,
+            was_removed_late: false,
+            is_awaited: true,
+            is_blocked: false,
+            is_protected: false,
+            stores: Some(vec![Some(store)]),
+        }
+    }
+
+    #[test]
+    fn protected_member_does_not_displace_a_newer_replica_after_a_recovery() {
+        let member = ObservedReplica {
+            is_member: true,
+            is_blocked: true,
+            is_protected: true,
+            ..build_awaited_replica(DiskId(1), 1)
+        };
+        let replicas = [member, build_awaited_replica(DiskId(2), 2)];
+        let watermarks = [Position { epoch: Epoch(1), sequence: Sequence(0) }];
+        let selected = select_healthy_set(&replicas, &watermarks, 1, false).unwrap();
+        assert!(selected.contains(&DiskId(2)), "{selected:?}");
+    }
 }

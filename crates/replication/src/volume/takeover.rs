@@ -9,15 +9,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    CatalogChange, Checksum, Continuity, DiskId, Fence, Intent, IntentAction, MAX_HISTORY_LENGTH,
-    Membership, Position, ShardIndex, UnreachedMember, VolumeEventKind,
+    CatalogChange, Checksum, DiskId, Fence, Intent, IntentAction, MAX_HISTORY_LENGTH, Membership,
+    Position, ShardIndex, UnreachedMember, VolumeEventKind,
 };
 
 use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
 use super::selection::{
     ObservedReplica, SelectionError, has_acknowledged_writes, has_writes_after, is_current,
-    is_unwritten, list_proven_ranks, reaches_ranks, select_healthy_set, select_salvage_set,
+    is_proven_member, is_unwritten, list_proven_ranks, reaches_ranks, select_healthy_set,
+    select_salvage_set,
 };
 use crate::exchange::{Command, Failure, ReconcilePlan, ShardStatus};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
@@ -557,13 +558,13 @@ impl Takeover {
             context.committer.membership.healthy_set.iter().filter(|disk| !excluded.contains(disk));
         let mut stores =
             others.filter_map(|disk| context.get_attempt(*disk)?.stores[usize::from(shard.0)]);
-        let watermarks = &context.committer.membership.watermarks;
+        let Membership { watermarks, awaited_replicas, .. } = &context.committer.membership;
         // A member of a salvaged healthy set may have missed acknowledged writes.
         !self.is_salvage_pending(context)
             && stores.any(|store| {
                 !store.lacks_released_writes
                     && (self.has_served()
-                        || store.continuity > Continuity::Unproven
+                        || is_proven_member(&store, !awaited_replicas.is_empty())
                         || (is_unwritten(watermarks)
                             && is_current(&store, watermarks.get(usize::from(shard.0)))))
             })
@@ -598,8 +599,9 @@ fn inspect_sources(now: Instant, context: &mut VolumeContext, shard: ShardIndex)
     let watermark = context.committer.membership.watermarks.get(usize::from(shard.0)).copied();
     let results = stores.into_iter().filter_map(|(disk, store)| {
         // An unproven store may be an old image.
+        let is_awaited = context.committer.membership.awaited_replicas.contains(&disk);
         let is_proven =
-            store.continuity >= Continuity::ProcessCrash && is_current(&store, watermark.as_ref());
+            is_proven_member(&store, is_awaited) && is_current(&store, watermark.as_ref());
         (is_proven || Some(store.rank) == best_rank)
             .then(|| context.inspect_store(now, disk, shard))?
     });

@@ -9,6 +9,7 @@ mod erasure;
 mod exhausted_disks;
 mod failed_exports;
 mod fencing;
+mod forgotten_evictions;
 mod full_disks;
 mod intermittent_faults;
 mod kept_replicas;

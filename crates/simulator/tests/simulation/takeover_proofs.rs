@@ -111,7 +111,7 @@ fn export_that_stopped_cleanly_without_a_manager_survives_a_power_loss_and_a_mov
 }
 
 /// The content of each slot in the first shard.
-fn list_slots(simulation: &Simulation, node: NodeId) -> BTreeSet<Vec<u8>> {
+pub fn list_slots(simulation: &Simulation, node: NodeId) -> BTreeSet<Vec<u8>> {
     let (files, mut slots) = (&simulation.cluster.get_disk(node).files, BTreeSet::new());
     for info in
         files.list_files(FIRST_SHARD).iter().filter(|info| info.file.kind == FileKind::Segment)

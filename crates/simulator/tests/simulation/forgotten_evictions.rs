@@ -1,0 +1,66 @@
+//! After a recovery, a member that proves its continuity may have been evicted, and lack flushed writes.
+
+use pipevol_checker::Request;
+use pipevol_protocol::{OperationError, VolumeState};
+
+use crate::old_metadata::{back_up_metadata, recover_metadata};
+use crate::rebuild::damage_block;
+use crate::support::*;
+use crate::takeover_proofs::list_slots;
+
+/// Only replica 1 has the acknowledged FUA write of block 0, which is returned. No node has stored the
+/// eviction of replica 0. Every process is then killed, and the metadata is restored from a backup.
+fn forget_eviction() -> CheckResult<(Simulation, Vec<u8>)> {
+    let config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
+    let volume = VolumeConfig { replica_count: 2, shard_count: 1, ..Default::default() };
+    let mut simulation = start_empty_volume(config, volume)?;
+    write_durable_block(&mut simulation)?;
+    simulation.run_for(60 * SECOND)?;
+    let (backup, old_slots) = (back_up_metadata(&simulation), list_slots(&simulation, REPLICAS[1]));
+    let faults = CommitFaults { assignment_delay: 60 * SECOND, ..Default::default() };
+    simulation.cluster.set_commit_faults(faults);
+    simulation.cluster.pause_node(NodeId::Manager);
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
+    simulation.run_for(10 * SECOND)?;
+    simulation.cluster.cut_one_way(CONTROLLER, REPLICAS[1]);
+    simulation.cluster.start_node(NodeId::Manager);
+    simulation.wait_for_replies()?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), [REPLICAS[1]]);
+    simulation.kill_all_nodes()?;
+    simulation.cluster.discard_held_traffic();
+    simulation.cluster.restore_metadata(backup)?;
+    // The first new slot can be a hole.
+    let block = (&list_slots(&simulation, REPLICAS[1]) - &old_slots).pop_last().unwrap();
+    Ok((simulation, block))
+}
+
+#[test]
+fn takeover_after_a_recovery_waits_for_the_newest_member_while_it_stalls() -> CheckResult {
+    let (mut simulation, expected) = forget_eviction()?;
+    simulation.cluster.remove_all_faults();
+    let faults = NetworkFaults { store_request_delay: 20 * SECOND, ..Default::default() };
+    simulation.cluster.set_network_faults(REPLICAS[1], faults);
+    simulation.run_for(10 * SECOND)?;
+    recover_metadata(&mut simulation, false)?;
+    simulation.run_for(30 * SECOND)?;
+    let state = simulation.get_state();
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(30 * SECOND)?;
+    assert!(simulation.read_block(0)? == expected);
+    assert_eq!(state, Some(VolumeState::Unavailable));
+    simulation.check_recovery()
+}
+
+#[test]
+fn takeover_after_a_recovery_serves_no_older_version_of_an_unreadable_block() -> CheckResult {
+    let (mut simulation, block) = forget_eviction()?;
+    damage_block(&mut simulation, REPLICAS[1], &block);
+    simulation.cluster.remove_all_faults();
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.run_for(10 * SECOND)?;
+    recover_metadata(&mut simulation, false)?;
+    simulation.run_for(60 * SECOND)?;
+    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+    Ok(())
+}
