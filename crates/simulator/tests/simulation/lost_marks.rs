@@ -2,7 +2,7 @@
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::VolumeAction;
-use pipevol_protocol::{OperationError, VolumeState};
+use pipevol_protocol::{OperationError, Output, VolumeState};
 use pipevol_store::disk::FileKind;
 
 use crate::erasure::{build_acceptance, get_retention, start_volume};
@@ -118,4 +118,36 @@ fn rebuild_does_not_retry_a_block_whose_loss_is_accepted() -> CheckResult {
     simulation.run_for(60 * SECOND)?;
     simulation.execute_command(build_acceptance(1))?;
     simulation.wait_for_members(&REPLICAS[..2])
+}
+
+/// A store marks a repaired snapshot version as lost, without a checksum, when it loses the index below it.
+/// The stale replica has every change of that range, so the mark is all that its rebuild would copy.
+#[test]
+fn rebuild_keeps_a_version_that_its_source_has_marked_as_lost_without_a_checksum() -> CheckResult {
+    let mut simulation = start_volume(3, 3)?;
+    let expected = write_durable_block(&mut simulation)?;
+    let view = create_attached_snapshot(&mut simulation, "old")?;
+    simulation.run_for(60 * SECOND)?;
+    simulation.cluster.kill_node(REPLICAS[2])?;
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    damage_block(&mut simulation, REPLICAS[0], &expected);
+    simulation.execute_command(AdminRequest::Verify(VOLUME))?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.wait_for_members(&REPLICAS[..1])?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    truncate_files(&mut simulation, FileKind::Index);
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.run_for(60 * SECOND)?;
+    // The rebuild must now compare the versions of this block.
+    simulation.execute_request(build_write(0))?.unwrap();
+    simulation.cluster.start_node(REPLICAS[2]);
+    simulation.run_for(60 * SECOND)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.run_for(5 * SECOND)?;
+    if simulation.cluster.list_member_nodes(VOLUME) == REPLICAS[..1] {
+        simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
+    }
+    let results = simulation.execute_requests(VOLUME, view, &[build_read(0)])?;
+    assert!(matches!(&results[..], [Ok(Output::Data(buffers))] if buffers.concat() == expected));
+    Ok(())
 }
