@@ -539,8 +539,6 @@ had failed. It passes on that commit with only that fix.
 | 3a907e3 | 944000000 | 200,000 | 1 |
 | 2750570 | 945000000 | 200,000 | 1 |
 
-**Seed 945047461 still fails.** After five rollbacks of every disk and a salvage, the only source of a block lacks its segment file, so it reads `EIO` and the other members mark it as lost.
-The block's checksum is that of 4,096 zeros. The inspector reads it as intact, presumably because its own open of the store creates the segment again, as in seed 549489354225.
-The checker needs to exclude that case.
+Seed 945047461 was [a bug of the identity checker](bug-checker-reappearing-zeros.md).
 
 `trust-failed-journal-write` was first caught at seed 4043 on b81f174, and by none of 5,000 on 2750570. It needs a scripted test.

@@ -11,16 +11,18 @@ only add lines were read where their author had pointed them out. The verdicts c
 | 21bcb19 replaced `member_whose_store_does_not_open_is_given_up_only_for_two_others` | The old test required the bug. The new one had dropped the final recovery check, which is back for the member that opens again. |
 | dca084b made `a_failed_data_read_affects_only_its_blocks` read one block | The failed read of two blocks is back, and must now return both. |
 
-## Weaker, and left so
+## Weaker, and tightened later
 
-| Change | Verdict |
-|---|---|
-| a005d29 starts the controller before three lossy recoveries | The product now refuses the old order. The assertions are unchanged, but the simulator test no longer has a controller that first appears after the recovery. Nothing in it asserts which recovery path fails the export. |
-| 8187e23 lets a recovery plan that names a loss explain one revocation | It follows the product's new rule, and needs a new epoch. The allowance does not expire, so one that a detached volume left unused can excuse one later revocation. |
-| 21bcb19 replaced `proven_member_that_opens_during_the_commit_of_a_possible_loss_keeps_the_export` | It now asserts that no possible loss is committed. It no longer reaches a member that opens during such a commit. |
-| 7e535e2 accepts a possible loss despite a proven member while a recovery awaits replicas | The old rule required the bug, as its new scenario shows. The exception can hide a needless failure of an export, but no loss. It also delays the assignments in `adopted_replica_does_not_refute_a_possible_loss`, which still asserts the adoption. |
-| f6b4473 lets members differ in the current epoch's entry of their lineage | That entry is new, and members record it at different times. The identity checker does not check its value. |
-| 40514bd lets `assert_converged` accept a verification that fails only for an unread member | It still waits for the full replica count, and now asserts that no block differs or is lost. It had stopped requiring exit code 0 of the last run, which a later commit restored. |
+Another model made these as strict as before. Each last column is a run.
+
+| Change | What was lost | Now | Fails when |
+|---|---|---|---|
+| a005d29 starts the controller before three lossy recoveries | Nothing asserted which path fails the export | The controller node reports and is paused. The manager must refuse an attach for the failed export before that node returns. | The recovery does not fail exports |
+| 8187e23 lets a plan that names a loss explain one revocation | An unused allowance could excuse a later one | It ends with the volume's next epoch, and covers only the recovery's commit | A checker test revokes in a controller's epoch, or in a later recovery |
+| 21bcb19 replaced `proven_member_that_opens_during_the_commit_of_a_possible_loss_keeps_the_export` | No test had a member that opens during that commit | The test is back, with an unmounted disk in place of the disk error, for which a takeover now waits | The takeover never withdraws a possible loss |
+| 7e535e2 accepts a possible loss while a recovery awaits replicas | It could hide a needless failure of an export | It needs an unproven member. `adopted_replica_does_not_refute_a_possible_loss` no longer delays assignments. | A checker test has three proven members; an adopted replica refutes the loss |
+| f6b4473 lets members differ in the current epoch's entry of their lineage | Its value was unchecked | Each such entry that a controller sends must be durable on every member | The controller records its committed position: 3 of 7 seeds |
+| 40514bd lets `assert_converged` accept a verification that fails only for an unread member | It had stopped requiring exit code 0 of the last run | 3be6f1c restored that | Not run |
 
 ## As strict, or stricter
 
@@ -44,3 +46,28 @@ only add lines were read where their author had pointed them out. The verdicts c
 Another model that did not write 8ed28fd read its diff, and did not run the episodes. `replace_failed_disk` keeps its requirement of a
 replacement, but no longer covers a fault that a restart ends. The export probe is stricter for a failed export, which must refuse one more
 read, and accepts one more block as proof of a serving one.
+
+## Changes after a050da4
+
+A model that did not write them read these. The verdicts come from reading, unless they name a run.
+
+| Change | Verdict |
+|---|---|
+| `a_read_error_loses_a_page_only_if_it_persists_on_a_working_disk` keeps the page failing after the power loss, and a scenario expects another log message | As strict. The old test required the loss of a page that could be read again, which was the bug. |
+| Tests count four marker files | As strict. The counts of writes and bytes are still exact. |
+| 055cc31 forgets the continuity proofs of a wiped disk | As strict as is right. A controller drops a proof with its link. It also applies to a restored image, and to no other disk. |
+| The `standby_replaces_*` tests wait for the new leader after the write | Weaker: the wait allowed 90 s, where the write's I/O timeout had allowed 30. They now assert 30 s from the replica's failure. |
+| Lossy recovery scenarios also start the idle controller node | As strict. The product refuses the old order, and no assertion changed. |
+| A resize must fail while the export cache is outdated | Stricter. Its success was the bug, and the final size is still checked. |
+| ce95910 lets the simulated operator release a replica from before a salvage | Weaker: it trusted the product's word that there had been a salvage. It now also needs the checker's own record of an accepted loss. |
+| f38778f does that in a test of real processes, and in the promise check | The test is stricter, as it requires that the replica is kept. The promise check still trusts the volume's reason, so it would miss a false one. Its history check is unchanged. |
+| fd45c3c raises `eviction_count` in two manager tests | As strict. Without it the commits are retirements. |
+| 0d49109 accepts a timeout or `ENOSPC` only near its fault | Stricter. [Two of its causes were too wide](bug-simulator-accepts-any-timeout.md), and a checker test fails with either. |
+
+## Allowances that answered failing seeds
+
+- A torn flush no longer counts as an old image. 3d036ff removed that allowance together with [its bug](bug-unmarked-flush.md).
+- On full disks, the operator frees space after a write got `ENOSPC` in a slot, or in both copies of a log, that a fault had deleted or truncated.
+  That is the limit which [the runbook](../docs/runbook.md#full-disk) states: the acknowledged write is only in the staging ring, and the disk has no byte left
+  for it. The allowance also covered volumes whose other members should have served. It now applies only where a takeover needs that member.
+  `deallocated_space_excuses_a_stall_only_if_the_volume_needs_that_member` has both cases, and its sole copy stalls without the allowance.

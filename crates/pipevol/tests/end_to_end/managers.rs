@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pipevol::block_on;
 use pipevol::cluster::{PortReservation, reserve_ports};
@@ -186,9 +186,11 @@ fn check_replacement_of_unreachable_leader(is_cut: impl Fn(&str) -> bool) {
         }
     }
     cluster.kill_node("replica-1").unwrap();
+    let killed_at = Instant::now();
     write_pattern(&volume.uri, DATA, Pattern(1));
-    // A forwarded commit can precede the replacement.
+    // A forwarded commit can precede the replacement, which must still come within the I/O timeout.
     wait_until(|| block_on(cluster.client.get_status()).unwrap().leader, |name| *name != leader);
+    assert!(killed_at.elapsed() < Duration::from_secs(30), "{:?}", killed_at.elapsed());
 }
 
 #[test]

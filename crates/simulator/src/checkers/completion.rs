@@ -13,8 +13,13 @@ use crate::cluster::Cluster;
 const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
 /// A partial write shares the read of its block with earlier ones, which may be this old.
 const SHARED_READ_AGE: Duration = Duration::from_secs(10);
-/// A volume that serves has recovered this long after the last fault and the last change of its members.
+/// A volume that serves has recovered this long after the last fault, the last change of its members, and
+/// recovery mode, which refuses commits.
 const SETTLING_DURATION: Duration = Duration::from_secs(3);
+/// With slow disks and small shard limits, a request can wait this long behind others.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// Those others then succeed at least this often.
+const MAX_QUEUE_REPLY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// `deadline` is absent if `id` is not outstanding. A paused process answers when it resumes.
 pub(crate) fn check_reply_time(
@@ -52,17 +57,25 @@ pub(crate) fn explain_stall(cluster: &Cluster, violation: Violation) -> Violatio
 fn may_time_out(checkers: &Checkers, invocation: &Invocation) -> bool {
     let Checkers { now, faults_end_at, observations, losses, metadata, .. } = checkers;
     let volume = invocation.volume;
-    let Some((committed_at, membership)) = observations.list_commits(volume).last() else {
-        return true;
-    };
+    let commits = observations.list_commits(volume);
+    let Some((_, membership)) = commits.last() else { return true };
+    // A volume with one member commits its watermarks every second.
+    let unchanged = commits.iter().rev().take_while(|(_, commit)| {
+        (commit.epoch, &commit.healthy_set) == (membership.epoch, &membership.healthy_set)
+            && is_serving(commit)
+    });
+    let changed_at = unchanged.last().map_or(*now, |(time, _)| *time);
     let durable_count = losses.list_durable_members(observations, volume).len();
     let min_count = usize::from(observations.get_min_replica_count(volume));
-    now.saturating_sub(*faults_end_at.max(committed_at)) < SETTLING_DURATION
-        || !is_serving(membership)
+    let is_queued = *now - invocation.invoked_at < MAX_QUEUE_DELAY
+        && checkers
+            .success_times
+            .get(&volume)
+            .is_some_and(|time| *now - *time < MAX_QUEUE_REPLY_INTERVAL);
+    now.saturating_sub(changed_at.max(*faults_end_at).max(metadata.recovering_at)) < SETTLING_DURATION
+        || is_queued
         || membership.owner != invocation.owner
         || durable_count < min_count
-        // Recovery mode refuses commits until an operator ends it.
-        || metadata.was_replaced
         // A read of such a block is retried, also for a partial write, and later requests can wait for that.
         || losses.get_allowances(volume).unreadable_blocks
 }

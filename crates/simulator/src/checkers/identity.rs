@@ -4,13 +4,14 @@
 //! mutations that only some members hold yet.
 
 use pipevol_protocol::{
-    BlockIndex, BlockRun, Content, DiskId, Refusal, Response, ShardKey, ShardState, StoreError,
-    StoreReply, StoreResponse, VerifyReport, View, VolumeId,
+    BLOCK_SIZE, BlockIndex, BlockRun, Checksum, Content, DiskId, Refusal, Request, Response,
+    ShardKey, ShardState, StoreError, StoreReply, StoreRequest, StoreResponse, VerifyReport, View,
+    VolumeId,
 };
 
 use super::inspector::{Inspector, Interruption, ViewContents};
 use super::loss_model::Loss;
-use super::observations::{Effect, LinkKey};
+use super::observations::{Effect, LinkKey, Observations};
 use super::unreadable::iter_blocks;
 use super::{CheckResult, CheckerKind, Checkers};
 use crate::environment::Time;
@@ -67,7 +68,16 @@ pub(crate) fn check_members(
                 let awaits_repair = |store: &StoreContents| {
                     lacks_copy(store) && losses.may_have_damaged_block(store.disk, key, *block)
                 };
-                if comparison != Comparison::AllDisks && pair.iter().any(awaits_repair) {
+                // A write that creates or extends the segment makes such a block readable, as a hole.
+                let has_unwritten_zeros = |store: &StoreContents| {
+                    let zeros = (*block, Checksum::compute(&[0; BLOCK_SIZE]));
+                    losses.iter_unwritten_blocks(store.disk, key).any(|other| other == zeros)
+                };
+                let has_reappeared =
+                    pair.iter().any(lacks_copy) && stores.iter().any(has_unwritten_zeros);
+                if comparison != Comparison::AllDisks
+                    && (pair.iter().any(awaits_repair) || has_reappeared)
+                {
                     return true;
                 }
                 losses.get_allowances(volume).unreadable_blocks
@@ -134,6 +144,28 @@ pub(super) fn check_reported_damage(
     report_violation(format!("an undamaged disk reported damage on {link:?}: {response:?}"))
 }
 
+/// Members differ in the entry of their lineage for the current epoch. Each value must be durable on all of them.
+pub(super) fn check_flush_record(
+    observations: &Observations,
+    link: LinkKey,
+    request: &Request,
+) -> CheckResult {
+    let Request::Store(StoreRequest::SetLineage(lineage)) = request else { return Ok(()) };
+    let ends = lineage.epoch_ends.iter().filter(|_| lineage.rebuild.is_none());
+    let mut current_ends = ends.skip_while(|end| end.epoch != link.epoch);
+    let Some(flushed) = current_ends.next() else { return Ok(()) };
+    let membership =
+        observations.get_membership(link.key.volume).filter(|latest| latest.epoch == link.epoch);
+    let mut disks =
+        membership.into_iter().flat_map(|latest| &latest.healthy_set).chain([&link.disk]);
+    if current_ends.next().is_none()
+        && disks.all(|disk| observations.get_progress(*disk, link.key).durable >= *flushed)
+    {
+        return Ok(());
+    }
+    report_violation(format!("{lineage:?} on {link:?} does not end with a flushed position"))
+}
+
 fn report_violation(message: String) -> CheckResult {
     CheckerKind::Identity.report_violation(message)
 }
@@ -165,11 +197,16 @@ fn find_difference(
         return None;
     }
     // The entry of the current epoch is a flushed position, which members record at different times.
-    let [first_ends, second_ends] = [&first.state, &second.state].map(|state| {
-        Vec::from_iter(
-            state.lineage.epoch_ends.iter().filter(|end| end.epoch != state.position.epoch),
-        )
-    });
+    // [`check_flush_record`] has checked its value.
+    let [first_ends, second_ends] =
+        [&first.state, &second.state].map(|state| match state.lineage.epoch_ends.split_last() {
+            Some((last, others))
+                if last.epoch == state.position.epoch && *last <= state.position =>
+            {
+                others
+            }
+            _ => &state.lineage.epoch_ends,
+        });
     if (is_quiet && positions[0] != positions[1])
         || positions[0].epoch != positions[1].epoch
         || first.state.catalog != second.state.catalog

@@ -11,6 +11,8 @@ use crate::environment::Time;
 #[derive(Default)]
 pub(crate) struct MetadataChecker {
     pub was_replaced: bool,
+    /// When the manager last had a volume in recovery mode.
+    pub recovering_at: Time,
     pub may_be_unmarked: bool,
     /// The faults have ended, so an accepted loss excuses only what a fault has destroyed.
     pub has_every_report: bool,

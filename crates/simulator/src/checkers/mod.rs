@@ -111,6 +111,8 @@ pub(crate) struct Checkers {
     operation_times: OperationTimes,
     revocation: RevocationChecker,
     staleness: StalenessChecker,
+    /// When a request of each volume last succeeded.
+    success_times: BTreeMap<VolumeId, Time>,
     deletion_times: BTreeMap<(VolumeId, SnapshotId), Time>,
     inspections: Vec<Inspection>,
     inspection_probability: f64,
@@ -133,6 +135,7 @@ impl Checkers {
             operation_times: OperationTimes::default(),
             revocation: RevocationChecker::default(),
             staleness: StalenessChecker::default(),
+            success_times: BTreeMap::new(),
             deletion_times: BTreeMap::new(),
             inspections: Vec::new(),
             inspection_probability,
@@ -182,6 +185,7 @@ impl Checkers {
             self.acknowledgement.forget_operation(invocation.id);
             return completion::check_error(self, invocation, *error);
         }
+        self.success_times.insert(invocation.volume, self.now);
         staleness::check_read_owner(observations, losses, invocation)?;
         if (invocation.request, invocation.view) == (Request::Flush, View::Head) {
             losses.record_flush(invocation);
@@ -230,6 +234,7 @@ impl Checkers {
         if *request == pipevol_protocol::Request::Confirm {
             self.update_allowances(link.key.volume, false);
         }
+        identity::check_flush_record(&self.observations, link, request)?;
         self.staleness.check_request(&self.observations, link, request)
     }
 
@@ -339,9 +344,7 @@ impl Checkers {
         let is_revocation = membership.min_export > previous.min_export
             && earlier_commits.all(|(_, commit)| commit.min_export != membership.min_export);
         let is_salvage = self.revocation.take_pending_salvage(volume, &membership);
-        let is_lossy_recovery = is_revocation
-            && membership.epoch != previous.epoch
-            && self.revocation.lossy_recoveries.remove(&volume);
+        let is_lossy_recovery = self.revocation.take_lossy_recovery(volume, previous, &membership);
         if is_revocation
             && !(has_lost_writes || may_have_lost_writes || is_salvage || is_lossy_recovery)
         {

@@ -267,15 +267,21 @@ pub(crate) fn check_reads_from_full_disks(
         simulation.cluster.start_node(*node);
     }
     simulation.run_for(SALVAGE_DELAY)?;
-    // A store opens only once its acknowledged writes and a new record are in its files, whose space it had allocated.
-    for node in simulation.cluster.list_replica_nodes() {
-        if simulation.cluster.get_disk(node).lacks_deallocated_space {
-            tracing::debug!("operator frees space for a write whose space a fault has deallocated");
-            simulation.cluster.limit_free_space(node, None);
-            simulation.run_for(SALVAGE_DELAY)?;
-        }
-    }
     for volume in simulation.list_volumes() {
+        // A store opens only once its acknowledged writes and a new record are in its files, whose space it had
+        // allocated. A takeover can leave it out beside two restarted members, or one that has kept running.
+        let members = simulation.cluster.list_member_nodes(volume).into_iter();
+        let (blocked, others): (Vec<_>, Vec<_>) =
+            members.partition(|node| simulation.cluster.get_disk(*node).lacks_deallocated_space);
+        if others.len() < 2 && others.iter().all(|node| restarted_nodes.contains(node)) {
+            for node in blocked {
+                tracing::debug!(
+                    "operator frees space for a write whose space a fault has deallocated"
+                );
+                simulation.cluster.limit_free_space(node, None);
+                simulation.run_for(SALVAGE_DELAY)?;
+            }
+        }
         if simulation.read_regions(volume, View::Head)?.contains(&Err(OperationError::TimedOut)) {
             return report_stall(simulation, "reads from full disks");
         }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_protocol::{
     Continuity, DiskId, Epoch, ExportId, Membership, OpenedShard, OperationError, OperationResult,
-    ShardKey, View, VolumeId,
+    OwnerId, ShardKey, View, VolumeId,
 };
 
 use super::observations::{LinkKey, Observations, get_complete_position, is_serving};
@@ -23,7 +23,7 @@ pub(super) struct RevocationChecker {
     /// The stores for which at least one open did.
     once_proven_stores: BTreeSet<(DiskId, ShardKey, Epoch)>,
     salvages: BTreeMap<VolumeId, AssignedSalvages>,
-    /// The volumes for which an accepted recovery plan has named a loss. Each explains one revocation.
+    /// The volumes for which an accepted recovery plan has named a loss, until their next epoch.
     pub lossy_recoveries: BTreeSet<VolumeId>,
 }
 
@@ -73,6 +73,19 @@ impl RevocationChecker {
         std::mem::replace(&mut salvages.max_count_since_commit, count) > membership.salvage_count
     }
 
+    /// Call once for each commit. Returns whether it is the first to show a recovery that names a loss.
+    pub fn take_lossy_recovery(
+        &mut self,
+        volume: VolumeId,
+        previous: &Membership,
+        membership: &Membership,
+    ) -> bool {
+        // The recovery's own commit, which has no owner, may be observed only in the history of the next one.
+        let is_recovery = membership.owner == OwnerId::default()
+            || membership.history.last().is_some_and(|end| end.epoch != previous.epoch);
+        membership.epoch != previous.epoch && self.lossy_recoveries.remove(&volume) && is_recovery
+    }
+
     pub fn record_opened(
         &mut self,
         observations: &Observations,
@@ -113,12 +126,15 @@ impl RevocationChecker {
         let has_unjustified_flag = match (previous.may_lack_writes, membership.may_lack_writes) {
             (false, true) => membership.healthy_set.iter().all(is_proven),
             // One proven member suffices, but only the last commit shows whether the takeover could use it.
-            // After a recovery that awaits replicas, that member may have been evicted.
-            (true, false) if is_serving(membership) && previous.awaited_replicas.is_empty() => {
+            // After a recovery that awaits replicas, that member may have been evicted, unless all are proven.
+            (true, false) if is_serving(membership) => {
                 let mut commits = observations.list_commits(volume).iter().rev().skip(1);
                 commits.find(|(_, commit)| !commit.may_lack_writes).is_some_and(|(_, unflagged)| {
                     let is_kept = |disk: &&DiskId| unflagged.healthy_set.contains(disk);
+                    let is_set_known = previous.awaited_replicas.is_empty()
+                        || unflagged.healthy_set.iter().all(is_proven);
                     unflagged.epoch == membership.epoch
+                        && is_set_known
                         && membership.healthy_set.iter().filter(is_kept).any(is_proven)
                 })
             }

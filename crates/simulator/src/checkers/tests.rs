@@ -8,8 +8,8 @@ use pipevol_checker::{Checker, OperationId, Request};
 use pipevol_manager::rules::VolumeAction;
 use pipevol_protocol::{
     BLOCK_SIZE, BlockData, BlockRun, Checksum, Continuity, DiskId, LostRange, OpenedShard,
-    Operation, OperationError, Output, Position, Response, ScanEntry, Sequence, ShardIndex,
-    ShardKey, ShardState, StoreReply, StoreResponse, Tag, View, VolumeId,
+    Operation, OperationError, Output, OwnerId, Position, Response, ScanEntry, Sequence,
+    ShardIndex, ShardKey, ShardState, StoreReply, StoreResponse, Tag, View, VolumeId,
 };
 use pipevol_store::StoreTuning;
 use pipevol_store::disk::{FileId, FileKind};
@@ -19,7 +19,7 @@ use super::completion::check_error;
 use super::erasure::{LostMark, check_departure, check_lost_mark};
 use super::identity::check_reported_damage;
 use super::loss_model::Loss;
-use super::progress::forget_lost_objects;
+use super::progress::{check_reads_from_full_disks, forget_lost_objects};
 use super::{CheckResult, CheckerKind, DiskFault, InspectedHost, Inspector, Invocation, LinkKey};
 use crate::{
     AdminRequest, ClusterConfig, Damage, DiskImage, NodeId, Simulation, VolumeConfig,
@@ -400,5 +400,133 @@ fn full_disk_excuses_no_space_only_until_its_space_is_free_again() -> CheckResul
     simulation.cluster.limit_free_space(REPLICAS[0], None);
     simulation.run_for(20 * SECOND)?;
     assert!(!is_error_explained(&mut simulation, OperationError::NoSpace));
+    Ok(())
+}
+
+#[test]
+fn lossy_plan_excuses_only_a_revocation_in_the_commit_of_its_recovery() -> CheckResult {
+    // Each owner begins an epoch, and the last one revokes. A recovery has the owner 0.
+    for (owners, is_excused) in [(&[0][..], true), (&[7], false), (&[0, 0], false)] {
+        let mut simulation = start_volume()?;
+        let mut membership = simulation.cluster.get_membership(VOLUME);
+        let checkers = simulation.cluster.get_checkers();
+        checkers.revocation.lossy_recoveries.insert(VOLUME);
+        for owner in owners {
+            checkers.observe_membership(VOLUME, membership.clone())?;
+            membership.begin_epoch(membership.epoch.successor(0), OwnerId(*owner));
+        }
+        membership.min_export = membership.min_export.successor();
+        assert_eq!(checkers.observe_membership(VOLUME, membership).is_ok(), is_excused);
+    }
+    Ok(())
+}
+
+#[test]
+fn awaited_replicas_excuse_a_possible_loss_only_if_some_member_is_unproven() -> CheckResult {
+    for (proven_count, expected) in [(2, None), (3, Some(CheckerKind::Revocation))] {
+        let mut simulation = start_volume()?;
+        let mut membership = simulation.cluster.get_membership(VOLUME);
+        membership.begin_epoch(membership.epoch.successor(0), OwnerId(7));
+        membership.awaited_replicas = membership.healthy_set.clone();
+        let checkers = simulation.cluster.get_checkers();
+        checkers.observe_membership(VOLUME, membership.clone())?;
+        membership.may_lack_writes = true;
+        checkers.observe_membership(VOLUME, membership.clone())?;
+        for &disk in &membership.healthy_set[..proven_count] {
+            let position = checkers.observations.get_progress(disk, KEY).held;
+            let (state, continuity) =
+                (ShardState { position, ..Default::default() }, Continuity::ProcessCrash);
+            let (space, damage_count, known_stamps) = Default::default();
+            let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
+            let link = LinkKey { disk, key: KEY, epoch: membership.epoch, connection: 0 };
+            checkers.observe_sent_response(link, &Response::Opened(opened.into()));
+        }
+        membership.watermarks[0].epoch = membership.epoch;
+        (membership.may_lack_writes, membership.awaited_replicas) = (false, Vec::new());
+        assert_eq!(get_failed_checker(checkers.observe_membership(VOLUME, membership)), expected);
+    }
+    Ok(())
+}
+
+/// A later write creates the missing segment, whose hole matches the checksum of the block.
+#[test]
+fn unwritten_block_of_zeros_may_reappear_until_the_next_verification() -> CheckResult {
+    let mut simulation = Simulation::start(ClusterConfig::default(), WorkloadConfig::default());
+    simulation.run_for(SECOND)?;
+    let config = VolumeConfig { shard_count: 1, replica_count: 1, ..Default::default() };
+    simulation.create_volume(VOLUME, config)?;
+    let (client, zeros) = (simulation.find_client(VOLUME, View::Head).unwrap(), [0; BLOCK_SIZE]);
+    let write = Operation::Write {
+        offset: 255 * BLOCK_SIZE as u64,
+        data: zeros.to_vec().into(),
+        is_durable: true,
+    };
+    simulation.cluster.submit_unchecked_operation(&client, write);
+    simulation.run_for(60 * SECOND)?;
+    let node = simulation.cluster.list_member_nodes(VOLUME)[0];
+    let mut image = simulation.cluster.save_disk_image(node);
+    image.files.delete_file(KEY, FileId { kind: FileKind::Segment, number: 0 });
+    let checkers = simulation.cluster.get_checkers();
+    checkers.losses.record_unwritten_block(
+        checkers.now,
+        (image.id, KEY),
+        255,
+        Checksum::compute(&zeros),
+    );
+    simulation.cluster.restore_disk(node, image)?;
+    simulation.cluster.start_node(node);
+    let update = UpdateVolumeRequest { replica_count: Some(2), ..Default::default() };
+    simulation.retry_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)))?;
+    simulation.run_for(120 * SECOND)?;
+    assert_eq!(simulation.cluster.get_checkers().unreadable.marked_replicas.len(), 1);
+    simulation.check_recovery()
+}
+
+#[test]
+fn neither_a_watermark_commit_nor_an_ended_recovery_excuses_a_timeout() -> CheckResult {
+    let mut simulation = start_volume()?;
+    let checkers = simulation.cluster.get_checkers();
+    (checkers.faults_end_at, checkers.metadata.was_replaced) = (checkers.now, true);
+    simulation.run_for(5 * SECOND)?;
+    let mut membership = simulation.cluster.get_membership(VOLUME);
+    membership.revision = membership.revision.successor();
+    simulation.cluster.get_checkers().observe_membership(VOLUME, membership)?;
+    assert!(!is_error_explained(&mut simulation, OperationError::TimedOut));
+    Ok(())
+}
+
+/// Replica 0 has an acknowledged write only in its staging ring, and its segment is deleted.
+#[test]
+fn deallocated_space_excuses_a_stall_only_if_the_volume_needs_that_member() -> CheckResult {
+    for replica_count in [1, 3] {
+        let mut simulation = Simulation::start(ClusterConfig::default(), WorkloadConfig::default());
+        simulation.run_for(SECOND)?;
+        simulation.create_volume(
+            VOLUME,
+            VolumeConfig { shard_count: 1, replica_count, ..Default::default() },
+        )?;
+        write_block(&mut simulation)?;
+        let node = simulation.cluster.list_member_nodes(VOLUME)[0];
+        let write = Request::Write { offset: 0, length: BLOCK_SIZE as u64, is_durable: false };
+        simulation.execute_requests(VOLUME, View::Head, &[write])?;
+        simulation.cluster.kill_node(node)?;
+        let segment = FileId { kind: FileKind::Segment, number: 0 };
+        simulation.cluster.damage_file(node, KEY, segment, Damage::Delete);
+        check_reads_from_full_disks(&mut simulation, &[node, CONTROLLER])?;
+        // The checker has freed no space beside two other members.
+        assert_eq!(simulation.cluster.get_disk(node).lacks_deallocated_space, replica_count == 3);
+    }
+    Ok(())
+}
+
+#[test]
+fn queue_excuses_a_short_timeout_only_while_other_requests_succeed() -> CheckResult {
+    let mut simulation = start_volume()?;
+    simulation.cluster.get_checkers().faults_end_at = simulation.cluster.get_time();
+    simulation.run_for(5 * SECOND)?;
+    simulation.execute_requests(VOLUME, View::Head, &[Request::Flush])?;
+    assert!(is_error_explained(&mut simulation, OperationError::TimedOut));
+    simulation.run_for(SECOND / 10)?;
+    assert!(!is_error_explained(&mut simulation, OperationError::TimedOut));
     Ok(())
 }

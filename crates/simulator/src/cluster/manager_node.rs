@@ -86,9 +86,12 @@ impl ManagerNode {
             }
         }
         process.rules.handle_timeout(now);
-        if process.rules.count_recovering_volumes() > 0 && !context.checkers.metadata.was_replaced {
-            return CheckerKind::Staleness
-                .report_violation("current metadata was taken for old".into());
+        if process.rules.count_recovering_volumes() > 0 {
+            context.checkers.metadata.recovering_at = context.environment.now;
+            if !context.checkers.metadata.was_replaced {
+                return CheckerKind::Staleness
+                    .report_violation("current metadata was taken for old".into());
+            }
         }
         while let Some(name) = process.rules.poll_changed_node() {
             process.queue_assignments(&name);

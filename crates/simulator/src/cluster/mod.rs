@@ -336,7 +336,8 @@ impl Cluster {
             let retention = self.get_volume_status(volume)?.retention?;
             let member =
                 self.get_membership(volume).find_unreached_member(*retention.disks.first()?)?;
-            (member.predates_salvage && member.lost_write_count > 0)
+            let was_salvaged = self.context.checkers.losses.get_allowances(volume).old_data;
+            (was_salvaged && member.predates_salvage && member.lost_write_count > 0)
                 .then_some((volume, member.lost_write_count))
         };
         self.context

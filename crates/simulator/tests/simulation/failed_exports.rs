@@ -77,14 +77,16 @@ fn forced_attach_during_the_takeover_inherits_the_failure() -> CheckResult {
 }
 
 /// Replica 2 crashes and is evicted. The others then lose a write, and the controller stays down.
-fn lose_write_after_eviction() -> CheckResult<Simulation> {
+/// With `delays_assignments`, the controller node does not store the eviction.
+fn lose_write_after_eviction(delays_assignments: bool) -> CheckResult<Simulation> {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
     simulation.run_for(2 * SECOND)?;
     let members = [REPLICAS[0], REPLICAS[1]];
     let images = members.map(|node| (node, stall_syncs(&mut simulation, node)));
     simulation.execute_request(build_write(0))?.unwrap();
-    // The controller node does not store the eviction.
-    delay_assignments(&mut simulation);
+    if delays_assignments {
+        delay_assignments(&mut simulation);
+    }
     simulation.cluster.kill_node(REPLICAS[2])?;
     simulation.execute_request(build_write(1))?.unwrap();
     simulation.cluster.kill_node(CONTROLLER)?;
@@ -99,7 +101,7 @@ fn lose_write_after_eviction() -> CheckResult<Simulation> {
 
 #[test]
 fn replica_whose_eviction_a_recovery_lacks_does_not_refute_a_possible_loss() -> CheckResult {
-    let mut simulation = lose_write_after_eviction()?;
+    let mut simulation = lose_write_after_eviction(true)?;
     simulation.cluster.restore_metadata(Records::new())?;
     simulation.start_nodes(&[NodeId::Manager, CONTROLLER]);
     simulation.run_for(10 * SECOND)?;
@@ -109,7 +111,7 @@ fn replica_whose_eviction_a_recovery_lacks_does_not_refute_a_possible_loss() -> 
 
 #[test]
 fn adopted_replica_does_not_refute_a_possible_loss() -> CheckResult {
-    let mut simulation = lose_write_after_eviction()?;
+    let mut simulation = lose_write_after_eviction(false)?;
     simulation.cluster.start_node(CONTROLLER);
     assert_reaches_path("takeover adopts a replica from outside the healthy set", || {
         simulation.wait_for_event(VolumeEventKind::TakeoverCompleted)

@@ -949,7 +949,15 @@ fn recovery_that_gives_up_writes_fails_the_export_of_a_cleanly_stopped_controlle
     simulation.cluster.restore_metadata(backup)?;
     simulation.start_nodes(&[REPLICAS[0], REPLICAS[1], NodeId::Manager, CONTROLLER]);
     simulation.cluster.start_node(OTHER_CONTROLLER);
+    // The controller node reports, and returns only after the recovery, which must fail the export by itself.
+    simulation.run_for(10 * SECOND)?;
+    simulation.cluster.pause_node(CONTROLLER);
     recover_metadata(&mut simulation, true)?;
+    let error =
+        simulation.execute_admin_request(AdminRequest::for_attach(VOLUME, None))?.unwrap_err();
+    assert!(error.message.contains("fails every request"), "{error}");
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.start_node(CONTROLLER);
     replace_revoked_export(&mut simulation)?;
     assert!(simulation.read_block(0)? == expected);
     Ok(())

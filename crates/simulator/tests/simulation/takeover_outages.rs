@@ -69,3 +69,33 @@ fn proven_member_that_opens_after_a_disk_error_keeps_the_export() -> CheckResult
     simulation.read_block(0)?;
     simulation.check_recovery()
 }
+
+#[test]
+fn proven_member_that_opens_during_the_commit_of_a_possible_loss_keeps_the_export() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    simulation.run_for(2 * SECOND)?;
+    [CONTROLLER, REPLICAS[0]]
+        .into_iter()
+        .try_for_each(|node| simulation.cluster.kill_node(node))?;
+    REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.cut_power(*node))?;
+    // Its disk is unmounted, so the takeover does not wait for it.
+    let image = simulation.cluster.save_disk_image(REPLICAS[0]);
+    simulation.cluster.wipe_disk(REPLICAS[0])?;
+    simulation.start_nodes(&[CONTROLLER, REPLICAS[0], REPLICAS[1]]);
+    simulation.run_for(10 * SECOND)?;
+    simulation
+        .cluster
+        .set_commit_faults(CommitFaults { lost_reply_probability: 1.0, ..Default::default() });
+    simulation.cluster.start_node(REPLICAS[2]);
+    simulation.wait_until(10 * SECOND, "a possible loss", |simulation| {
+        simulation.cluster.get_membership(VOLUME).may_lack_writes
+    })?;
+    simulation.cluster.restore_disk(REPLICAS[0], image)?;
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.run_for(5 * SECOND)?;
+    simulation.cluster.remove_all_faults();
+    assert_reaches_path("late member proves that it has every acknowledged write", || {
+        simulation.read_block(0).map(drop)
+    })?;
+    simulation.check_recovery()
+}
