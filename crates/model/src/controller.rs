@@ -1,6 +1,6 @@
 //! The state of one run of a controller.
 
-use crate::content::{Content, MAX_SHARD_COUNT};
+use crate::content::{Content, MAX_SHARD_COUNT, Positions};
 use crate::metadata::Record;
 use crate::set::Set;
 
@@ -52,11 +52,19 @@ pub struct Controller {
     /// The prefix that every required replica has synced.
     pub durable: Content,
     pub pending: [Option<PendingWrite>; MAX_SHARD_COUNT],
+    /// The members for which this takeover has set [`Record::may_lack_writes`]. Only they can refute it.
+    pub unproven_members: Set,
+    /// No write beyond these positions was acknowledged, as fenced members have proven in this takeover.
+    pub proven_ranks: Option<Positions>,
 }
 
 impl Controller {
     pub fn is_serving(&self) -> bool {
         self.phase == Phase::Serving
+    }
+
+    pub fn has_served(&self) -> bool {
+        self.released != Content::default()
     }
 
     pub fn is_restoring(&self) -> bool {

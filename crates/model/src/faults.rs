@@ -2,7 +2,7 @@
 
 use crate::metadata::Record;
 use crate::set::Set;
-use crate::state::{Continuity, Disk, REPLICA_COUNT, Replica, Slot, State};
+use crate::state::{Continuity, Disk, Replica, Slot, State};
 use crate::{Action, Protocol};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +21,7 @@ pub enum Fault {
 impl Protocol {
     pub fn list_fault_actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Fault::*;
-        for index in 0..REPLICA_COUNT {
+        for index in self.get_replicas().iter() {
             if state.usage.fault_count < self.bounds.fault_count {
                 let faults = [Crash, Reboot, PowerLoss, WipeDisk, SaveImage];
                 actions.extend(faults.map(|fault| Action::Fault(index, fault)));
@@ -55,12 +55,16 @@ impl Protocol {
         if is_reboot {
             replica.witness = Default::default();
         }
-        let lost = replica.held.content.list_writes() - disk.content.list_writes();
+        // No write of an image counts if the image is below its witness.
+        let is_rolled_back = !disk.content.reaches(replica.witness);
+        let kept = if is_rolled_back { Set::default() } else { disk.content.list_writes() };
+        let lost = replica.held.content.list_writes() - kept;
         replica.held = disk;
         if fault != Fault::Crash {
             replica.durable = disk;
         }
         state.close_links(index);
+        state.has_rebooted_replica |= is_reboot;
         state.has_replaced_disk |= matches!(fault, Fault::WipeDisk | Fault::RestoreImage);
 
         // A proposal that was correct when it was made can be stored after the fault.

@@ -2,7 +2,8 @@
 //!
 //! The model restates the rules of `pipevol-replication` for three replicas, one metadata record
 //! and two live controllers. Data is a set of write ids. There are no messages and no timers: every
-//! step is optional, so an omitted step is a partition, a pause or a controller's crash.
+//! step is optional, so an omitted step is a partition, a pause or a controller's crash. One client
+//! uses the volume, and outlives every controller.
 
 mod content;
 mod controller;
@@ -10,9 +11,11 @@ mod faults;
 mod metadata;
 mod parameters;
 mod properties;
+mod selection;
 mod serving;
 mod set;
 mod state;
+mod suite;
 mod takeover;
 
 use std::fmt;
@@ -23,7 +26,9 @@ use crate::faults::Fault;
 use crate::metadata::MetadataStep;
 pub use crate::parameters::{Bounds, Weakness};
 use crate::serving::ServingStep;
+use crate::set::Set;
 use crate::state::{Slot, State};
+pub use crate::suite::{LARGE_BOUNDS, SMALL_BOUNDS, SuiteError, check_rules};
 use crate::takeover::TakeoverStep;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +46,10 @@ struct Protocol {
 }
 
 impl Protocol {
+    fn get_replicas(&self) -> Set {
+        (0..self.bounds.replica_count.into()).collect()
+    }
+
     fn has_weakness(&self, weakness: Weakness) -> bool {
         self.weakness == Some(weakness)
     }
@@ -51,7 +60,7 @@ impl Model for Protocol {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        (1..=state::REPLICA_COUNT).map(|count| State::new(count, self.has_restores())).collect()
+        self.get_replicas().iter().map(|index| State::new(index + 1, self.has_restores())).collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {

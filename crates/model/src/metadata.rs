@@ -22,6 +22,12 @@ pub struct Record {
     pub watermarks: Positions,
     /// The replicas that the first takeover after a recovery must reach.
     pub awaited: Set,
+    /// The members may lack acknowledged writes, whatever their continuity.
+    pub may_lack_writes: bool,
+    /// The last controller that served has stopped cleanly, so the client has no unsynced write.
+    pub is_synced: bool,
+    /// The client's export fails. Later requests stand for those of a new client.
+    pub is_revoked: bool,
 }
 
 impl Record {
@@ -82,7 +88,7 @@ impl Protocol {
         if state.metadata.backup.is_some() {
             [Mode::RolledBack, Mode::Recovering].map(Restore).into_iter().for_each(add_step);
         } else if state.metadata.mode == Mode::Recovering {
-            Set::iter_replica_subsets().map(Recover).chain([AdoptOwner]).for_each(add_step);
+            self.get_replicas().iter_subsets().map(Recover).chain([AdoptOwner]).for_each(add_step);
         } else if state.usage.restore_count < self.bounds.restore_count {
             add_step(BackUp);
         }
@@ -150,20 +156,30 @@ impl Protocol {
         let expected = if self.has_weakness(Weakness::ExpectsOnlyKnownMembers) {
             newest.members
         } else {
-            Set::ALL_REPLICAS
+            self.get_replicas()
         };
         let holders = reported.filter(|index| state.replicas[index].held.fence > Epoch::default());
+        let has_missing_member = !reported.includes(expected) || !holders.includes(newest.members);
+        newest.is_revoked |=
+            has_missing_member && !self.has_weakness(Weakness::RecoveryKeepsExport);
+        // The commit with which a later epoch began to serve may have reached no disk.
+        newest.is_synced &= last_epoch == newest.watermarks[0].epoch
+            || self.has_weakness(Weakness::RecoveryTrustsCleanStop);
         newest.members = newest.members & holders;
         newest.awaited = match self.weakness {
             Some(Weakness::TrustsRewrittenMembers) => Set::default(),
             Some(Weakness::AwaitsOnlyKnownMembers) => newest.members,
-            _ => holders,
+            // A replica that has joined again was reset first, and then has a copy that does not list it.
+            _ => holders.filter(|index| {
+                newest.members.contains(index)
+                    || !state.replicas[index].held.record_copy.members.contains(index)
+            }),
         };
         require(!newest.members.is_empty())?;
         if !reported.includes(expected) || state.has_replaced_disk {
             state.accept_loss();
         }
-        // A controller whose node has reported is stopped. The operator gives up the clients of any other.
+        // A controller whose node has reported is stopped. The operator removes the node of any other.
         state.controllers = Default::default();
         (state.metadata.record, state.metadata.mode) = (newest, Mode::Current);
         self.begin_epoch(state, last_epoch, true);

@@ -1,15 +1,18 @@
 //! The bounds of a check, and the rules that it can weaken.
 
-/// Limits on one execution, which starts with one, two or three members in service.
+/// Limits on one execution, which starts with any number of members in service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
 pub struct Bounds {
+    /// Replicas of the volume, in or outside the healthy set
+    #[arg(long = "replicas", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
+    pub replica_count: u8,
     /// Shards of the volume
     #[arg(long = "shards", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
     pub shard_count: u8,
     /// Writes over all controllers
     #[arg(long = "writes", default_value_t = 1, value_parser = clap::value_parser!(u8).range(..=8))]
     pub write_count: u8,
-    /// Evictions, joins and watermark commits that serving controllers propose
+    /// Evictions, joins, watermark commits and clean stops of serving controllers
     #[arg(long = "proposals", default_value_t = 1)]
     pub proposal_count: u8,
     /// Takeovers, by another controller or by the same one
@@ -74,4 +77,28 @@ pub enum Weakness {
     ResumesUnprovenMember,
     /// Adopt a stale replica that is ahead in one shard and behind in another
     AdoptsPartlyAheadReplica,
+    /// Keep the export when a new owner finds no member that proves its continuity
+    IgnoresPossibleLoss,
+    /// Confirm members without committing a possible loss, because the controller can restore their writes
+    OwnerSkipsPossibleLoss,
+    /// Withdraw a possible loss before the retained writes are on every member again
+    ClearsLossBeforeRestoration,
+    /// Let a replica that the takeover has adopted refute a possible loss
+    AdoptedReplicaRefutesLoss,
+    /// Let a member that an earlier epoch has confirmed refute a possible loss
+    LaterEpochRefutesLoss,
+    /// Record a clean stop before the members have synced
+    StopsWithoutSync,
+    /// Keep the record of a clean stop when the next controller serves
+    KeepsCleanStop,
+    /// Keep the export when a recovery gives up a replica
+    RecoveryKeepsExport,
+    /// Keep the record of a clean stop in a recovery, although a later epoch may have served
+    RecoveryTrustsCleanStop,
+    /// After a recovery, accept the continuity of one member as proof for all
+    TrustsRecoveredMember,
+    /// After a recovery, leave out the newest member because another one proves its continuity
+    RecoveredMemberReplacesNewer,
+    /// After a recovery, select a single member although a replica outside the recorded set is ahead of it
+    SingleMemberReplacesAdopted,
 }

@@ -13,6 +13,22 @@ pub fn list_properties() -> Vec<Property<Protocol>> {
     vec![
         Property::always("a read returns every owed write", are_reads_current),
         Property::always(
+            "the client reads its own writes, or its export fails",
+            |protocol, state: &State| {
+                let readers = iter_readers(protocol, state);
+                readers.filter(|controller| !controller.record.is_revoked).all(|controller| {
+                    iter_readable(protocol, state, controller)
+                        .all(|content| content.list_writes().includes(state.client_writes))
+                })
+            },
+        ),
+        Property::always("process crashes alone fail no export", |_, state: &State| {
+            !state.metadata.record.is_revoked
+                || state.has_rebooted_replica
+                || state.has_replaced_disk
+                || state.usage.restore_count > 0
+        }),
+        Property::always(
             "a flushed write is durable on every proven member",
             |_, state: &State| {
                 let record = state.metadata.record;
@@ -25,9 +41,10 @@ pub fn list_properties() -> Vec<Property<Protocol>> {
                     })
             },
         ),
-        Property::always("only a wiped or restored disk revokes an export", |_, state: &State| {
-            state.has_replaced_disk || !state.has_revoked_export
-        }),
+        Property::always(
+            "a controller loses its own write only with a disk",
+            |_, state: &State| state.has_replaced_disk || !state.has_revoked_export,
+        ),
         Property::always("idle members are identical", |protocol, state: &State| {
             let controllers = state.controllers.iter();
             let mut idle = controllers
@@ -70,7 +87,16 @@ pub fn list_properties() -> Vec<Property<Protocol>> {
 
 fn are_reads_current(protocol: &Protocol, state: &State) -> bool {
     let owed = (state.acknowledged - state.losable) | state.flushed;
-    let may_read = |controller: &&Controller| {
+    iter_readers(protocol, state).all(|controller| {
+        let owed = owed | controller.previous.list_writes();
+        iter_readable(protocol, state, controller)
+            .all(|content| content.list_writes().includes(owed))
+    })
+}
+
+/// The controllers that may answer a read.
+fn iter_readers<'a>(protocol: &Protocol, state: &'a State) -> impl Iterator<Item = &'a Controller> {
+    let may_read = move |controller: &&Controller| {
         let required = protocol.get_required(controller);
         let is_confirmed = match protocol.has_weakness(Weakness::ConfirmsWithMajority) {
             true => 2 * controller.confirmed.iter().count() > required.iter().count(),
@@ -81,11 +107,7 @@ fn are_reads_current(protocol: &Protocol, state: &State) -> bool {
             && (!controller.is_restoring()
                 || protocol.has_weakness(Weakness::ReadsDuringRestoration))
     };
-    state.controllers.iter().filter(may_read).all(|controller| {
-        let owed = owed | controller.previous.list_writes();
-        iter_readable(protocol, state, controller)
-            .all(|content| content.list_writes().includes(owed))
-    })
+    state.controllers.iter().filter(may_read)
 }
 
 fn iter_readable(

@@ -3,7 +3,7 @@
 use crate::controller::{Controller, PendingWrite, Proposal};
 use crate::metadata::{Mode, Record};
 use crate::set::Set;
-use crate::state::{Continuity, REPLICA_COUNT, Slot, State, require};
+use crate::state::{Continuity, Slot, State, require};
 use crate::{Action, Protocol, Weakness};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +22,10 @@ pub enum ServingStep {
     /// Rebuilds the replica first. An unfinished rebuild keeps its old rank, so it is not a step.
     ProposeJoin(usize),
     ProposeWatermarks,
+    /// The owner has restored the writes that its own takeover found missing.
+    ProposeRestoration,
+    /// The owner commits that every member has synced every write, and ends.
+    StopCleanly,
     StoreProposal,
     LearnOutcome,
 }
@@ -51,6 +55,14 @@ impl Protocol {
             {
                 add_step(Flush);
             }
+            if slot == Slot::Owner
+                && controller.proposal.is_none()
+                && controller.record.may_lack_writes
+                && (!controller.is_restoring()
+                    || self.has_weakness(Weakness::ClearsLossBeforeRestoration))
+            {
+                add_step(ProposeRestoration);
+            }
             match controller.proposal {
                 Some(Proposal { is_stored: true, .. }) => add_step(LearnOutcome),
                 _ if slot == Slot::Superseded => {}
@@ -58,7 +70,8 @@ impl Protocol {
                 None if state.usage.proposal_count == self.bounds.proposal_count => {}
                 None => {
                     add_step(ProposeWatermarks);
-                    for index in 0..REPLICA_COUNT {
+                    add_step(StopCleanly);
+                    for index in self.get_replicas().iter() {
                         let is_member = controller.record.members.contains(index);
                         add_step(if is_member {
                             ProposeEviction(index)
@@ -129,6 +142,25 @@ impl Protocol {
                 require(controller.durable.positions != controller.record.watermarks)?;
                 self.propose_members(state, members);
             }
+            ServingStep::ProposeRestoration => {
+                let record =
+                    self.revise_record(Record { may_lack_writes: false, ..controller.record });
+                controller.proposal = Some(Proposal { record, is_stored: false });
+            }
+            ServingStep::StopCleanly => {
+                require(
+                    !controller.has_pending_write() && controller.record == state.metadata.record,
+                )?;
+                require(
+                    controller.durable == controller.committed
+                        || self.has_weakness(Weakness::StopsWithoutSync),
+                )?;
+                let watermarks = controller.durable.positions;
+                state.metadata.record =
+                    self.revise_record(Record { watermarks, is_synced: true, ..controller.record });
+                *controller = Controller::default();
+                state.usage.proposal_count += 1;
+            }
             ServingStep::StoreProposal => {
                 let proposal = controller.proposal.as_mut()?;
                 require(
@@ -162,6 +194,7 @@ impl Protocol {
                     controller.committed.append_writes(shard, write.ids);
                     (controller.synced, state.acknowledged) =
                         (Set::default(), state.acknowledged | write.ids);
+                    state.client_writes = state.client_writes | write.ids;
                 }
             }
         }

@@ -3,21 +3,18 @@
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Sub};
 
-use crate::state::REPLICA_COUNT;
-
 /// A set of replica indexes or of write ids.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Set(u8);
 
 impl Set {
-    pub const ALL_REPLICAS: Self = Self((1 << REPLICA_COUNT) - 1);
-
     pub fn from_item(item: usize) -> Self {
         Self(1 << item)
     }
 
-    pub fn iter_replica_subsets() -> impl Iterator<Item = Self> {
-        (1..1 << REPLICA_COUNT).map(Self)
+    /// Without the empty set.
+    pub fn iter_subsets(self) -> impl Iterator<Item = Self> {
+        (1..=self.0).map(Self).filter(move |subset| self.includes(*subset))
     }
 
     pub fn iter(self) -> impl Iterator<Item = usize> + Clone {

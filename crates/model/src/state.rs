@@ -79,7 +79,11 @@ pub struct State {
     pub losable: Set,
     /// The writes that clients are owed even if they are in `losable`.
     pub flushed: Set,
+    /// The acknowledged writes that the client must read unless its export is revoked, whatever was lost.
+    pub client_writes: Set,
     pub has_replaced_disk: bool,
+    pub has_rebooted_replica: bool,
+    /// A controller has revoked the export for a write that it had acknowledged itself.
     pub has_revoked_export: bool,
     pub usage: Usage,
 }
@@ -193,6 +197,7 @@ impl State {
             let Controller { record, links, confirmed, synced, released_holders, .. } = controller;
             record.visit_replica_sets(&mut visit);
             [links, confirmed, synced, released_holders].into_iter().for_each(&mut visit);
+            visit(&mut controller.unproven_members);
             controller
                 .proposal
                 .iter_mut()

@@ -3,12 +3,13 @@
 use crate::content::{Content, Position};
 use crate::controller::{Controller, PendingWrite, Phase, Proposal};
 use crate::metadata::{Mode, Record};
+use crate::selection::{Exclusion, Selector};
 use crate::set::Set;
-use crate::state::{Continuity, Slot, State, require};
+use crate::state::{Slot, State, require};
 use crate::{Action, Protocol, Weakness};
 
 /// Bounds the revisions of one takeover, which could evict and adopt the same replica for ever.
-const MAX_SELECTION_COUNT: u8 = 2;
+const MAX_SELECTION_COUNT: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TakeoverStep {
@@ -19,9 +20,9 @@ pub enum TakeoverStep {
     },
     /// The owner starts a new epoch, and remembers what it has acknowledged.
     RestartEpoch,
-    /// Fences these replicas, and selects the healthy set.
-    Fence(Set),
-    CommitMembers,
+    /// Fences these replicas, and selects the healthy set. A possible loss is proposed first.
+    Fence(Set, Exclusion),
+    CommitProposal,
     /// Resets a member and copies what it lacks, without a sync.
     Reconcile(usize),
     SyncAndConfirm,
@@ -54,9 +55,15 @@ impl Protocol {
         }
         match owner.phase {
             Phase::Fencing if owner.proposal.is_none() => {
-                Set::iter_replica_subsets().map(Fence).for_each(add_step)
+                for reached in self.get_replicas().iter_subsets() {
+                    add_step(Fence(reached, Exclusion::None));
+                    for index in (reached & owner.record.members).iter() {
+                        add_step(Fence(reached, Exclusion::Blocked(index)));
+                        add_step(Fence(reached, Exclusion::Protected(index)));
+                    }
+                }
             }
-            Phase::Fencing if can_commit => add_step(CommitMembers),
+            Phase::Fencing if can_commit => add_step(CommitProposal),
             Phase::Reconciling => {
                 let unreconciled = owner
                     .links
@@ -83,8 +90,10 @@ impl Protocol {
                 state.controllers[Slot::Owner as usize] =
                     Controller { previous, released, durable, ..self.commit_owner(state, false) };
             }
-            TakeoverStep::Fence(reached) => self.fence_replicas(state, reached)?,
-            TakeoverStep::CommitMembers => {
+            TakeoverStep::Fence(reached, exclusion) => {
+                self.fence_replicas(state, reached, exclusion)?
+            }
+            TakeoverStep::CommitProposal => {
                 owner.record = owner.proposal.take()?.record;
                 state.metadata.record = owner.record;
             }
@@ -110,7 +119,7 @@ impl Protocol {
         Controller { phase: Phase::Fencing, record, ..Default::default() }
     }
 
-    fn fence_replicas(&self, state: &mut State, reached: Set) -> Option<()> {
+    fn fence_replicas(&self, state: &mut State, reached: Set, exclusion: Exclusion) -> Option<()> {
         let mut owner = *state.get_controller(Slot::Owner);
         let old_links = state.get_controller(Slot::Superseded).links;
         let has_evidence = reached
@@ -121,16 +130,30 @@ impl Protocol {
         if self.has_weakness(Weakness::KeepsFencedLink) {
             state.controllers[Slot::Superseded as usize].links = old_links;
         }
-        let selection = self.select_members(state, reached);
-        match selection {
-            None => {}
-            Some(members) if members == owner.record.members => {
-                (owner.phase, owner.links) = (Phase::Reconciling, members);
-                owner.committed = self.select_content(state, &owner.record)?;
+        let selector = Selector::new(self, state, reached);
+        let selection = selector.select_members(exclusion);
+        if let Some(members) = selection {
+            let mut record = owner.record;
+            let is_proven;
+            (is_proven, owner.proven_ranks) = selector.check_proofs(members);
+            let skips_flag =
+                owner.has_served() && self.has_weakness(Weakness::OwnerSkipsPossibleLoss);
+            let may_refute = !owner.unproven_members.is_empty()
+                || self.has_weakness(Weakness::LaterEpochRefutesLoss);
+            if !record.may_lack_writes && !is_proven && !skips_flag {
+                (record.may_lack_writes, owner.unproven_members) = (true, record.members);
+            } else if record.may_lack_writes && is_proven && may_refute {
+                record.may_lack_writes = false;
+            } else {
+                record.members = members;
             }
-            Some(members) => {
+            if record == owner.record {
+                (owner.phase, owner.links) = (Phase::Reconciling, members);
+                (owner.unproven_members, owner.proven_ranks) = Default::default();
+                owner.committed = self.select_content(state, &owner.record)?;
+            } else {
                 require(owner.record.revision < MAX_SELECTION_COUNT)?;
-                let record = self.revise_record(Record { members, ..owner.record });
+                let record = self.revise_record(record);
                 owner.proposal = Some(Proposal { record, is_stored: false });
             }
         }
@@ -138,76 +161,11 @@ impl Protocol {
         // The case without evidence: old metadata, and no reachable node or live controller knows better.
         if selection.is_some() && !has_evidence && state.metadata.mode == Mode::RolledBack {
             state.accept_loss();
+            state.client_writes = Set::default();
             state.metadata.mode = Mode::Current;
             state.controllers[Slot::Superseded as usize] = Controller::default();
         }
         Some(())
-    }
-
-    fn select_members(&self, state: &State, reached: Set) -> Option<Set> {
-        let owner = state.get_controller(Slot::Owner);
-        let (members, has_served) = (owner.record.members, owner.released != Content::default());
-        let get_rank =
-            |index: usize, shard: usize| state.replicas[index].held.content.positions[shard];
-        let find_best = |set: Set, shard| set.iter().max_by_key(|index| get_rank(*index, shard));
-        let list_current = |shard: usize| {
-            reached.filter(|index| {
-                let rank = get_rank(index, shard);
-                rank >= owner.durable.positions[shard]
-                    && (rank >= owner.record.watermarks[shard]
-                        || self.has_weakness(Weakness::IgnoresWatermark))
-                    && (rank >= state.replicas[index].witness[shard]
-                        || self.has_weakness(Weakness::IgnoresDurableWitness))
-            })
-        };
-        let list_proven = |least| members.filter(|index| state.replicas[index].continuity >= least);
-        let shards = 0..usize::from(self.bounds.shard_count);
-        let may_omit_members = shards.clone().all(|shard| {
-            let current = list_current(shard);
-            let needed = if self.has_weakness(Weakness::TrustsRetainedWrites) {
-                owner.released
-            } else {
-                owner.previous
-            };
-            (has_served
-                && (current & members)
-                    .iter()
-                    .any(|index| get_rank(index, shard) >= needed.positions[shard]))
-                || !(current & list_proven(Continuity::Uninterrupted)).is_empty()
-                || (current & list_proven(Continuity::ProcessCrash)).iter().count() >= 2
-        });
-        require(
-            reached.includes(members)
-                || may_omit_members
-                || self.has_weakness(Weakness::TrustsRestartedReplica),
-        )?;
-
-        require(reached.includes(owner.record.awaited))?;
-        let is_ahead = |index: usize| {
-            let mut pairs = shards.clone().map(|shard| {
-                let best = find_best(list_current(shard) & members, shard);
-                (
-                    get_rank(index, shard),
-                    best.map_or(Position::default(), |best| get_rank(best, shard)),
-                )
-            });
-            pairs.clone().any(|(own, best)| own > best)
-                && (pairs.all(|(own, best)| own.epoch == best.epoch && own >= best)
-                    || self.has_weakness(Weakness::AdoptsPartlyAheadReplica))
-        };
-        let whole = shards.clone().fold(reached, |set, shard| set & list_current(shard));
-        let whole = whole.filter(|index| members.contains(index) || is_ahead(index));
-        let mut selected = whole;
-        for shard in shards {
-            let current = list_current(shard);
-            let best = find_best(current & members, shard)
-                .or(find_best(current, shard).filter(|_| has_served))?;
-            let equal = members.filter(|index| get_rank(index, shard) == get_rank(best, shard));
-            if (whole & (list_proven(Continuity::ProcessCrash) | equal)).is_empty() {
-                selected.insert(best);
-            }
-        }
-        Some(selected)
     }
 
     fn select_content(&self, state: &State, record: &Record) -> Option<Content> {
@@ -230,19 +188,28 @@ impl Protocol {
         let watermarks = committed.positions;
         owner.record =
             self.revise_record(Record { watermarks, awaited: Set::default(), ..owner.record });
-        state.metadata.record = owner.record;
+        if !owner.has_served() {
+            let Record { may_lack_writes, is_synced, is_revoked, .. } = &mut owner.record;
+            *is_revoked |= *may_lack_writes
+                && !*is_synced
+                && !self.has_weakness(Weakness::IgnoresPossibleLoss);
+            *may_lack_writes = false;
+            *is_synced &= self.has_weakness(Weakness::KeepsCleanStop);
+        }
         // A controller that remembers a flush owes it whatever happened to the disks.
         state.flushed = state.flushed | (owner.durable.list_writes() & state.acknowledged);
         for (shard, previous) in owner.previous.writes.iter_mut().enumerate() {
             let lost = released.writes[shard] - committed.writes[shard];
             if !lost.is_empty() && !self.has_weakness(Weakness::SkipsRevocation) {
                 (*previous, state.has_revoked_export) = (*previous - lost, true);
+                owner.record.is_revoked = true;
             }
             let ids = *previous - released.writes[shard] - committed.writes[shard];
             if !ids.is_empty() && !self.has_weakness(Weakness::SkipsRetainedWrites) {
                 owner.pending[shard] = Some(PendingWrite { ids, holders: Set::default() });
             }
         }
+        state.metadata.record = owner.record;
         (owner.phase, owner.released_holders) = (Phase::Serving, owner.record.members);
         (owner.released, owner.durable) = (committed, committed);
     }
