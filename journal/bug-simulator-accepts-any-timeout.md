@@ -18,6 +18,7 @@ inherits `--min-replicas`. None was a product bug. 30,000 further seeds had no s
 **Second reading.** A model that did not write the rule narrowed two causes. Any commit had restarted the 3 s, and a busy volume with one member commits
 every second; now only a new epoch or healthy set does. Replaced metadata counts only until 3 s after recovery mode. It also added one: in seed 398282724251, which had
 no fault, a write waited 200 ms behind others, on disks of 1 ms with room for one unsynced block. A timeout under 1 s passes if another request succeeded in its last 50 ms.
+In seed 616373992264, a reply that a network fault had delayed was still in transit 3 s after that fault. Such a message now extends its fault.
 
 **Limits.** Unreadable blocks excuse timeouts for the rest of a run. A scripted scenario announces no end of its
 faults, so it must forbid errors itself.

@@ -69,6 +69,8 @@ pub(crate) struct Environment {
     pub random: Random,
     /// Traffic from the first node to the second is held, as TCP would retransmit it.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// When the last message that a network fault has delayed is due, which can be after the fault's end.
+    pub delayed_until: Time,
     network_latency: Duration,
     thread_latency: Duration,
     hosts: BTreeMap<NodeId, Host>,
@@ -86,6 +88,7 @@ impl Environment {
             now: Time::ZERO,
             random,
             cuts: BTreeSet::new(),
+            delayed_until: Time::ZERO,
             network_latency,
             thread_latency,
             hosts: BTreeMap::new(),
@@ -162,6 +165,9 @@ impl Environment {
             let mean_latency = self.network_latency + from.delay + to.delay;
             self.random.sample_latency(mean_latency) + from.constant_delay + to.constant_delay
         };
+        if !(from.delay + to.delay).is_zero() {
+            self.delayed_until = self.delayed_until.max(self.now + latency);
+        }
         self.send_delayed_message(route, message, start.saturating_sub(self.now) + latency);
     }
 

@@ -392,7 +392,9 @@ impl Cluster {
     /// Executes the next event, or advances the time to `deadline` if there is none until then.
     pub(crate) fn run_step(&mut self, deadline: Time) -> CheckResult {
         let step = self.context.environment.poll_step(deadline);
-        self.context.checkers.now = self.get_time();
+        let Context { checkers, environment, .. } = &mut self.context;
+        checkers.now = environment.now;
+        checkers.faults_end_at = checkers.faults_end_at.max(environment.delayed_until);
         set_trace_time(self.get_time());
         self.step_count += 1;
         match step {
