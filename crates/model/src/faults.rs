@@ -89,7 +89,14 @@ fn permit_losses(state: &mut State, record: Record, lost: Set) {
         surviving = writes.fold(surviving, |all, writes| all | writes);
     }
     // Only its own controller owes an unflushed write that no member holds.
-    state.losable = state.losable | (lost - surviving);
+    // A takeover may leave out a member that is rolled back in any shard.
+    let replicas = record.members.iter().map(|index| state.replicas[index]);
+    let whole = replicas.filter(|replica| {
+        replica.held.content.reaches(replica.witness)
+            && replica.held.content.reaches(record.watermarks)
+    });
+    let held = whole.fold(Set::default(), |all, replica| all | replica.held.content.list_writes());
+    state.losable = state.losable | (lost - held);
     // The case without evidence: the best remaining copy is an old image above the watermarks, whose
     // witness a reboot has cleared.
     if state.has_replaced_disk && can_serve {

@@ -32,11 +32,14 @@ pub fn list_properties() -> Vec<Property<Protocol>> {
             "a flushed write is durable on every proven member",
             |_, state: &State| {
                 let record = state.metadata.record;
+                // A takeover can select a replica for only one shard.
+                let is_takeover = record.watermarks[0].epoch != record.epoch;
                 let mut members = record.members.iter().map(|index| state.replicas[index]);
                 state.metadata.mode != Mode::Current
                     || !record.awaited.is_empty()
                     || members.all(|replica| {
                         replica.continuity == Continuity::Unproven
+                            || (is_takeover && !replica.durable.content.reaches(record.watermarks))
                             || replica.durable.content.list_writes().includes(state.flushed)
                     })
             },

@@ -18,7 +18,7 @@ pub enum TakeoverStep {
         survivor: Slot,
         has_high_id: bool,
     },
-    /// The owner starts a new epoch, and remembers what it has acknowledged.
+    /// The owner starts a new epoch with its flushed positions as watermarks, and remembers what it has acknowledged.
     RestartEpoch,
     /// Fences these replicas, and selects the healthy set. A possible loss is proposed first.
     Fence(Set, Exclusion),
@@ -87,6 +87,7 @@ impl Protocol {
             }
             TakeoverStep::RestartEpoch => {
                 let Controller { committed: previous, released, durable, .. } = *owner;
+                state.metadata.record.watermarks = durable.positions;
                 state.controllers[Slot::Owner as usize] =
                     Controller { previous, released, durable, ..self.commit_owner(state, false) };
             }
