@@ -63,10 +63,16 @@ pub enum SuiteError {
 /// Checks the product's rules within `bounds`, and then each weakness that is assigned to those bounds.
 pub fn check_rules(bounds: Bounds, thread_count: usize) -> Result<Coverage, SuiteError> {
     let coverage = check_protocol(bounds, None, thread_count).map_err(SuiteError::Unsafe)?;
-    let undetected = Weakness::value_variants().iter().copied().find(|weakness| {
-        get_bounds(*weakness) == bounds
-            && check_protocol(bounds, Some(*weakness), thread_count).is_ok()
-    });
+    // Most counterexamples need fewer replicas, and are found much sooner with those.
+    let is_detected = |weakness| {
+        (1..=bounds.replica_count).any(|replica_count| {
+            check_protocol(Bounds { replica_count, ..bounds }, Some(weakness), thread_count)
+                .is_err()
+        })
+    };
+    let mut weaknesses = Weakness::value_variants().iter().copied();
+    let undetected =
+        weaknesses.find(|weakness| get_bounds(*weakness) == bounds && !is_detected(*weakness));
     undetected.map_or(Ok(coverage), |weakness| Err(SuiteError::UndetectedWeakness(weakness)))
 }
 

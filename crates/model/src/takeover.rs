@@ -146,6 +146,8 @@ impl Protocol {
             } else if record.may_lack_writes && is_proven && may_refute {
                 record.may_lack_writes = false;
             } else {
+                // A failed reconciliation can leave a member incomplete, and it is then not adopted again.
+                record.awaited = record.awaited - (record.members - members);
                 record.members = members;
             }
             if record == owner.record {

@@ -3,7 +3,7 @@ use pipevol_model::{SMALL_BOUNDS, check_rules};
 #[test]
 fn protocol_is_safe_within_bounds_in_which_each_weakened_rule_fails() {
     for (index, bounds) in SMALL_BOUNDS.into_iter().enumerate() {
-        let coverage = check_rules(bounds, 1).unwrap_or_else(|error| panic!("{bounds:?}: {error}"));
+        let coverage = check_rules(bounds, 2).unwrap_or_else(|error| panic!("{bounds:?}: {error}"));
         assert!(index > 0 || coverage.unreached.is_empty(), "{coverage:?}");
     }
 }
