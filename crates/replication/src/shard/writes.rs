@@ -81,8 +81,8 @@ impl ShardController {
                 && (self.lacks_log_space()
                     || !matches!(queued.change, Change::Whole(Mutation::Trim(_))))
             {
-                if self.can_evict_full_member() {
-                    // The full replica is about to be evicted.
+                if self.can_evict_full_member() || !self.has_connected_full_member() {
+                    // The full replica is about to be evicted, or reports its space again when it returns.
                     return self.queued_changes.push_front(queued);
                 }
                 if self.has_exhausted_member()
@@ -95,6 +95,10 @@ impl ShardController {
             }
             self.admit_change(now, queued);
         }
+    }
+
+    fn has_connected_full_member(&self) -> bool {
+        self.replicas.iter_required().any(|peer| peer.is_full && peer.get_open_link().is_some())
     }
 
     pub(super) fn can_evict_full_member(&self) -> bool {

@@ -333,3 +333,24 @@ fn takeover_repeats_no_unacknowledged_write_on_full_disks() -> CheckResult {
     simulation.execute_request(build_trim(MIB, MIB))?.expect("the trim succeeds");
     simulation.check_recovery()
 }
+
+#[test]
+fn old_report_of_a_disconnected_full_member_refuses_no_write() -> CheckResult {
+    for (available_bytes, expected) in [(None, None), (FULL_BYTES, Some(OperationError::NoSpace))] {
+        let (mut simulation, _) = start_idle_volume(1)?;
+        let node = simulation.cluster.list_member_nodes(VOLUME)[0];
+        simulation.cluster.limit_free_space(node, FULL_BYTES);
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(simulation.execute_request(build_write(0))?, Err(OperationError::NoSpace));
+        simulation.cluster.kill_node(node)?;
+        simulation.cluster.limit_free_space(node, available_bytes);
+        simulation.run_for(SECOND)?;
+        simulation.submit_request(build_write(0));
+        simulation.run_for(SECOND)?;
+        simulation.cluster.start_node(node);
+        simulation.wait_for_replies()?;
+        let write = simulation.cluster.list_completions().last().unwrap();
+        assert_eq!(write.result.clone().err(), expected);
+    }
+    Ok(())
+}
