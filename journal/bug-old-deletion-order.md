@@ -13,6 +13,9 @@ assignment. The manager repeats a valid order.
 
 This left [a paused node](bug-paused-node-executes-old-deletion.md), which is fixed too.
 
+A tester suspected that a refused commit could block the repetition for good on an idle volume. By reading, it cannot: the block
+lasts for one revision, and the controller answers a refusal with another commit.
+
 **Test.** `store_on_a_recovered_disk_is_kept_until_its_volume_is_healthy`, which fails without the permit.
 
 **Cost.** A deletion after a disk's return waits for a read of the members.

@@ -16,6 +16,9 @@ epoch that the salvage's source has missed.
 **Tests.** `second_salvage_returns_the_writes_that_the_first_has_given_up` and
 `salvage_keeps_an_evicted_replica_only_if_it_is_newer_than_the_source` fail without the list.
 
+The first version let an earlier `accept-loss` release a replica that a later salvage left with the same count. A salvage now ends
+the acceptance; `acceptance_does_not_cover_the_writes_that_a_later_salvage_gives_up` fails without that.
+
 **Cost.** Without a spare node, the volume stays degraded until the operator decides, and its writes wait below
 `--min-replicas`. A replica is also kept if its extra writes were never flushed. The membership gains an optional field.
 

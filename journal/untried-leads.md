@@ -7,7 +7,6 @@ Models that tested the product had no time for these. They come from reading unl
 - Seen once: a node that restarted during `volume delete` deleted that store six times.
 - A takeover waits for a slow clone.
 - `snapshot list` asks only the first member, without a timeout.
-- A refused deletion may never be repeated on an idle volume, so a drain would not end.
 - `volume accept-loss` may never match read errors that vary between checks.
 - A returning node makes all its former volumes read every member, without an admission limit.
 - A volume does not move off a filling disk while another of its nodes is down.

@@ -36,6 +36,8 @@ impl Manager {
     pub(super) fn start_salvage(&mut self, now: Instant, id: VolumeId, candidates: Vec<DiskId>) {
         let volume = self.get_volume_mut(id);
         volume.salvage_candidates = candidates;
+        // An acceptance names only a count, which the losses of this salvage could match.
+        volume.accepted_loss = None;
         volume.salvaged_export = volume.record.get_first_export();
         volume.last_available_at = now;
         volume.salvage_count = volume.record.membership.salvage_count + 1;

@@ -133,3 +133,25 @@ fn volume_is_degraded_while_it_keeps_a_replica_for_an_unreadable_block() -> Chec
     assert_eq!(describe_volume(&mut simulation).state, VolumeState::Healthy);
     Ok(())
 }
+
+#[test]
+fn acceptance_does_not_cover_the_writes_that_a_later_salvage_gives_up() -> CheckResult {
+    let mut simulation = start_volume(3, 3)?;
+    // While this replica is stale, the manager keeps an acceptance.
+    simulation.cluster.kill_node(REPLICAS[2])?;
+    write_durable_block(&mut simulation)?;
+    for _ in 0..2 {
+        simulation.cluster.kill_node(REPLICAS[1])?;
+        simulation.wait_for_members(&REPLICAS[..1])?;
+        write_durable_block(&mut simulation)?;
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        simulation.cluster.start_node(REPLICAS[1]);
+        salvage_volume(&mut simulation)?;
+        simulation.cluster.start_node(REPLICAS[0]);
+        simulation.run_for(30 * SECOND)?;
+        let loss = get_retention(&simulation).loss.unwrap();
+        simulation.execute_command(build_acceptance(loss.block_count))?;
+        simulation.wait_for_members(&REPLICAS[..2])?;
+    }
+    Ok(())
+}
