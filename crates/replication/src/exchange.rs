@@ -315,6 +315,8 @@ pub(crate) enum Failure {
     /// A copy to it has stopped before a lost mark would replace its data.
     #[error("it has versions of blocks that the members cannot read")]
     HasLostBlocks,
+    #[error("its blocks differ from the members' outside the writes that it has missed")]
+    Diverged,
     #[error("it sent an invalid response")]
     InvalidResponse,
     #[error(transparent)]

@@ -96,6 +96,19 @@ pub(crate) fn plan_rebuild(source: &ShardState, target: &ShardState) -> Lineage 
     Lineage { epoch_ends, rebuild: Some(marker) }
 }
 
+/// The lineage of a store whose contents contradict its position. A rebuild compares all its blocks, and
+/// it ranks only above an empty store.
+pub(crate) fn build_diverged_lineage() -> Lineage {
+    let marker = RebuildMarker {
+        last_complete: Position { sequence: Sequence(1), ..Position::default() },
+        cursor: 0,
+        earlier_cursors: Vec::new(),
+        first_incomplete_generation: Generation(0),
+        has_diverged: true,
+    };
+    Lineage { epoch_ends: Vec::new(), rebuild: Some(marker) }
+}
+
 /// The sequence through which the target of `plan` has every mutation, if all that it holds is in the
 /// source's history.
 pub(crate) fn find_exact_prefix(plan: &Lineage) -> Option<Sequence> {

@@ -76,6 +76,8 @@ pub(super) struct ChunkResults {
     pub first_erasure_at: Option<Instant>,
     /// See [`crate::exchange::Failure::HasLostBlocks`].
     pub has_protected_data: bool,
+    /// The members agree on a version, and the intact index of the target has another.
+    pub has_diverged_target: bool,
     /// Disjoint, and in any order.
     pub unreadable_ranges: Vec<BlockRange>,
 }
@@ -304,7 +306,7 @@ impl Chunk {
                 results.unreadable_ranges.extend(scans[0].list_lost_blocks(context.catalog));
                 None
             }
-            _ => self.plan_repair(context, &mut results.summary, links, &scans),
+            _ => self.plan_repair(context, results, links, &scans),
         };
         let Some((target_index, correction)) = plan else { return State::Finished };
         let (target, Some(token)) = (links[target_index], scans[target_index].token) else {
@@ -412,11 +414,15 @@ impl Chunk {
     fn plan_repair(
         &mut self,
         context: &mut Context,
-        summary: &mut CheckSummary,
+        results: &mut ChunkResults,
         links: &[LinkId],
         scans: &[Scan],
     ) -> Option<(usize, Correction)> {
         let damage = find_damage(scans, context.catalog);
+        results.has_diverged_target |= damage.has_divergence
+            && matches!(self.mode, Mode::RepairWithTarget(_))
+            && !find_damage(&scans[..scans.len() - 1], context.catalog).has_divergence;
+        let summary = &mut results.summary;
         let mismatch_count = damage.mismatch_blocks.len() as u64;
         if self.scan_count == 1 {
             let peers = context.replicas.peers.iter();

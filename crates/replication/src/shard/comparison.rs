@@ -242,8 +242,20 @@ impl Scan {
         !clip_ranges(&discarded, lost_blocks.iter().cloned()).is_empty()
             || lost_blocks.iter().flat_map(|blocks| target.find_entries(blocks)).any(|entry| {
                 matches!(entry.content, Content::Data(_))
-                    && self.find_entry(entry.key).is_none_or(|own| own.content.is_lost())
+                    && match self.find_entry(entry.key) {
+                        Some(own) => own.content.is_lost(),
+                        None => self.may_have_lost_since(entry.key),
+                    }
             })
+    }
+
+    /// Whether the version `key`, or a later one of its block, may be lost. Otherwise an absent `key` was
+    /// only collected.
+    fn may_have_lost_since(&self, key: VersionKey) -> bool {
+        let mut versions = self.find_entries(&(key.block..key.block + 1)).iter();
+        self.is_lost(key.block)
+            || versions
+                .any(|entry| entry.key >= key && (entry.is_corrupt || entry.content.is_lost()))
     }
 
     /// The blocks in which `differences` replace or remove data.

@@ -1,7 +1,8 @@
 //! The steps of one rebuild in a shard: copy what differs, then check what the target has kept.
 //!
 //! Reading all of a large target would make each short outage as slow as a full copy. The check
-//! therefore reads a sample, and everything once there is any sign of damage.
+//! therefore reads a sample, and everything once there is any sign of damage. A target whose index
+//! contradicts the members is copied again, with a comparison of every block.
 
 use std::time::{Duration, Instant};
 
@@ -15,23 +16,26 @@ use super::jobs::Purpose;
 use super::peer::Role;
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
-use crate::exchange::{LinkId, Report};
-use crate::lineage::{find_exact_prefix, get_rank, plan_rebuild};
+use crate::exchange::{AttemptStep, Failure, LinkId, Report};
+use crate::lineage::{build_diverged_lineage, find_exact_prefix, get_rank, plan_rebuild};
 
 /// The sample has as many versions as this many index scans: 16 MiB by default.
 const SAMPLE_SCAN_COUNT: u64 = 2;
 
+#[derive(Default)]
 pub(super) struct TargetCheck {
     cursor: BlockIndex,
     /// The target's damage count when the check was at block 0.
     damage_count: u64,
     /// Absent once damage is known.
     remaining_version_count: Option<u64>,
+    /// The next copy must not trust the target's position.
+    has_diverged: bool,
 }
 
 impl ShardController {
     pub(super) fn start_rebuild(&mut self, now: Instant, index: usize) {
-        let Some(state) = self.replicas.peers[index].opened_state.take() else { return };
+        let Some(mut state) = self.replicas.peers[index].opened_state.take() else { return };
         if state.catalog.head > self.catalog.head {
             tracing::debug!("rebuild target is in a later generation than the volume");
             self.change_catalog(CatalogChange::AdvanceHead(state.catalog.head));
@@ -39,8 +43,11 @@ impl ShardController {
         let scan_count =
             if get_rank(&state) == Position::default() { 0 } else { SAMPLE_SCAN_COUNT };
         let remaining_version_count = Some(scan_count * u64::from(self.limits.scan_entry_count));
-        let check = TargetCheck { cursor: 0, damage_count: 0, remaining_version_count };
-        self.target_checks.entry(self.replicas.peers[index].disk).or_insert(check);
+        let check = TargetCheck { remaining_version_count, ..TargetCheck::default() };
+        let check = self.target_checks.entry(self.replicas.peers[index].disk).or_insert(check);
+        if std::mem::take(&mut check.has_diverged) {
+            state.lineage = build_diverged_lineage();
+        }
         self.start_copy(now, index, &state);
     }
 
@@ -95,6 +102,12 @@ impl ShardController {
         let Some(index) = self.replicas.find_by_link(target) else { return true };
         let peer = &self.replicas.peers[index];
         let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
+        if traversal.results.has_diverged_target {
+            tracing::debug!("rebuild target diverges from the members");
+            *check = TargetCheck { has_diverged: true, ..TargetCheck::default() };
+            self.report_step(index, AttemptStep::Failed(Failure::Diverged));
+            return true;
+        }
         check.cursor = traversal.get_cursor();
         let summary = &mut traversal.results.summary;
         let version_count = std::mem::take(&mut summary.version_count);

@@ -17,6 +17,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DOUBLING_COUNT: u32 = 4;
 /// A refusal is reported after this many checks, so that a brief error does not fail a drain command.
 const REPORTED_CHECK_COUNT: u32 = 3;
+/// A full or damaged target is emptied within one retry after its check, so an older one is of another erasure.
+const TARGET_CHECK_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_LISTED_OFFSET_COUNT: usize = 8;
 
 #[derive(Default)]
@@ -41,6 +43,7 @@ pub(super) struct ErasureGuard {
     /// The members that the last check left complete. Empty once that check is outdated.
     checked_members: BTreeSet<DiskId>,
     last_result: CheckResult,
+    last_ended_at: Option<Instant>,
     running: Option<RunningCheck>,
     refused_replicas: BTreeSet<DiskId>,
     has_surplus: bool,
@@ -82,6 +85,20 @@ impl ErasureGuard {
         false
     }
 
+    /// As [`Self::permits_erasure`], for a rebuild target. One that stays full would keep a check valid without end.
+    pub fn permits_target_erasure(
+        &mut self,
+        now: Instant,
+        context: &mut VolumeContext,
+        target: DiskId,
+        members: &[DiskId],
+    ) -> bool {
+        if self.last_ended_at.is_some_and(|time| time + TARGET_CHECK_LIFETIME <= now) {
+            self.expire_clean_check();
+        }
+        self.permits_erasure(now, context, target, members)
+    }
+
     /// `lost_offsets` are the volume byte offsets of [`CheckSummary::lost_blocks`].
     pub fn handle_result(
         &mut self,
@@ -116,7 +133,7 @@ impl ErasureGuard {
         };
         self.retry_at = has_failed.then_some(now + delay);
         self.checked_members = &result.members - &result.incomplete_members;
-        self.last_result = result;
+        (self.last_result, self.last_ended_at) = (result, Some(now));
     }
 
     /// Whether the members lack a block whose loss no operator has accepted, and the last check did not
@@ -133,11 +150,18 @@ impl ErasureGuard {
     }
 
     /// Whether a retiring `replica` must join before it departs, because it may restore a block. One whose
-    /// rebuild has waited for an accepted loss may still restore some of those blocks.
+    /// rebuild is running, or has waited for an accepted loss, may still restore some of those blocks.
     pub fn needs_comparison(&self, context: &VolumeContext, replica: DiskId) -> bool {
+        let may_restore_blocks = |tracker: &ReplicaTracker| {
+            tracker.has_lost_blocks()
+                || tracker
+                    .attempt
+                    .as_ref()
+                    .is_some_and(|attempt| attempt.stage >= Stage::Rebuilding)
+        };
         self.may_have_lost_block(context, replica)
             || (self.has_accepted_loss(context)
-                && context.trackers.get(&replica).is_some_and(ReplicaTracker::has_lost_blocks))
+                && context.trackers.get(&replica).is_some_and(may_restore_blocks))
     }
 
     pub fn get_retention(&self, context: &VolumeContext) -> Option<Retention> {

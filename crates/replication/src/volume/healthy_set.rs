@@ -302,7 +302,8 @@ impl VolumeController {
         let members = Vec::from_iter(self.iter_working_members().map(|member| member.disk));
         let is_useful =
             self.context.get_attempt(disk).is_some_and(|attempt| self.is_discard_useful(attempt));
-        if !is_useful || !self.erasure_guard.permits_erasure(now, &mut self.context, disk, &members)
+        if !is_useful
+            || !self.erasure_guard.permits_target_erasure(now, &mut self.context, disk, &members)
         {
             return self.context.fail_attempt(now, disk, Failure::Full);
         }
@@ -332,7 +333,12 @@ impl VolumeController {
             (tracker.has_damaged_store(), tracker.has_lost_blocks());
         let may_erase = tracker.attempt.is_none()
             && (is_damaged || has_lost_blocks)
-            && self.erasure_guard.permits_erasure(now, &mut self.context, replica.disk, &members);
+            && self.erasure_guard.permits_target_erasure(
+                now,
+                &mut self.context,
+                replica.disk,
+                &members,
+            );
         if has_lost_blocks && !may_erase {
             return;
         }

@@ -1,8 +1,10 @@
 //! A copy is erased only if a current check shows that the members need none of its data.
 
 use pipevol_api::AcceptLossRequest;
+use pipevol_checker::Request;
 use pipevol_manager::rules::{NodeAction, VolumeAction};
 use pipevol_protocol::{OperationError, Retention, VolumeEventKind};
+use pipevol_store::disk::FileKind;
 
 use crate::rebuild::damage_block;
 use crate::support::*;
@@ -156,6 +158,62 @@ fn replica_whose_retirement_was_delayed_is_deleted_only_after_a_new_check() -> C
     damage_block(&mut simulation, REPLICAS[0], &expected);
     simulation.cluster.start_node(NodeId::Manager);
     wait_for_deletion(&mut simulation, REPLICAS[1])?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
+
+#[test]
+fn check_for_a_target_that_stays_full_permits_no_later_erasure() -> CheckResult {
+    let mut simulation = start_volume(3, 3)?;
+    simulation.write_stripes(4)?;
+    simulation.reduce_members(&REPLICAS[1..])?;
+    let length = VolumeConfig::default().size_bytes;
+    simulation.execute_request(Request::Zero { offset: 0, length, is_durable: true })?.unwrap();
+    let damaged = write_durable_block(&mut simulation)?;
+    simulation.run_for(30 * SECOND)?;
+    simulation.cluster.fill_disk(REPLICAS[0]);
+    simulation.cluster.start_node(REPLICAS[0]);
+    assert_reaches_path("stale replica on a full disk is emptied", || {
+        (0..20_000).try_for_each(|_| {
+            simulation.cluster.fill_disk(REPLICAS[0]);
+            simulation.run_for(5 * MILLISECOND)
+        })
+    })?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    let files = simulation.cluster.get_disk(REPLICAS[1]).files.list_files(FIRST_SHARD);
+    for info in files.iter().filter(|info| info.file.kind == FileKind::Manifest) {
+        let damage = Damage::Truncate { size_bytes: 20 };
+        simulation.cluster.damage_file(REPLICAS[1], FIRST_SHARD, info.file, damage);
+    }
+    damage_block(&mut simulation, REPLICAS[2], &damaged);
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.run_for(20 * SECOND)?;
+    assert!(
+        get_retention(&simulation).disks.contains(&simulation.cluster.get_disk(REPLICAS[1]).id)
+    );
+    Ok(())
+}
+
+#[test]
+fn accepted_loss_does_not_stop_the_rebuild_of_a_replica_that_restores_a_block() -> CheckResult {
+    let mut simulation = start_volume(3, 5)?;
+    let members = simulation.cluster.list_member_nodes(VOLUME);
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.run_for(2 * SECOND)?;
+    members[..2].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+    simulation.execute_request(build_write(1))?.unwrap();
+    let newer = simulation.read_block(1)?;
+    simulation.run_for(2 * SECOND)?;
+    [&expected, &newer].iter().for_each(|block| damage_block(&mut simulation, members[2], block));
+    simulation.run_for(300 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME).len(), 3);
+
+    simulation.cluster.start_node(members[0]);
+    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
+    simulation.execute_command(build_acceptance(2))?;
+    wait_for_deletion(&mut simulation, members[0])?;
     assert!(simulation.read_block(0)? == expected);
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! No lost mark replaces data until an operator accepts the loss.
 
 use pipevol_checker::Request;
-use pipevol_manager::rules::VolumeAction;
+use pipevol_manager::rules::{SnapshotAction, VolumeAction};
 use pipevol_protocol::{OperationError, Output, VolumeState};
 use pipevol_store::disk::FileKind;
 
@@ -150,4 +150,29 @@ fn rebuild_keeps_a_version_that_its_source_has_marked_as_lost_without_a_checksum
     let results = simulation.execute_requests(VOLUME, view, &[build_read(0)])?;
     assert!(matches!(&results[..], [Ok(Output::Data(buffers))] if buffers.concat() == expected));
     Ok(())
+}
+
+#[test]
+fn collected_version_of_a_block_that_only_an_old_snapshot_has_lost_keeps_no_replica() -> CheckResult
+{
+    let mut simulation = start_volume(2, 2)?;
+    let damaged = write_durable_block(&mut simulation)?;
+    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+    simulation.run_for(2 * SECOND)?;
+    REPLICAS[..2].iter().for_each(|node| damage_block(&mut simulation, *node, &damaged));
+    write_durable_block(&mut simulation)?;
+    // This copy gives replica 1 a lost mark, and a later one gives it to replica 0.
+    for index in [1, 0] {
+        simulation.cluster.wipe_disk(REPLICAS[index])?;
+        simulation.cluster.start_node(REPLICAS[index]);
+        simulation.run_for(60 * SECOND)?;
+        simulation.wait_for_members(&REPLICAS[..2])?;
+    }
+    simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    write_durable_block(&mut simulation)?;
+    simulation.execute_snapshot_action("new", SnapshotAction::Delete)?;
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.run_for(60 * SECOND)?;
+    simulation.wait_for_members(&REPLICAS[..2])
 }

@@ -5,6 +5,7 @@ mod damage_recovery;
 mod data_loss;
 mod data_path;
 mod degraded_clones;
+mod diverged_targets;
 mod erasure;
 mod exhausted_disks;
 mod failed_exports;
