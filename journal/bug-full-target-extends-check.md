@@ -2,13 +2,14 @@
 
 **Found by** a model that read the erasure guard and did not write it. It was shown only in the simulator.
 
-**Symptom.** A stale replica was emptied for its full disk, which stayed full. Much later, another replica returned with a store
-that did not open. That store was erased at once, although the only member had a bad block by then.
+**Symptom.** One stale replica's disk was full. Another had a store that did not open, and went down during the check for its erasure.
+It returned much later and was erased at once, although the only member had a bad block by then. A first attempt to show this, with
+the check for the full replica itself, passed: emptying that replica ends the check.
 
 **Cause.** A check counted for as long as any target was blocked.
 
 **Fix.** A clean check permits the erasure of a target for 60 s.
 
-**Test.** `check_for_a_target_that_stays_full_permits_no_later_erasure` fails without that.
+**Test.** `target_that_stays_full_does_not_extend_the_check_for_another` fails without that.
 
 **Cost.** The members are read again for each later erasure.

@@ -16,7 +16,7 @@ write after each of seven crashes took at most 0.2 s.
 
 **A remainder.** In the second scenario the only source also had a bad block, and writes returned after 31 s, because a rebuild
 retried an unreadable block for 30 s. Below the minimum it now does that for 2 s, as a takeover does. The source keeps its copy,
-so a later repair can undo the target's lost mark. `bad_block_on_the_only_member_does_not_time_out_a_write_below_the_minimum`
+so [a later repair](bug-read-error-is-not-retried.md) can undo the target's lost mark. `bad_block_on_the_only_member_does_not_time_out_a_write_below_the_minimum`
 fails without that.
 
 **Cost.** Below the minimum, a replica that is slow to open can cause a needless replacement, and a flapping one more rebuilds.

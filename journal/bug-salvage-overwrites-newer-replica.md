@@ -19,6 +19,9 @@ epoch that the salvage's source has missed.
 The first version let an earlier `accept-loss` release a replica that a later salvage left with the same count. A salvage now ends
 the acceptance; `acceptance_does_not_cover_the_writes_that_a_later_salvage_gives_up` fails without that.
 
+A model that tested the fix found that too, and that a replica stayed kept after a second salvage had returned to its writes. The
+count is now taken again whenever the replica opens; `kept_replica_joins_once_a_second_salvage_has_returned_to_its_writes` fails without that.
+
 **Cost.** Without a spare node, the volume stays degraded until the operator decides, and its writes wait below
 `--min-replicas`. A replica is also kept if its extra writes were never flushed. The membership gains an optional field.
 

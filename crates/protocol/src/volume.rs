@@ -44,6 +44,9 @@ pub struct VolumeSpec {
     pub replicas: Vec<ReplicaSpec>,
     /// The oldest intent that is not complete.
     pub intent: Option<Intent>,
+    /// `intent` is the clone of a volume that has been deleted since, so its contents do not matter.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_clone_deleted: bool,
     /// While this exceeds [`crate::Membership::salvage_count`], a takeover accepts data loss and starts
     /// from the best replicas that it can reach.
     pub salvage_count: u64,

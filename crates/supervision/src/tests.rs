@@ -24,6 +24,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         salvage_count: 0,
         salvage_candidates: Vec::new(),
         salvaged_export: None,
+        is_clone_deleted: false,
         accepted_loss: None,
     };
     let (name, limits, exports, queries) = Default::default();

@@ -6,7 +6,8 @@ use pipevol_api::{
     ApiError, Assignments, AssignmentsVersion, ErrorCode, NodeIdentity, NodeRole, VolumeAssignment,
 };
 use pipevol_protocol::{
-    CommitOutcome, CommitRequest, DiskId, Membership, ReplicaSpec, View, VolumeId, VolumeSpec,
+    CommitOutcome, CommitRequest, DiskId, IntentAction, Membership, ReplicaSpec, View, VolumeId,
+    VolumeSpec,
 };
 
 use super::Manager;
@@ -177,6 +178,9 @@ impl Manager {
             has_local_client: head_export.is_some_and(|export| export.spec.has_local_client()),
             description: self.volumes[&record.id].get_description(&self.options.record_key).clone(),
             intent: record.intents.front().copied(),
+            is_clone_deleted: record.intents.front().is_some_and(|intent| {
+                matches!(intent.action, IntentAction::Clone { volume, .. } if !self.volumes.contains_key(&volume))
+            }),
             salvage_candidates: self.volumes[&record.id].salvage_candidates.clone(),
             salvaged_export: self.volumes[&record.id].salvaged_export,
             // A salvage may fence no member of the predecessor.

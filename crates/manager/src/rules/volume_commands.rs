@@ -207,6 +207,7 @@ impl Manager {
         let disks: Vec<DiskId> =
             self.volumes[&record.clone_source.unwrap_or(id)].record.iter_disks().collect();
         let cause = DeletionCause::DeletedVolume(record.membership.get_stamp());
+        record.clone_source.into_iter().for_each(|source| self.notify_controller(source));
         self.record_former_volume(id);
         self.remove_volume(id);
         self.cancel_recovery(now, id);

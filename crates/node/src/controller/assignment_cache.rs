@@ -178,6 +178,7 @@ fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
             salvage_count: 0,
             salvage_candidates: Vec::new(),
             salvaged_export: None,
+            is_clone_deleted: false,
             accepted_loss: None,
             description: Default::default(),
             ..volume.spec

@@ -78,6 +78,8 @@ pub(super) struct ChunkResults {
     pub has_protected_data: bool,
     /// The members agree on a version, and the intact index of the target has another.
     pub has_diverged_target: bool,
+    /// In these, a read error has kept one replica from repairing the others.
+    pub unread_ranges: Vec<BlockRange>,
     /// Disjoint, and in any order.
     pub unreadable_ranges: Vec<BlockRange>,
 }
@@ -475,6 +477,9 @@ impl Chunk {
             }
             if !lost_blocks.is_empty() && scan.has_unread_data(&expected) {
                 summary.unread_members.insert(disk);
+                if self.mode != Mode::Verify && scans.len() > 1 {
+                    results.unread_ranges.extend(lost_blocks.iter().cloned());
+                }
             }
         }
         summary.lost_block_count +=

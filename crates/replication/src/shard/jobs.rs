@@ -27,8 +27,13 @@ const URGENT_SCRUB_INTERVAL: Duration = Duration::from_millis(10);
 const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// For a takeover, for a rebuild that writes wait for, and after an operator has accepted the loss. The
-/// source keeps its copy, so a later repair can undo a mark.
+/// source keeps its copy, so a [`Purpose::ReadRetry`] can undo a mark.
 const SHORT_UNREADABLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The first delay before a repair reads again what a device has failed to read. It doubles up to 64 s.
+const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_READ_RETRY_DOUBLING_COUNT: u32 = 6;
+/// More ranges than this are retried as one that includes them all.
+const MAX_UNREAD_RANGE_COUNT: usize = 1024;
 /// After this many, an inspection reports the remaining blocks as unreadable too.
 const MAX_UNREADABLE_RANGE_COUNT: usize = 1024;
 
@@ -42,6 +47,8 @@ pub(super) enum Purpose {
     Check(Check),
     Inspect(LinkId),
     ReadRepair,
+    /// Repairs the [`JobTable::unread_ranges`].
+    ReadRetry,
     Scrub {
         chunk_interval: Duration,
     },
@@ -85,6 +92,10 @@ pub(super) struct JobTable {
     needs_urgent_scrub: bool,
     /// The members whose damage count was not zero at the last check.
     damaged_members: Vec<DiskId>,
+    /// The blocks whose only copy may be on a member whose device has failed to read it.
+    unread_ranges: Vec<BlockRange>,
+    /// The consecutive retries that have left some of those.
+    read_retry_count: u32,
     pub scrub_cursor: BlockIndex,
 }
 
@@ -170,6 +181,36 @@ impl JobTable {
         }
     }
 
+    fn add_unread_ranges(&mut self, mut ranges: Vec<BlockRange>) {
+        if ranges.is_empty() {
+            return;
+        }
+        ranges.append(&mut self.unread_ranges);
+        let mut ranges = merge_ranges(ranges);
+        if ranges.len() > MAX_UNREAD_RANGE_COUNT {
+            ranges[0].end = ranges[ranges.len() - 1].end;
+            ranges.truncate(1);
+        }
+        self.unread_ranges = ranges;
+    }
+
+    /// The scrub would leave the other members without these blocks for days after the errors have ended.
+    fn start_read_retry_if_needed(&mut self, now: Instant) {
+        if self.count_traversals(Purpose::ReadRetry) > 0 {
+            return;
+        }
+        if self.unread_ranges.is_empty() {
+            self.read_retry_count = 0;
+            return;
+        }
+        tracing::debug!("repair is repeated after a read error");
+        let start = now + READ_RETRY_DELAY * (1 << self.read_retry_count);
+        self.read_retry_count = MAX_READ_RETRY_DOUBLING_COUNT.min(self.read_retry_count + 1);
+        let mut traversal = Traversal::new(start, Mode::Repair, 0..0, URGENT_SCRUB_INTERVAL);
+        traversal.add_pending_ranges(std::mem::take(&mut self.unread_ranges));
+        self.start_traversal(Purpose::ReadRetry, traversal);
+    }
+
     fn count_traversals(&self, expected: Purpose) -> usize {
         self.jobs.iter().filter(|(_, job)| job.get_purpose() == Some(expected)).count()
     }
@@ -218,6 +259,7 @@ impl ShardController {
                     Job::Traversal {
                         purpose:
                             Purpose::ReadRepair
+                            | Purpose::ReadRetry
                             | Purpose::Check(Check::BeforeErasure(_))
                             | Purpose::CheckTarget(_)
                             | Purpose::Scrub { .. }
@@ -236,6 +278,7 @@ impl ShardController {
             }
             if self.phase == Phase::Serving {
                 self.jobs.start_urgent_scrub_if_needed(now, &self.replicas);
+                self.jobs.start_read_retry_if_needed(now);
             }
         }
     }
@@ -288,6 +331,7 @@ impl ShardController {
         for restoration in &restorations {
             self.jobs.iter_chunks().for_each(|chunk| chunk.observe_restoration(restoration));
         }
+        self.jobs.add_unread_ranges(std::mem::take(&mut traversal.results.unread_ranges));
         let wake_time = traversal.get_wake_time(now).filter(|_| !is_finished);
         self.jobs.wake_time = self.jobs.wake_time.into_iter().chain(wake_time).min();
 
@@ -348,6 +392,8 @@ impl ShardController {
                     .outbox
                     .send_report(Report::Checked { check, summary: std::mem::take(summary) });
             }
+            // The job that met the read error has reported it.
+            Purpose::ReadRetry if summary.repaired_count == 0 => {}
             // A scrub pass takes days, so it reports damage as it goes.
             _ if summary.mismatch_count > 0
                 && (is_finished

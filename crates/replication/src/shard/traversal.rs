@@ -135,7 +135,7 @@ impl Traversal {
         true
     }
 
-    fn add_pending_ranges(&mut self, mut ranges: Vec<BlockRange>) {
+    pub fn add_pending_ranges(&mut self, mut ranges: Vec<BlockRange>) {
         if ranges.is_empty() {
             return;
         }

@@ -42,7 +42,10 @@ impl CloneGuard {
 impl VolumeController {
     /// Starts a check of the members, if the clone of `intent` needs one.
     pub(super) fn judge_clone(&mut self, intent: IntentId) -> CloneVerdict {
-        if !self.has_stale_copy() || self.erasure_guard.has_accepted_loss(&self.context) {
+        if self.context.spec.is_clone_deleted
+            || !self.has_stale_copy()
+            || self.erasure_guard.has_accepted_loss(&self.context)
+        {
             self.cancel_clone_check();
             return CloneVerdict::Permitted;
         }

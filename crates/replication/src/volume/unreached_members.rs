@@ -26,7 +26,21 @@ impl VolumeController {
             self.context.get_attempt(disk).filter(|attempt| attempt.stage == Stage::Opened);
         let lost_write_count = match (to_loss(&member), attempt) {
             (Some(loss), _) if Some(&loss) == self.context.spec.accepted_loss.as_ref() => 0,
-            (Some(_), _) => return true,
+            // A later salvage may have returned to some or all of its writes.
+            (Some(_), Some(attempt)) if member.predates_salvage && !attempt.has_damaged_store() => {
+                let counts =
+                    attempt.stores.iter().flatten().map(|store| store.unshared_write_count);
+                match counts.fold(0, u64::saturating_add) {
+                    count if count == member.lost_write_count => return true,
+                    count => count,
+                }
+            }
+            (Some(_), _) => {
+                if member.predates_salvage && !replica.directive.is_lost() {
+                    self.context.open_replica_if_due(now, replica, |_| false);
+                }
+                return true;
+            }
             // A recovery whose loss an operator has accepted clears the history.
             (None, Some(attempt)) => (attempt.stores.iter().flatten())
                 .filter(|store| membership.history.iter().any(|end| end.epoch == store.rank.epoch))

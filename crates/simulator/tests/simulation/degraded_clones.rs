@@ -1,8 +1,10 @@
 //! A clone never lacks a block that a stale replica restores in its source.
 
+use pipevol_manager::rules::{Command, Operation, SnapshotAction, VolumeAction};
 use pipevol_protocol::{Output, View};
 
 use crate::erasure::start_volume;
+use crate::old_metadata::call_manager;
 use crate::rebuild::damage_block;
 use crate::support::*;
 
@@ -46,5 +48,35 @@ fn degraded_volume_without_a_bad_block_is_cloned() -> CheckResult {
     simulation.cluster.pause_node(REPLICAS[1]);
     simulation.execute_command(request)?;
     assert!(read_cloned_block(&mut simulation)? == expected);
+    Ok(())
+}
+
+#[test]
+fn check_of_a_deleted_clone_delays_no_snapshot() -> CheckResult {
+    let mut simulation = start_volume(2, 2)?;
+    simulation.write_stripes(4)?;
+    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.wait_for_members(&REPLICAS[..1])?;
+    let faults = DiskFaults { constant_latency: 50 * MILLISECOND, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    let action = SnapshotAction::Clone { id: CLONE, name: "volume-2".into() };
+    for (request_id, operation) in [
+        (
+            "clone",
+            Operation::Snapshot { volume: "volume-1".into(), snapshot: "old".into(), action },
+        ),
+        ("delete", Operation::Volume { volume: "volume-2".into(), action: VolumeAction::Delete }),
+    ] {
+        let command =
+            Command { request_id: Some(request_id.into()), actor: "test".into(), operation };
+        call_manager(&mut simulation, |manager, now| manager.handle_command(now, &command))?
+            .unwrap();
+        simulation.run_for(SECOND)?;
+    }
+    let started_at = simulation.cluster.get_time();
+    simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
+    let duration = simulation.cluster.get_time() - started_at;
+    assert!(duration < 5 * SECOND, "the snapshot took {duration:?}");
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! A copy is erased only if a current check shows that the members need none of its data.
 
 use pipevol_api::AcceptLossRequest;
-use pipevol_checker::Request;
 use pipevol_manager::rules::{NodeAction, VolumeAction};
 use pipevol_protocol::{OperationError, Retention, VolumeEventKind};
 use pipevol_store::disk::FileKind;
@@ -163,36 +162,32 @@ fn replica_whose_retirement_was_delayed_is_deleted_only_after_a_new_check() -> C
 }
 
 #[test]
-fn check_for_a_target_that_stays_full_permits_no_later_erasure() -> CheckResult {
-    let mut simulation = start_volume(3, 3)?;
-    simulation.write_stripes(4)?;
-    simulation.reduce_members(&REPLICAS[1..])?;
-    let length = VolumeConfig::default().size_bytes;
-    simulation.execute_request(Request::Zero { offset: 0, length, is_durable: true })?.unwrap();
+fn target_that_stays_full_does_not_extend_the_check_for_another() -> CheckResult {
+    let mut config = build_in_place_config(0);
+    config.shard_limits.scrub_interval = 3600 * SECOND;
+    let mut simulation =
+        start_empty_volume(config, VolumeConfig { shard_count: 1, ..Default::default() })?;
     let damaged = write_durable_block(&mut simulation)?;
-    simulation.run_for(30 * SECOND)?;
-    simulation.cluster.fill_disk(REPLICAS[0]);
+    simulation.run_for(2 * SECOND)?;
+    simulation.reduce_members(&REPLICAS[2..])?;
+    simulation.cluster.fill_disk(REPLICAS[1]);
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.run_for(10 * SECOND)?;
+    truncate_files(&mut simulation, FileKind::Manifest);
     simulation.cluster.start_node(REPLICAS[0]);
-    assert_reaches_path("stale replica on a full disk is emptied", || {
-        (0..20_000).try_for_each(|_| {
-            simulation.cluster.fill_disk(REPLICAS[0]);
-            simulation.run_for(5 * MILLISECOND)
+    assert_reaches_path("members are checked before a copy is erased", || {
+        simulation.wait_until(10 * SECOND, "the report of the damage", |simulation| {
+            let reason = simulation.cluster.get_volume_status(VOLUME).unwrap().reason;
+            reason.is_some_and(|reason| reason.contains("is erased and rebuilt once"))
         })
     })?;
-    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.run_for(100 * SECOND)?;
 
-    simulation.cluster.kill_node(REPLICAS[1])?;
-    let files = simulation.cluster.get_disk(REPLICAS[1]).files.list_files(FIRST_SHARD);
-    for info in files.iter().filter(|info| info.file.kind == FileKind::Manifest) {
-        let damage = Damage::Truncate { size_bytes: 20 };
-        simulation.cluster.damage_file(REPLICAS[1], FIRST_SHARD, info.file, damage);
-    }
     damage_block(&mut simulation, REPLICAS[2], &damaged);
-    simulation.cluster.start_node(REPLICAS[1]);
-    simulation.run_for(20 * SECOND)?;
-    assert!(
-        get_retention(&simulation).disks.contains(&simulation.cluster.get_disk(REPLICAS[1]).id)
-    );
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.run_for(30 * SECOND)?;
+    assert_eq!(get_retention(&simulation).disks, [simulation.cluster.get_disk(REPLICAS[0]).id]);
     Ok(())
 }
 
@@ -213,7 +208,7 @@ fn accepted_loss_does_not_stop_the_rebuild_of_a_replica_that_restores_a_block() 
     simulation.cluster.start_node(members[0]);
     simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
     simulation.execute_command(build_acceptance(2))?;
-    wait_for_deletion(&mut simulation, members[0])?;
+    simulation.run_for(100 * SECOND)?;
     assert!(simulation.read_block(0)? == expected);
     Ok(())
 }

@@ -155,3 +155,22 @@ fn acceptance_does_not_cover_the_writes_that_a_later_salvage_gives_up() -> Check
     }
     Ok(())
 }
+
+#[test]
+fn kept_replica_joins_once_a_second_salvage_has_returned_to_its_writes() -> CheckResult {
+    let mut simulation = start_volume(3, 3)?;
+    write_durable_block(&mut simulation)?;
+    simulation.reduce_members(&REPLICAS[..2])?;
+    let expected = write_durable_block(&mut simulation)?;
+    REPLICAS[..2].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+    simulation.cluster.start_node(REPLICAS[2]);
+    salvage_volume(&mut simulation)?;
+    simulation.start_nodes(&REPLICAS[..2]);
+    simulation.run_for(30 * SECOND)?;
+    REPLICAS[1..].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+    salvage_volume(&mut simulation)?;
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}

@@ -176,3 +176,30 @@ fn collected_version_of_a_block_that_only_an_old_snapshot_has_lost_keeps_no_repl
     simulation.run_for(60 * SECOND)?;
     simulation.wait_for_members(&REPLICAS[..2])
 }
+
+#[test]
+fn lost_marks_of_a_rebuild_are_repaired_soon_after_the_read_errors_of_its_source_end() -> CheckResult
+{
+    let mut config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
+    config.shard_limits.scrub_interval = 3600 * SECOND;
+    let volume = VolumeConfig {
+        replica_count: 2,
+        min_replica_count: 2,
+        shard_count: 1,
+        ..Default::default()
+    };
+    let mut simulation = start_empty_volume(config, volume)?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.run_for(2 * SECOND)?;
+    let faults = DiskFaults { data_read_error_probability: 1.0, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    simulation.cluster.wipe_disk(REPLICAS[1])?;
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.run_for(20 * SECOND)?;
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    simulation.cluster.set_disk_faults(REPLICAS[0], DiskFaults::default());
+    simulation.run_for(20 * SECOND)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
