@@ -452,6 +452,8 @@ impl Chunk {
         let expected = (mismatch_count > 0 || scans.iter().any(Scan::has_lost_marks)).then(|| {
             let mut expected = Scan::merge(scans);
             expected.lost_ranges = expected.list_unreadable_ranges(context.catalog);
+            // The members share one history, so a copied trim must not end a member's unread index pages.
+            expected.permit_restoration(Some(Sequence(u64::MAX)));
             expected
         });
         let mut corrections = Vec::from_iter(scans.iter().map(|scan| {
