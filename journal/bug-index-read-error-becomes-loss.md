@@ -29,5 +29,6 @@ The original case now loses 0 of 40 samples, with and without the drain (one run
 **Cost.** Store format 6. Each query in the range repeats the failing read. The space of the retained runs returns only when the store's last
 retention ends, and the whole index is then read once. `data_lost` is still raised while the errors last, as it is for data blocks.
 
-**What remains.** The loss is still permanent on one replica if a repair, a restoration or a rebuild has changed snapshot versions in the same range since the last
-checkpoint, and the page fails for 11 s in the next one while no cache has it. That change has already dropped trims that the page's versions would need.
+**What remains (open).** A repair, a restoration or a rebuild that changes snapshot versions drops the trims that hide nothing it can see. If the next checkpoint then cannot read a page
+there for 11 s, and no cache has it, the blocks between the first and the last changed one stay lost on that replica: restoring them could bring trimmed data back. The first version gave
+up the whole page. Waiting for the page instead has the cost of the second option above. `read_errors_just_after_a_repair_lose_no_block_inside_its_span` is expected to fail.

@@ -86,15 +86,16 @@ impl Checkpoint<'_> {
         let memtables = [self.memtable.clone(), MemtableCut::new(&contents.active)];
         let (recorded, catalog) = (&contents.damage.lost_ranges, &contents.visibility.catalog);
         let (mut lost_ranges, mut scope) = (recorded.clip_to(&range), LostRanges::default());
-        for damaged in unread.unread_ranges {
-            let mut changes =
-                memtables.iter().flat_map(|memtable| memtable.list_range_changes(&damaged.range));
-            if changes.any(|change| !change.is_trim()) {
-                self.damaged_ranges.borrow_mut().push(damaged);
-                continue;
-            }
-            lost_ranges.add_damage(&damaged, &memtables, catalog);
+        for damaged in &unread.unread_ranges {
+            lost_ranges.add_damage(damaged, &memtables, catalog);
             scope.extend_scope(&damaged.range, &memtables);
+        }
+        let changes = memtables.iter().flat_map(|memtable| memtable.list_range_changes(&range));
+        for change in changes.filter(|change| !change.is_trim()) {
+            scope.remove_range(&change.range);
+            let pruned =
+                unread.unread_ranges.iter().filter_map(|damaged| damaged.clip_to(&change.range));
+            self.damaged_ranges.borrow_mut().extend(pruned);
         }
         let block_count: usize = scope.iter().map(|extent| extent.blocks.len()).sum();
         let (volume, shard) = (self.context.key.volume, self.context.key.shard);

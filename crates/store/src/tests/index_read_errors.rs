@@ -198,3 +198,38 @@ fn random_read_errors_lose_nothing_and_leak_no_space() {
     }
     assert!(retained_count > seed_count);
 }
+
+/// Repairs blocks 8 and 10 of a snapshot, and fails the reads of their page during the next checkpoint.
+fn fail_reads_after_a_repair() -> Driver {
+    let mut driver = open_indexed(0);
+    driver.apply_mutations([CREATE_SNAPSHOT]);
+    let build_version =
+        |block| (VersionKey { block, generation: Generation(0) }, BlockRun::Data(get_block(block)));
+    let (token, versions) = (FIRST_TOKEN, [8, 10].map(build_version).into());
+    driver
+        .send_request(StoreRequest::Repair { tag: TAG, token, ranges: Vec::new(), versions })
+        .unwrap();
+    driver.is_failing = is_second_page_read;
+    driver.wait_until_idle();
+    driver.is_failing = |_| false;
+    driver
+}
+
+#[test]
+fn read_errors_just_after_a_repair_lose_no_block_outside_its_span() {
+    assert_eq!(
+        fail_reads_after_a_repair().read_blocks(11..16),
+        Vec::from_iter((11..16).map(get_content))
+    );
+}
+
+/// See `journal/bug-index-read-error-becomes-loss.md`.
+#[test]
+#[should_panic(expected = "block 9 stays lost")]
+fn read_errors_just_after_a_repair_lose_no_block_inside_its_span() {
+    assert_eq!(
+        fail_reads_after_a_repair().read_blocks(9..10),
+        [get_content(9)],
+        "block 9 stays lost"
+    );
+}
