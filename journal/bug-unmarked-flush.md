@@ -25,4 +25,5 @@ marker, and taking a bad marker file for a rollback would make an ordinary torn 
 
 **Test.** `damaged_block_of_the_last_flush_is_detected_without_any_one_marker_file` read zeros without the second file.
 
-**Cost.** One more durable write of 8 KiB for each marker write, beside the first.
+**Cost.** One more durable write of 8 KiB for each marker write, beside the first. On a 32-core VM with a load average of 70, which hides any small difference, the median write and flush
+at queue depth 1 took 9.1, 6.8 and 4.4 ms, against 13.5, 7.1 and 4.2 ms in a build from before. It was not measured on an idle machine.
