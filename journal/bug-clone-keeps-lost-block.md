@@ -15,7 +15,8 @@ by then, or newer than that replica.
 **Test.** `clone_is_refused_until_a_stale_replica_has_restored_a_bad_block` fails without the check, for a member that is
 evicted before the clone or during it.
 
-**Cost.** Such a clone takes a full read of the members, for which later snapshot commands wait. A lost block outside the
+**Cost.** Such a clone takes a full read of the members, for which later snapshot commands wait, and during which the
+clone is `unavailable`. A lost block outside the
 snapshot refuses it too. The membership gains an optional field.
 
 **Limit.** The clone starts with as few copies as its source had, so damage after the check can still lose a block.

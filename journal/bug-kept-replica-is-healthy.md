@@ -10,4 +10,7 @@
 
 **Test.** `volume_is_degraded_while_it_keeps_a_replica_for_an_unreadable_block` fails without that.
 
+A model that tested this saw the reason promise that the kept replica's rebuild "starts by itself". It no longer does, which
+`second_salvage_returns_the_writes_that_the_first_has_given_up` asserts.
+
 **Cost.** The alert for degraded volumes fires until an operator decides.

@@ -233,7 +233,7 @@ impl Manager {
                     "the rebuild on node {node} waits for free space at {:?}",
                     disk.record.path
                 ));
-            } else if disk.is_reachable() && volume.is_available() {
+            } else if disk.is_reachable() && volume.is_available() && !volume.is_kept(id) {
                 reasons.push(format!("the rebuild on node {node} is queued, and starts by itself"));
             }
         }

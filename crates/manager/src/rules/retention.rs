@@ -13,6 +13,10 @@ impl Volume {
         (retention.loss.is_none() || retention.loss != self.accepted_loss).then_some(retention)
     }
 
+    pub fn is_kept(&self, disk: DiskId) -> bool {
+        self.get_retention().is_some_and(|retention| retention.disks.contains(&disk))
+    }
+
     pub fn describe_retention(&self) -> Option<String> {
         let Retention { reason, loss, .. } = self.get_retention()?;
         let Some(loss) = loss else { return Some(reason.clone()) };

@@ -60,7 +60,10 @@ fn second_salvage_returns_the_writes_that_the_first_has_given_up() -> CheckResul
             return_after_salvage(replica_node_count, restarts_controller)?;
         assert!(simulation.read_block(0)? == old);
         let reason = describe_volume(&mut simulation).reason.unwrap_or_default();
-        assert!(reason.contains("a salvage has given up"), "{reason}");
+        assert!(
+            reason.contains("a salvage has given up") && !reason.contains("queued"),
+            "{reason}"
+        );
         for node in simulation.cluster.list_member_nodes(VOLUME) {
             simulation.cluster.kill_node(node)?;
         }
