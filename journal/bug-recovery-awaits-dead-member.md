@@ -20,6 +20,8 @@ the fix.
 **Cost.** A new kind of marker in the controller's file.
 
 **What remains.** If the controller had crashed, the volume still waits, because that write may exist. Ending that wait too
-would need the stores' positions in their reports.
+would need the stores' positions in their reports, but an inspection reads no log, journal or staging ring. Alternatively, the
+writes that wait for an eviction could also wait until the remaining members have stored it, which would add a store write to every
+failover, also on full disks. Neither was attempted: the wait loses nothing, and both change paths that keep data safe.
 
 `scripts/known_bugs/recovery_awaits_dead_member.py` shows the open case, and is expected to fail.
