@@ -15,5 +15,5 @@ writer to a volume of 0.1.0.
 **Test.** `cleanly_stopped_export_survives_a_recovery_without_an_unrelated_node` failed on the old code. The case of
 0.1.0 was checked only on real processes.
 
-**Cost and limits.** A restore during an upgrade from 0.2.0 still fails the export if every member has also rebooted, by
-reading: its missing writer looks like a lost commit.
+**Cost and limits.** A [restore during an upgrade from 0.2.0](bug-restore-after-upgrade-fails-export.md) still fails the export if
+every member has also rebooted.

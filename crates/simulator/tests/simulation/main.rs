@@ -1,6 +1,7 @@
 //! Random seeds and scripted fault scenarios. The checkers run during every test, so each one
 //! asserts only what its scenario adds to the guarantees.
 
+mod awaited_replicas;
 mod damage_recovery;
 mod data_loss;
 mod data_path;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use pipevol_checker::Request;
+use pipevol_manager::rules::Records;
 use pipevol_protocol::{BLOCK_SIZE, VolumeEventKind, VolumeState};
 use pipevol_replication::STRIPE_BYTES;
 use pipevol_store::disk::FileKind;
@@ -34,13 +35,18 @@ fn member_on_a_full_disk_proves_its_continuity_after_a_recovery() -> CheckResult
     Ok(())
 }
 
-/// Releases 0.1.0 and 0.2.0 record no writer. Cuts the power, and starts every node without that record.
-fn upgrade_after_power_loss(simulation: &mut Simulation) -> CheckResult {
-    simulation.cut_all_power()?;
-    let mut records = simulation.cluster.get_metadata().clone();
+/// Releases 0.1.0 and 0.2.0 record no writer.
+fn remove_writer(mut records: Records) -> Records {
     let membership = records.get_mut(&format!("memberships/{VOLUME}")).unwrap();
     assert!(membership.contains(r#""writer":"#), "{membership}");
     *membership = membership.replace(r#""writer":"#, r#""ignored":"#);
+    records
+}
+
+/// Cuts the power, and starts the cluster without a recorded writer.
+fn upgrade_after_power_loss(simulation: &mut Simulation) -> CheckResult {
+    simulation.cut_all_power()?;
+    let records = remove_writer(simulation.cluster.get_metadata().clone());
     simulation.cluster.restore_metadata(records)?;
     simulation.start_nodes(&REPLICAS);
     // This node has no cached membership.
@@ -190,4 +196,26 @@ fn takeover_waits_for_a_stalled_member_that_alone_has_a_write() -> CheckResult {
     simulation.run_for(30 * SECOND)?;
     assert!(simulation.read_block(0)? == expected);
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "returned Err(Revoked)")]
+fn export_without_a_recorded_writer_survives_a_clean_stop_and_a_restore() {
+    let run_scenario = || {
+        let mut simulation = start_remote_export()?;
+        simulation.execute_request(build_write(0))?.unwrap();
+        stop_controller_cleanly(&mut simulation)?;
+        simulation.cut_all_power()?;
+        let records = remove_writer(back_up_metadata(&simulation));
+        simulation.cluster.restore_metadata(records)?;
+        simulation.start_nodes(&REPLICAS);
+        simulation.start_nodes(&[NodeId::Manager, OTHER_CONTROLLER]);
+        simulation.run_for(10 * SECOND)?;
+        recover_metadata(&mut simulation, false)?;
+        simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER)));
+        simulation.run_for(10 * SECOND)?;
+        simulation.cluster.set_errors_forbidden(false);
+        simulation.read_block(0)
+    };
+    run_scenario().unwrap();
 }

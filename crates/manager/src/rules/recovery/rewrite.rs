@@ -102,6 +102,15 @@ impl Assessment<'_> {
         Some(Rewrite { record, needs_salvage })
     }
 
+    /// Whether the store on `disk`, which is no member, still has a record from before its eviction. A
+    /// rebuild or an adoption replaces that record ahead of any write, so it has not joined again.
+    fn is_still_evicted(&self, disk: DiskId) -> bool {
+        self.iter_stores().filter(|claim| claim.get_store_disk() == Some(disk)).all(|claim| {
+            claim.evidence.is_member
+                && claim.iter_stamps().all(|stamp| self.membership.supersedes(stamp))
+        })
+    }
+
     /// Also returns [`Rewrite::needs_salvage`].
     fn build_membership(&self, options: RewriteOptions) -> (Membership, bool) {
         let mut membership = self.membership.clone();
@@ -124,11 +133,12 @@ impl Assessment<'_> {
         }
 
         let holders = self.list_holders().into_iter().filter(|_| !self.is_last_commit_known());
-        let is_placed = |disk: &DiskId| {
+        let may_be_member = |disk: &DiskId| {
             membership.healthy_set.contains(disk)
-                || self.description.is_some_and(|description| description.is_placed(*disk))
+                || (self.description.is_some_and(|description| description.is_placed(*disk))
+                    && !self.is_still_evicted(*disk))
         };
-        membership.awaited_replicas = holders.filter(is_placed).collect();
+        membership.awaited_replicas = holders.filter(may_be_member).collect();
 
         let has_unreported_node =
             self.view.nodes.keys().any(|name| !self.view.warm_up.has_reported(name));

@@ -1,0 +1,19 @@
+# A recovered volume waited for a replica that was evicted before the backup
+
+**Found by** a model that tested the operator's tools and did not write the code.
+
+**Symptom.** A disk failed, and its replica was evicted. Later the controller crashed, and the metadata was restored. The volume
+had two intact members, but waited for the failed disk, and said that the latest writes might be only there (3 of 3 runs).
+
+**Cause.** The first takeover after a recovery [awaits every replica with data](model-check.md#recovery), since a join and
+the eviction of the others may be known to no store.
+
+**Fix.** A store's report says whether its own copy of the record lists it as a member. If it does, and a later known record does
+not, the copy is from before the eviction. A rebuild or an adoption replaces the copy ahead of any write, so that replica has not
+joined again, and is not awaited.
+
+**Tests.** `recovered_volume_serves_without_a_replica_that_has_not_returned_since_its_eviction` failed without the fix.
+`recovered_volume_waits_for_an_evicted_replica_that_may_have_joined_again` covers the other side.
+
+**Cost and limits.** One flag in each store's report. A replica that has learned of its eviction, or begun a rebuild, is still
+awaited, like [a member that dies](bug-recovery-awaits-dead-member.md).
