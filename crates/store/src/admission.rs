@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use pipevol_protocol::{
-    BLOCK_LIMIT, BLOCK_SIZE, BlockData, BlockRange, BlockRun, LostRange, Mutation, StoreError,
-    StoreReply, StoreRequest, Tag, VersionKey,
+    BLOCK_LIMIT, BLOCK_SIZE, BlockData, BlockRange, BlockRun, Lineage, LostRange, Mutation,
+    StoreError, StoreReply, StoreRequest, Tag, VersionKey,
 };
 use smallvec::smallvec;
 
@@ -302,11 +302,11 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
             reply_when_written(context, tasks, tag);
         }
         StoreRequest::Reset(state) => {
-            // A controller resets a stale store only after its eviction, or after a salvage.
-            context.superblock.borrow_mut().current.is_rolled_back = false;
+            end_rollback_if_complete(context, &state.lineage);
             cost_ns += context.execute_operation(&LogOperation::Reset(Box::new((*state).into())))
         }
         StoreRequest::SetLineage(lineage) => {
+            end_rollback_if_complete(context, &lineage);
             cost_ns +=
                 context.execute_operation(&LogOperation::SetLineage(Box::new(lineage.into())));
         }
@@ -322,6 +322,11 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         }
     }
     cost_ns
+}
+
+/// The target of a takeover's copy stays a member, so it must open as stale until that copy ends.
+fn end_rollback_if_complete(context: &Context, lineage: &Lineage) {
+    context.superblock.borrow_mut().current.is_rolled_back &= lineage.rebuild.is_some();
 }
 
 /// A rebuild then advances at the rate of the device, and leaves the staging ring to tenants.

@@ -61,7 +61,7 @@ pub struct Superblock {
     /// The index is wrong without the lost ranges that the log records below this position.
     #[serde(skip)]
     pub min_log_end: LogPosition,
-    /// The store has lost flushed records, and no controller has reset it since.
+    /// The store has lost flushed records, and no controller has made it complete since.
     #[serde(skip)]
     pub is_rolled_back: bool,
     #[serde(skip)]

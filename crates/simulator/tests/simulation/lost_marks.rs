@@ -203,3 +203,19 @@ fn lost_marks_of_a_rebuild_are_repaired_soon_after_the_read_errors_of_its_source
     assert!(simulation.read_block(0)? == expected);
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "returned Err(DataLost)")]
+fn flushed_block_is_readable_after_a_power_loss_and_index_damage_on_one_member() {
+    let run_scenario = || {
+        let mut simulation = start_volume(3, 3)?;
+        write_durable_block(&mut simulation)?;
+        interrupt_write(&mut simulation, 1)?;
+        truncate_files(&mut simulation, FileKind::Index);
+        simulation.cluster.remove_all_faults();
+        simulation.run_for(120 * SECOND)?;
+        simulation.restore_export(VOLUME)?;
+        simulation.read_block(0)
+    };
+    run_scenario().unwrap();
+}

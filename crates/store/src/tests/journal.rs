@@ -151,6 +151,26 @@ fn store_that_lacks_flushed_records_opens_at_their_prefix_as_stale_until_a_reset
     }
 }
 
+#[test]
+fn rolled_back_store_stays_stale_until_its_rebuild_ends() {
+    let (mut disk, options) = commit_to_journal_and_lose_power(false);
+    disk.delete_directory(JOURNAL_KEY);
+    let mut driver = Driver::open(disk, options).unwrap();
+    let mut state = driver.store.get_state();
+    state.lineage.rebuild = Some(Default::default());
+    let requests = [
+        (StoreRequest::Reset(state.clone().into()), true),
+        (StoreRequest::SetLineage(state.lineage), true),
+        (StoreRequest::SetLineage(Default::default()), false),
+    ];
+    for (request, expected) in requests {
+        driver.send_request(request).unwrap();
+        driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
+        driver = Driver::open(driver.disk, driver.options).unwrap();
+        assert_eq!(driver.store.is_rolled_back(), expected);
+    }
+}
+
 /// Fails every read from the first of `segment` on, until it has slept for `outage`.
 struct FailingDirectory<'a> {
     disk: &'a mut MemoryDisk,
