@@ -8,12 +8,16 @@ had two intact members, but waited for the failed disk, and said that the latest
 **Cause.** The first takeover after a recovery [awaits every replica with data](model-check.md#recovery), since a join and
 the eviction of the others may be known to no store.
 
-**Fix.** A store's report says whether its own copy of the record lists it as a member. If it does, and a later known record does
-not, the copy is from before the eviction. A rebuild or an adoption replaces the copy ahead of any write, so that replica has not
-joined again, and is not awaited.
+**Fix.** A store's report says whether it received its copy of the record as a member. A rebuild or an adoption replaces that copy
+ahead of any write. So a store that still has it, and is outside the newest known healthy set, has not joined again, and is not
+awaited.
+
+**Failed attempt.** The first version asked only whether the copy lists the store as a member. That passed in the simulator, where
+the replica had died, but not on real processes: a running replica gets the record of its own eviction, as a rebuild's target
+does. The controller now marks that copy.
 
 **Tests.** `recovered_volume_serves_without_a_replica_that_has_not_returned_since_its_eviction` failed without the fix.
 `recovered_volume_waits_for_an_evicted_replica_that_may_have_joined_again` covers the other side.
 
-**Cost and limits.** One flag in each store's report. A replica that has learned of its eviction, or begun a rebuild, is still
+**Cost and limits.** One flag in the report, and one more message to a removed member. A replica whose rebuild has begun is still
 awaited, like [a member that dies](bug-recovery-awaits-dead-member.md).

@@ -40,9 +40,9 @@ pub struct Evidence {
     /// The number of the replica's stores that a controller has opened, and that are neither empty nor damaged.
     #[serde(default)]
     pub fenced_store_count: u16,
-    /// The healthy set of the node's copy contains `disk`.
+    /// The store received its copy as a member, and not as the target of a rebuild.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_member: bool,
+    pub has_member_copy: bool,
     /// See [`VolumeMarker::CleanStop`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_clean_stop: bool,
@@ -66,8 +66,9 @@ impl Evidence {
             version,
             observed_stamp: None,
             fenced_store_count: 0,
-            is_member: (disk.zip(copy.as_ref()))
-                .is_some_and(|(disk, copy)| copy.membership.healthy_set.contains(&disk)),
+            has_member_copy: (disk.zip(copy.as_ref())).is_some_and(|(disk, copy)| {
+                copy.is_removal_notice || copy.membership.healthy_set.contains(&disk)
+            }),
             is_clean_stop: false,
             copy,
         }

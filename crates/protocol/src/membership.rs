@@ -233,6 +233,9 @@ pub enum CommitOutcome {
 pub struct RecordCopy {
     pub membership: Membership,
     pub description: VolumeDescription,
+    /// The store received this copy as a member that `membership` removes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_removal_notice: bool,
 }
 
 impl RecordCopy {

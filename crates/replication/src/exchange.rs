@@ -166,6 +166,8 @@ pub(crate) enum Command {
     Configure(ClientPolicy),
     /// Send this to every replica that receives mutations, now and later.
     SetRecordCopy(EncodedRecordCopy),
+    /// Send this only to one member, which the next [`Self::SetMembers`] removes.
+    SendRemovalNotice(DiskId, EncodedRecordCopy),
     /// Empty this opened, stale replica. Not answered.
     Discard(DiskId),
     /// Let the copy to this opened replica replace data with lost marks. See [`Failure::HasLostBlocks`].

@@ -62,8 +62,11 @@ impl AssignmentTracker {
             tracing::warn!(volume = assignment.name, "ignored an assignment from old metadata");
             return false;
         }
-        let copy =
-            RecordCopy { membership: membership.clone(), description: spec.description.clone() };
+        let copy = RecordCopy {
+            membership: membership.clone(),
+            description: spec.description.clone(),
+            is_removal_notice: false,
+        };
         self.markers.set_marker(spec.id, VolumeMarker::Assignment(copy.into()));
         self.assignments.insert(spec.id, assignment.clone());
         true

@@ -61,7 +61,7 @@ impl StoreInventory {
             self.replicas.iter().filter(|(_, replica)| replica.uninspected_shards.is_empty());
         report.stores = Vec::from_iter(inspected.map(|(&(disk, volume), replica)| {
             let copies = replica.summaries.values().filter_map(|(_, copy)| copy.clone());
-            let copy = copies.max_by_key(|copy| copy.get_version());
+            let copy = copies.max_by_key(|copy| (copy.get_version(), !copy.is_removal_notice));
             let fences = replica.summaries.values().map(|(fence, _)| *fence);
             Evidence {
                 observed_stamp: fences.clone().max().map(Into::into),

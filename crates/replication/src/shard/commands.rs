@@ -60,6 +60,12 @@ impl ShardController {
                 }
                 self.record_copy = copy;
             }
+            Command::SendRemovalNotice(disk, copy) => {
+                let peer = self.replicas.peers.iter().find(|peer| peer.disk == disk);
+                if let Some(link) = peer.and_then(Peer::get_open_link) {
+                    self.replicas.outbox.send_record_copy(link.id, &copy);
+                }
+            }
             Command::Discard(disk) => self.discard_store(disk),
             Command::PermitLostMarks(disk) => {
                 if let Some(index) = self.replicas.find_by_disk(disk) {

@@ -367,6 +367,7 @@ impl VolumeController {
             self.record_copy = Arc::new(RecordCopy {
                 membership: membership.clone(),
                 description: spec.description.clone(),
+                is_removal_notice: false,
             });
             self.context.broadcast_command(Command::SetRecordCopy(EncodedRecordCopy::new(
                 &self.record_copy,

@@ -6,10 +6,20 @@ use crate::old_metadata::{back_up_metadata, recover_metadata};
 use crate::support::*;
 
 /// Evicts replica 2, and recovers the metadata while only the manager reaches that replica.
-fn recover_without_evicted_replica(starts_rebuild: bool) -> CheckResult<(Simulation, Vec<u8>)> {
+fn recover_without_evicted_replica(
+    is_killed: bool,
+    starts_rebuild: bool,
+) -> CheckResult<(Simulation, Vec<u8>)> {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
-    simulation.reduce_members(&REPLICAS[..2])?;
+    if is_killed {
+        simulation.cluster.kill_node(REPLICAS[2])?;
+    } else {
+        // It receives the record of its eviction, and the controller does not open it again.
+        simulation.cluster.cut_one_way(REPLICAS[2], CONTROLLER);
+    }
     let expected = write_durable_block(&mut simulation)?;
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    simulation.run_for(SECOND)?;
     let backup = back_up_metadata(&simulation);
     if starts_rebuild {
         simulation.cluster.start_node(REPLICAS[2]);
@@ -30,15 +40,18 @@ fn recover_without_evicted_replica(starts_rebuild: bool) -> CheckResult<(Simulat
 #[test]
 fn recovered_volume_serves_without_a_replica_that_has_not_returned_since_its_eviction()
 -> CheckResult {
-    let (mut simulation, expected) = recover_without_evicted_replica(false)?;
-    assert_eq!(simulation.get_state(), Some(VolumeState::Degraded));
-    assert!(simulation.read_block(0)? == expected);
-    simulation.check_recovery()
+    for is_killed in [true, false] {
+        let (mut simulation, expected) = recover_without_evicted_replica(is_killed, false)?;
+        assert_eq!(simulation.get_state(), Some(VolumeState::Degraded));
+        assert!(simulation.read_block(0)? == expected);
+        simulation.check_recovery()?;
+    }
+    Ok(())
 }
 
 #[test]
 fn recovered_volume_waits_for_an_evicted_replica_that_may_have_joined_again() -> CheckResult {
-    let (mut simulation, _) = recover_without_evicted_replica(true)?;
+    let (mut simulation, _) = recover_without_evicted_replica(true, true)?;
     simulation.assert_unavailable()?;
     simulation.check_recovery()
 }

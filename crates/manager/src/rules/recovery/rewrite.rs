@@ -102,11 +102,11 @@ impl Assessment<'_> {
         Some(Rewrite { record, needs_salvage })
     }
 
-    /// Whether the store on `disk`, which is no member, still has a record from before its eviction. A
+    /// Whether the store on `disk`, which is no member, still has the record that it got as one. A
     /// rebuild or an adoption replaces that record ahead of any write, so it has not joined again.
     fn is_still_evicted(&self, disk: DiskId) -> bool {
         self.iter_stores().filter(|claim| claim.get_store_disk() == Some(disk)).all(|claim| {
-            claim.evidence.is_member
+            claim.evidence.has_member_copy
                 && claim.iter_stamps().all(|stamp| self.membership.supersedes(stamp))
         })
     }

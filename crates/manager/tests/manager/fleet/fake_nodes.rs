@@ -207,8 +207,14 @@ impl Fleet {
     /// Returns the controller's evidence.
     fn store_record_copy(&mut self, assignment: &VolumeAssignment) -> Evidence {
         let VolumeAssignment { spec, membership, .. } = assignment.clone();
-        let (volume, copy) =
-            (spec.id, Arc::new(RecordCopy { membership, description: spec.description }));
+        let (volume, copy) = (
+            spec.id,
+            Arc::new(RecordCopy {
+                membership,
+                description: spec.description,
+                is_removal_notice: false,
+            }),
+        );
         for disk in &copy.membership.healthy_set {
             if let Some(name) = self.running_disks.get(disk) {
                 let previous = self.record_copies.insert((*disk, volume), copy.clone());
