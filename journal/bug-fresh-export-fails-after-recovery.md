@@ -16,3 +16,7 @@ forced attaches that follow it, and an export that has become the writer since. 
 passed without it, because no watermark exposed the stale replicas, and the takeover then needs no salvage.
 
 **Cost.** One field in the volume's specification.
+
+**Limit.** An export that is attached during an outage, before `volume salvage` is run, still fails, although it never served: old
+metadata could not show that. Seed 806390774293 on commit d966462 met this, because the simulated operator repeated only the
+attach. It now detaches again if a salvage has completed meanwhile, as the error advises.

@@ -235,8 +235,17 @@ impl Simulation {
         if self.retry_until_final_result(attach.clone(), is_revoked)?.is_ok() {
             return Ok(());
         }
-        self.retry_admin_request(AdminRequest::Volume(volume, VolumeAction::Detach))?;
-        self.retry_admin_request(attach)
+        loop {
+            self.retry_admin_request(AdminRequest::Volume(volume, VolumeAction::Detach))?;
+            let salvage_count = self.cluster.get_membership(volume).salvage_count;
+            let Err(error) = self.retry_until_final_result(attach.clone(), is_revoked)? else {
+                return Ok(());
+            };
+            // Only a salvage during the attach may fail the new export.
+            if self.cluster.get_membership(volume).salvage_count == salvage_count {
+                return progress::report_stall(self, &format!("{attach:?} ({error})"));
+            }
+        }
     }
 
     /// Returns whether `condition` held within `timeout`. It is polled less often as time passes.
