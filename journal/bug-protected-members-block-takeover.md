@@ -22,5 +22,12 @@ disks exchanged it passed, because the tie then favours the right member.
 
 **Cost.** The volume serves from one copy until a replacement is built or an operator acts.
 
-**Limit.** If each member has the latest writes of another shard, and neither proves its continuity to a new controller, either
-may be an old image. The volume then still waits for a salvage, since both choices could lose flushed writes.
+## What remains
+
+After a power loss, each of two members can have the latest writes of another shard, with damage in both tails. One fresh seed
+(305720721256, on a working copy) reached this. Neither member proves its continuity, so leaving one out could lose flushed writes
+if the other is an old image. A copy in either direction would replace what may be the last flushed version of a block. The volume
+waits for a salvage, and nothing is erased.
+
+A fix needs a third store into which each shard is copied from another source, or a healthy set for each shard. Neither was
+attempted. `volume_serves_after_a_power_loss_if_each_member_has_a_damaged_last_write_of_another_shard` is expected to fail.

@@ -14,10 +14,10 @@ awaited.
 
 **Failed attempt.** The first version asked only whether the copy lists the store as a member. That passed in the simulator, where
 the replica had died, but not on real processes: a running replica gets the record of its own eviction, as a rebuild's target
-does. The controller now marks that copy.
+does. The controller now marks that copy. Sending the marked copy after the plain one failed too, since the link can close between them.
 
 **Tests.** `recovered_volume_serves_without_a_replica_that_has_not_returned_since_its_eviction` failed without the fix.
 `recovered_volume_waits_for_an_evicted_replica_that_may_have_joined_again` covers the other side.
 
-**Cost and limits.** One flag in the report, and one more message to a removed member. A replica whose rebuild has begun is still
+**Cost and limits.** One flag in the report, and one in the copy. A replica whose rebuild has begun is still
 awaited, like [a member that dies](bug-recovery-awaits-dead-member.md).

@@ -164,10 +164,12 @@ pub(crate) enum Command {
     /// The committed healthy set.
     SetMembers(Vec<DiskId>),
     Configure(ClientPolicy),
-    /// Send this to every replica that receives mutations, now and later.
-    SetRecordCopy(EncodedRecordCopy),
-    /// Send this only to one member, which the next [`Self::SetMembers`] removes.
-    SendRemovalNotice(DiskId, EncodedRecordCopy),
+    /// Send `copy` to every replica that receives mutations, now and later.
+    SetRecordCopy {
+        copy: EncodedRecordCopy,
+        /// What the members that `copy` removes get instead, once.
+        removal_notices: Vec<(DiskId, EncodedRecordCopy)>,
+    },
     /// Empty this opened, stale replica. Not answered.
     Discard(DiskId),
     /// Let the copy to this opened replica replace data with lost marks. See [`Failure::HasLostBlocks`].

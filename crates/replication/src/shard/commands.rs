@@ -53,18 +53,17 @@ impl ShardController {
                 // Their exports are checked again.
                 self.requeue_merges(0..BLOCK_LIMIT);
             }
-            Command::SetRecordCopy(copy) => {
+            Command::SetRecordCopy { copy, removal_notices } => {
                 let peers = self.replicas.peers.iter().filter(|peer| peer.role >= Role::Target);
-                for link in peers.filter_map(Peer::get_open_link) {
-                    self.replicas.outbox.send_record_copy(link.id, &copy);
+                for (disk, link) in
+                    peers.filter_map(|peer| Some((peer.disk, peer.get_open_link()?)))
+                {
+                    let notice = removal_notices.iter().find(|(removed, _)| *removed == disk);
+                    self.replicas
+                        .outbox
+                        .send_record_copy(link.id, notice.map_or(&copy, |(_, notice)| notice));
                 }
                 self.record_copy = copy;
-            }
-            Command::SendRemovalNotice(disk, copy) => {
-                let peer = self.replicas.peers.iter().find(|peer| peer.disk == disk);
-                if let Some(link) = peer.and_then(Peer::get_open_link) {
-                    self.replicas.outbox.send_record_copy(link.id, &copy);
-                }
             }
             Command::Discard(disk) => self.discard_store(disk),
             Command::PermitLostMarks(disk) => {

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    DiskId, EncodedRecordCopy, Membership, RecordCopy, Refusal, ReplicaDirective, ReplicaSpec,
-    StoreError, VolumeEventKind, VolumeState,
+    DiskId, Membership, Refusal, ReplicaDirective, ReplicaSpec, StoreError, VolumeEventKind,
+    VolumeState,
 };
 
 use super::attempt::{Attempt, Stage};
@@ -227,13 +227,6 @@ impl VolumeController {
                 self.context.get_node_name(*disk)
             );
             self.context.emit_event(VolumeEventKind::ReplicaJoined, message);
-        }
-        for disk in previous.healthy_set.iter().filter(|disk| !healthy_set.contains(disk)) {
-            let notice = RecordCopy { is_removal_notice: true, ..(*self.record_copy).clone() };
-            self.context.broadcast_command(Command::SendRemovalNotice(
-                *disk,
-                EncodedRecordCopy::new(&notice),
-            ));
         }
         self.context.broadcast_command(Command::SetMembers(healthy_set));
     }

@@ -364,14 +364,21 @@ impl VolumeController {
         if (membership, &spec.description)
             != (&self.record_copy.membership, &self.record_copy.description)
         {
-            self.record_copy = Arc::new(RecordCopy {
+            let copy = RecordCopy {
                 membership: membership.clone(),
                 description: spec.description.clone(),
                 is_removal_notice: false,
+            };
+            let previous_members = self.record_copy.membership.healthy_set.iter();
+            let removed = previous_members.filter(|disk| !membership.healthy_set.contains(disk));
+            let encode_notice =
+                || EncodedRecordCopy::new(&RecordCopy { is_removal_notice: true, ..copy.clone() });
+            let removal_notices = removed.map(|disk| (*disk, encode_notice())).collect();
+            self.context.broadcast_command(Command::SetRecordCopy {
+                copy: EncodedRecordCopy::new(&copy),
+                removal_notices,
             });
-            self.context.broadcast_command(Command::SetRecordCopy(EncodedRecordCopy::new(
-                &self.record_copy,
-            )));
+            self.record_copy = Arc::new(copy);
         }
         if self.policy != policy {
             self.policy = policy.clone();

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::Records;
-use pipevol_protocol::{BLOCK_SIZE, VolumeEventKind, VolumeState};
+use pipevol_protocol::{BLOCK_SIZE, ShardIndex, ShardKey, VolumeEventKind, VolumeState};
 use pipevol_replication::STRIPE_BYTES;
-use pipevol_store::disk::FileKind;
+use pipevol_store::disk::{DiskOperation, DiskRequest, DiskRequestId, FileInfo, FileKind};
 
 use crate::erasure::get_retention;
 use crate::failed_exports::{start_remote_export, stop_controller_cleanly};
@@ -218,4 +218,57 @@ fn export_without_a_recorded_writer_survives_a_clean_stop_and_a_restore() {
         simulation.read_block(0)
     };
     run_scenario().unwrap();
+}
+
+/// Replaces the files of one store in `image` with those in `source`.
+fn copy_store(image: &mut DiskImage, source: &DiskImage, key: ShardKey) {
+    image.files.delete_directory(key);
+    let creations =
+        source.files.list_files(key).into_iter().flat_map(|FileInfo { file, .. }| {
+            let buffers = [source.files.read_file(key, file).unwrap()].into();
+            [DiskOperation::Write { file, offset: 0, buffers }, DiskOperation::Sync { file }]
+        });
+    let operations = [DiskOperation::List].into_iter().chain(creations);
+    for operation in operations.chain([DiskOperation::SyncDirectory]) {
+        let request = DiskRequest::new(DiskRequestId(0), key.volume, operation);
+        image.files.execute_request(key.shard, request).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "has the latest writes of one shard")]
+fn volume_serves_after_a_power_loss_if_each_member_has_a_damaged_last_write_of_another_shard() {
+    let run_scenario = || -> CheckResult<_> {
+        let config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
+        let volume = VolumeConfig { replica_count: 2, shard_count: 2, ..Default::default() };
+        let mut simulation = start_empty_volume(config, volume)?;
+        simulation.write_stripes(2)?;
+        simulation.run_for(60 * SECOND)?;
+        let old_images = [0, 1].map(|index| simulation.cluster.save_disk_image(REPLICAS[index]));
+        for block in [0, STRIPE_BYTES / BLOCK_BYTES] {
+            simulation.execute_request(build_write(block))?.unwrap();
+        }
+        simulation.run_for(10 * SECOND)?;
+        simulation.cut_all_power()?;
+        // Each member loses the unflushed write of one shard, and cannot read that of the other.
+        let get_key = |shard| ShardKey { volume: VOLUME, shard: ShardIndex(shard) };
+        for ((shard, node), old_image) in (0..).zip(REPLICAS).zip(old_images) {
+            let mut image = simulation.cluster.save_disk_image(node);
+            copy_store(&mut image, &old_image, get_key(1 - shard));
+            simulation.cluster.restore_disk(node, image)?;
+            for FileInfo { file, .. } in
+                simulation.cluster.get_disk(node).files.list_files(get_key(shard))
+            {
+                if file.kind == FileKind::Segment {
+                    let damage = Damage::Truncate { size_bytes: 20 };
+                    simulation.cluster.damage_file(node, get_key(shard), file, damage);
+                }
+            }
+        }
+        simulation.cluster.remove_all_faults();
+        simulation.run_for(15 * SECOND)?;
+        Ok(simulation.cluster.get_volume_status(VOLUME).unwrap())
+    };
+    let status = run_scenario().unwrap();
+    assert_ne!(status.state, VolumeState::Unavailable, "{:?}", status.reason);
 }
