@@ -570,7 +570,7 @@ impl LiveMutation {
 
 #[cfg(test)]
 mod tests {
-    use pipevol_protocol::{CatalogChange, ShardIndex, ShardKey, SnapshotId, VolumeId};
+    use pipevol_protocol::{CatalogChange, LostRange, ShardIndex, ShardKey, SnapshotId, VolumeId};
 
     use super::*;
 
@@ -601,5 +601,41 @@ mod tests {
             assert_eq!(chunk.loss_guard.permits_mark(&replicas, &(0..1)), !is_refused);
             assert_eq!(chunk.lost_versions.is_empty(), is_refused);
         }
+    }
+
+    #[test]
+    fn repair_that_copies_a_trim_keeps_the_unread_index_pages_of_its_target() {
+        let (now, head) = (Instant::now(), Generation(1));
+        let snapshots = vec![(SnapshotId(1), Generation(0))];
+        let mut context = Context {
+            now,
+            job: JobId(0),
+            replicas: &mut ReplicaSet::new(ShardKey { volume: VolumeId(1), shard: ShardIndex(0) }),
+            catalog: &Catalog { head, snapshots, ..Default::default() },
+            scan_entry_count: 8,
+            scan_divisor: 1,
+            copy_version_count: 4,
+            concurrency: 1,
+            unreadable_timeout: Duration::ZERO,
+            restorations: &mut Vec::new(),
+        };
+        let build_range = |trimmed_generations, has_read_error| LostRange {
+            blocks: 0..4,
+            stamp: Sequence(5),
+            trimmed_generations,
+            has_read_error,
+        };
+        // Only the first member can still restore the range, and only the second has recorded its trim.
+        let scans = [build_range(Vec::new(), true), build_range(vec![head], false)].map(|range| {
+            Scan { entries: Vec::new(), lost_ranges: vec![range], token: Some(RepairToken(0)) }
+        });
+        let mut chunk = Chunk::new(now, Mode::Repair, vec![0..2, 2..4]);
+        chunk.scan_count = 1;
+        let links = [LinkId(1), LinkId(2)];
+        let plan = chunk.plan_repair(&mut context, &mut ChunkResults::default(), &links, &scans);
+        let Some((0, Correction::SetLostRanges { ranges, is_lost: true })) = plan else {
+            panic!("the repair does not copy the trim to the first member");
+        };
+        assert_eq!(ranges, [build_range(vec![head], true)]);
     }
 }
