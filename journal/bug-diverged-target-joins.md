@@ -13,7 +13,13 @@ target's position, records that in its store, and compares every block. The memb
 
 **Test.** `target_that_differs_outside_its_missed_writes_is_compared_in_full` fails without that.
 
-**Limit.** This is a second defence. The check reads only 16 MiB of each shard unless it finds damage, so it can miss a
-store that misreports its position. A divergence between members is still only reported.
-
 **Cost.** None without a divergence.
+
+## What remains
+
+This is a second defence, after the [fix of the replay](bug-replay-drops-a-log.md). The check reads only 16 MiB of each shard unless it
+finds damage, so it can miss a store that misreports its position for another reason. None is known. A divergence between members is still only reported.
+
+No fix was attempted. Comparing every index would make each rejoin take time in proportion to the volume's data.
+`target_that_differs_only_outside_the_sample_is_compared_in_full` is expected to fail. It takes the store from another simulated
+run, which has the same identity and position.

@@ -1,6 +1,6 @@
 # After a recovery, an evicted member replaced the one with the flushed writes
 
-**Found by** the [model check](model-check.md#a-client-that-outlives-its-controller), once it covered members that a takeover leaves out. The simulator
+**Found by** the [model check](model-check.md), once it covered members that a takeover leaves out. The simulator
 then reproduced it. It was not run on real processes.
 
 **Symptom.** A member crashes, and its eviction completes a FUA write. The controller ends before any node has stored that commit, and the

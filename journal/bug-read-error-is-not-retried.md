@@ -13,7 +13,12 @@ The delay doubles up to 64 s, for as long as the errors last.
 
 **Test.** `lost_marks_of_a_rebuild_are_repaired_soon_after_the_read_errors_of_its_source_end` fails without that.
 
-**Limit.** The list is in the controller's memory. After a takeover, a read of the block or the scrub starts it again. The
-`data_lost` event is still raised for blocks that are restored later.
+**Cost.** A sector that stays bad is read about once a minute. The `data_lost` event is still raised for blocks that are restored later.
 
-**Cost.** A sector that stays bad is read about once a minute.
+## What remains
+
+The list of blocks to repair again is in the controller's memory. After a takeover, only a read of the block, a repair or the scrub
+finds them. Until then the source has the only copy.
+
+No fix was attempted. A takeover would have to learn from each store whether it has lost marks, and then start a repair.
+`lost_marks_of_a_rebuild_are_repaired_after_a_takeover_during_the_read_errors` is expected to fail.

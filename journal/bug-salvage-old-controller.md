@@ -15,4 +15,4 @@ salvage until then.
 
 **Cost.** After the loss of an attached volume's controller host, a salvage needs `node remove` for it first.
 
-**What remains.** A newer replica that returns after a salvage was accepted is still overwritten.
+A newer replica that returns after a salvage has [its own fix](bug-salvage-overwrites-newer-replica.md).

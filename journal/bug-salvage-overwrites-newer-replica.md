@@ -25,5 +25,11 @@ count is now taken again whenever the replica opens; `kept_replica_joins_once_a_
 **Cost.** Without a spare node, the volume stays degraded until the operator decides, and its writes wait below
 `--min-replicas`. A replica is also kept if its extra writes were never flushed. The membership gains an optional field.
 
-**Limit.** A replica is overwritten if it first returns more than 32 takeovers after its last write, because the membership's
-history no longer tells it from one whose loss a recovery has accepted.
+## What remains
+
+A replica is overwritten if it first returns more than 32 takeovers after its last write, because the membership's
+history no longer tells it from one whose loss a recovery has accepted. Only writes that the salvage gave up are erased.
+
+No fix was attempted. The replica's entry in the membership would have to keep the last position that it shares with the volume.
+`newer_replica_is_kept_after_more_takeovers_than_the_history_holds` is expected to fail. With one takeover fewer,
+`newer_replica_is_kept_while_the_history_has_its_epoch` passes.

@@ -66,8 +66,8 @@ column ran at a load average of up to 29 on 2 cores, so only its values near 6,0
 In the samples of the guest's kernel stacks, sync threads wait in `xfs_file_fsync` and `xfs_log_force_seq`.
 Meanwhile `fallocate` waits in `xfs_ilock`, direct writes in `xfs_vn_update_time`, and direct reads in
 `xfs_ilock_for_iomap`. I read this as a sync that holds a segment's inode lock while it forces the log,
-with an exclusive waiter that blocks the readers behind it. This is not fixed. A store would have to
-avoid syncing a file while it is extending or writing it, which I have not tried.
+with an exclusive waiter that blocks the readers behind it. A store now
+[syncs such a file without its lock](bug-xfs-flush-blocks-requests.md).
 
 ## Second reading of the small commits
 

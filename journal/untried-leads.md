@@ -11,12 +11,21 @@ Models that tested the product had no time for these. They come from reading unl
 - A returning node makes all its former volumes read every member, without an admission limit.
 - A volume does not move off a filling disk while another of its nodes is down.
 - The read window is per shard, so many volumes on one disk multiply it. One blocked retry may hold up other reads.
+- Seen once in the simulator: a stalled member that alternates between full and not full, more often than every 400 ms, is not evicted meanwhile.
+- Seen once: after read errors in a source's index ended, the target of its rebuild seemed to keep the lost range. Nine other runs passed.
+- Seen once: replacing a sole replica's open segment or index file with a copy of itself makes the blocks that were written during the copy read `EIO`.
+- After a power loss, two members with one bad journal sector each may both refuse to open, although together they have every block.
+- An old, incomplete first copy of a superblock may win over a complete second one.
+- A returning newer replica with one corrupt store counts that shard as having no writes that a salvage gave up.
 
 ## Recovery and credentials
 
 - Seen once: an unrecorded volume that was never attached left the recovery plan after a restart of every node. Three later runs, also with a
   clone and a reboot, did not repeat it.
 - Seen once: after an upgrade from 0.4.0, a reboot, three killed starts and a restore, an idle export failed.
+- Seen in 1 of 154 takeovers: an export failed although one member, which was stalled, had only a process restart.
+- After a restore of a backup without volumes, the old copy of a moved disk may displace it.
+- A waiting salvage may ignore a node that returns with an unopened or duplicate disk.
 - Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
 - A salvage exempts its controller by name, which a replaced host shares.
 - A removal of a down node's disk ends if the node returns without it, so a later mount brings it back.

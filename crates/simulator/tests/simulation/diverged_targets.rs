@@ -27,3 +27,19 @@ fn target_that_differs_outside_its_missed_writes_is_compared_in_full() -> CheckR
     assert!([simulation.read_block(1)?, simulation.read_block(200)?] == expected);
     Ok(())
 }
+
+/// See `journal/bug-diverged-target-joins.md`.
+#[test]
+#[should_panic(expected = "the diverged target has joined")]
+fn target_that_differs_only_outside_the_sample_is_compared_in_full() {
+    let run_scenario = || -> CheckResult<_> {
+        let image = write_block_and_evict(199)?.cluster.save_disk_image(REPLICAS[1]);
+        let mut simulation = write_block_and_evict(200)?;
+        simulation.cluster.restore_disk(REPLICAS[1], image)?;
+        simulation.cluster.start_node(REPLICAS[1]);
+        simulation.wait_for_members(&REPLICAS[..2])?;
+        Ok(simulation)
+    };
+    let comparison = run_scenario().unwrap().cluster.check_identical_replicas(VOLUME);
+    comparison.expect("the diverged target has joined");
+}

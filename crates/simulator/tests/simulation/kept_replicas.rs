@@ -2,7 +2,7 @@
 
 use pipevol_api::VolumeInfo;
 use pipevol_manager::rules::{NodeAction, VolumeAction};
-use pipevol_protocol::VolumeState;
+use pipevol_protocol::{MAX_HISTORY_LENGTH, VolumeState};
 
 use crate::erasure::{build_acceptance, get_retention, start_volume};
 use crate::rebuild::damage_block;
@@ -176,4 +176,41 @@ fn kept_replica_joins_once_a_second_salvage_has_returned_to_its_writes() -> Chec
     simulation.wait_for_members(&REPLICAS[..2])?;
     assert!(simulation.read_block(0)? == expected);
     Ok(())
+}
+
+/// Returns whether the newer replica is kept if it returns `restart_count` controller restarts after a salvage.
+fn is_kept_after_restarts(restart_count: usize) -> CheckResult<bool> {
+    let mut simulation = start_volume(2, 2)?;
+    write_durable_block(&mut simulation)?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.wait_for_members(&REPLICAS[..1])?;
+    write_durable_block(&mut simulation)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.cluster.start_node(REPLICAS[1]);
+    salvage_volume(&mut simulation)?;
+    for _ in 0..restart_count {
+        simulation.cluster.kill_node(CONTROLLER)?;
+        simulation.cluster.start_node(CONTROLLER);
+        simulation.run_for(2 * SECOND)?;
+        write_durable_block(&mut simulation)?;
+    }
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.run_for(30 * SECOND)?;
+    Ok(!simulation.cluster.list_member_nodes(VOLUME).contains(&REPLICAS[0]))
+}
+
+#[test]
+fn newer_replica_is_kept_while_the_history_has_its_epoch() -> CheckResult {
+    assert!(is_kept_after_restarts(MAX_HISTORY_LENGTH - 1)?);
+    Ok(())
+}
+
+/// See `journal/bug-salvage-overwrites-newer-replica.md`.
+#[test]
+#[should_panic(expected = "the newer replica was overwritten")]
+fn newer_replica_is_kept_after_more_takeovers_than_the_history_holds() {
+    assert!(
+        is_kept_after_restarts(MAX_HISTORY_LENGTH).unwrap(),
+        "the newer replica was overwritten"
+    );
 }

@@ -177,9 +177,9 @@ fn collected_version_of_a_block_that_only_an_old_snapshot_has_lost_keeps_no_repl
     simulation.wait_for_members(&REPLICAS[..2])
 }
 
-#[test]
-fn lost_marks_of_a_rebuild_are_repaired_soon_after_the_read_errors_of_its_source_end() -> CheckResult
-{
+/// Rebuilds replica 1 during read errors on replica 0, which dies 20 s after they end, and reads block 0.
+/// With `restarts_controller`, a takeover precedes the end of the errors.
+fn check_repair_after_read_errors(restarts_controller: bool) -> CheckResult {
     let mut config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
     config.shard_limits.scrub_interval = 3600 * SECOND;
     let volume = VolumeConfig {
@@ -197,11 +197,29 @@ fn lost_marks_of_a_rebuild_are_repaired_soon_after_the_read_errors_of_its_source
     simulation.cluster.start_node(REPLICAS[1]);
     simulation.run_for(20 * SECOND)?;
     simulation.wait_for_members(&REPLICAS[..2])?;
+    if restarts_controller {
+        simulation.cluster.kill_node(CONTROLLER)?;
+        simulation.cluster.start_node(CONTROLLER);
+        simulation.run_for(2 * SECOND)?;
+    }
     simulation.cluster.set_disk_faults(REPLICAS[0], DiskFaults::default());
     simulation.run_for(20 * SECOND)?;
     simulation.cluster.kill_node(REPLICAS[0])?;
     assert!(simulation.read_block(0)? == expected);
     Ok(())
+}
+
+#[test]
+fn lost_marks_of_a_rebuild_are_repaired_soon_after_the_read_errors_of_its_source_end() -> CheckResult
+{
+    check_repair_after_read_errors(false)
+}
+
+/// See `journal/bug-read-error-is-not-retried.md`.
+#[test]
+#[should_panic(expected = "no fault explains DataLost")]
+fn lost_marks_of_a_rebuild_are_repaired_after_a_takeover_during_the_read_errors() {
+    check_repair_after_read_errors(true).unwrap();
 }
 
 #[test]
