@@ -1,20 +1,25 @@
 # Failing seeds
 
-A run of fresh seeds from 475174242804 on a 32-core VM ended after 135,719 of the planned 200,000, with 11
-violations. Another run found 586119783742. **All 12 replay on commit 8ed28fd**, with
-`pipevol-simulator replay SEED`. A later commit may give a seed another schedule.
+Long runs of fresh seeds on a 32-core VM, and what their violations were. `pipevol-simulator replay SEED` repeats one on its
+commit; a later commit may give the seed another schedule. Models diagnosed them from the replays and the source.
 
-A model that did not write the code read the replays and the source. **Nothing here is fixed or has a test.** No fix was
-tried, and no case was repeated on real processes. Origins come from the history of the code, not from a bisection. No
-violation is a wrong read, but a replay ends at its first violation, so none reached the end of its checks.
+| Commit | Seeds | Violations | Causes |
+|---|---|---|---|
+| 8ed28fd | 135,719 from 475174242804 | 11 | Product bugs and gaps of the checkers, each with its own journal file |
+| e1a65b4 | 200,000 from 854935717085 | 8 | A [hidden loss](bug-salvage-trusts-old-boot-id.md), a [blocked takeover](bug-protected-members-block-takeover.md), a [false report](bug-blocked-member-counts-as-unproven.md) and a [stale order](bug-stale-deletion-order-blocks-rebuild.md), all fixed |
+| 4b5a7b6 | 120,000 from 724973675009 | 6 | Five false reports of a timeout, below, and an unexplained `EIO` (724973680212) |
 
-| Group | Seeds | Verdict | Data | Origin |
-|---|---|---|---|---|
+One open bug can still fail a seed: [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains).
 
-Paths are relative to `crates/`. Times are those of the replay.
+## False reports of a timeout
 
-## The run on commit e1a65b4
+The completion checker accepts a timeout only within 3 s of a fault. That rule was new, and was wrong in three ways. These seeds
+fail on 4b5a7b6.
 
-200,000 fresh seeds from 854935717085 had 8 violations. They replay on that commit. They came from a
-[hidden loss](bug-salvage-trusts-old-boot-id.md), a [blocked takeover](bug-protected-members-block-takeover.md), a
-[false report](bug-blocked-member-counts-as-unproven.md) and a [stale order](bug-stale-deletion-order-blocks-rebuild.md), which are fixed.
+| Seeds | What delayed the request | Correction |
+|---|---|---|
+| 653978799145, 653978835556, 653978848626, 111334138826, 724973688915, 724973699090, 724973759194 | A member lost power with an unanswered open. That closes no connection, so the controller dialed again only after its 5 s timeout. | A member that lost power counts until it is confirmed, for at most 13 s. That covers the 10 s of an open link with an unanswered ping. |
+| 724973758473 | A slow disk's request, whose random latency outlasted the fault by over 4 s | The fault lasts until that request is due. |
+| 724973717468 | `--min-replicas 2` with one member. The manager had refused to lower it, but the checker used the requested value. | The checker uses the assigned value. |
+
+Seeds 653978846307 and 404393423092, from the same runs, were a [product bug](bug-old-space-report-refuses-writes.md), and pass on 4b5a7b6.

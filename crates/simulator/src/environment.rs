@@ -69,7 +69,7 @@ pub(crate) struct Environment {
     pub random: Random,
     /// Traffic from the first node to the second is held, as TCP would retransmit it.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
-    /// When the last message that a network fault has delayed is due, which can be after the fault's end.
+    /// When the last message or disk request that a fault has delayed is due, which can be after the fault's end.
     pub delayed_until: Time,
     network_latency: Duration,
     thread_latency: Duration,

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{DiskId, OperationError, View};
+use pipevol_replication::timing::DEAD_TIMEOUT;
 
 use super::observations::{BLOCK_BYTES, is_serving};
 use super::{CheckResult, CheckerKind, Checkers, Invocation, Violation};
@@ -16,6 +17,9 @@ const SHARED_READ_AGE: Duration = Duration::from_secs(10);
 /// A volume that serves has recovered this long after the last fault, the last change of its members, and
 /// recovery mode, which refuses commits.
 const SETTLING_DURATION: Duration = Duration::from_secs(3);
+/// A power loss closes no connection. A controller that awaits the answer to an open or a ping sends nothing
+/// that the rebooted host would reset, and dials again after at most this long.
+const SILENT_LINK_TIMEOUT: Duration = DEAD_TIMEOUT.saturating_mul(2);
 /// With slow disks and small shard limits, a request can wait this long behind others.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// Those others then succeed at least this often.
@@ -65,8 +69,11 @@ fn may_time_out(checkers: &Checkers, invocation: &Invocation) -> bool {
             && is_serving(commit)
     });
     let changed_at = unchanged.last().map_or(*now, |(time, _)| *time);
+    let reboot_times =
+        membership.healthy_set.iter().filter_map(|disk| losses.get_disk(*disk).rebooted_at);
+    let redialed_at = reboot_times.max().map_or(Duration::ZERO, |time| time + SILENT_LINK_TIMEOUT);
     let durable_count = losses.list_durable_members(observations, volume).len();
-    let min_count = usize::from(observations.get_min_replica_count(volume));
+    let min_count = usize::from(observations.get_assigned_min_replica_count(volume));
     let is_queued = *now - invocation.invoked_at < MAX_QUEUE_DELAY
         && checkers
             .success_times
@@ -74,6 +81,7 @@ fn may_time_out(checkers: &Checkers, invocation: &Invocation) -> bool {
             .is_some_and(|time| *now - *time < MAX_QUEUE_REPLY_INTERVAL);
     now.saturating_sub(changed_at.max(*faults_end_at).max(metadata.recovering_at)) < SETTLING_DURATION
         || is_queued
+        || (*now < redialed_at + SETTLING_DURATION && !losses.are_members_confirmed(observations, volume))
         || membership.owner != invocation.owner
         || durable_count < min_count
         // A read of such a block is retried, also for a partial write, and later requests can wait for that.

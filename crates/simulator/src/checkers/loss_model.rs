@@ -68,7 +68,7 @@ pub(super) enum Loss {
 #[derive(Clone, Copy, Default)]
 pub(super) struct DiskRecord {
     unsynced_lost_at: Option<Time>,
-    rebooted_at: Option<Time>,
+    pub rebooted_at: Option<Time>,
     pub replaced_at: Option<Time>,
     pub read_failed_at: Option<Time>,
     /// Damage can stay undetected for any time, so a confirmation does not clear it.

@@ -75,6 +75,8 @@ pub(super) fn get_complete_position(state: &ShardState) -> Position {
 struct VolumeRecord {
     shard_count: u16,
     min_replica_count: u8,
+    /// That of the latest assignment. It is higher than `min_replica_count` after a refused decrease.
+    assigned_min_replica_count: u8,
     commits: Vec<(Time, Membership)>,
 }
 
@@ -101,6 +103,10 @@ impl Observations {
         self.volumes[&volume].min_replica_count
     }
 
+    pub fn get_assigned_min_replica_count(&self, volume: VolumeId) -> u8 {
+        self.volumes[&volume].assigned_min_replica_count
+    }
+
     /// Call before a decrease is requested, and after an increase has reached the controller.
     pub fn set_min_replica_count(&mut self, volume: VolumeId, count: u8) {
         self.volumes.entry(volume).and_modify(|record| record.min_replica_count = count);
@@ -113,7 +119,12 @@ impl Observations {
     pub(super) fn register_volume(&mut self, volume: VolumeId, shard_count: u16) {
         self.volumes.insert(
             volume,
-            VolumeRecord { shard_count, min_replica_count: 1, commits: Vec::new() },
+            VolumeRecord {
+                shard_count,
+                min_replica_count: 1,
+                assigned_min_replica_count: 1,
+                commits: Vec::new(),
+            },
         );
     }
 
@@ -179,6 +190,9 @@ impl Observations {
 
     pub(super) fn record_placement(&mut self, spec: &VolumeSpec) {
         self.placements.insert(spec.id, spec.replicas.iter().map(|replica| replica.disk).collect());
+        self.volumes
+            .entry(spec.id)
+            .and_modify(|record| record.assigned_min_replica_count = spec.min_replica_count);
     }
 
     pub(super) fn record_membership(

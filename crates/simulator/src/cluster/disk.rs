@@ -301,6 +301,9 @@ impl VirtualDisk {
         };
         self.last_read_at = self.last_read_at.max(environment.now) + service_time;
         delay += self.faults.constant_latency + self.last_read_at.saturating_sub(environment.now);
+        if !self.faults.extra_latency.is_zero() {
+            environment.delayed_until = environment.delayed_until.max(environment.now + delay);
+        }
         self.requests.insert(id, (key, request));
         environment.schedule_disk_completion(self.node, id, delay);
     }
