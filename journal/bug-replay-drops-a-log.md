@@ -13,4 +13,7 @@ data are bound to the superblock by checksums, so versions of them from another 
 
 **Tests.** `backup_whose_logs_are_two_checkpoints_ahead_of_its_superblock_opens_at_a_prefix_as_stale` and `one_outdated_copy_of_the_superblock_loses_nothing` read zeros without the fix.
 
+A model that tested the fix read that a first copy from before the store's creation would still win, and clear the store. It no longer does
+(`first_superblock_from_before_the_creation_does_not_clear_the_store`).
+
 **Cost.** None.

@@ -101,11 +101,12 @@ impl Superblock {
                 }
                 result => result?,
             };
-        let Some(first) = Self::decode(&bytes, key)? else { return Ok(None) };
-        // The first copy is written first, so it is behind only if an old version has replaced it.
-        let get_progress = |copy: &Self| (copy.log_number, copy.durable_marker);
+        let first = Self::decode(&bytes, key)?;
         let second = other.and_then(|bytes| Self::decode(&bytes, key).ok()?);
-        Ok(second.filter(|second| get_progress(second) > get_progress(&first)).or(Some(first)))
+        // The first copy is behind if an old version has replaced it, or in a discard that has removed nothing yet.
+        let get_progress =
+            |copy: Option<Self>| copy.map(|copy| (copy.log_number, copy.durable_marker));
+        Ok(if get_progress(second) > get_progress(first) { second } else { first })
     }
 
     fn decode(bytes: &[u8], key: ShardKey) -> Result<Option<Self>> {

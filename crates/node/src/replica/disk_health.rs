@@ -93,8 +93,9 @@ fn check_disk(directory: &DataDirectory, needs_probe: bool) -> io::Result<()> {
     if rustix::fs::fstatvfs(&*directory.handle)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
         return Err(Errno::ROFS.into());
     }
-    directory.restore_identity()?;
-    if needs_probe { directory.disk.probe_device() } else { Ok(()) }
+    // Its error may be only a lack of space, which must not hide the result of the probe.
+    let restoration = directory.restore_identity();
+    if needs_probe { directory.disk.probe_device().and(restoration) } else { restoration }
 }
 
 /// Lack of space, descriptors or memory is no fault of the disk.

@@ -2,7 +2,7 @@
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::VolumeAction;
-use pipevol_protocol::{OperationError, ShardKey, VolumeState};
+use pipevol_protocol::{OperationError, ShardKey, VolumeEventKind, VolumeState};
 use pipevol_store::disk::{FileId, FileKind};
 use pipevol_store::journal::JOURNAL_KEY;
 
@@ -221,5 +221,32 @@ fn unreadable_sector_of_the_journal_loses_its_flushed_block_only_in_a_salvage() 
     assert!(simulation.read_block(0)? == older);
     simulation.cluster.set_errors_forbidden(false);
     assert_eq!(simulation.execute_request(build_read(2))?, Err(OperationError::DataLost));
+    Ok(())
+}
+
+#[test]
+fn takeover_serves_once_the_damaged_store_of_its_only_member_opens_again() -> CheckResult {
+    let mut simulation = start_single_copy(ClusterConfig::default())?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    // The second call undoes the first.
+    let flip_superblock_bits = |simulation: &mut Simulation| {
+        for file in [0, 3].map(|number| FileId { kind: FileKind::Manifest, number }) {
+            let damage = Damage::FlipBit { bit_offset: 8 * 14 };
+            simulation.cluster.damage_file(REPLICAS[0], FIRST_SHARD, file, damage);
+        }
+    };
+    flip_superblock_bits(&mut simulation);
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.run_for(8 * SECOND)?;
+    let event_count = simulation.cluster.count_events(VolumeEventKind::VolumeUnavailable);
+    simulation.run_for(60 * SECOND)?;
+    assert_eq!(simulation.get_state(), Some(VolumeState::Unavailable));
+    assert_eq!(simulation.cluster.count_events(VolumeEventKind::VolumeUnavailable), event_count);
+    flip_superblock_bits(&mut simulation);
+    simulation.run_for(15 * SECOND)?;
+    assert_eq!(simulation.get_state(), Some(VolumeState::Healthy));
+    assert!(simulation.read_block(0)? == expected);
     Ok(())
 }

@@ -209,9 +209,11 @@ impl<'a> Replay<'a> {
                     self.unsynced_files.insert(get_segment_file(location));
                 } else if is_witnessed || record.start < self.reader.durable_marker {
                     self.reader.check_journal_complete()?;
-                    self.check_unread_segment(
-                        self.unread_slots.borrow().get(&location.slot.0).copied(),
-                    )?;
+                    // Without an entry, the data may be in a frame whose headers are unreadable.
+                    let unread_header =
+                        self.unread_segment.filter(|_| record.journaled_data.is_none());
+                    let unread_data = self.unread_slots.borrow().get(&location.slot.0).copied();
+                    self.check_unread_segment(unread_data.or(unread_header))?;
                     self.outcome.has_damaged_block = true;
                 } else {
                     tracing::debug!("store recovery ended at a record with torn data");

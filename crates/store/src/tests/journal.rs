@@ -249,6 +249,21 @@ fn flushed_writes_in_unreadable_sectors_are_given_up_only_with_permission() {
     }
 }
 
+#[test]
+fn flushed_block_behind_unreadable_headers_is_kept_although_the_log_has_its_record() {
+    let mut driver = Driver::open_staging_store();
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { file, .. } if file.kind == FileKind::Segment);
+    assert!(commit_blocks(&mut driver, 1..2));
+    driver.run_for(driver.options.tuning.writeback_delay * 2);
+    let (file, bit_offset) = find_in_journal(&driver.disk, &get_block(1).bytes);
+    for block_count in [1, 2] {
+        driver.disk.add_bad_sector(JOURNAL_KEY, file, bit_offset / 8 - block_count * 4096);
+    }
+    let options = StoreOptions { staging_ring: None, ..driver.options };
+    let error = Driver::open(driver.disk, options).err().expect("the store opened without block 1");
+    assert!(error.to_string().contains(&file.to_file_name()));
+}
+
 /// Fails every operation on one file.
 struct DirectoryWithBadFile<'a>(&'a mut MemoryDisk, FileId);
 

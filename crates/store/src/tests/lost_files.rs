@@ -181,3 +181,15 @@ fn log_that_loses_its_space_gets_it_back_without_a_metadata_check() {
         assert_eq!(get_allocated_bytes(&driver, damaged), get_allocated_bytes(&driver, intact));
     }
 }
+
+#[test]
+fn first_superblock_from_before_the_creation_does_not_clear_the_store() {
+    let mut unfinished = Driver::new(MemoryDisk::default(), build_options(StoreTuning::tiny(), 0));
+    unfinished.is_stalled = DiskOperation::is_sync;
+    unfinished.complete_requests();
+    let mut driver = open_empty_store();
+    write_and_sync(&mut driver, 0);
+    replace_file(&mut driver.disk, &unfinished.disk, SUPERBLOCK_FILES[0]);
+    let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+    assert_eq!(driver.read_blocks(0..1), [get_content(0)]);
+}
