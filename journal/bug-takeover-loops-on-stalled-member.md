@@ -20,3 +20,6 @@ proof of continuity then holds for them too, so the export continues.
 
 **Cost and limits.** Each of the two attempts waits for the 5 s timeout. The takeover still waits for a stalled member that alone
 has a write, since that write may be acknowledged (`takeover_waits_for_a_stalled_member_that_alone_has_a_write`).
+
+The transferred proof is only in the controller's memory. If the takeover restarts after that eviction, no member is proven, and
+the export fails as after a power loss. A model that tested the fix saw such a failure in 1 of 154 takeovers; that cause is a guess.
