@@ -16,9 +16,14 @@ fn bench_measures_a_temporary_cluster_with_faults_and_deletes_it() {
                  --connections 2 --queue-depth 32 --rate 500 --flush-rate 20";
     let report = build_pipevol_command(directory.path(), &format!("bench {SHORT_RUN} {flags}"))
         .expect_json();
-    for kind in ["read", "write", "flush"] {
+    for kind in ["read", "flush"] {
         assert!(report[kind]["p99_ms"].as_f64().unwrap() >= 5.0, "{report}");
     }
+    // Only a durable write waits for the disk. The others are acknowledged from the staging ring.
+    assert!(report["write"]["count"].as_u64().unwrap() > 0, "{report}");
+    let fua_command = format!("bench {SHORT_RUN} {}", flags.replace("mixed", "fua"));
+    let fua_report = build_pipevol_command(directory.path(), &fua_command).expect_json();
+    assert!(fua_report["write"]["p50_ms"].as_f64().unwrap() >= 5.0, "{fua_report}");
     assert!(report["iops"].as_f64().unwrap() <= 500.0, "{report}");
     assert!(report["server_cpu_us_per_request"].as_f64().unwrap() > 0.0, "{report}");
     assert!(report["read_back_count"].as_u64().unwrap() > 0, "{report}");
