@@ -7,9 +7,9 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 |---|---|---|---|
 | 8ed28fd | 135,719 from 475174242804 | 11 | Product bugs and gaps of the checkers, each with its own journal file |
 | e1a65b4 | 200,000 from 854935717085 | 8 | A [hidden loss](bug-salvage-trusts-old-boot-id.md), a [blocked takeover](bug-protected-members-block-takeover.md), a [false report](bug-blocked-member-counts-as-unproven.md) and a [stale order](bug-stale-deletion-order-blocks-rebuild.md), all fixed |
-| 4b5a7b6 | 120,000 from 724973675009 | 6 | Five false reports of a timeout, below, and an unexplained `EIO` (724973680212) |
+| 4b5a7b6 | 120,000 from 724973675009 | 6 | Five false reports of a timeout, below, and an [unreadable write after a recovery](bug-damaged-write-after-recovery.md) (724973680212) |
 
-One open bug can still fail a seed: [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains).
+Two open bugs can still fail a seed: that unreadable write, and [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains).
 
 ## False reports of a timeout
 
@@ -23,9 +23,3 @@ fail on 4b5a7b6.
 | 724973717468 | `--min-replicas 2` with one member. The manager had refused to lower it, but the checker used the requested value. | The checker uses the assigned value. |
 
 Seeds 653978846307 and 404393423092, from the same runs, were a [product bug](bug-old-space-report-refuses-writes.md), and pass on 4b5a7b6.
-## An unreadable write after a recovery
-Seed 724973680212 of commit 4b5a7b6 ends with "no fault explains DataLost". One member had an unacknowledged write, a fault damaged it, and the metadata was
-lost before the takeover could drop that member. After the recovery, the block reads `EIO` instead of its previous version.
-No safe fix is known. An attempt trusted the other members when all of them proved their continuity. It removed the error, and made
-`takeover_after_a_recovery_serves_no_older_version_of_an_unreadable_block` return old data: there the write was acknowledged after an eviction that no node has
-stored, which looks the same. The attempt was undone. The checker does not know this ambiguity, and is unchanged.

@@ -3,6 +3,7 @@
 use pipevol_checker::Request;
 use pipevol_protocol::{OperationError, VolumeState};
 
+use crate::erasure::start_volume;
 use crate::old_metadata::{back_up_metadata, recover_metadata};
 use crate::rebuild::damage_block;
 use crate::support::*;
@@ -63,4 +64,43 @@ fn takeover_after_a_recovery_serves_no_older_version_of_an_unreadable_block() ->
     simulation.run_for(60 * SECOND)?;
     assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
     Ok(())
+}
+
+/// Only replica 1 has an unacknowledged write of block 0, and it is damaged. No replica was evicted. Reads the
+/// block after every process has restarted, with `restores_metadata` from a backup.
+fn check_read_of_damaged_unacknowledged_write(restores_metadata: bool) -> CheckResult {
+    let mut simulation = start_volume(2, 2)?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.run_for(60 * SECOND)?;
+    let (backup, old_slots) = (back_up_metadata(&simulation), list_slots(&simulation, REPLICAS[1]));
+    simulation.cluster.kill_node(NodeId::Manager)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
+    simulation.run_for(10 * SECOND)?;
+    simulation.kill_all_nodes()?;
+    let block = (&list_slots(&simulation, REPLICAS[1]) - &old_slots).pop_last().unwrap();
+    damage_block(&mut simulation, REPLICAS[1], &block);
+    if restores_metadata {
+        simulation.cluster.restore_metadata(backup)?;
+    }
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(10 * SECOND)?;
+    if restores_metadata {
+        recover_metadata(&mut simulation, false)?;
+    }
+    simulation.run_for(60 * SECOND)?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
+
+#[test]
+fn takeover_discards_a_damaged_unacknowledged_write() -> CheckResult {
+    check_read_of_damaged_unacknowledged_write(false)
+}
+
+/// See `journal/bug-damaged-write-after-recovery.md`.
+#[test]
+#[should_panic(expected = "the read of block 0 returned Err(DataLost)")]
+fn takeover_after_a_recovery_discards_a_damaged_unacknowledged_write() {
+    check_read_of_damaged_unacknowledged_write(true).unwrap();
 }

@@ -1,0 +1,16 @@
+# A damaged, unacknowledged write makes its block unreadable after a recovery
+
+**Found by** the simulator, in seed 724973680212 of commit 4b5a7b6. It was not shown on real processes.
+
+**Symptom.** One member had an unacknowledged write, a fault damaged it, and the metadata was lost before the takeover could drop that
+member. After the recovery, the block reads `EIO` instead of its previous version. The seed ends with "no fault explains DataLost".
+
+**Cause.** After a recovery, the other members [may have been evicted](bug-forgotten-eviction-loses-writes.md), so the takeover does not
+continue from them.
+
+**Open.** No safe fix is known. An attempt trusted the other members when all of them proved their continuity. It removed the error, and made
+`takeover_after_a_recovery_serves_no_older_version_of_an_unreadable_block` return old data: there the write was acknowledged after an eviction that no node has
+stored, which looks the same. The attempt was undone. The checker does not know this ambiguity, and is unchanged.
+
+**Test.** `takeover_after_a_recovery_discards_a_damaged_unacknowledged_write` is expected to fail. Without the metadata restore,
+`takeover_discards_a_damaged_unacknowledged_write` passes.
