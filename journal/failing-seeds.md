@@ -8,8 +8,9 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 8ed28fd | 135,719 from 475174242804 | 11 | Product bugs and gaps of the checkers, each with its own journal file |
 | e1a65b4 | 200,000 from 854935717085 | 8 | A [hidden loss](bug-salvage-trusts-old-boot-id.md), a [blocked takeover](bug-protected-members-block-takeover.md), a [false report](bug-blocked-member-counts-as-unproven.md) and a [stale order](bug-stale-deletion-order-blocks-rebuild.md), all fixed |
 | 4b5a7b6 | 120,000 from 724973675009 | 6 | Five false reports of a timeout, below, and an [unreadable write after a recovery](bug-damaged-write-after-recovery.md) (724973680212) |
+| 040c0af | 50,000 from 468674331470 | 3 | A timeout that the corrections below accept, a [copy that is not used](bug-partly-damaged-replica-restores-nothing.md), and [468674345772](#an-unexplained-damaged-block) |
 
-Two open bugs can still fail a seed: that unreadable write, and [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains).
+Three open bugs can still fail a seed: that unreadable write, that unused copy, and [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains).
 
 ## False reports of a timeout
 
@@ -23,3 +24,10 @@ fail on 4b5a7b6.
 | 724973717468 | `--min-replicas 2` with one member. The manager had refused to lower it, but the checker used the requested value. | The checker uses the assigned value. |
 
 Seeds 653978846307 and 404393423092, from the same runs, were a [product bug](bug-old-space-report-refuses-writes.md), and pass on 4b5a7b6.
+
+## An unexplained damaged block
+
+In seed 468674345772, a replica's disk is replaced by an image that was probably taken while the store replayed its staging ring. The
+store reaches its witness, and later returns one block that fails its checksum. No client got wrong data before the replay ended. The checker
+accepts an image with a record but without its data only if that write had begun, so this is probably a gap of the checker. That is
+not established, and the case has no test.
