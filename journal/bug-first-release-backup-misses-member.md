@@ -12,3 +12,14 @@ stale replica. The current store then returned as an orphan.
 **Test.** `any_unreported_disk_may_have_a_volume_of_the_first_release` (manager), which failed without the fix.
 
 **Cost.** While any listed disk is absent, such a volume is recovered only with an accepted loss.
+
+## Unused and unmounted disks
+
+A model that tested the fixes and did not write them got old data again, with every node up. The member's disk was either
+[unused as a possible copy](bug-disk-copy-displaces-original.md), which was a regression of that fix, or unmounted and therefore listed as lost.
+
+**Fix.** For such a volume, a store on an unused disk is a loss, and a lost disk is a missing member. No disk's record is dropped in recovery mode.
+
+**Test.** `unused_or_unmounted_disk_may_have_a_volume_of_the_first_release` (manager), which failed without the fix.
+
+**Cost.** A disk that the backup already lists as lost also needs an accepted loss.

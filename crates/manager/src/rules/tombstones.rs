@@ -287,6 +287,10 @@ impl Manager {
     }
 
     fn forget_unused_disks(&mut self) {
+        // Old metadata does not know which volumes a disk holds.
+        if self.recovery.count_volumes() > 0 {
+            return;
+        }
         let is_unused = |id: &DiskId, disk: &mut Disk| {
             disk.record.is_lost
                 && (!disk.record.is_removing() || self.nodes[&disk.record.node].record.is_removed())

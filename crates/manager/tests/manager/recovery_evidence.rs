@@ -286,3 +286,23 @@ fn recovery_deletes_no_unreadable_store_of_a_clone_that_was_unfinished_at_the_ba
     assert_eq!(fleet.recover_metadata()[0].loss, None);
     assert_eq!(fleet.manager.get_node("r0").unwrap().disks[0].orphans, [id]);
 }
+
+#[test]
+fn unused_or_unmounted_disk_may_have_a_volume_of_the_first_release() {
+    for (is_unmounted, expected_loss) in [(false, "unused disk of r2"), (true, "only on r2")] {
+        let mut fleet = create_fleet(2);
+        fleet.add_node("r2", NodeRole::Replica, 2);
+        fleet.run_seconds(2);
+        restore_first_release(&mut fleet, &["r0", "r1"]);
+        let mut disk = fleet.create_disk(if is_unmounted { "data" } else { "other" });
+        if is_unmounted {
+            fleet.swap_disk("r2", disk);
+        } else {
+            disk.volumes.insert(fleet.get_volume("db").id);
+            fleet.get_node_mut("r2").report.disks.push(disk);
+        }
+        fleet.run_seconds(5);
+        let loss = fleet.recover_metadata().remove(0).loss;
+        assert!(loss.as_ref().is_some_and(|loss| loss.contains(expected_loss)), "{loss:?}");
+    }
+}

@@ -181,7 +181,11 @@ impl<'a> Assessment<'a> {
     pub fn iter_newer_duplicates(&self) -> impl Iterator<Item = &'a Claim> {
         let version = self.description.map_or(0, |description| description.description_version);
         let claims = self.duplicate_claims.iter().copied();
-        claims.filter(move |claim| claim.evidence.version.is_unrecorded(&self.membership, version))
+        // Stores of release 0.1.0 have no version, so any of them may be newer.
+        claims.filter(move |claim| {
+            self.lacks_record_copies()
+                || claim.evidence.version.is_unrecorded(&self.membership, version)
+        })
     }
 
     /// Whether the store on `disk` has the writes of another history.
@@ -198,9 +202,8 @@ impl<'a> Assessment<'a> {
         let is_unwritten = self.membership.watermarks.is_empty();
         let branches =
             self.branches.iter().filter(|branch| covers_writes(branch, &self.membership));
-        // Stores without a copy cannot name a later placement, which may be on any unreported disk.
-        let is_unreported =
-            |id: &DiskId| !self.view.disks[id].record.is_lost && !self.is_inspected(id);
+        // Stores without a copy cannot name a later placement, which may be on any unreported disk, also a lost one.
+        let is_unreported = |id: &DiskId| !self.is_inspected(id);
         let placed =
             self.record.filter(|_| self.lacks_record_copies()).into_iter().flat_map(|record| {
                 record.iter_disks().chain(self.view.disks.keys().copied().filter(is_unreported))
