@@ -36,6 +36,14 @@ salvage is now refused (`salvage_is_refused_while_a_disk_without_a_record_has_th
 a node has started without its disk. From then on the disk may have moved elsewhere, and its return looks like that of an old copy.
 
 **Cost.** If the metadata lacks a disk, and the disk has moved, or its node has run without it, has a new credential or last ran release 0.1.0, it needs `disk add`.
-While metadata without volumes meets such a disk, backups and new volumes are refused. `owner` in `duplicate_disks` can be `null`.
+While such a disk has a volume that the metadata lacks, backups and new volumes are refused. `owner` in `duplicate_disks` can be `null`.
 
 A copy that is mounted in place of the original on the same node is a [restored image](bug-restored-replicas-serve-old-data.md).
+
+## Later finds
+
+A model that tested this fix and did not write it found two more cases. Each test is in the manager suite, and failed without its fix.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A backup omitted a volume on an unused disk, and its name could be taken. This was a regression. | The guard ended with the first recovered volume. | It lasts while that disk has a volume without a record. | `volume_on_an_unused_disk_blocks_backups_after_another_is_recovered` |

@@ -306,3 +306,23 @@ fn unused_or_unmounted_disk_may_have_a_volume_of_the_first_release() {
         assert!(loss.as_ref().is_some_and(|loss| loss.contains(expected_loss)), "{loss:?}");
     }
 }
+
+#[test]
+fn volume_on_an_unused_disk_blocks_backups_after_another_is_recovered() {
+    let mut fleet = Fleet::new(1, 2, 2);
+    for name in ["first", "second"] {
+        fleet.create_volume(name, 1).unwrap();
+    }
+    let node = fleet.list_replica_nodes("first").remove(0);
+    fleet.stop_node("c0");
+    fleet.get_node_mut(&node).report.permitted_disks.clear();
+    fleet.start_node("c0");
+    fleet.replace_metadata(Records::new());
+    assert_eq!(fleet.recover_metadata()[0].name, "second");
+    assert_refused(
+        fleet.manager.validate_backup(fleet.now),
+        FailedPrecondition,
+        "may be an old copy",
+    );
+    assert_refused(fleet.create_volume("first", 1), FailedPrecondition, "may be an old copy");
+}

@@ -102,9 +102,7 @@ impl Manager {
 
     /// The nodes that have the volumes may all be down, or their disks unused.
     fn require_recorded_nodes(&self, action: &str) -> Result<(), ApiError> {
-        if self.volumes.is_empty()
-            && let Some(description) = self.get_view().describe_unused_disks().next()
-        {
+        if let Some(description) = self.find_unused_volume_disk() {
             return Err(ErrorCode::FailedPrecondition.with_message(format!(
                 "cannot {action}, because the metadata may lack the volumes of a disk; {description}"
             )));
@@ -114,6 +112,26 @@ impl Manager {
             "cannot {action} in recovery mode: the metadata had lost the record of node {name}, \
              and may lack volumes; {RECOVERY_ADVICE}"
         )))
+    }
+
+    /// Describes an unused disk that may hold a volume which the metadata lacks.
+    fn find_unused_volume_disk(&self) -> Option<String> {
+        let view = self.get_view();
+        if self.volumes.is_empty() {
+            return view.describe_unused_disks().next();
+        }
+        let is_unrecorded = |id: &VolumeId| {
+            let assessment = self.recovery.assess_volume(view, *id, None);
+            assessment.record.is_none()
+                && !assessment.is_deleted()
+                && assessment.duplicate_claims.iter().any(|claim| claim.has_record_copy())
+        };
+        let sessions = self.nodes.values().filter_map(|node| node.session.as_ref());
+        let reports = sessions.flat_map(|session| session.conflicting_disks.iter().flatten());
+        let unrecorded = reports.filter(|report| !self.disks.contains_key(&report.id));
+        let id =
+            unrecorded.flat_map(|report| report.volumes.iter().copied()).find(is_unrecorded)?;
+        self.advise_on_unrecorded_store(id)
     }
 
     fn has_unrecorded_volumes(&self) -> bool {
