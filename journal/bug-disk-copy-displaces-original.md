@@ -47,3 +47,4 @@ A model that tested this fix and did not write it found two more cases. Each tes
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | A backup omitted a volume on an unused disk, and its name could be taken. This was a regression. | The guard ended with the first recovered volume. | It lasts while that disk has a volume without a record. | `volume_on_an_unused_disk_blocks_backups_after_another_is_recovered` |
+| A copy displaced the running original, which gave `EIO`. It was an empty image, or a restored record named its node. | Both were used without a stored permission, and a disk in use always won. | Such a disk yields to a node that has the permission, while all its volumes are in recovery mode. | `copy_that_came_into_use_without_a_permission_yields_to_the_original` |

@@ -11,6 +11,10 @@ use super::records::DiskRecord;
 use super::state::{Disk, Node};
 
 impl Node {
+    fn has_disk_permission(&self, id: DiskId) -> bool {
+        self.session.as_ref().is_some_and(|session| session.permitted_disks.contains(&id))
+    }
+
     /// Whether the node may be serving the disk `id`, which the metadata does not place on it.
     fn may_serve_unlisted_disk(&self, id: DiskId) -> bool {
         match self.session.as_ref().filter(|_| self.is_up()) {
@@ -38,14 +42,34 @@ impl Manager {
         self.track_disk_conflict(now, name, &reports);
         for report in reports {
             if self.find_duplicate(name, &report).is_none() {
-                self.locate_disk(now, name, &report);
-                self.set_disk_report(report.id, Some(report));
+                self.accept_disk_report(now, name, report);
             }
         }
         self.nodes[name].disks.clone().into_iter().for_each(|id| self.update_disk_health(now, id));
         if self.list_deletions(&self.nodes[name]) != earlier_deletions {
             self.notify_node(name);
         }
+    }
+
+    fn accept_disk_report(&mut self, now: Instant, name: &str, report: DiskReport) {
+        let (id, previous) = (report.id, self.disks.get(&report.id));
+        let previous_node =
+            previous.map(|disk| &disk.record.node).filter(|node| *node != name).cloned();
+        let is_in_use = previous.is_some_and(Disk::is_reachable) && previous_node.is_none();
+        self.locate_disk(now, name, &report);
+        if !is_in_use {
+            self.get_disk_mut(id).lacked_permission =
+                previous_node.is_none() && !self.nodes[name].has_disk_permission(id);
+        }
+        previous_node.iter().for_each(|node| _ = self.notify_node(node));
+        self.set_disk_report(id, Some(report));
+    }
+
+    /// Whether the disk in use has yet to serve a volume, and yields to a node that has the stored permission.
+    fn is_disk_provisional(&self, disk: &Disk) -> bool {
+        disk.lacked_permission
+            && disk.is_reachable()
+            && disk.volumes.iter().all(|id| self.recovery.is_recovering(*id))
     }
 
     /// Ends the additions and removals that `reports` reflect, and drops the reports of removed disks.
@@ -123,7 +147,8 @@ impl Manager {
         }
         let disk = disk?;
         let owner = self.get_disk_node(id);
-        let has_moved = self.is_revoked(&owner.record) && session.permitted_disks.contains(&id);
+        let has_moved = (self.is_revoked(&owner.record) || self.is_disk_provisional(disk))
+            && session.permitted_disks.contains(&id);
         let may_have_disk =
             !disk.record.is_lost && !has_moved && (disk.is_reachable() || !owner.is_up());
         (disk.record.node != name && may_have_disk).then_some(&disk.record.node)
@@ -190,7 +215,10 @@ impl Manager {
                     .session
                     .as_ref()
                     .is_some_and(|session| session.permitted_disks.contains(&duplicate.id))
-                && !self.disks.get(&duplicate.id).is_some_and(Disk::is_reachable)
+                && self
+                    .disks
+                    .get(&duplicate.id)
+                    .is_none_or(|disk| !disk.is_reachable() || self.is_disk_provisional(disk))
         };
         let (kept, unused): (Vec<_>, Vec<_>) =
             node.list_duplicate_disks().iter().partition(is_kept);

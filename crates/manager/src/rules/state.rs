@@ -108,6 +108,8 @@ pub(super) struct Disk {
     pub record: DiskRecord,
     /// Present while the disk's node is up and reports the disk.
     pub report: Option<DiskReport>,
+    /// The disk came into use by its record or as a new one, and its node had no stored permission for it.
+    pub lacked_permission: bool,
     /// Also present if the node could not open the disk.
     pub fault: Option<DiskFault>,
     /// What the node's latest report means. It is never one of the states of a drain, or `Down`.
@@ -128,6 +130,7 @@ impl Disk {
         Self {
             record,
             report: None,
+            lacked_permission: false,
             fault: None,
             health: DiskState::Healthy,
             volumes: BTreeSet::new(),

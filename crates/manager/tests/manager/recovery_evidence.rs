@@ -326,3 +326,29 @@ fn volume_on_an_unused_disk_blocks_backups_after_another_is_recovered() {
     );
     assert_refused(fleet.create_volume("first", 1), FailedPrecondition, "may be an old copy");
 }
+
+#[test]
+fn copy_that_came_into_use_without_a_permission_yields_to_the_original() {
+    for has_backup in [false, true] {
+        let mut fleet = create_fleet(1);
+        fleet.add_node("r1", NodeRole::Replica, 1);
+        fleet.run_seconds(2);
+        let backup = if has_backup { fleet.records.clone() } else { Records::new() };
+        let other_disk = fleet.create_disk("data");
+        let mut disk = fleet.swap_disk("r0", other_disk);
+        fleet.swap_disk("r1", disk.clone());
+        fleet.run_seconds(3);
+
+        disk.volumes.retain(|_| has_backup);
+        fleet.swap_disk("r0", disk.clone());
+        fleet.get_node_mut("r1").is_running = false;
+        fleet.restore_backup(backup);
+        fleet.get_node_mut("r1").is_running = true;
+        fleet.run_seconds(3);
+        let is_permitted =
+            |node| fleet.nodes[node].assignments.permissions.disks.contains(&disk.id);
+        assert_eq!(["r0", "r1"].map(is_permitted), [false, true]);
+        assert_eq!(fleet.recover_metadata()[0].loss, None);
+        assert_eq!(fleet.list_replica_nodes("db"), ["r1"]);
+    }
+}
