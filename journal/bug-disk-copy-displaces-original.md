@@ -48,3 +48,11 @@ A model that tested this fix and did not write it found two more cases. Each tes
 |---|---|---|---|
 | A backup omitted a volume on an unused disk, and its name could be taken. This was a regression. | The guard ended with the first recovered volume. | It lasts while that disk has a volume without a record. | `volume_on_an_unused_disk_blocks_backups_after_another_is_recovered` |
 | A copy displaced the running original, which gave `EIO`. It was an empty image, or a restored record named its node. | Both were used without a stored permission, and a disk in use always won. | Such a disk yields to a node that has the permission, while all its volumes are in recovery mode. | `copy_that_came_into_use_without_a_permission_yields_to_the_original` |
+
+## What remains
+
+Such a copy gets its own permission. If its node or the leader restarts, or it serves a volume, before the original reports, the copy stays in use. The original's
+volumes are then unavailable, and its data is kept. Restarting the copy's node without that directory puts the original back into service.
+
+The restarts could be covered by storing `lacked_permission` in the disk's record. That was not tried, for lack of time.
+`scripts/known_bugs/disk_image_displaces_original.py` shows the case, and is expected to fail.
