@@ -31,3 +31,8 @@ In seed 468674345772, a replica's disk is replaced by an image that was probably
 store reaches its witness, and later returns one block that fails its checksum. No client got wrong data before the replay ended. The checker
 accepts an image with a record but without its data only if that write had begun, so this is probably a gap of the checker. That is
 not established, and the case has no test.
+
+## Deliberate bugs that seeds miss
+
+On 0c606d2, 5,000 seeds missed `evict-sole-durable-member` and `revoke-despite-proven-member`. The first was always rare. We did not
+establish whether the schedules, the product or a checker changed that. A scripted test fails for each, so `scripts/check-mutations` names those tests.
