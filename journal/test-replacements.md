@@ -61,6 +61,7 @@ A model that did not write them read these. The verdicts come from reading, unle
 | A resize must fail while the export cache is outdated | Stricter. Its success was the bug, and the final size is still checked. |
 | ce95910 lets the simulated operator release a replica from before a salvage | Weaker: it trusted the product's word that there had been a salvage. It now also needs the checker's own record of an accepted loss. |
 | f38778f does that in a test of real processes, and in the promise check | The test is stricter, as it requires that the replica is kept. The promise check still trusts the volume's reason, so it would miss a false one. Its history check is unchanged. |
+| 1622241 and e217770 let the operator run `disk add` for a disk that the metadata lacks | The episode is as strict: it does so only for the node that it started without its disk. The simulated operator was weaker, as it also did so with current metadata. It now needs replaced metadata. |
 | fd45c3c raises `eviction_count` in two manager tests | As strict. Without it the commits are retirements. |
 | 0d49109 accepts a timeout or `ENOSPC` only near its fault | Stricter. [Two of its causes were too wide](bug-simulator-accepts-any-timeout.md), and a checker test fails with either. |
 

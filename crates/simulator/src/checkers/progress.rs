@@ -124,6 +124,9 @@ pub(super) fn forget_lost_objects(simulation: &mut Simulation) -> CheckResult {
 
 /// Runs `disk add` for each disk that old metadata holds back as a possible copy. Returns whether there is one.
 fn add_unknown_disks(simulation: &mut Simulation) -> bool {
+    if !simulation.cluster.get_checkers().metadata.was_replaced {
+        return false;
+    }
     let mut nodes = simulation.cluster.list_replica_nodes();
     nodes.retain(|node| {
         let info =
