@@ -101,4 +101,6 @@ pub enum Weakness {
     RecoveredMemberReplacesNewer,
     /// After a recovery, select a single member although a replica outside the recorded set is ahead of it
     SingleMemberReplacesAdopted,
+    /// After a recovery, leave out a replica that is ahead in one shard and behind in another
+    RecoveryOmitsPartlyAheadReplica,
 }

@@ -126,8 +126,11 @@ impl<'a> Selector<'a> {
             let best_rank = best.map_or(Position::default(), |best| self.get_rank(best, shard));
             (self.get_rank(index, shard), best_rank)
         });
+        // After a recovery, it may have replaced the members, and lack their unacknowledged writes.
+        let may_lag = self.owner.record.awaited.contains(index)
+            && !self.protocol.has_weakness(Weakness::RecoveryOmitsPartlyAheadReplica);
         pairs.clone().any(|(own, best)| own > best)
-            && (pairs.all(|(own, best)| own.epoch == best.epoch && own >= best)
+            && (pairs.all(|(own, best)| own.epoch == best.epoch && (own >= best || may_lag))
                 || self.protocol.has_weakness(Weakness::AdoptsPartlyAheadReplica))
     }
 

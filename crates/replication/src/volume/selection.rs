@@ -136,8 +136,11 @@ pub(super) fn select_healthy_set(
             Some((own.store, find_best(iter_current(index, true))?.store.rank))
         });
         // After the members have lost power, an evicted replica can have a longer prefix of their log.
+        // An awaited one may have replaced them, and then lacks only their unacknowledged writes.
         let is_prefix = |(own, best): (OpenedSummary, Position)| {
-            own.is_complete && own.rank.epoch == best.epoch && own.rank >= best
+            own.is_complete
+                && own.rank.epoch == best.epoch
+                && (own.rank >= best || replica.is_awaited)
         };
         match replica.is_member {
             _ if replica.is_blocked => false,
@@ -328,5 +331,23 @@ mod tests {
         let watermarks = [Position { epoch: Epoch(1), sequence: Sequence(0) }];
         let selected = select_healthy_set(&replicas, &watermarks, 1, false).unwrap();
         assert!(selected.contains(&DiskId(2)), "{selected:?}");
+    }
+
+    #[test]
+    fn replica_that_is_ahead_in_one_shard_is_adopted_only_after_a_recovery() {
+        let build_replica = |disk, sequences: [u64; 2]| {
+            let stores =
+                sequences.map(|sequence| build_awaited_replica(disk, sequence).stores.unwrap()[0]);
+            ObservedReplica { stores: Some(stores.into()), ..build_awaited_replica(disk, 0) }
+        };
+        let watermarks = [Position { epoch: Epoch(1), sequence: Sequence(0) }; 2];
+        for is_awaited in [false, true] {
+            let replicas = [
+                ObservedReplica { is_member: true, is_awaited, ..build_replica(DiskId(1), [1, 2]) },
+                ObservedReplica { is_awaited, ..build_replica(DiskId(2), [2, 1]) },
+            ];
+            let selected = select_healthy_set(&replicas, &watermarks, 2, false).unwrap();
+            assert_eq!([1, 2].map(|disk| selected.contains(&DiskId(disk))), [true, is_awaited]);
+        }
     }
 }
