@@ -8,7 +8,7 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 8ed28fd | 135,719 from 475174242804 | 11 | Product bugs and gaps of the checkers, each with its own journal file |
 | e1a65b4 | 200,000 from 854935717085 | 8 | A [hidden loss](bug-salvage-trusts-old-boot-id.md), a [blocked takeover](bug-protected-members-block-takeover.md), a [false report](bug-blocked-member-counts-as-unproven.md) and a [stale order](bug-stale-deletion-order-blocks-rebuild.md), all fixed |
 | 4b5a7b6 | 120,000 from 724973675009 | 6 | Five false reports of a timeout, below, and an [unreadable write after a recovery](bug-damaged-write-after-recovery.md) (724973680212) |
-| 040c0af | 50,000 from 468674331470 | 3 | A timeout that the corrections below accept, a [copy that is not used](bug-partly-damaged-replica-restores-nothing.md), and [468674345772](#an-unexplained-damaged-block) |
+| 040c0af | 50,000 from 468674331470 | 3 | A timeout that the corrections below accept, a [copy that is not used](bug-partly-damaged-replica-restores-nothing.md), and a [false report of damage](#a-false-report-of-damage) |
 
 Three open bugs can still fail a seed: that unreadable write, that unused copy, and [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains).
 
@@ -25,12 +25,24 @@ fail on 4b5a7b6.
 
 Seeds 653978846307 and 404393423092, from the same runs, were a [product bug](bug-old-space-report-refuses-writes.md), and pass on 4b5a7b6.
 
-## An unexplained damaged block
+## A false report of damage
 
-In seed 468674345772, a replica's disk is replaced by an image that was probably taken while the store replayed its staging ring. The
-store reaches its witness, and later returns one block that fails its checksum. No client got wrong data before the replay ended. The checker
-accepts an image with a record but without its data only if that write had begun, so this is probably a gap of the checker. That is
-not established, and the case has no test.
+Seed 468674345772 ("an undamaged disk reported damage") is a gap of the checker. A model that did not write the checker
+established that from the trace and the source, without a modified run.
+
+| Time | Event in shard 0 of `replica-1` |
+|---|---|
+| 0.329 s | It acknowledges one batch with blocks 3 and 255 from the staging ring. The process crashes before the following flush completes. The journal has the batch's record and block 3, but not block 255. |
+| 0.850 s | The image is taken, before any replay. Block 255 is only in the ring, and the write to its slot has not started. |
+| 0.938 s | The store opens, and writes block 255 from the ring. |
+| 0.966 s | The image is restored. The store ignores the ring, reaches its witness through the journal, and finds the slot unwritten. |
+| 1.188 s | It returns the block with a checksum that fails. Both other members have it intact. |
+
+The image really lacks an acknowledged block, and [the format](../docs/format.md) treats that as damage to repair from a peer. The checker accepts
+such a block only if the write to its segment had started (`list_written_slots`), and ignores unfinished writes to the journal.
+The earlier guess, an image taken during the ring's replay, was wrong. The replay ends at the violation, so it does not show the repair.
+
+The gap remains, has no test, and can fail another seed. To close it, also record the data blocks of unfinished journal frames as unwritten.
 
 ## Deliberate bugs that seeds miss
 

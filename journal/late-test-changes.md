@@ -1,0 +1,26 @@
+# Second reading of the last test changes
+
+This continues [the earlier reading](test-replacements.md). A model that wrote none of the changes read the other edits to tests,
+simulator checkers and the promise check since a050da4. Every verdict comes from reading, and nothing was tightened.
+
+## Looser
+
+| Change | Verdict |
+|---|---|
+| a486901 accepts a timeout for 13 s after a member's power loss, while a member is unconfirmed | Stricter than a050da4, which accepted any timeout, but wider than needed. Seeds showed only a 5 s redial. It also applies where the member should be evicted sooner, and where the unconfirmed member is another one. It can hide a slow eviction, but no wrong data or late reply. |
+| a486901 extends a slow disk's fault until its last request is due | Right. Only requests that start during the fault count, as for delayed messages. |
+| a486901 judges timeouts by the assigned `min_replica_count` | Right, as writes below that count must time out. It trusts the manager's value. The acknowledgement checker still uses the requested one. |
+| cd88443 lets members differ in [an unwritten block of zeros](bug-checker-reappearing-zeros.md) | Right, as damage may remain until a verification. It covers only that block, and not the comparison after the verification. |
+| ef00145 requires the injected latency of FUA writes instead of plain ones | The old assertion was wrong, as plain writes are acknowledged from the staging ring. The new one bounds the median, which is stricter than the p99. |
+| b9ab734 and fb9d4b8 change the model's invariants | Not judged in full. A member that is rolled back in one shard no longer counts as a surviving copy, and a takeover may select a replica for one shard. Two new invariants cover failed exports. |
+
+## As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| 83f033d detaches again after a salvage during an attach | As strict. Each repetition needs a new salvage. Any other revocation is now a violation at once, and other errors keep their 10 retries. |
+| 0d49109 gives a clone its source's `min_replica_count` in the checkers | Stricter for the acknowledgement checker, which had assumed 1. |
+| The model's ignored test became `--large-suite` | Neither runs by default. The small bounds remain a test. |
+| The staging test gains a case without `detects_cache_loss` | The four old cases keep their results. |
+| The simulator and the promise check treat four journal files as markers | This follows the format. |
+| Extracted helper functions, new fields and wider visibility | No expected value changed. |
