@@ -52,7 +52,7 @@ A model that tested this fix and did not write it found two more cases. Each tes
 ## What remains
 
 Such a copy gets its own permission. If its node or the leader restarts, or it serves a volume, before the original reports, the copy stays in use. The original's
-volumes are then unavailable, and its data is kept. Restarting the copy's node without that directory puts the original back into service.
+volumes are then unavailable, or [serve old data](bug-restore-serves-old-disk-copy.md) if no controller knows better. Its data is kept. Restarting the copy's node without that directory puts the original back into service.
 
 The restarts could be covered by storing `lacked_permission` in the disk's record. That was not tried, for lack of time.
 `scripts/known_bugs/disk_image_displaces_original.py` shows the case, and is expected to fail.

@@ -45,6 +45,15 @@ Models that tested the product had no time for these. They come from reading unl
 - Below `--min-replicas`, waiting writes can take every `--max-inflight` slot, and so delay reads.
 - An attach that is recorded while its controller is down can be undone at the node's start, if a cached export still has the port.
 
+## The latest fixes
+
+- A divergence that a rebuild finds is only in the controller's memory, so a restart just then may let the target join. A takeover adds its targets without that check.
+- A divergence that the copy cannot remove may repeat the rebuild without a bound.
+- An erasure check may expire before every erasure, if a full or damaged target is retried less often than each 60 s.
+- A TCP client that pauses in the last quarter of a held write's timeout may get `EIO`.
+- Seen twice: if the node of a disk's copy is down when the original reports, the original is called the copy.
+- Retention by failure domain has run only in the simulator.
+
 ## Not tested
 
 A guest under QEMU above 7.2, a device with real FUA, a TLS key update under `nbd-client`, a real reboot under systemd, floods of trims
