@@ -95,4 +95,34 @@ No row has a violation, and each of the 24 weakened rules has a counterexample.
 | 1 | 1 | 2 | 1 | 0 | 1 | 3,162,572 |
 | 1 | 1 | 1 | 2 | 0 | 1 | 11,256,229 |
 
-The last three rows are ignored by default.
+The last three rows are now part of `--large-suite`.
+
+## A client that outlives its controller
+
+The model now has possible losses, clean stops, failed exports, and members that a takeover leaves out. Its client must read each of its
+acknowledged writes unless the export has failed. That found [a loss after a recovery](bug-forgotten-eviction-loses-writes.md), in three forms.
+
+Four other counterexamples were errors of the model. Two counted an unflushed write on a rolled-back member as still held. Two required a flushed write on a
+replica that a takeover had selected for one shard, below its watermark. The invariants now permit those cases.
+
+These bounds, with three replicas and one shard, had no violation before the last of those fixes, which needs two shards. With their weaknesses they took 347 s on six threads of a busy 32-core VM.
+
+| Writes | Proposals | Takeovers | Faults | Restores | States |
+|---|---|---|---|---|---|
+| 1 | 2 | 1 | 1 | 0 | 977,298 |
+| 1 | 2 | 1 | 0 | 1 | 4,165,734 |
+| 1 | 1 | 2 | 0 | 1 | 18,014,035 |
+| 2 | 1 | 1 | 1 | 0 | 2,405,140 |
+| 1 | 1 | 2 | 1 | 0 | 5,492,650 |
+| 1 | 1 | 1 | 1 | 1 | 22,645,655 |
+
+The suite's seventh row (two replicas, two shards, two writes, two proposals and a restore) has shown its weakness. Its run with the product's rules was stopped after 40 s, unfinished.
+
+**An open counterexample.** `--replicas 2 --shards 2 --writes 2 --proposals 2 --takeovers 1 --faults 1 --restores 1` fails after about four minutes on 12 threads:
+
+1. The only member is A. The metadata is backed up, and an image of B's empty disk is taken.
+2. B joins and A is evicted. A stores neither commit. B alone gets a flushed write.
+3. The metadata and B's disk are both restored, and the controller is lost.
+4. The recovery finds nothing missing. A proves its continuity, so the export continues without that write.
+
+No remaining replica has evidence of the write. The model omits the controller node's own record, which may have some. This was not tried in the simulator.

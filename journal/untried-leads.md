@@ -20,6 +20,7 @@ Models that tested the product had no time for these. They come from reading unl
 
 ## Recovery and credentials
 
+- Seen in the [model check](model-check.md#a-client-that-outlives-its-controller): the metadata is restored together with the disk of a member that joined after the backup, and the export continues without its writes.
 - Seen once: an unrecorded volume that was never attached left the recovery plan after a restart of every node. Three later runs, also with a
   clone and a reboot, did not repeat it.
 - Seen once: after an upgrade from 0.4.0, a reboot, three killed starts and a restore, an idle export failed.
