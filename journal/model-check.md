@@ -116,7 +116,7 @@ These bounds, with three replicas and one shard, had no violation before the las
 | 1 | 1 | 2 | 1 | 0 | 5,492,650 |
 | 1 | 1 | 1 | 1 | 1 | 22,645,655 |
 
-The suite's seventh row (two replicas, two shards, two writes, two proposals and a restore) has shown its weakness. Its run with the product's rules was stopped after 40 s, unfinished.
+The suite's seventh row (two replicas, two shards, two writes, two proposals and a restore) has no violation in 6,922,336 states at 81d9382, where the whole suite passed in 296 s on four threads.
 
 **An open counterexample.** `--replicas 2 --shards 2 --writes 2 --proposals 2 --takeovers 1 --faults 1 --restores 1` fails after about four minutes on 12 threads:
 
