@@ -24,3 +24,14 @@ simulator checkers and the promise check since a050da4. Every verdict comes from
 | The staging test gains a case without `detects_cache_loss` | The four old cases keep their results. |
 | The simulator and the promise check treat four journal files as markers | This follows the format. |
 | Extracted helper functions, new fields and wider visibility | No expected value changed. |
+
+## A further reading
+
+A model that wrote the first timeout rule, and none of these changes, read their hunks in the simulator. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| 5d3d24d runs `disk add` only under replaced metadata | Stricter. |
+| e29e42c and 6c058ab add fields | As strict. The inspector opens stores without accepting a loss. |
+| 4effe6d extends a network fault until its last delayed message is due | Looser, but right. Only messages sent during the fault count. |
+| A timeout under 1 s passes while other requests of the volume succeed | **Wider than needed.** It does not check that the request was queued, so it can hide a dropped request in a busy volume with a 200 ms timeout. It hides no wrong data, and 0.4.0's checker accepted every such timeout. |
