@@ -24,5 +24,9 @@ reason (`move_that_only_the_descriptor_limit_prevents_names_it`).
 ## CPU time: open
 
 A controller of 150 volumes that restarts with a tenth of the CPU time needs 45 s to serve again. It evicts no member, and loses
-nothing. The takeovers need that CPU time, so only speed work or more controller nodes would shorten it. There is no test, because the
-time depends on the machine.
+nothing. The takeovers need that CPU time, so only speed work or more controller nodes would shorten it.
+
+In one run with 60 volumes of four shards, each took 28 ms of CPU time in a release build. They advance together, so all returned in the last 2 of 18 s.
+
+**Test.** `scripts/known_bugs/starved_controller_restarts_slowly.py` gives each of 45 volumes the same share of a core, and is expected to
+fail: they serve no read within an I/O timeout of 15 s. It also checks that all of them serve once the quota ends.

@@ -28,4 +28,5 @@ Also removing the limit of 2 s for one write changed none either.
 try is that a replica reports its device's progress within a batch.
 
 **Tests.** `saturating_writes_do_not_evict_a_slightly_slower_disk` (simulator) is expected to fail.
-`scripts/benchmark main --size 8G --duration 60s` measures the latency. CI cannot run it, because it needs an idle 32-core machine.
+`scripts/known_bugs/sustained_writes_miss_latency_target.py` sends 80,000 writes/s for 15 s, and is expected to miss the p99. On CI's two cores
+the lack of CPU time is enough for that, so it does not isolate the cause. `scripts/benchmark main --size 8G --duration 60s` on an idle 32-core machine does the full trial.

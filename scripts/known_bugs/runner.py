@@ -29,6 +29,7 @@ class ExpectedFailure:
     command: str
     failure_pattern: str
     is_intermittent: bool = False
+    is_exclusive: bool = False
 
     def find_mismatch(self, exit_code, output):
         """Returns how the result differs from the expected one, or None."""
@@ -102,7 +103,9 @@ def main():
         parser.error(f"no command contains one of {options.filters}")
     check = check_control if options.control else check_test
     with ThreadPoolExecutor(options.jobs) as pool:
-        results = list(pool.map(lambda test: check(test, options.binary), tests))
+        concurrent_tests = [test for test in tests if not test.is_exclusive]
+        results = list(pool.map(lambda test: check(test, options.binary), concurrent_tests))
+    results += [check(test, options.binary) for test in tests if test.is_exclusive]
     print(f"{results.count(True)} passed, {results.count(False)} failed")
     return int(not all(results))
 
