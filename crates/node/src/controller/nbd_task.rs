@@ -1,7 +1,7 @@
 //! Runs the transmission phase of one NBD connection on an event loop.
 
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pipevol_frontend::nbd::{ClientMessage, ReplyContext, ReplyWriter, Transmission};
@@ -15,6 +15,8 @@ use super::pipeline::{ClientInput, Pipeline};
 
 /// One read from the socket can hold thousands of requests that have no payload.
 const MAX_REQUESTS_PER_TURN: usize = 128;
+/// How long a client with undelivered replies has to close first, unless the export is closing.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct NbdTask {
     socket: Connection,
@@ -29,8 +31,8 @@ pub struct NbdTask {
     /// Cleared by a failed send. Receiving continues, because a disconnect request may follow the
     /// unread writes.
     is_sending: bool,
-    /// All replies are in the socket, and input is discarded until the client closes.
-    is_lingering: bool,
+    /// All replies are in the socket, and input is discarded until the client closes or this passes.
+    linger_deadline: Option<Instant>,
 }
 
 impl Task for NbdTask {
@@ -66,7 +68,7 @@ impl Task for NbdTask {
         if close_deadline.is_some_and(|deadline| deadline <= now) {
             Turn::Exit
         } else if is_closing && is_drained {
-            self.close_connection(close_deadline).unwrap_or(Turn::Exit)
+            self.close_connection(now, close_deadline).unwrap_or(Turn::Exit)
         } else if self.can_admit_request() && (self.socket.is_readable() || !self.needs_input()) {
             Turn::Yield
         } else {
@@ -95,29 +97,35 @@ impl NbdTask {
             span,
             is_receiving: true,
             is_sending: true,
-            is_lingering: false,
+            linger_deadline: None,
         })
     }
 
     /// Input that is unread at the close of a TCP socket, or arrives later, resets it and discards the
-    /// unsent replies. A client with unanswered requests or undelivered replies therefore has until
-    /// `deadline` to close first. Those requests do not
+    /// unsent replies. A TLS `close_notify` after `NBD_CMD_DISC` is such input. A client with unanswered
+    /// requests or undelivered replies therefore has time to close first. Those requests do not
     /// get `NBD_ESHUTDOWN`, which QEMU would pass to its guest instead of retrying them.
-    fn close_connection(&mut self, deadline: Option<Instant>) -> io::Result<Turn> {
-        if !self.is_lingering {
-            self.is_lingering = deadline.is_some()
-                && self.socket.tracks_acknowledgements()
-                && self.socket.count_undelivered_bytes() > 0;
+    fn close_connection(
+        &mut self,
+        now: Instant,
+        close_deadline: Option<Instant>,
+    ) -> io::Result<Turn> {
+        if self.linger_deadline.is_none() {
+            if self.socket.tracks_acknowledgements() && self.socket.count_undelivered_bytes() > 0 {
+                self.linger_deadline = Some(now + LINGER_TIMEOUT);
+            }
             self.socket.shut_down_output()?;
         }
         self.socket.receive()?;
         let unread_bytes = self.socket.input.peek_bytes().len();
         self.socket.input.skip_bytes(unread_bytes);
-        self.is_lingering |= unread_bytes > 0 && deadline.is_some();
-        Ok(match (self.is_lingering, self.socket.is_readable()) {
-            (false, _) => Turn::Exit,
-            (true, true) => Turn::Yield,
-            (true, false) => Turn::Wait(deadline),
+        if close_deadline.is_some() && (unread_bytes > 0 || self.linger_deadline.is_some()) {
+            self.linger_deadline = close_deadline;
+        }
+        Ok(match self.linger_deadline.filter(|deadline| now < *deadline) {
+            None => Turn::Exit,
+            Some(_) if self.socket.is_readable() => Turn::Yield,
+            deadline => Turn::Wait(deadline),
         })
     }
 

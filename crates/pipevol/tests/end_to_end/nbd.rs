@@ -342,6 +342,24 @@ fn check_replies_after_detach(unread_input: &[u8]) {
     });
 }
 
+/// A TLS client sends its `close_notify` after the disconnect request.
+#[test]
+fn input_after_a_disconnect_request_discards_no_reply() {
+    let cluster = TestCluster::start();
+    let address = TcpListener::bind("127.0.0.3:0").unwrap().local_addr().unwrap();
+    cluster.run_command("volume create db --size 1M");
+    let uri = cluster.run_command(&format!("volume attach db --listen {address}"));
+    // The reply exceeds the client's receive buffer, so its end waits in the server's socket.
+    let (mut client, length) = (RawClient::connect(&uri), 512 << 10);
+    let requests = [encode_request(CMD_READ, 7, 0, length), encode_request(CMD_DISC, 8, 0, 0)];
+    client.send_bytes(&requests.concat());
+    assert_eq!(client.receive_reply(), (7, 0));
+    // The client cannot observe the close, which follows the reply's last byte.
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    client.send_bytes(&[0]);
+    assert_eq!(client.read_until_closed().len(), length as usize);
+}
+
 #[test]
 fn detach_of_an_unavailable_volume_discards_its_waiting_writes() {
     let cluster = TestCluster::start();
