@@ -49,10 +49,11 @@ A model that tested this fix and did not write it found two more cases. Each tes
 | A backup omitted a volume on an unused disk, and its name could be taken. This was a regression. | The guard ended with the first recovered volume. | It lasts while that disk has a volume without a record. | `volume_on_an_unused_disk_blocks_backups_after_another_is_recovered` |
 | A copy displaced the running original, which gave `EIO`. It was an empty image, or a restored record named its node. | Both were used without a stored permission, and a disk in use always won. | Such a disk yields to a node that has the permission, while all its volumes are in recovery mode. | `copy_that_came_into_use_without_a_permission_yields_to_the_original` |
 
-## What remains
+## Restarts
 
-Such a copy gets its own permission. If its node or the leader restarts, or it serves a volume, before the original reports, the copy stays in use. The original's
-volumes are then unavailable, or [serve old data](bug-restore-serves-old-disk-copy.md) if no controller knows better. Its data is kept. Restarting the copy's node without that directory puts the original back into service.
+Such a copy got its own permission, and only the leader's memory knew that it had lacked one. So it stayed in use if its node or the leader restarted, or its node was
+down, when the original reported. A copy with stores now [stays unused after a restore](bug-restore-serves-old-disk-copy.md). For an empty image, the disk's record
+stores that it is provisional until it serves a volume, which costs one more write for each new disk.
 
-The restarts could be covered by storing `lacked_permission` in the disk's record. That was not tried, for lack of time.
-`scripts/known_bugs/disk_image_displaces_original.py` shows the case, and is expected to fail.
+`empty_image_yields_to_the_original_after_restarts_and_while_its_node_is_down` (manager) failed without the fix. The script that showed the
+case on real processes passes, and was removed. An empty image that has received a new volume stays in use, since it has that volume's data.

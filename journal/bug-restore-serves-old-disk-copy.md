@@ -7,10 +7,20 @@ with an old copy of the disk, and the second is down during `metadata recover --
 the volume is `healthy` and returns data older than a flush. `status` calls the original a copy. It showed in 7 of 7 runs, and the control
 passed 3 of 3. If the controller's directory survives, its watermark turns the stale read into `EIO`.
 
-**Cause,** from reading. The restored record names the first node, so its copy is used without a stored permission (`manager/src/rules/disks.rs`).
-The plan ignores `lacked_permission`. A newer record on an unused duplicate counts only while the volume is in recovery mode.
+**Cause.** The restored record names the first node, so its copy was used although that node had no stored permission for it. Only a disk
+without any record needed one.
 
-**Open.** No fix was attempted, for lack of time. To try: count a member on such a disk as missing while a replica node is unreported, and
-enter recovery mode again when a duplicate has a newer or forked record.
+**Fix.** A restore, or a copy of the manager's directory, marks each disk's record as restored. Until the disk is in use again, that record counts as
+none: a disk with stores is used only if its node has the stored permission, or after `disk add`. This also covers a backup without volumes, and an
+original on a node that the backup lacks. The salvage that `metadata recover` starts is refused while such a disk has the volume, as `volume salvage` is.
 
-**Test.** `scripts/known_bugs/restore_serves_old_disk_copy.py` is expected to fail.
+**Rejected on paper.** Using the disk, and listing a loss while a replica node is unreported, misses a node that joined after the backup.
+
+**Tests.** `old_copy_of_a_moved_disk_stays_unused_after_a_restore` (real processes), and `disk_origins.rs` in the manager suite. Five of the latter's six
+first tests failed without the fix; the other checks that the mark ends. The script that showed the bug passes, and was removed.
+
+**A race that the tests exposed.** Just after `disk add`, a plan omitted the disk's unrecorded volumes until the node's next report, so `metadata recover` found
+nothing to do. `copy_that_no_manager_has_seen_stays_unused_with_empty_metadata` failed three times in a row on a busy machine. The evidence is now assessed with the addition.
+
+**Cost.** A field in the disk's record, and one write for each disk after a restore. A disk then needs `disk add` if it moves before its first
+report, or its node has run without it or has a new credential. Backups of 0.1.0 are exempt, because that release stored no permissions.

@@ -25,7 +25,6 @@ Models that tested the product had no time for these. They come from reading unl
   clone and a reboot, did not repeat it.
 - Seen once: after an upgrade from 0.4.0, a reboot, three killed starts and a restore, an idle export failed.
 - Seen in 1 of 154 takeovers: an export failed although one member, which was stalled, had only a process restart.
-- After a restore of a backup without volumes, the old copy of a moved disk may displace it.
 - A waiting salvage may ignore a node that returns with an unopened or duplicate disk.
 - Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
 - A salvage exempts its controller by name, which a replaced host shares.
@@ -52,14 +51,12 @@ Models that tested the product had no time for these. They come from reading unl
 - A divergence that the copy cannot remove may repeat the rebuild without a bound.
 - An erasure check may expire before every erasure, if a full or damaged target is retried less often than each 60 s.
 - A TCP client that pauses in the last quarter of a held write's timeout may get `EIO`.
-- Seen twice: if the node of a disk's copy is down when the original reports, the original is called the copy.
 - Retention by failure domain has run only in the simulator. With two members in one domain, a third with stalled syncs may stop writes for long.
 - A takeover that waits with `DamagedSources` may never open the damaged store again. Elsewhere, the 10 s retry may open a store while an operator is still putting its files back.
 - A replica that rejoined and then had its log damaged may report its older record, and not be awaited in a recovery. That could serve old data if no other member stored the join.
 - The end of a store's rollback mark is saved only at its next sync. A crash before that was not tried.
-- The salvage that `metadata recover` starts does not check for stores on unrecorded disks.
 - After [a recovery from a disk's old copy](bug-restore-serves-old-disk-copy.md), write to it and put the original back: which history wins is unknown.
-- An original disk that lost its permission through a late mount may yield to a stale copy that kept one.
+- An original disk that lost its permission through a late mount may yield to a stale copy that kept one, as on a host that was restored from an image.
 - With a backup of 0.1.0 that lists a lost disk, `--skip-losses` may recover no volume.
 
 ## Not tested

@@ -97,7 +97,7 @@ pub struct NodeInfo {
 pub struct DuplicateDisk {
     pub id: DiskId,
     pub path: PathBuf,
-    /// The node whose disk is in use. Absent if neither the metadata nor this node knows the disk.
+    /// The node whose disk is in use. Absent if neither current metadata nor this node knows the disk.
     pub owner: Option<String>,
     /// The metadata has no record of `owner`.
     #[serde(default)]
@@ -111,7 +111,7 @@ impl fmt::Display for DuplicateDisk {
             return write!(
                 formatter,
                 "{path:?} holds replicas and may be an old copy of another node's disk, because \
-                 neither the metadata nor this node has a record of it. It is not used. Start every \
+                 neither the metadata nor this node has a current record of it. It is not used. Start every \
                  node; if none has the original, run `pipevol disk add` for it"
             );
         };

@@ -7,7 +7,8 @@ use pipevol_api::{DiskAddition, DiskReport, DuplicateDisk, EventKind, Permission
 use pipevol_protocol::{DiskId, VolumeId};
 
 use super::Manager;
-use super::records::DiskRecord;
+use super::records::{DiskRecord, UnconfirmedOrigin};
+use super::recovery::is_from_first_release;
 use super::state::{Disk, Node};
 
 impl Node {
@@ -65,11 +66,36 @@ impl Manager {
         self.set_disk_report(id, Some(report));
     }
 
-    /// Whether the disk in use has yet to serve a volume, and yields to a node that has the stored permission.
+    /// Whether the disk has yet to serve a volume, and yields to a node that has the stored permission.
     fn is_disk_provisional(&self, disk: &Disk) -> bool {
-        disk.lacked_permission
-            && disk.is_reachable()
+        (disk.record.unconfirmed_origin == Some(UnconfirmedOrigin::Provisional)
+            || (disk.lacked_permission && disk.is_reachable()))
             && disk.volumes.iter().all(|id| self.recovery.is_recovering(*id))
+    }
+
+    /// Whether the record of the disk `id` is absent or restored, and so does not show which node has the original.
+    fn lacks_current_record(&self, id: DiskId) -> bool {
+        self.disks.get(&id).is_none_or(|disk| disk.record.is_restored())
+    }
+
+    /// Whether the record of the disk `id` may be from release 0.1.0, which stored no permissions. A
+    /// recovery of its volumes counts every absent disk as a missing member instead.
+    fn may_predate_permissions(&self, id: DiskId) -> bool {
+        self.disks.contains_key(&id)
+            && self.volumes.iter().any(|(id, volume)| {
+                self.recovery.is_recovering(*id) && is_from_first_release(&volume.record.membership)
+            })
+    }
+
+    /// The [`DiskRecord::unconfirmed_origin`] of the disk `id` once node `name` uses it.
+    fn assess_disk_origin(&self, name: &str, id: DiskId) -> Option<UnconfirmedOrigin> {
+        if self.lacks_current_record(id) {
+            let has_permission = self.nodes[name].has_disk_permission(id);
+            return (!has_permission).then_some(UnconfirmedOrigin::Provisional);
+        }
+        let disk = &self.disks[&id];
+        (disk.record.unconfirmed_origin)
+            .filter(|_| disk.record.node == name && self.is_disk_provisional(disk))
     }
 
     /// Ends the additions and removals that `reports` reflect, and drops the reports of removed disks.
@@ -154,14 +180,15 @@ impl Manager {
         (disk.record.node != name && may_have_disk).then_some(&disk.record.node)
     }
 
-    /// Why node `name` may not use the disk of `report`. If that has stores and no record, only the
-    /// node's stored permission shows that it is the original.
+    /// Why node `name` may not use the disk of `report`. If that has stores and no current record, only
+    /// the node's stored permission shows that it is the original.
     fn find_duplicate(&self, name: &str, report: &DiskReport) -> Option<DuplicateDisk> {
         let DiskReport { id, path, volumes, .. } = report;
         let owner = self.find_other_owner(name, *id);
-        let is_unknown = !self.disks.contains_key(id)
+        let is_unknown = self.lacks_current_record(*id)
             && !volumes.is_empty()
-            && !self.nodes[name].session.as_ref()?.permitted_disks.contains(id);
+            && !self.nodes[name].session.as_ref()?.permitted_disks.contains(id)
+            && !self.may_predate_permissions(*id);
         (owner.is_some() || is_unknown).then(|| DuplicateDisk {
             id: *id,
             path: path.clone(),
@@ -170,13 +197,24 @@ impl Manager {
         })
     }
 
-    /// How to use a disk without a record that has a store of `volume`.
+    /// The reports of the unused disks of `node` of which the metadata lists no original.
+    pub(super) fn iter_unrecorded_disks<'a>(
+        &'a self,
+        node: &'a Node,
+    ) -> impl Iterator<Item = &'a DiskReport> {
+        let reports =
+            node.session.iter().flat_map(|session| session.conflicting_disks.iter().flatten());
+        reports.filter(|report| {
+            let duplicate = node.find_duplicate_disk(report.id);
+            duplicate.is_some_and(|duplicate| self.get_view().lacks_original(duplicate))
+        })
+    }
+
+    /// How to use such a disk that has a store of `volume`.
     pub(super) fn advise_on_unrecorded_store(&self, volume: VolumeId) -> Option<String> {
         self.nodes.iter().find_map(|(name, node)| {
-            let mut reports = node.session.as_ref()?.conflicting_disks.iter().flatten();
-            let report = reports.find(|report| {
-                report.volumes.contains(&volume) && !self.disks.contains_key(&report.id)
-            })?;
+            let report =
+                self.iter_unrecorded_disks(node).find(|report| report.volumes.contains(&volume))?;
             Some(format!("node {name}: {}", node.find_duplicate_disk(report.id)?))
         })
     }
@@ -202,15 +240,27 @@ impl Manager {
         {
             session.duplicate_owners.remove(&duplicate.id);
             session.permitted_disks.insert(duplicate.id);
-            self.apply_disk_reports(now, name, reports);
+            self.reapply_disk_reports(now, name, reports);
         }
+    }
+
+    /// Applies the earlier `reports` of a node with a duplicate. If that comes into use, its evidence counts at once.
+    pub(super) fn reapply_disk_reports(
+        &mut self,
+        now: Instant,
+        name: &str,
+        reports: Vec<DiskReport>,
+    ) {
+        self.apply_disk_reports(now, name, reports);
+        self.advance_recovery(now, false);
     }
 
     /// During a recovery, a node keeps a disk that old records place on an absent node: a controller
     /// may be using it.
     pub(super) fn build_permissions(&self, node: &Node) -> Permissions {
         let is_kept = |duplicate: &&DuplicateDisk| {
-            self.recovery.count_volumes() > 0
+            (self.recovery.count_volumes() > 0
+                || self.disks.get(&duplicate.id).is_some_and(|disk| disk.record.is_restored()))
                 && node
                     .session
                     .as_ref()
@@ -268,6 +318,7 @@ impl Manager {
             path: path.clone(),
             is_lost: false,
             retirement: unmoved.and_then(|known| known.retirement),
+            unconfirmed_origin: self.assess_disk_origin(name, id),
         };
         if previous == Some(&record) {
             return;

@@ -102,6 +102,18 @@ pub(super) struct DiskRecord {
     pub is_lost: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retirement: Option<DiskRetirement>,
+    /// Absent if the disk that `node` has under this id is known to be the original.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unconfirmed_origin: Option<UnconfirmedOrigin>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum UnconfirmedOrigin {
+    /// The record is from a backup or a copy of the metadata, and the disk may have moved since.
+    Restored,
+    /// The disk came into use without a current record or a stored permission, and has served no volume.
+    Provisional,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +125,14 @@ pub(super) enum DiskRetirement {
 }
 
 impl DiskRecord {
+    pub fn is_restored(&self) -> bool {
+        self.unconfirmed_origin == Some(UnconfirmedOrigin::Restored)
+    }
+
+    fn into_restored(self) -> Self {
+        Self { unconfirmed_origin: Some(UnconfirmedOrigin::Restored), ..self }
+    }
+
     pub fn is_draining(&self) -> bool {
         self.retirement == Some(DiskRetirement::Draining)
     }
@@ -504,9 +524,10 @@ pub fn prepare_restored_records(records: Records) -> Result<Records, DecodeError
     for record in decode_records(&records)? {
         match record {
             Record::Recovery(recovery) => writes.delete_record(&recovery),
-            // The disk may have been added again.
-            Record::Disk(disk) if disk.is_removing() => {
-                writes.put_record(&DiskRecord { retirement: None, ..disk })
+            Record::Disk(disk) => {
+                // A removed disk may have been added again.
+                let retirement = disk.retirement.filter(|_| !disk.is_removing());
+                writes.put_record(&DiskRecord { retirement, ..disk.into_restored() })
             }
             Record::Volume(volume) if volume.clone_source.is_some() => {
                 writes.delete_volume(&volume)
@@ -525,10 +546,17 @@ pub fn prepare_restored_records(records: Records) -> Result<Records, DecodeError
 pub fn build_recovery_writes(records: &Records) -> Result<Writes, DecodeError> {
     let mut writes = Writes::new();
     for record in decode_records(&*migrate_records(records, &mut WriteQueue::default())?)? {
-        let Record::Volume(volume) = record else { continue };
-        let recovery = RecoveryRecord { volume: volume.id, ..RecoveryRecord::default() };
-        if volume.clone_source.is_none() && !records.contains_key(&recovery.get_key()) {
-            writes.insert(recovery.get_key(), Some(recovery.encode_value()));
+        match record {
+            Record::Disk(disk) => {
+                writes.insert(disk.get_key(), Some(disk.into_restored().encode_value()));
+            }
+            Record::Volume(volume) if volume.clone_source.is_none() => {
+                let recovery = RecoveryRecord { volume: volume.id, ..RecoveryRecord::default() };
+                if !records.contains_key(&recovery.get_key()) {
+                    writes.insert(recovery.get_key(), Some(recovery.encode_value()));
+                }
+            }
+            _ => {}
         }
     }
     Ok(writes)

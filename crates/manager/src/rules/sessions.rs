@@ -153,7 +153,7 @@ impl Manager {
                 self.apply_report(now, identity, report);
             }
             (Some(report), _) => self.apply_report(now, identity, report),
-            (None, Some(disks)) => self.apply_disk_reports(now, name, disks),
+            (None, Some(disks)) => self.reapply_disk_reports(now, name, disks),
             (None, None) => {}
         }
         self.record_node_events(now, name, heartbeat.first_event_index, heartbeat.events);

@@ -6,6 +6,7 @@ mod controller_moves;
 mod copies;
 mod daemon;
 mod deletion_orders;
+mod disk_origins;
 mod disks;
 mod enforcement;
 mod etcd_cluster;

@@ -34,22 +34,19 @@ fn start_cluster() -> (tempfile::TempDir, TestCluster) {
     (witnesses, TestCluster::start_with_options(&options))
 }
 
-/// Recovers `db` from the original disk, which has pattern 2, or from its copy, which has pattern 1.
-fn assert_recovered_disk(cluster: &TestCluster, has_original: bool) {
-    if has_original {
-        cluster.start_stopped_nodes();
+/// Recovers `db` from the original disk, which has pattern 2, or from the copy on `copy_node`, which has pattern 1.
+fn assert_recovered_disk(cluster: &TestCluster, copy_node: Option<&str>) {
+    if let Some(node) = copy_node {
+        cluster.run_command(&format!("disk add {node} {}", cluster.get_data_dir(node).display()));
     } else {
-        cluster.run_command(&format!(
-            "disk add replica-2 {}",
-            cluster.get_data_dir("replica-2").display()
-        ));
+        cluster.start_stopped_nodes();
     }
     cluster.run_command("metadata recover --skip-losses --yes");
     cluster.run_command("volume detach db");
     assert_pattern(
         &cluster.attach_volume("db").uri,
         0..MIB,
-        Pattern(if has_original { 2 } else { 1 }),
+        Pattern(if copy_node.is_none() { 2 } else { 1 }),
     );
 }
 
@@ -64,7 +61,7 @@ fn copy_of_a_disk_stays_unused_with_empty_metadata() {
         ["manager-1", "controller-1"].into_iter().for_each(|node| cluster.wipe_node(node));
         cluster.run_command("up --detach --only manager-1,controller-1,replica-2");
         assert_contains(cluster.run_command("status"), "is a copy of a disk of node replica-1");
-        assert_recovered_disk(&cluster, has_original);
+        assert_recovered_disk(&cluster, (!has_original).then_some("replica-2"));
     }
 }
 
@@ -84,6 +81,30 @@ fn restore_keeps_a_disk_in_service_that_has_moved_since_the_backup() {
 }
 
 #[test]
+fn old_copy_of_a_moved_disk_stays_unused_after_a_restore() {
+    for has_original in [true, false] {
+        let (_witnesses, cluster) = start_cluster();
+        let volume = create_duplicate(&cluster);
+        cluster.run_command("node cordon replica-1");
+        cluster.save_disk_image("replica-1");
+        cluster.wipe_node("replica-1");
+        cluster.start_nodes(&["replica-1"]).unwrap();
+        volume.wait_for_members(&["replica-2"]);
+        write_pattern(&volume.uri, 0..MIB, Pattern(2));
+        cluster.kill_all_nodes().unwrap();
+        ["manager-1", "controller-1"].into_iter().for_each(|node| cluster.wipe_node(node));
+        cluster.restore_disk_image("replica-1");
+        cluster.run_command(
+            "metadata restore backup.json --manager-config nodes/manager-1/config.toml",
+        );
+        cluster.run_command("up --detach --only manager-1,controller-1,replica-1");
+        cluster.run_command("metadata recover --skip-losses --yes");
+        assert_contains(cluster.run_command("status"), "may be an old copy");
+        assert_recovered_disk(&cluster, (!has_original).then_some("replica-1"));
+    }
+}
+
+#[test]
 fn copy_that_no_manager_has_seen_stays_unused_with_empty_metadata() {
     for has_original in [true, false] {
         let (_witnesses, cluster) = start_cluster();
@@ -100,6 +121,6 @@ fn copy_that_no_manager_has_seen_stays_unused_with_empty_metadata() {
         assert_eq!(cluster.run_command("volume list --json"), "[]");
         assert_contains(cluster.run_command("status"), "may be an old copy");
         cluster.build_command("metadata backup backup.json").expect_failure("may be an old copy");
-        assert_recovered_disk(&cluster, has_original);
+        assert_recovered_disk(&cluster, (!has_original).then_some("replica-2"));
     }
 }

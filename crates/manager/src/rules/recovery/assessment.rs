@@ -37,6 +37,11 @@ fn covers_writes(membership: &Membership, other: &Membership) -> bool {
     membership.supersedes(other.get_served_stamp())
 }
 
+/// Whether release 0.1.0 was the last to serve under `membership`.
+pub(in crate::rules) fn is_from_first_release(membership: &Membership) -> bool {
+    (Epoch(1)..Epoch::new(1, 0)).contains(&membership.get_served_stamp().epoch)
+}
+
 impl<'a> Assessment<'a> {
     pub fn new(
         view: ClusterView<'a>,
@@ -131,7 +136,7 @@ impl<'a> Assessment<'a> {
 
     /// Release 0.1.0 served the volume last, so its stores do not know their healthy set.
     pub fn lacks_record_copies(&self) -> bool {
-        (Epoch(1)..Epoch::new(1, 0)).contains(&self.membership.get_served_stamp().epoch)
+        is_from_first_release(&self.membership)
     }
 
     /// The newest commit that the record lacks.

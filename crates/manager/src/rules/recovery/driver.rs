@@ -57,10 +57,19 @@ impl Manager {
         {
             let assessment =
                 self.recovery.assess_volume(self.get_view(), volume.id, preferred_node.as_deref());
-            if volume.action != RecoveryAction::Remove
-                && !assessment.list_missing_members().is_empty()
+            let missing_members = assessment.list_missing_members();
+            if volume.action == RecoveryAction::Remove || missing_members.is_empty() {
+                continue;
+            }
+            self.require_reporting_controllers(&assessment, "give up members of")?;
+            if assessment.membership.healthy_set.iter().all(|disk| missing_members.contains(disk))
+                && let Some(advice) = self.advise_on_unrecorded_store(volume.id)
             {
-                self.require_reporting_controllers(&assessment, "give up members of")?;
+                return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                    "cannot recover volume {} from stale replicas: that would ignore a replica that \
+                     still exists; {advice}",
+                    volume.name
+                )));
             }
         }
         let names = self.recovery.resolve_names(self.get_view(), preferred_node.as_deref());

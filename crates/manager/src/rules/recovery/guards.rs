@@ -126,9 +126,7 @@ impl Manager {
                 && !assessment.is_deleted()
                 && assessment.duplicate_claims.iter().any(|claim| claim.has_record_copy())
         };
-        let sessions = self.nodes.values().filter_map(|node| node.session.as_ref());
-        let reports = sessions.flat_map(|session| session.conflicting_disks.iter().flatten());
-        let unrecorded = reports.filter(|report| !self.disks.contains_key(&report.id));
+        let unrecorded = self.nodes.values().flat_map(|node| self.iter_unrecorded_disks(node));
         let id =
             unrecorded.flat_map(|report| report.volumes.iter().copied()).find(is_unrecorded)?;
         self.advise_on_unrecorded_store(id)

@@ -18,10 +18,11 @@ mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pipevol_api::EvidenceKind;
+use pipevol_api::{DuplicateDisk, EvidenceKind};
 use pipevol_protocol::{CommitOutcome, CommitRequest, DiskId, Membership, RecordStamp, VolumeId};
 
 use self::assessment::Assessment;
+pub(super) use self::assessment::is_from_first_release;
 use self::evidence::{Claim, EvidenceTable};
 use super::records::{RecoveryRecord, VolumeRecord};
 use super::state::{Disk, Node, Volume};
@@ -45,12 +46,16 @@ impl<'a> ClusterView<'a> {
         Some(&self.volumes.get(&id)?.record)
     }
 
+    pub fn lacks_original(self, duplicate: &DuplicateDisk) -> bool {
+        duplicate.owner.is_none() || !self.disks.contains_key(&duplicate.id)
+    }
+
     /// Describes each unused disk of which the metadata lists no original.
     fn describe_unused_disks(self) -> impl Iterator<Item = String> {
         self.nodes.iter().flat_map(move |(name, node)| {
             let duplicates = node.list_duplicate_disks().iter();
             duplicates
-                .filter(move |duplicate| !self.disks.contains_key(&duplicate.id))
+                .filter(move |duplicate| self.lacks_original(duplicate))
                 .map(move |duplicate| format!("node {name}: {duplicate}"))
         })
     }
