@@ -15,10 +15,13 @@ The delay doubles up to 64 s, for as long as the errors last.
 
 **Cost.** A sector that stays bad is read about once a minute. The `data_lost` event is still raised for blocks that are restored later.
 
-## What remains
+## A takeover during the errors
 
-The list of blocks to repair again is in the controller's memory. After a takeover, only a read of the block, a repair or the scrub
-finds them. Until then the source has the only copy.
+The list of blocks to repair again was only in the controller's memory. After a takeover, only a read of the block or the scrub found them.
 
-No fix was attempted. A takeover would have to learn from each store whether it has lost marks, and then start a repair.
-`lost_marks_of_a_rebuild_are_repaired_after_a_takeover_during_the_read_errors` is expected to fail.
+**Fix.** The controller raises the damage count of a store before it writes a lost mark there, and when a read error elsewhere keeps it from repairing that store.
+No count is reset while blocks remain to be read again. A takeover already scrubs a shard whose member has a count, and so finds them.
+
+**Test.** `lost_marks_of_a_rebuild_are_repaired_after_a_takeover_during_the_read_errors` fails without that.
+
+**Cost.** The shard is scrubbed once more when the errors end. While they last, each takeover scrubs it, and each rebuild reads all of it. The protocol gains the request `RecordDamage`.

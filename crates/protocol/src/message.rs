@@ -171,6 +171,8 @@ pub enum StoreRequest {
     /// index object by itself. Each version there that a missing one could hide is dropped, or becomes
     /// `Lost`.
     SetLostRange { tag: Tag, token: RepairToken, range: LostRange, is_lost: bool },
+    /// Increments [`Progress::damage_count`], so that a later controller repairs the store. Not answered.
+    RecordDamage,
     /// Resets [`Progress::damage_count`] if it has this value and no range is lost. Not answered.
     ClearDamage { damage_count: u64 },
     /// Replaces the position, catalog and lineage, and keeps the blocks. Not answered.
@@ -378,6 +380,7 @@ impl StoreRequest {
             | Self::Reset(_)
             | Self::SetLineage(_)
             | Self::SetRecordCopy(_)
+            | Self::RecordDamage
             | Self::ClearDamage { .. }
             | Self::SetFence(_)
             | Self::Discard => None,

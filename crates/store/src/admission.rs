@@ -13,6 +13,7 @@ use smallvec::smallvec;
 use crate::Result;
 use crate::clone::{create_clone, derive_clone_state};
 use crate::context::Context;
+use crate::damage::increment_damage_count;
 use crate::data::read_blocks;
 use crate::index::Block;
 use crate::index::entry::{Entry, Location};
@@ -218,6 +219,7 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
             context.log.borrow_mut().pending_record_copy = has_changed.then_some(copy.0);
             cost_ns += append_record_copy(context);
         }
+        StoreRequest::RecordDamage => increment_damage_count(context),
         StoreRequest::ClearDamage { damage_count } => {
             let damage = context.contents.borrow().damage.clone();
             if damage_count > 0 && damage.count == damage_count && damage.lost_ranges.is_empty() {

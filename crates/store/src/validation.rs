@@ -124,6 +124,7 @@ pub fn accept_request(
         | StoreRequest::SyncAll { .. }
         | StoreRequest::Checkpoint { .. }
         | StoreRequest::GetUsage { .. }
+        | StoreRequest::RecordDamage
         | StoreRequest::ClearDamage { .. }
         | StoreRequest::Discard => {}
     }

@@ -471,6 +471,13 @@ impl Chunk {
         }
         let expected = expected.unwrap_or_default();
         let lost_blocks = expected.list_lost_blocks(context.catalog);
+        let needs_retry = self.mode != Mode::Verify
+            && scans.len() > 1
+            && !lost_blocks.is_empty()
+            && scans.iter().any(|scan| scan.has_unread_data(&expected));
+        if needs_retry {
+            results.unread_ranges.extend(lost_blocks.iter().cloned());
+        }
         for ((link, scan), correction) in links.iter().zip(scans).zip(corrections) {
             let Some(index) = context.replicas.find_by_link(*link) else { continue };
             let disk = context.replicas.peers[index].disk;
@@ -479,9 +486,8 @@ impl Chunk {
             }
             if !lost_blocks.is_empty() && scan.has_unread_data(&expected) {
                 summary.unread_members.insert(disk);
-                if self.mode != Mode::Verify && scans.len() > 1 {
-                    results.unread_ranges.extend(lost_blocks.iter().cloned());
-                }
+            } else if needs_retry {
+                context.replicas.record_damage(*link);
             }
         }
         summary.lost_block_count +=

@@ -177,7 +177,7 @@ impl Copying {
             .update_statistics(self.target, |statistics| statistics.copied_bytes += copied_bytes);
         let is_sent = |key: &VersionKey| !skipped_blocks.contains(&key.block);
         let differences = self.differences.range(batch.keys).filter(|(key, _)| is_sent(key));
-        let mut restored_ranges = Vec::new();
+        let (mut restored_ranges, mut has_new_mark) = (Vec::new(), false);
         let versions = differences.map(|(key, content)| {
             let run = match (content, batch.intact_data.remove(key)) {
                 (_, Some(data)) => BlockRun::Data(data),
@@ -186,6 +186,7 @@ impl Copying {
                 (Some(unreadable), _) => {
                     if !unreadable.is_lost() {
                         self.marked_versions.insert(*key, *content);
+                        has_new_mark = true;
                     }
                     match unreadable.to_lost() {
                         Content::LostData(checksum) => BlockRun::LostData(checksum),
@@ -202,6 +203,9 @@ impl Copying {
         context
             .restorations
             .extend(restored_ranges.into_iter().map(|blocks| Restoration { link, blocks }));
+        if has_new_mark {
+            context.replicas.record_damage(link);
+        }
         send_repair(context, link, self.token, Vec::new(), versions)
     }
 }

@@ -200,7 +200,11 @@ impl JobTable {
             return;
         }
         if self.unread_ranges.is_empty() {
-            self.read_retry_count = 0;
+            // Only a complete scrub clears the damage counts that the read errors have left.
+            let has_retried = std::mem::take(&mut self.read_retry_count) > 0;
+            if has_retried && !self.damaged_members.is_empty() {
+                self.request_urgent_scrub();
+            }
             return;
         }
         tracing::debug!("repair is repeated after a read error");
@@ -209,6 +213,11 @@ impl JobTable {
         let mut traversal = Traversal::new(start, Mode::Repair, 0..0, URGENT_SCRUB_INTERVAL);
         traversal.add_pending_ranges(std::mem::take(&mut self.unread_ranges));
         self.start_traversal(Purpose::ReadRetry, traversal);
+    }
+
+    /// While this holds, no damage count is cleared, so that a takeover finds these ranges again.
+    pub fn has_unread_ranges(&self) -> bool {
+        !self.unread_ranges.is_empty() || self.count_traversals(Purpose::ReadRetry) > 0
     }
 
     fn count_traversals(&self, expected: Purpose) -> usize {
@@ -356,7 +365,11 @@ impl ShardController {
                 return true;
             }
             Purpose::Scrub { .. } => self.jobs.scrub_cursor = traversal.get_cursor(),
-            Purpose::UrgentScrub if is_finished && !self.jobs.needs_urgent_scrub => {
+            Purpose::UrgentScrub
+                if is_finished
+                    && !self.jobs.needs_urgent_scrub
+                    && !self.jobs.has_unread_ranges() =>
+            {
                 self.replicas
                     .list_member_links()
                     .into_iter()

@@ -123,7 +123,7 @@ impl ShardController {
             tracing::debug!("rebuild found damage outside the ranges that it copied");
             self.replicas.outbox.send_report(Report::DamageFound(std::mem::take(summary)));
         }
-        if has_checked_damage {
+        if has_checked_damage && !self.jobs.has_unread_ranges() {
             self.replicas.clear_damage(target);
         }
         self.jobs.start_broadcast(Broadcast::SyncRebuilt(target));

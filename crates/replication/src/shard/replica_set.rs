@@ -97,6 +97,13 @@ impl ReplicaSet {
         }
     }
 
+    /// The store on `link` lacks blocks that another may still return. Its damage count outlasts this controller.
+    pub fn record_damage(&mut self, link: LinkId) {
+        if self.find_by_link(link).is_some_and(|index| self.peers[index].damage_count == 0) {
+            self.outbox.send_store_request(link, StoreRequest::RecordDamage);
+        }
+    }
+
     /// Tells the replica that the damage that it has reported is repaired as far as possible.
     pub fn clear_damage(&mut self, link: LinkId) {
         let damage_count =

@@ -215,11 +215,9 @@ fn lost_marks_of_a_rebuild_are_repaired_soon_after_the_read_errors_of_its_source
     check_repair_after_read_errors(false)
 }
 
-/// See `journal/bug-read-error-is-not-retried.md`.
 #[test]
-#[should_panic(expected = "no fault explains DataLost")]
-fn lost_marks_of_a_rebuild_are_repaired_after_a_takeover_during_the_read_errors() {
-    check_repair_after_read_errors(true).unwrap();
+fn lost_marks_of_a_rebuild_are_repaired_after_a_takeover_during_the_read_errors() -> CheckResult {
+    check_repair_after_read_errors(true)
 }
 
 #[test]
