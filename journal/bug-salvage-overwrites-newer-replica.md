@@ -7,7 +7,7 @@ returned and was rebuilt, which erased the flushed writes that the salvage had g
 
 **Cause.** The salvage starts a new history, and a rebuild makes every other replica equal to it.
 
-**Fix.** The commit that ends a salvage lists every replica that it did not select. When one opens, the controller counts its
+**Fix.** A commit before the reconciliation of a salvage lists every replica that it did not select. When one opens, the controller counts its
 mutations after the last position that it shares with the volume. If there are any, the replica is kept, as after
 [a restore of its peers](bug-restored-replicas-serve-old-data.md), until a second salvage or `volume accept-loss`. The export
 does not fail again. The recorded flush position was no basis for the count: it lags by up to 1 s, and says nothing about an
@@ -25,11 +25,16 @@ count is now taken again whenever the replica opens; `kept_replica_joins_once_a_
 **Cost.** Without a spare node, the volume stays degraded until the operator decides, and its writes wait below
 `--min-replicas`. A replica is also kept if its extra writes were never flushed. The membership gains an optional field.
 
-## What remains
+## A return after more than 32 takeovers
 
-A replica is overwritten if it first returns more than 32 takeovers after its last write, because the membership's
-history no longer tells it from one whose loss a recovery has accepted. Only writes that the salvage gave up are erased.
+The replica was still overwritten if it first returned more than 32 takeovers after its last write. The membership's
+history no longer had its epoch, which is also how a recovery marks an accepted loss. A member with flushed writes that restored hosts lack had the same limit.
 
-No fix was attempted. The replica's entry in the membership would have to keep the last position that it shares with the volume.
-`newer_replica_is_kept_after_more_takeovers_than_the_history_holds` is expected to fail. With one takeover fewer,
-`newer_replica_is_kept_while_the_history_has_its_epoch` passes.
+**Fix.** The replica's entry keeps, for each shard, the position from which the volume continued without it. Once the history has dropped the replica's epoch, its
+writes are counted from there. A recovery that accepts a loss records its own epoch, so the histories that it gave up still count for nothing.
+
+**Tests.** `newer_replica_is_kept_after_more_takeovers_than_the_history_holds` and `member_with_flushed_writes_is_kept_after_more_takeovers_than_the_history_holds` fail without that.
+`older_replica_is_rebuilt_after_more_takeovers_than_the_history_holds` shows that no other replica is kept. On real processes, with 40 controller restarts, the
+replica was overwritten before the fix. Now it is kept, and a second salvage returns its write.
+
+**Cost.** A salvage takes one more commit, and the membership gains two optional fields. After that many takeovers, the reported count of writes can be inexact.

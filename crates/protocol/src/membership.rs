@@ -78,6 +78,9 @@ pub struct Membership {
     /// Oldest first, and at most [`MAX_HISTORY_LENGTH`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreached_members: Vec<UnreachedMember>,
+    /// The epoch of the latest recovery in which an operator has given up every other history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accepted_loss_epoch: Option<Epoch>,
 }
 
 /// An export of the head whose client may have unflushed writes.
@@ -102,7 +105,7 @@ pub enum WriterState {
 }
 
 /// A replica that a takeover has evicted without seeing its position. It is not erased until that is checked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnreachedMember {
     pub disk: DiskId,
     /// Not zero once it has returned with flushed mutations that the volume lacks.
@@ -111,29 +114,49 @@ pub struct UnreachedMember {
     /// its return fails no export, because the salvage has reported that loss.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub predates_salvage: bool,
+    /// For each shard, the lowest position from which the volume has continued without it. Unlike
+    /// [`Membership::history`], it outlasts any number of takeovers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub source_positions: Vec<Position>,
 }
 
 impl UnreachedMember {
-    pub fn new(disk: DiskId) -> Self {
-        Self { disk, lost_write_count: 0, predates_salvage: false }
+    pub fn new(disk: DiskId, source_positions: Vec<Position>) -> Self {
+        Self { disk, lost_write_count: 0, predates_salvage: false, source_positions }
     }
 }
 
 impl Membership {
-    pub fn find_unreached_member(&self, disk: DiskId) -> Option<UnreachedMember> {
-        self.unreached_members.iter().copied().find(|member| member.disk == disk)
+    pub fn find_unreached_member(&self, disk: DiskId) -> Option<&UnreachedMember> {
+        self.unreached_members.iter().find(|member| member.disk == disk)
     }
 
     /// Lists the `replicas` that a salvage has not selected, so that each is compared before it is overwritten.
-    pub fn record_salvaged_replicas(&mut self, replicas: impl Iterator<Item = DiskId>) {
+    pub fn record_salvaged_replicas(
+        &mut self,
+        replicas: impl Iterator<Item = DiskId>,
+        source_positions: &[Position],
+    ) {
         for disk in replicas {
             if !self.healthy_set.contains(&disk) && self.find_unreached_member(disk).is_none() {
-                self.unreached_members.push(UnreachedMember::new(disk));
+                self.unreached_members.push(UnreachedMember::new(disk, source_positions.to_vec()));
             }
         }
         self.unreached_members
             .drain(..self.unreached_members.len().saturating_sub(MAX_HISTORY_LENGTH));
-        self.unreached_members.iter_mut().for_each(|member| member.predates_salvage = true);
+        for member in &mut self.unreached_members {
+            member.predates_salvage = true;
+            for (position, source) in member.source_positions.iter_mut().zip(source_positions) {
+                *position = (*position).min(*source);
+            }
+        }
+    }
+
+    /// Whether only the bound on the history, and no accepted loss, can have removed `epoch` from it.
+    pub fn has_forgotten(&self, epoch: Epoch) -> bool {
+        self.history.len() == MAX_HISTORY_LENGTH
+            && epoch < self.history[0].epoch
+            && Some(epoch) >= self.accepted_loss_epoch
     }
 
     pub fn for_new_volume(healthy_set: Vec<DiskId>) -> Self {

@@ -297,6 +297,8 @@ pub(crate) struct OpenedSummary {
     pub lacks_released_writes: bool,
     /// The store has every write that this controller acknowledged in its last epoch.
     pub has_acknowledged_writes: bool,
+    /// The last position that the store has recorded as flushed by a client.
+    pub flushed: Option<Position>,
     /// The flushed mutations that the store has, and the served history lacks.
     pub lost_write_count: u64,
     /// Its mutations that the history of a serving volume lacks, whether or not they were flushed.

@@ -53,6 +53,10 @@ fn validate_membership(membership: &Membership, shard_count: u16) -> Result<(), 
         "awaited_replicas must be without duplicates"
     } else if membership.unreached_members.len() > MAX_HISTORY_LENGTH {
         "unreached_members must be a bounded list"
+    } else if (membership.unreached_members.iter())
+        .any(|member| member.source_positions.len() > shard_count.into())
+    {
+        "source_positions must have at most one entry for each shard"
     } else if watermarks.len().max(scrub_cursors.len()) > shard_count.into() {
         "watermarks and scrub_cursors must have at most one entry for each shard"
     } else if history.len() > MAX_HISTORY_LENGTH

@@ -177,6 +177,16 @@ fn old_disk_images_serve_nothing_after_a_controller_restart_without_a_reboot() {
 
 #[test]
 fn member_that_returns_with_flushed_writes_that_restored_hosts_lack_is_kept() {
+    check_return_after_restored_hosts(0);
+}
+
+#[test]
+fn member_with_flushed_writes_is_kept_after_more_takeovers_than_the_history_holds() {
+    check_return_after_restored_hosts(pipevol_protocol::MAX_HISTORY_LENGTH + 2);
+}
+
+/// The newest member returns `restart_count` controller restarts after the takeover from the restored hosts.
+fn check_return_after_restored_hosts(restart_count: usize) {
     let cluster = TestCluster::start();
     let volume = cluster.create_volume();
     let config: toml::Table =
@@ -202,6 +212,11 @@ fn member_that_returns_with_flushed_writes_that_restored_hosts_lack_is_kept() {
     fs::rename(saved_witnesses, witnesses).unwrap();
     cluster.start_nodes(&["manager-1", "replica-1", "replica-2", "controller-1"]).unwrap();
     volume.wait_for_state(pipevol_protocol::VolumeState::Degraded);
+    for _ in 0..restart_count {
+        cluster.kill_node("controller-1").unwrap();
+        cluster.start_nodes(&["controller-1"]).unwrap();
+        read_block(&volume.uri, 0).unwrap();
+    }
 
     cluster.start_stopped_nodes();
     volume.wait_for_reason("flushed writes that the others have lost");

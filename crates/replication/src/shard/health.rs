@@ -57,6 +57,7 @@ impl ShardController {
             self.record_progress(now, index, progress);
             let summary = OpenedSummary {
                 rank,
+                flushed,
                 known_stamps,
                 is_complete,
                 is_full: space.is_full,

@@ -304,6 +304,7 @@ mod tests {
             lacks_durable_writes: false,
             lacks_released_writes: false,
             has_acknowledged_writes: false,
+            flushed: None,
             lost_write_count: 0,
             unshared_write_count: 0,
             continuity: Continuity::Uninterrupted,

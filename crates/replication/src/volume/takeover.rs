@@ -419,6 +419,19 @@ impl Takeover {
                 }
             });
         }
+        if self.salvage_count.is_some() {
+            // This precedes the reconciliation, which replaces the positions of the sources.
+            let mut listed = context.committer.membership.clone();
+            listed.record_salvaged_replicas(
+                context.spec.replicas.iter().map(|replica| replica.disk),
+                &list_source_positions(context, &selected),
+            );
+            if listed != context.committer.membership {
+                return context.committer.propose(now, |membership| {
+                    membership.unreached_members = listed.unreached_members
+                });
+            }
+        }
         let damaged = list_damaged_stores(context);
         if damaged.is_empty() {
             return self.start_reconciliation(now, context);
@@ -518,11 +531,6 @@ impl Takeover {
                 (membership.writer, membership.may_lack_writes) = (writer, false);
             }
             membership.awaited_replicas.clear();
-            if self.salvage_count.is_some() {
-                membership.record_salvaged_replicas(
-                    context.spec.replicas.iter().map(|replica| replica.disk),
-                );
-            }
             membership.salvage_count = membership.salvage_count.max(salvage_count);
             membership.min_export = membership.min_export.max(min_export.unwrap_or_default());
             if let Some(intent) =
@@ -599,6 +607,15 @@ fn reopen_damaged_replicas(now: Instant, context: &mut VolumeContext) {
             context.open_replica_if_due(now, &replica, |_| false);
         }
     }
+}
+
+/// For each shard, the highest rank of the `selected` replicas.
+fn list_source_positions(context: &VolumeContext, selected: &BTreeSet<DiskId>) -> Vec<Position> {
+    let positions = (0..context.spec.shard_count.into()).map(|index: usize| {
+        let stores = selected.iter().filter_map(|disk| context.get_attempt(*disk)?.stores[index]);
+        stores.map(|store| store.rank).max().unwrap_or_default()
+    });
+    positions.collect()
 }
 
 fn list_damaged_stores(context: &VolumeContext) -> BTreeSet<(DiskId, ShardIndex)> {
@@ -688,7 +705,7 @@ fn propose_healthy_set(
             tracker.last_failure = Some(get_failure(disk));
         } else {
             tracing::debug!("takeover evicts an unreached or empty member");
-            unreached.push(UnreachedMember::new(*disk));
+            unreached.push(UnreachedMember::new(*disk, list_source_positions(context, selected)));
         }
     }
     context.committer.propose(now, |membership| {

@@ -334,8 +334,8 @@ impl Cluster {
     pub(crate) fn list_salvage_losses(&self) -> Vec<(VolumeId, u64)> {
         let find_loss = |volume| {
             let retention = self.get_volume_status(volume)?.retention?;
-            let member =
-                self.get_membership(volume).find_unreached_member(*retention.disks.first()?)?;
+            let membership = self.get_membership(volume);
+            let member = membership.find_unreached_member(*retention.disks.first()?)?;
             let was_salvaged = self.context.checkers.losses.get_allowances(volume).old_data;
             (was_salvaged && member.predates_salvage && member.lost_write_count > 0)
                 .then_some((volume, member.lost_write_count))

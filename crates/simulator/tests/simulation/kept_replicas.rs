@@ -178,6 +178,16 @@ fn kept_replica_joins_once_a_second_salvage_has_returned_to_its_writes() -> Chec
     Ok(())
 }
 
+pub fn restart_controller(simulation: &mut Simulation, restart_count: usize) -> CheckResult {
+    for _ in 0..restart_count {
+        simulation.cluster.kill_node(CONTROLLER)?;
+        simulation.cluster.start_node(CONTROLLER);
+        simulation.run_for(2 * SECOND)?;
+        write_durable_block(simulation)?;
+    }
+    Ok(())
+}
+
 /// Returns whether the newer replica is kept if it returns `restart_count` controller restarts after a salvage.
 fn is_kept_after_restarts(restart_count: usize) -> CheckResult<bool> {
     let mut simulation = start_volume(2, 2)?;
@@ -188,12 +198,7 @@ fn is_kept_after_restarts(restart_count: usize) -> CheckResult<bool> {
     simulation.cluster.kill_node(REPLICAS[0])?;
     simulation.cluster.start_node(REPLICAS[1]);
     salvage_volume(&mut simulation)?;
-    for _ in 0..restart_count {
-        simulation.cluster.kill_node(CONTROLLER)?;
-        simulation.cluster.start_node(CONTROLLER);
-        simulation.run_for(2 * SECOND)?;
-        write_durable_block(&mut simulation)?;
-    }
+    restart_controller(&mut simulation, restart_count)?;
     simulation.cluster.start_node(REPLICAS[0]);
     simulation.run_for(30 * SECOND)?;
     Ok(!simulation.cluster.list_member_nodes(VOLUME).contains(&REPLICAS[0]))
@@ -205,12 +210,27 @@ fn newer_replica_is_kept_while_the_history_has_its_epoch() -> CheckResult {
     Ok(())
 }
 
-/// See `journal/bug-salvage-overwrites-newer-replica.md`.
 #[test]
-#[should_panic(expected = "the newer replica was overwritten")]
-fn newer_replica_is_kept_after_more_takeovers_than_the_history_holds() {
-    assert!(
-        is_kept_after_restarts(MAX_HISTORY_LENGTH).unwrap(),
-        "the newer replica was overwritten"
-    );
+fn newer_replica_is_kept_after_more_takeovers_than_the_history_holds() -> CheckResult {
+    for restart_count in [MAX_HISTORY_LENGTH, MAX_HISTORY_LENGTH + 8] {
+        assert!(is_kept_after_restarts(restart_count)?, "the newer replica was overwritten");
+    }
+    Ok(())
+}
+
+#[test]
+fn older_replica_is_rebuilt_after_more_takeovers_than_the_history_holds() -> CheckResult {
+    let mut simulation = start_volume(3, 3)?;
+    for index in [2, 1, 0] {
+        write_durable_block(&mut simulation)?;
+        simulation.cluster.kill_node(REPLICAS[index])?;
+    }
+    simulation.cluster.start_node(REPLICAS[1]);
+    salvage_volume(&mut simulation)?;
+    restart_controller(&mut simulation, MAX_HISTORY_LENGTH + 8)?;
+    simulation.start_nodes(&[REPLICAS[0], REPLICAS[2]]);
+    simulation.run_for(30 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
+    assert_eq!(get_retention(&simulation).loss.unwrap().block_count, 1);
+    Ok(())
 }

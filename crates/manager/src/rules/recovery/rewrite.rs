@@ -166,6 +166,7 @@ impl Assessment<'_> {
         begin_epoch_after(&mut membership, stamps, epoch);
         if abandons_others {
             membership.history.clear();
+            membership.accepted_loss_epoch = Some(epoch);
         }
         (membership, needs_salvage)
     }
