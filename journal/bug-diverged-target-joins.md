@@ -13,13 +13,38 @@ target's position, records that in its store, and compares every block. The memb
 
 **Test.** `target_that_differs_outside_its_missed_writes_is_compared_in_full` fails without that.
 
-**Cost.** None without a divergence.
+## A difference outside the sample
 
-## What remains
+The check read only 16 MiB of each shard, and a takeover had none. Release 0.4.0 can leave
+such a store, through its [replay](bug-replay-drops-a-log.md). After an upgrade it stayed a member and returned zeros.
 
-This is a second defence, after the [fix of the replay](bug-replay-drops-a-log.md). The check reads only 16 MiB of each shard unless it
-finds damage, so it can miss a store that misreports its position for another reason. None is known. A divergence between members is still only reported.
+**Fix.**
 
-No fix was attempted. Comparing every index would make each rejoin take time in proportion to the volume's data.
-`target_that_differs_only_outside_the_sample_is_compared_in_full` is expected to fail. It takes the store from another simulated
-run, which has the same identity and position.
+- After the sample, the check compares the rest of the index, unless the store has stayed open since it was last a member.
+- A takeover with a member of unproven continuity compares the members' indexes before it serves. It evicts that member if it alone contradicts the others.
+- The store is marked as diverged, and synced, before the attempt fails. The finding had been only in the controller's memory until the next rebuild.
+- Only a difference that a copy would change counts. Any other, such as a `Zero` that hides nothing, would have repeated the rebuild without end.
+
+Comparing every block in the copy itself was rejected: a diverged source would then overwrite every other member of a takeover.
+
+**Tests.** `target_that_differs_only_outside_the_sample_is_compared_in_full`, `takeover_evicts_a_restored_member_that_contradicts_the_others` and
+`diverged_target_stays_distrusted_after_a_controller_restart` each fail without their part. `difference_that_no_copy_removes_is_no_divergence_of_the_target`
+tests the last rule; no run has shown that repetition.
+
+**Cost.** With 1 GiB in one shard, two replicas and a cached index, on a busy 32-core VM:
+
+| | Before, release build | After, optimized debug build |
+|---|---|---|
+| Rebuild after a kill of the node | 55, 64, 112 ms | 181, 188, 395 ms |
+| Controller start to first read, after a reboot of every host | 83, 84, 132 ms | 214, 223, 242 ms |
+
+That is about 0.12 s for each GiB, and by extrapolation a minute for a full shard of 500 GB. Requests wait that long in such a takeover, and writes
+in such a rebuild below `--min-replicas`, so they can time out. After a site's power loss, every volume compares at once.
+
+## Limits
+
+No known fault of this version makes a store misreport its position. If one does:
+
+- Nothing shows which of two contradicting stores is right. A rebuild takes the only member to be right. A takeover with two unproven members keeps both, and `volume verify` reports the difference.
+- A member that reaches its witness after a restart is trusted without a comparison, unless it was evicted meanwhile.
+- A takeover compares after it has copied the ranges of the last writes, so a diverged source can pass on its contents in those.

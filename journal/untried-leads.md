@@ -47,8 +47,6 @@ Models that tested the product had no time for these. They come from reading unl
 
 ## The latest fixes
 
-- A divergence that a rebuild finds is only in the controller's memory, so a restart just then may let the target join. A takeover adds its targets without that check.
-- A divergence that the copy cannot remove may repeat the rebuild without a bound.
 - An erasure check may expire before every erasure, if a full or damaged target is retried less often than each 60 s.
 - A TCP client that pauses in the last quarter of a held write's timeout may get `EIO`.
 - Retention by failure domain has run only in the simulator. With two members in one domain, a third with stalled syncs may stop writes for long.

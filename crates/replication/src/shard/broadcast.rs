@@ -8,7 +8,7 @@ use super::ShardController;
 use super::jobs::JobId;
 use super::peer::Role;
 use super::replica_set::{QueryKey, QueryOutcome};
-use crate::exchange::{AttemptStep, LinkId, Report};
+use crate::exchange::{AttemptStep, Failure, LinkId, Report};
 
 /// Repeated until all of its replicas answer.
 #[derive(Clone, Copy)]
@@ -16,6 +16,7 @@ pub(super) enum Broadcast {
     SyncReconciled,
     SyncRebuilt(LinkId),
     SyncPromoted(LinkId),
+    SyncDiverged(LinkId),
     Clone { snapshot: SnapshotId, volume: VolumeId },
     Usage(u64),
 }
@@ -67,6 +68,11 @@ impl ShardController {
                 if let Some(index) = self.replicas.find_by_link(link) {
                     self.replicas.peers[index].role = Role::Joining;
                     self.report_step(index, AttemptStep::Promoted);
+                }
+            }
+            Broadcast::SyncDiverged(link) => {
+                if let Some(index) = self.replicas.find_by_link(link) {
+                    self.report_step(index, AttemptStep::Failed(Failure::Diverged));
                 }
             }
             Broadcast::Clone { .. } => {

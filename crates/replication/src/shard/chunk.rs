@@ -9,11 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Catalog, Content, Generation, Mutation, RepairToken, Sequence,
-    StoreReply, StoreRequest, VersionKey,
+    BlockIndex, BlockRange, Catalog, Content, Continuity, Generation, Mutation, RepairToken,
+    Sequence, StoreReply, StoreRequest, VersionKey,
 };
 
-use super::comparison::{Correction, Differences, Scan, find_correction, find_damage};
+use super::comparison::{
+    Correction, Differences, Scan, find_correction, find_damage, has_diverged,
+};
 use super::copy::{Copying, send_repair};
 use super::jobs::JobId;
 use super::log::get_range;
@@ -45,6 +47,8 @@ pub(super) enum Mode {
     RepairWithTarget(LinkId),
     /// Read the stored bytes of one opened replica, and fill [`ChunkResults::unreadable_ranges`].
     Inspect(LinkId),
+    /// Compare the indexes of the members, and set [`ChunkResults::diverged_member`].
+    CompareIndexes,
 }
 
 /// What a chunk shares with the other chunks of its traversal.
@@ -61,6 +65,8 @@ pub(super) struct Context<'a> {
     pub concurrency: usize,
     /// A rebuild retries unreadable versions for this long before it marks them lost on the target.
     pub unreadable_timeout: Duration,
+    /// The first scan of each chunk reads no data. Any repair does.
+    pub reads_only_indexes: bool,
     /// For the chunks of the other jobs.
     pub restorations: &'a mut Vec<Restoration>,
 }
@@ -78,6 +84,8 @@ pub(super) struct ChunkResults {
     pub has_protected_data: bool,
     /// The members agree on a version, and the intact index of the target has another.
     pub has_diverged_target: bool,
+    /// The only member without proven continuity whose index contradicts the others, which agree.
+    pub diverged_member: Option<LinkId>,
     /// In these, a read error has kept one replica from repairing the others.
     pub unread_ranges: Vec<BlockRange>,
     /// Disjoint, and in any order.
@@ -213,13 +221,17 @@ impl Chunk {
         let Some(mut links) = links else { return };
         let target = match self.mode {
             Mode::Rebuild { target, .. } | Mode::RepairWithTarget(target) => Some(target),
-            Mode::Verify | Mode::Repair | Mode::Inspect(_) => None,
+            Mode::Verify | Mode::Repair | Mode::Inspect(_) | Mode::CompareIndexes => None,
         };
         self.loss_guard = LossGuard::new(links.iter().copied().chain(target).collect());
         let (mut limit, mut verifies_data) =
             (context.scan_entry_count.div_ceil(8 * context.scan_divisor), true);
         if let Mode::Rebuild { .. } = self.mode {
             links.truncate(if self.scans_all_members { links.len() } else { 1 });
+            (limit, verifies_data) = (context.scan_entry_count, false);
+        } else if self.mode == Mode::CompareIndexes
+            || (context.reads_only_indexes && !self.is_delimited())
+        {
             (limit, verifies_data) = (context.scan_entry_count, false);
         }
         links.extend(target);
@@ -268,7 +280,8 @@ impl Chunk {
         let Some(scans) = self.delimit_scans(replies) else {
             return State::Waiting { until: context.now + UNREADABLE_RETRY_INTERVAL };
         };
-        if self.awaits_final_scans(context, &scans) {
+        // A provisional lost range is left out of a comparison, like a final one.
+        if self.mode != Mode::CompareIndexes && self.awaits_final_scans(context, &scans) {
             return State::Waiting { until: context.now + PROVISIONAL_SCAN_INTERVAL };
         }
         self.scan_count += 1;
@@ -306,6 +319,11 @@ impl Chunk {
             }
             Mode::Inspect(_) => {
                 results.unreadable_ranges.extend(scans[0].list_lost_blocks(context.catalog));
+                None
+            }
+            Mode::CompareIndexes => {
+                results.diverged_member = (results.diverged_member)
+                    .or_else(|| find_diverged_member(context, links, &scans));
                 None
             }
             _ => self.plan_repair(context, results, links, &scans),
@@ -423,7 +441,7 @@ impl Chunk {
         let damage = find_damage(scans, context.catalog);
         results.has_diverged_target |= damage.has_divergence
             && matches!(self.mode, Mode::RepairWithTarget(_))
-            && !find_damage(&scans[..scans.len() - 1], context.catalog).has_divergence;
+            && has_diverged(scans, scans.len() - 1, context.catalog);
         let summary = &mut results.summary;
         let mismatch_count = damage.mismatch_blocks.len() as u64;
         if self.scan_count == 1 {
@@ -543,6 +561,19 @@ impl Chunk {
     }
 }
 
+fn find_diverged_member(context: &Context, links: &[LinkId], scans: &[Scan]) -> Option<LinkId> {
+    if !find_damage(scans, context.catalog).has_divergence {
+        return None;
+    }
+    let mut diverged = links.iter().enumerate().filter(|(index, link)| {
+        let peer = context.replicas.find_by_link(**link);
+        peer.is_some_and(|peer| context.replicas.peers[peer].continuity <= Continuity::Unproven)
+            && has_diverged(scans, *index, context.catalog)
+    });
+    // If two unproven members contradict only each other, neither is known to be right.
+    diverged.next().filter(|_| diverged.next().is_none()).map(|(_, link)| *link)
+}
+
 fn plan_rebuild(expected: &Scan, target: &Scan, catalog: &Catalog) -> Option<Correction> {
     // A range becomes lost before its versions are removed.
     let ranges = expected.list_unshared_lost_ranges(target);
@@ -623,6 +654,7 @@ mod tests {
             copy_version_count: 4,
             concurrency: 1,
             unreadable_timeout: Duration::ZERO,
+            reads_only_indexes: false,
             restorations: &mut Vec::new(),
         };
         let build_range = |trimmed_generations, has_read_error| LostRange {

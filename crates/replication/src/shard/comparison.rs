@@ -394,6 +394,31 @@ pub(super) struct Damage {
     pub has_divergence: bool,
 }
 
+/// Whether the intact indexes among `scans` disagree on the version `key`, whose entries are `row`.
+fn is_divergent(scans: &[Scan], key: VersionKey, row: &Row) -> bool {
+    let mut contents = (scans.iter().zip(row))
+        .filter(|(scan, _)| !scan.is_lost(key.block))
+        .map(|(_, entry)| entry.map(|entry| entry.content))
+        .filter(|content| !content.is_some_and(Content::is_lost));
+    let first = contents.next();
+    contents.any(|content| Some(content) != first)
+}
+
+/// Whether the other scans agree, and the one at `index` contradicts them in a version that a copy would
+/// change. A difference that no copy removes, such as a `Zero` that hides nothing, changes no read.
+pub(super) fn has_diverged(scans: &[Scan], index: usize, catalog: &Catalog) -> bool {
+    let mut others = scans.to_vec();
+    let own = others.remove(index);
+    let Some(Correction::CopyVersions(differences)) =
+        find_correction(&Scan::merge(&others), &own, catalog)
+    else {
+        return false;
+    };
+    !find_damage(&others, catalog).has_divergence
+        && join_scans(scans)
+            .any(|(key, row)| differences.contains_key(&key) && is_divergent(scans, key, &row))
+}
+
 pub(super) fn find_damage(scans: &[Scan], catalog: &Catalog) -> Damage {
     let mut damage = Damage::default();
     for (key, row) in join_scans(scans) {
@@ -403,12 +428,7 @@ pub(super) fn find_damage(scans: &[Scan], catalog: &Catalog) -> Damage {
             continue;
         }
         damage.mismatch_blocks.push(key.block);
-        let mut contents = (scans.iter().zip(row))
-            .filter(|(scan, _)| !scan.is_lost(key.block))
-            .map(|(_, entry)| entry.map(|entry| entry.content))
-            .filter(|content| !content.is_some_and(Content::is_lost));
-        let first = contents.next();
-        damage.has_divergence |= contents.any(|content| Some(content) != first);
+        damage.has_divergence |= is_divergent(scans, key, &row);
     }
     let lost_ranges = scans.iter().flat_map(|scan| scan.list_unreadable_ranges(catalog));
     damage.mismatch_blocks.extend(lost_ranges.map(|range| range.blocks.start));
@@ -508,6 +528,16 @@ mod tests {
             assert_eq!(expected.list_unshared_lost_ranges(&target).is_empty(), is_kept);
             assert_eq!(expected.replaces_data_with_loss(&target, &Catalog::default()), !is_kept);
         }
+    }
+
+    #[test]
+    fn difference_that_no_copy_removes_is_no_divergence_of_the_target() {
+        let (mut scans, catalog) =
+            ([build_scan(&[], 0..0), build_scan(&[(1, 1)], 0..0)], Catalog::default());
+        assert!(has_diverged(&scans, 1, &catalog));
+        scans[1].entries[0].content = Content::Zero;
+        assert!(find_damage(&scans, &catalog).has_divergence);
+        assert!(!has_diverged(&scans, 1, &catalog));
     }
 
     #[test]

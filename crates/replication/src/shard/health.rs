@@ -50,7 +50,7 @@ impl ShardController {
         link.is_open = true;
         if peer.role == Role::Candidate {
             let unshared_write_count = count_unshared_mutations(&self.lineage, &state);
-            peer.opened_state = Some(state);
+            (peer.opened_state, peer.continuity) = (Some(state), continuity);
             // A slow open is no pause of the member that this candidate becomes.
             peer.detector = FailureDetector::default();
             // A store reports only changes, and a rebuild of an idle volume changes no position.

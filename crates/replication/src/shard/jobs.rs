@@ -44,6 +44,8 @@ pub(super) enum Purpose {
     Rebuild(LinkId),
     /// Reads the data that a rebuild has left in place on this target.
     CheckTarget(LinkId),
+    /// Ends a reconciliation that includes a member without proven continuity.
+    CompareMembers,
     Check(Check),
     Inspect(LinkId),
     ReadRepair,
@@ -74,7 +76,10 @@ impl Job {
                 ..
             }
             | Self::Broadcast {
-                broadcast: Broadcast::SyncRebuilt(link) | Broadcast::SyncPromoted(link),
+                broadcast:
+                    Broadcast::SyncRebuilt(link)
+                    | Broadcast::SyncPromoted(link)
+                    | Broadcast::SyncDiverged(link),
                 ..
             } => Some(*link),
             _ => None,
@@ -316,6 +321,8 @@ impl ShardController {
         let has_active_client = self.phase == Phase::Serving
             && is_recent(self.last_request_at, now, CLIENT_ACTIVITY_PERIOD);
         let unreadable_timeout = self.get_unreadable_timeout(purpose);
+        let reads_only_indexes =
+            matches!(purpose, Purpose::CheckTarget(target) if self.has_read_sample(target));
         let mut restorations = Vec::new();
         let context = &mut Context {
             now,
@@ -330,6 +337,7 @@ impl ShardController {
             copy_version_count: self.limits.copy_version_count,
             concurrency: if has_active_client { 1 } else { IDLE_CONCURRENCY },
             unreadable_timeout,
+            reads_only_indexes,
             restorations: &mut restorations,
         };
         traversal.advance(context);
@@ -346,6 +354,17 @@ impl ShardController {
 
         match purpose {
             Purpose::CheckTarget(target) => return self.advance_target_check(target, traversal),
+            Purpose::CompareMembers => {
+                if let Some(link) = traversal.results.diverged_member {
+                    tracing::debug!("takeover finds a member that diverges from the others");
+                    self.record_divergence(link);
+                    return true;
+                }
+                if is_finished {
+                    self.jobs.start_broadcast(Broadcast::SyncReconciled);
+                }
+                return is_finished;
+            }
             Purpose::Inspect(link) => {
                 let cursor = traversal.get_cursor();
                 let ranges = &mut traversal.results.unreadable_ranges;

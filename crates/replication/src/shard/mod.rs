@@ -126,6 +126,8 @@ pub struct ShardController {
     jobs: JobTable,
     /// They outlive their links, so that an interrupted check continues.
     target_checks: BTreeMap<DiskId, TargetCheck>,
+    /// The current reconciliation ends with a comparison of the members' indexes.
+    needs_member_comparison: bool,
     /// No later mutation is acknowledged until every shard has sequenced this catalog change.
     unreleased_cut: Option<Sequence>,
     /// The catalog change of the current intent, until it is durable.
@@ -162,6 +164,7 @@ impl ShardController {
             reads: ReadTable::default(),
             jobs: JobTable::default(),
             target_checks: BTreeMap::new(),
+            needs_member_comparison: false,
             unreleased_cut: None,
             unsynced_cut: None,
             is_stopping: false,

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, DiskId, Progress, ReplicaLatencies, Sequence, ShardState, SpaceShortage,
+    BlockIndex, Continuity, DiskId, Progress, ReplicaLatencies, Sequence, ShardState, SpaceShortage,
 };
 
 use super::confirmation::Round;
@@ -54,6 +54,8 @@ pub(super) struct Peer {
     pub confirmed_round: Round,
     pub damage_count: u64,
     pub rebuild_cursor: BlockIndex,
+    /// What the store reported when it opened as a candidate.
+    pub continuity: Continuity,
     /// See [`crate::exchange::Command::PermitLostMarks`].
     pub permits_lost_marks: bool,
     pub suspicion: Option<Suspicion>,
@@ -157,6 +159,7 @@ impl Peer {
             latencies: ReplicaLatencies::default(),
             confirmed_round: Round(0),
             damage_count: 0,
+            continuity: Continuity::Unproven,
             rebuild_cursor: 0,
             permits_lost_marks: false,
             suspicion: None,

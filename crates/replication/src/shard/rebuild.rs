@@ -1,13 +1,14 @@
 //! The steps of one rebuild in a shard: copy what differs, then check what the target has kept.
 //!
 //! Reading all of a large target would make each short outage as slow as a full copy. The check
-//! therefore reads a sample, and everything once there is any sign of damage. A target whose index
-//! contradicts the members is copied again, with a comparison of every block.
+//! therefore reads a sample, and everything once there is any sign of damage. If the store was
+//! recovered from its files since it was last a member, the rest of its index is compared too. A target
+//! whose index contradicts the members is copied again, with a comparison of every block.
 
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BLOCK_LIMIT, BlockIndex, CatalogChange, Position, ShardState, StoreRequest,
+    BLOCK_LIMIT, BlockIndex, CatalogChange, Continuity, Position, ShardState, StoreRequest,
 };
 
 use super::broadcast::Broadcast;
@@ -16,7 +17,7 @@ use super::jobs::Purpose;
 use super::peer::Role;
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
-use crate::exchange::{AttemptStep, Failure, LinkId, Report};
+use crate::exchange::{LinkId, Report};
 use crate::lineage::{build_diverged_lineage, find_exact_prefix, get_rank, plan_rebuild};
 
 /// The sample has as many versions as this many index scans: 16 MiB by default.
@@ -29,6 +30,10 @@ pub(super) struct TargetCheck {
     damage_count: u64,
     /// Absent once damage is known.
     remaining_version_count: Option<u64>,
+    /// After the sample, the check continues without reading data.
+    compares_index: bool,
+    /// The shard's position when the check last started. A store below it is not the one that was checked.
+    started_at: Position,
     /// The next copy must not trust the target's position.
     has_diverged: bool,
 }
@@ -44,7 +49,14 @@ impl ShardController {
             if get_rank(&state) == Position::default() { 0 } else { SAMPLE_SCAN_COUNT };
         let remaining_version_count = Some(scan_count * u64::from(self.limits.scan_entry_count));
         let check = TargetCheck { remaining_version_count, ..TargetCheck::default() };
-        let check = self.target_checks.entry(self.replicas.peers[index].disk).or_insert(check);
+        let peer = &self.replicas.peers[index];
+        let check = self.target_checks.entry(peer.disk).or_insert(check);
+        let compares_index =
+            peer.continuity < Continuity::Uninterrupted && state.position != Position::default();
+        if (compares_index && !check.compares_index) || state.position < check.started_at {
+            check.cursor = 0;
+        }
+        check.compares_index |= compares_index;
         if std::mem::take(&mut check.has_diverged) {
             state.lineage = build_diverged_lineage();
         }
@@ -71,15 +83,17 @@ impl ShardController {
         // The copy does not visit a lost range whose stamp the target has reached.
         let has_lost_data =
             has_lost_data || self.replicas.iter_members().any(|member| member.damage_count > 0);
+        let position = self.get_state().position;
         let peer = &mut self.replicas.peers[index];
         if self.phase != Phase::Serving {
             peer.role = Role::Member;
             if has_lost_data {
                 self.jobs.request_urgent_scrub();
             }
-            return self.sync_if_reconciled();
+            return self.sync_if_reconciled(now);
         }
         let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
+        check.started_at = position;
         if has_lost_data {
             check.remaining_version_count = None;
         }
@@ -91,6 +105,13 @@ impl ShardController {
             Purpose::CheckTarget(target),
             Traversal::new(now, mode, range, Duration::ZERO),
         );
+    }
+
+    /// Whether the check of `target` has read its sample, and found no sign of damage.
+    pub(super) fn has_read_sample(&self, target: LinkId) -> bool {
+        let peer = self.replicas.find_by_link(target).map(|index| &self.replicas.peers[index]);
+        let check = peer.and_then(|peer| self.target_checks.get(&peer.disk));
+        check.is_some_and(|check| check.compares_index && check.remaining_version_count == Some(0))
     }
 
     /// Returns whether the check has ended.
@@ -105,7 +126,7 @@ impl ShardController {
         if traversal.results.has_diverged_target {
             tracing::debug!("rebuild target diverges from the members");
             *check = TargetCheck { has_diverged: true, ..TargetCheck::default() };
-            self.report_step(index, AttemptStep::Failed(Failure::Diverged));
+            self.record_divergence(target);
             return true;
         }
         check.cursor = traversal.get_cursor();
@@ -114,7 +135,9 @@ impl ShardController {
         let is_intact = summary.mismatch_count == 0 && peer.damage_count == 0;
         check.remaining_version_count = (check.remaining_version_count.filter(|_| is_intact))
             .map(|count| count.saturating_sub(version_count));
-        if check.cursor < BLOCK_LIMIT && check.remaining_version_count != Some(0) {
+        if check.cursor < BLOCK_LIMIT
+            && (check.compares_index || check.remaining_version_count != Some(0))
+        {
             return false;
         }
         let has_checked_damage = peer.damage_count == check.damage_count;
@@ -128,5 +151,12 @@ impl ShardController {
         }
         self.jobs.start_broadcast(Broadcast::SyncRebuilt(target));
         true
+    }
+
+    /// Fails the attempt once the store is marked, so that no later takeover or salvage trusts its position.
+    pub(super) fn record_divergence(&mut self, link: LinkId) {
+        let request = StoreRequest::SetLineage(build_diverged_lineage());
+        self.replicas.outbox.send_store_request(link, request);
+        self.jobs.start_broadcast(Broadcast::SyncDiverged(link));
     }
 }

@@ -1,15 +1,18 @@
 //! A shard's part of a takeover: end the old epoch, make the members identical, and start serving.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BLOCK_LIMIT, BlockIndex, CatalogChange, Mutation, Request, Sequence, ShardKey,
+    BLOCK_LIMIT, BlockIndex, CatalogChange, Continuity, Epoch, Mutation, Request, Sequence,
+    ShardKey,
 };
 
 use super::broadcast::Broadcast;
-use super::jobs::JobTable;
+use super::chunk::Mode;
+use super::jobs::{JobTable, Purpose};
 use super::log::MutationLog;
 use super::peer::Role;
+use super::traversal::Traversal;
 use super::{Phase, ShardController};
 use crate::exchange::{ReconcilePlan, Report};
 use crate::lineage::{derive_lineage, get_rank, iter_incomplete_snapshots};
@@ -82,6 +85,11 @@ impl ShardController {
             }
         }
         self.phase = Phase::Reconciling;
+        // An unproven store may be a copy whose position does not describe its contents. The stores of a
+        // new volume or clone are unproven too, but have no watermark from an epoch.
+        self.needs_member_comparison = watermark.epoch > Epoch(0)
+            && states.len() > 1
+            && self.replicas.peers.iter().any(|peer| peer.continuity <= Continuity::Unproven);
 
         for (index, state) in states.iter().enumerate() {
             if std::ptr::eq(state, source) || (state == source && state.lineage.rebuild.is_none()) {
@@ -91,11 +99,18 @@ impl ShardController {
                 self.start_copy(now, index, state);
             }
         }
-        self.sync_if_reconciled();
+        self.sync_if_reconciled(now);
     }
 
-    pub(super) fn sync_if_reconciled(&mut self) {
-        if self.replicas.peers.iter().all(|peer| peer.role == Role::Member) {
+    pub(super) fn sync_if_reconciled(&mut self, now: Instant) {
+        if self.replicas.peers.iter().any(|peer| peer.role != Role::Member) {
+            return;
+        }
+        if self.needs_member_comparison {
+            let traversal =
+                Traversal::new(now, Mode::CompareIndexes, 0..BLOCK_LIMIT, Duration::ZERO);
+            self.jobs.start_traversal(Purpose::CompareMembers, traversal);
+        } else {
             self.jobs.start_broadcast(Broadcast::SyncReconciled);
         }
     }

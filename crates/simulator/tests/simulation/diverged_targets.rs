@@ -1,5 +1,7 @@
 //! A replica whose contents contradict its position does not join as it is.
 
+use pipevol_protocol::VolumeEventKind;
+
 use crate::erasure::start_volume;
 use crate::support::*;
 
@@ -28,18 +30,67 @@ fn target_that_differs_outside_its_missed_writes_is_compared_in_full() -> CheckR
     Ok(())
 }
 
-/// See `journal/bug-diverged-target-joins.md`.
+/// Replica 1 is down, and has block 199 instead of block 200. Neither is in the sample.
+fn restore_diverged_replica() -> CheckResult<Simulation> {
+    let image = write_block_and_evict(199)?.cluster.save_disk_image(REPLICAS[1]);
+    let mut simulation = write_block_and_evict(200)?;
+    simulation.cluster.restore_disk(REPLICAS[1], image)?;
+    Ok(simulation)
+}
+
 #[test]
-#[should_panic(expected = "the diverged target has joined")]
-fn target_that_differs_only_outside_the_sample_is_compared_in_full() {
-    let run_scenario = || -> CheckResult<_> {
-        let image = write_block_and_evict(199)?.cluster.save_disk_image(REPLICAS[1]);
-        let mut simulation = write_block_and_evict(200)?;
-        simulation.cluster.restore_disk(REPLICAS[1], image)?;
-        simulation.cluster.start_node(REPLICAS[1]);
-        simulation.wait_for_members(&REPLICAS[..2])?;
-        Ok(simulation)
-    };
-    let comparison = run_scenario().unwrap().cluster.check_identical_replicas(VOLUME);
-    comparison.expect("the diverged target has joined");
+fn target_that_differs_only_outside_the_sample_is_compared_in_full() -> CheckResult {
+    let mut simulation = restore_diverged_replica()?;
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    simulation.cluster.check_identical_replicas(VOLUME)
+}
+
+/// Each call gives the stores the same identity and position. Every replica is a member.
+fn write_block_and_crash(replica_count: u8, block: u64) -> CheckResult<Simulation> {
+    let mut simulation = start_volume(replica_count, replica_count.into())?;
+    write_durable_block(&mut simulation)?;
+    simulation.execute_request(build_write(block))?.expect("the write succeeds");
+    simulation.run_for(10 * SECOND)?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    Ok(simulation)
+}
+
+#[test]
+fn takeover_evicts_a_restored_member_that_contradicts_the_others() -> CheckResult {
+    for (replica_count, is_rebooted) in [(2, false), (3, false), (3, true)] {
+        let replicas = &REPLICAS[..replica_count.into()];
+        for &restored in replicas {
+            let image =
+                write_block_and_crash(replica_count, 199)?.cluster.save_disk_image(restored);
+            let mut simulation = write_block_and_crash(replica_count, 200)?;
+            simulation.cluster.restore_disk(restored, image)?;
+            for &node in replicas.iter().filter(|node| is_rebooted || **node == restored) {
+                simulation.cluster.cut_power(node)?;
+                simulation.cluster.start_node(node);
+            }
+            simulation.cluster.start_node(CONTROLLER);
+            simulation.run_for(10 * SECOND)?;
+            simulation.wait_for_members(replicas)?;
+            assert_eq!(simulation.cluster.get_membership(VOLUME).eviction_count, 1);
+            simulation.cluster.check_identical_replicas(VOLUME)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn diverged_target_stays_distrusted_after_a_controller_restart() -> CheckResult {
+    let mut simulation = restore_diverged_replica()?;
+    simulation.cluster.start_node(REPLICAS[1]);
+    while simulation.cluster.count_events(VolumeEventKind::RebuildFailed) == 0 {
+        assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[..1]);
+        simulation.run_for(MILLISECOND)?;
+    }
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.start_node(CONTROLLER);
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    // The next rebuild has compared every block without finding the divergence again.
+    assert_eq!(simulation.cluster.count_events(VolumeEventKind::RebuildFailed), 1);
+    simulation.cluster.check_identical_replicas(VOLUME)
 }
