@@ -6,6 +6,7 @@
 
 mod arena;
 mod block_map;
+mod covering_changes;
 pub mod entry;
 pub mod lookup;
 pub mod lost;

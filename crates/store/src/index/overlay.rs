@@ -7,6 +7,7 @@ use std::rc::Rc;
 use pipevol_protocol::{Generation, Sequence};
 
 use super::Block;
+use super::covering_changes::CoveringChanges;
 use super::entry::{Entry, Garbage, Location};
 use super::lost::LostRanges;
 use super::visibility::Visibility;
@@ -66,6 +67,7 @@ impl Overlay {
         }
         let mut output = Vec::with_capacity(lower.len() + self.changes.len());
         let (mut lower, mut changes) = (&lower[..], &self.changes[..]);
+        let mut covering_changes = CoveringChanges::new(&self.range_changes);
         loop {
             // Without range changes, the blocks between two changes are copied in bulk.
             let lower_block = lower.first().filter(|_| !self.range_changes.is_empty());
@@ -76,15 +78,13 @@ impl Overlay {
             let version_count = copied.iter().rev().take_while(|old| old.block == block).count();
             let start = output.len() - version_count;
             let mut versions = Versions { entries: &mut output, start, garbage };
-            let mut range_changes =
-                self.range_changes.iter().filter(|change| change.range.contains(&block)).peekable();
+            covering_changes.select_block(block);
             for change in take_prefix(&mut changes, |change| change.entry.block == block) {
-                while let Some(earlier) = range_changes.next_if(|next| next.order <= change.order) {
-                    versions.apply_action(&earlier.action);
-                }
+                covering_changes
+                    .visit_actions(change.order, |action| versions.apply_action(action));
                 versions.set_version(change.entry);
             }
-            range_changes.for_each(|later| versions.apply_action(&later.action));
+            covering_changes.visit_actions(u32::MAX, |action| versions.apply_action(action));
         }
         output.extend_from_slice(lower);
         output
