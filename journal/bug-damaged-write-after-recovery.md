@@ -12,5 +12,8 @@ continue from them.
 `takeover_after_a_recovery_serves_no_older_version_of_an_unreadable_block` return old data: there the write was acknowledged after an eviction that no node has
 stored, which looks the same. The attempt was undone. The checker does not know this ambiguity, and is unchanged.
 
+The two cases would differ if no write were acknowledged until the remaining members had synced the record of an eviction. That was not attempted. It adds
+a sync to the stall of each eviction, and the stores of earlier releases would still lack that proof.
+
 **Test.** `takeover_after_a_recovery_discards_a_damaged_unacknowledged_write` is expected to fail. Without the metadata restore,
 `takeover_discards_a_damaged_unacknowledged_write` passes.

@@ -10,9 +10,9 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 4b5a7b6 | 120,000 from 724973675009 | 6 | Five false reports of a timeout, below, and an [unreadable write after a recovery](bug-damaged-write-after-recovery.md) (724973680212) |
 | 040c0af | 50,000 from 468674331470 | 3 | A timeout that the corrections below accept, a [copy that is not used](bug-partly-damaged-replica-restores-nothing.md), and a [false report of damage](#a-false-report-of-damage) |
 | 0c606d2 | 100,000 from 422955509946 | 0 | |
-| 81d9382 | 200,000 from 276654418943 | 3 | **Not diagnosed, and without a test.** In 276654460593, three members had damage, the operator accepted the loss of nine blocks, and a replica was then given up with a block's only intact copy. 276654518443 and 276654575179 ask for a salvage after damage. |
+| 81d9382 | 200,000 from 276654418943 | 3 | A [copy retired after an accepted loss](bug-accepted-loss-retires-unread-replica.md) and a [blocked takeover](bug-damaged-store-blocks-takeover.md), both fixed, and [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains) (276654518443) |
 
-Three open bugs can still fail a seed: that unreadable write, that unused copy, and [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains).
+Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes.
 
 ## False reports of a timeout
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{BlockLoss, DiskId, Retention};
+use pipevol_protocol::{BlockLoss, DiskId, Retention, ShardIndex};
 
 use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
@@ -30,6 +30,8 @@ struct CheckResult {
     /// See [`CheckSummary::unread_members`].
     unread_members: BTreeSet<DiskId>,
     loss: Option<BlockLoss>,
+    /// The shards in which the members lack no block. Empty once that result is outdated.
+    intact_shards: BTreeSet<ShardIndex>,
 }
 
 struct RunningCheck {
@@ -99,11 +101,19 @@ impl ErasureGuard {
         self.permits_erasure(now, context, target, members)
     }
 
+    /// Whether a store of `shard` has nothing that the `members` need, whatever they lack in other shards.
+    /// Valid after [`Self::permits_target_erasure`].
+    pub fn permits_store_erasure(&self, shard: ShardIndex, members: &[DiskId]) -> bool {
+        self.last_result.intact_shards.contains(&shard)
+            && members.iter().any(|member| self.checked_members.contains(member))
+    }
+
     /// `lost_offsets` are the volume byte offsets of [`CheckSummary::lost_blocks`].
     pub fn handle_result(
         &mut self,
         now: Instant,
         id: u64,
+        shard: ShardIndex,
         summary: &CheckSummary,
         lost_offsets: Vec<u64>,
         shard_count: u16,
@@ -120,6 +130,8 @@ impl ErasureGuard {
             loss.offsets.extend(lost_offsets);
             loss.offsets.sort_unstable();
             loss.offsets.truncate(MAX_LISTED_OFFSET_COUNT);
+        } else {
+            check.result.intact_shards.insert(shard);
         }
         let finished = self.running.take_if(|check| check.report_count == shard_count);
         let Some(RunningCheck { started_at, result, .. }) = finished else { return };
@@ -136,13 +148,17 @@ impl ErasureGuard {
         (self.last_result, self.last_ended_at) = (result, Some(now));
     }
 
-    /// Whether the members lack a block whose loss no operator has accepted, and the last check did not
-    /// read that block on `replica`.
+    /// Whether the members lack a block that the last check did not read on `replica`. After an accepted
+    /// loss, that protects only a replica that has joined since, because its rebuild may have read only a sample.
     fn may_have_lost_block(&self, context: &VolumeContext, replica: DiskId) -> bool {
         let CheckResult { members, unread_members, loss, .. } = &self.last_result;
-        loss.is_some()
-            && *loss != context.spec.accepted_loss
-            && (!members.contains(&replica) || unread_members.contains(&replica))
+        match loss {
+            None => false,
+            Some(_) if self.has_accepted_loss(context) => {
+                !members.contains(&replica) && context.committer.is_member(replica)
+            }
+            Some(_) => !members.contains(&replica) || unread_members.contains(&replica),
+        }
     }
 
     pub fn has_accepted_loss(&self, context: &VolumeContext) -> bool {
@@ -154,6 +170,7 @@ impl ErasureGuard {
     pub fn needs_comparison(&self, context: &VolumeContext, replica: DiskId) -> bool {
         let may_restore_blocks = |tracker: &ReplicaTracker| {
             tracker.has_lost_blocks()
+                || tracker.has_damaged_store()
                 || tracker
                     .attempt
                     .as_ref()
@@ -196,6 +213,7 @@ impl ErasureGuard {
     /// The members have changed, or have failed a read. A check that found a loss stays valid: retiring
     /// replicas then join in order to be read, and two would outdate each other's check without end.
     pub fn expire_clean_check(&mut self) {
+        self.last_result.intact_shards.clear();
         if self.last_result.loss.is_none() {
             self.checked_members.clear();
         }

@@ -342,8 +342,10 @@ impl VolumeController {
         if has_lost_blocks && !may_erase {
             return;
         }
-        let discards_damaged = is_damaged && may_erase;
-        self.context.open_replica_if_due(now, replica, |_| discards_damaged);
+        // The rebuild needs every store, and can then restore what the members lack in the other shards.
+        self.context.open_replica_if_due(now, replica, |shard| {
+            is_damaged && (may_erase || self.erasure_guard.permits_store_erasure(shard, &members))
+        });
     }
 
     fn advance_rebuild(&mut self, now: Instant, replica: &ReplicaSpec) {

@@ -253,7 +253,14 @@ impl VolumeController {
             (Report::IntentDurable, _, Some(intent)) => intent.durable_count += 1,
             (Report::Checked { check: Check::BeforeErasure(id), summary }, ..) => {
                 let lost_offsets = self.to_volume_offsets(shard, &summary.lost_blocks);
-                self.erasure_guard.handle_result(now, id, &summary, lost_offsets, shard_count);
+                self.erasure_guard.handle_result(
+                    now,
+                    id,
+                    shard,
+                    &summary,
+                    lost_offsets,
+                    shard_count,
+                );
                 if summary.mismatch_count > 0 {
                     self.handle_damage(now, shard, &summary);
                 }

@@ -30,9 +30,18 @@ const RECONCILIATION_RETRY_DELAY: Duration = Duration::from_secs(20);
 const DAMAGED_STORE_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 enum Step {
-    Acquiring { start_at: Instant },
-    Fencing { started_at: Instant, error: Option<SelectionError> },
-    Reconciling { report_count: u16 },
+    Acquiring {
+        start_at: Instant,
+    },
+    Fencing {
+        started_at: Instant,
+        error: Option<SelectionError>,
+    },
+    /// With `is_partial`, the shards with a damaged store are left out, and the takeover then restarts.
+    Reconciling {
+        report_count: u16,
+        is_partial: bool,
+    },
 }
 
 pub(super) struct Takeover {
@@ -50,6 +59,8 @@ pub(super) struct Takeover {
     unreadable_sources: BTreeMap<ShardIndex, Vec<DiskId>>,
     /// The damaged stores of selected members, which are discarded and replaced by copies.
     replaced_stores: BTreeSet<(DiskId, ShardIndex)>,
+    /// The members are identical in every shard without a damaged store.
+    has_partial_reconciliation: bool,
     /// See [`ObservedReplica::is_blocked`].
     blocked_replicas: BTreeMap<DiskId, Failure>,
     /// Present after a [`SelectionError::ProtectedSources`], whose read errors may be transient.
@@ -73,6 +84,7 @@ impl Takeover {
             fails_exports: false,
             unreadable_sources,
             replaced_stores,
+            has_partial_reconciliation: false,
             blocked_replicas: BTreeMap::new(),
             reconcile_at: None,
             reconciliation_failure_counts: BTreeMap::new(),
@@ -159,7 +171,7 @@ impl Takeover {
     }
 
     pub fn handle_reconciled_shard(&mut self, has_lost_writes: bool) {
-        if let Step::Reconciling { report_count } = &mut self.step {
+        if let Step::Reconciling { report_count, .. } = &mut self.step {
             *report_count += 1;
         }
         self.has_lost_writes |= has_lost_writes;
@@ -196,8 +208,15 @@ impl Takeover {
             Step::Acquiring { start_at } if context.check_deadline(now, start_at) => {
                 self.propose_epoch(now, context)
             }
-            Step::Reconciling { report_count } if report_count == context.spec.shard_count => {
-                return self.finish(now, context);
+            Step::Reconciling { report_count, is_partial }
+                if report_count == context.spec.shard_count =>
+            {
+                if !is_partial {
+                    return self.finish(now, context);
+                }
+                self.has_partial_reconciliation = true;
+                self.restart(context, now);
+                return self.advance(now, context);
             }
             Step::Acquiring { .. } | Step::Reconciling { .. } => {}
         }
@@ -434,15 +453,20 @@ impl Takeover {
         }
         let damaged = list_damaged_stores(context);
         if damaged.is_empty() {
-            return self.start_reconciliation(now, context);
+            return self.start_reconciliation(now, context, &BTreeSet::new());
         }
         let disks = BTreeSet::from_iter(damaged.iter().map(|(disk, _)| *disk));
         // A store that does not open may still have the only intact copy of a block in its files.
-        let mut shards = BTreeSet::from_iter(damaged.iter().map(|(_, shard)| *shard));
-        shards.retain(|shard| {
-            !self.is_salvage_pending(context) && !inspect_sources(now, context, *shard)
-        });
-        if !shards.is_empty() {
+        let shards = BTreeSet::from_iter(damaged.iter().map(|(_, shard)| *shard));
+        let is_salvage = self.is_salvage_pending(context);
+        let inspected = shards.iter().filter(|_| !is_salvage);
+        let results = Vec::from_iter(inspected.map(|shard| inspect_sources(now, context, *shard)));
+        // Once another member has the latest writes of the other shards, the damaged one can be evicted and kept.
+        if results.contains(&Some(false)) && disks != selected && !self.has_partial_reconciliation {
+            tracing::debug!("takeover reconciles only the shards without a damaged store");
+            return self.start_reconciliation(now, context, &shards);
+        }
+        if results.iter().any(|result| *result != Some(true)) {
             let mut attempts = selected.iter().filter_map(|disk| context.get_attempt(*disk));
             if let Step::Fencing { error, .. } = &mut self.step {
                 *error = (attempts.any(|attempt| attempt.has_failed_inspection))
@@ -457,7 +481,12 @@ impl Takeover {
         self.advance_fencing(now, context, now);
     }
 
-    fn start_reconciliation(&mut self, now: Instant, context: &mut VolumeContext) {
+    fn start_reconciliation(
+        &mut self,
+        now: Instant,
+        context: &mut VolumeContext,
+        skipped_shards: &BTreeSet<ShardIndex>,
+    ) {
         let protected =
             self.blocked_replicas.iter().filter(|(_, failure)| **failure == Failure::HasLostBlocks);
         let (members, evicted): (Vec<_>, Vec<_>) =
@@ -486,7 +515,9 @@ impl Takeover {
         {
             tracker.attempt = None;
         }
-        for shard in context.get_striping().iter_shards() {
+        for shard in
+            context.get_striping().iter_shards().filter(|shard| !skipped_shards.contains(shard))
+        {
             let membership = &context.committer.membership;
             let unreadable = self.unreadable_sources.get(&shard);
             let excluded =
@@ -504,7 +535,8 @@ impl Takeover {
             };
             context.send_command(shard, Command::Reconcile(plan));
         }
-        self.step = Step::Reconciling { report_count: 0 };
+        let report_count = skipped_shards.len() as u16;
+        self.step = Step::Reconciling { report_count, is_partial: report_count > 0 };
     }
 
     /// Returns whether the result of the reconciliation is committed.
@@ -628,29 +660,31 @@ fn list_damaged_stores(context: &VolumeContext) -> BTreeSet<(DiskId, ShardIndex)
     damaged
 }
 
-/// Returns whether each block of `shard` was read intact on a member that has every flushed write.
-fn inspect_sources(now: Instant, context: &mut VolumeContext, shard: ShardIndex) -> bool {
+/// Returns whether each block of `shard` was read intact on a member that has every flushed write, or
+/// `None` while a running inspection can change that.
+fn inspect_sources(now: Instant, context: &mut VolumeContext, shard: ShardIndex) -> Option<bool> {
     let members = context.committer.membership.healthy_set.iter();
     let stores = Vec::from_iter(members.filter_map(|&disk| {
         Some((disk, context.get_attempt(disk)?.stores[usize::from(shard.0)]?))
     }));
     let best_rank = stores.iter().map(|(_, store)| store.rank).max();
     let watermark = context.committer.membership.watermarks.get(usize::from(shard.0)).copied();
-    let results = stores.into_iter().filter_map(|(disk, store)| {
+    let results = Vec::from_iter(stores.into_iter().filter_map(|(disk, store)| {
         // An unproven store may be an old image.
         let is_awaited = context.committer.membership.awaited_replicas.contains(&disk);
         let is_proven =
             is_proven_member(&store, is_awaited) && is_current(&store, watermark.as_ref());
         (is_proven || Some(store.rank) == best_rank)
-            .then(|| context.inspect_store(now, disk, shard))?
-    });
-    let common_ranges = results.reduce(|left, right| {
+            .then(|| context.inspect_store(now, disk, shard))
+    }));
+    let is_complete = results.iter().all(Option::is_some);
+    let common_ranges = results.into_iter().flatten().reduce(|left, right| {
         let pairs = left.iter().flat_map(|left| right.iter().map(move |right| (left, right)));
         let ranges =
             pairs.map(|(left, right)| left.start.max(right.start)..left.end.min(right.end));
         ranges.filter(|range| !range.is_empty()).collect()
     });
-    common_ranges.is_some_and(|ranges| ranges.is_empty())
+    common_ranges.map(|ranges| ranges.is_empty()).filter(|is_intact| *is_intact || is_complete)
 }
 
 fn observe_replicas(

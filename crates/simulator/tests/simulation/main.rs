@@ -19,6 +19,7 @@ mod late_evictions;
 mod lost_marks;
 mod old_metadata;
 mod overload;
+mod partial_damage;
 mod read_load;
 mod rebuild;
 mod rebuild_progress;

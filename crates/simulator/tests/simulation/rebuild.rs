@@ -4,7 +4,9 @@ use bytes::Bytes;
 use pipevol_api::{ErrorCode, ManagerPolicy, UpdateVolumeRequest};
 use pipevol_checker::Request;
 use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
-use pipevol_protocol::{Operation, OperationError, ReplicaState, View, VolumeEventKind, VolumeId};
+use pipevol_protocol::{
+    Operation, OperationError, ReplicaState, ShardKey, View, VolumeEventKind, VolumeId,
+};
 use pipevol_store::disk::{FileId, FileKind};
 
 use crate::support::*;
@@ -495,12 +497,16 @@ fn replaced_replica_restores_a_lost_block_before_its_store_is_deleted() -> Check
 
 /// Flips one bit in each slot of the first shard that holds `block`.
 pub fn damage_block(simulation: &mut Simulation, node: NodeId, block: &[u8]) {
+    damage_shard_block(simulation, node, FIRST_SHARD, block)
+}
+
+pub fn damage_shard_block(simulation: &mut Simulation, node: NodeId, key: ShardKey, block: &[u8]) {
     let files = simulation.cluster.get_disk(node).files.clone();
-    for info in files.list_files(FIRST_SHARD) {
-        let bytes = files.read_file(FIRST_SHARD, info.file).unwrap_or_default();
+    for info in files.list_files(key) {
+        let bytes = files.read_file(key, info.file).unwrap_or_default();
         for (index, _) in (0..).zip(bytes.chunks(block.len())).filter(|(_, slot)| *slot == block) {
             let damage = Damage::FlipBit { bit_offset: index * BLOCK_BYTES * 8 };
-            simulation.cluster.damage_file(node, FIRST_SHARD, info.file, damage);
+            simulation.cluster.damage_file(node, key, info.file, damage);
         }
     }
 }

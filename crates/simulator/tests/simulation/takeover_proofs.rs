@@ -272,35 +272,3 @@ fn volume_serves_after_a_power_loss_if_each_member_has_a_damaged_last_write_of_a
     let status = run_scenario().unwrap();
     assert_ne!(status.state, VolumeState::Unavailable, "{:?}", status.reason);
 }
-
-#[test]
-#[should_panic(expected = "returned Err(DataLost)")]
-fn block_is_restored_from_an_evicted_replica_whose_other_store_does_not_open() {
-    let run_scenario = || {
-        let config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
-        let volume = VolumeConfig { replica_count: 2, shard_count: 2, ..Default::default() };
-        let mut simulation = start_empty_volume(config, volume)?;
-        simulation.cluster.set_errors_forbidden(false);
-        let block = write_durable_block(&mut simulation)?;
-        simulation.run_for(60 * SECOND)?;
-        simulation.cluster.kill_node(REPLICAS[1])?;
-        simulation.wait_for_members(&REPLICAS[..1])?;
-        damage_block(&mut simulation, REPLICAS[0], &block);
-        let key = ShardKey { volume: VOLUME, shard: ShardIndex(1) };
-        for FileInfo { file, .. } in simulation.cluster.get_disk(REPLICAS[1]).files.list_files(key)
-        {
-            if file.kind == FileKind::Manifest {
-                simulation.cluster.damage_file(
-                    REPLICAS[1],
-                    key,
-                    file,
-                    Damage::Truncate { size_bytes: 20 },
-                );
-            }
-        }
-        simulation.cluster.remove_all_faults();
-        simulation.run_for(120 * SECOND)?;
-        simulation.read_block(0)
-    };
-    run_scenario().unwrap();
-}

@@ -1,0 +1,126 @@
+//! Damage in one shard of a replica does not keep its other shards from being used.
+
+use pipevol_checker::Request;
+use pipevol_protocol::{OperationError, ShardIndex, ShardKey};
+use pipevol_replication::STRIPE_BYTES;
+use pipevol_store::disk::{FileId, FileKind};
+
+use crate::erasure::{build_acceptance, get_retention};
+use crate::rebuild::{damage_block, damage_shard_block};
+use crate::support::*;
+
+const SECOND_SHARD: ShardKey = ShardKey { volume: VOLUME, shard: ShardIndex(1) };
+const SECOND_SHARD_BLOCK: u64 = STRIPE_BYTES / BLOCK_BYTES;
+
+/// Starts a volume with two replicas and two written shards. Also returns the nodes of its members.
+fn start_two_shards(replica_node_count: usize) -> CheckResult<(Simulation, Vec<NodeId>)> {
+    let config = ClusterConfig { replica_node_count, ..build_in_place_config(0) };
+    let volume = VolumeConfig { replica_count: 2, shard_count: 2, ..Default::default() };
+    let mut simulation = start_empty_volume(config, volume)?;
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.write_stripes(2)?;
+    simulation.run_for(60 * SECOND)?;
+    let members = simulation.cluster.list_member_nodes(VOLUME);
+    Ok((simulation, members))
+}
+
+/// Inverts one bit in each copy of the superblock, so a second call undoes the first.
+fn flip_superblock_bits(simulation: &mut Simulation, node: NodeId, key: ShardKey) {
+    for number in [0, 3] {
+        let file = FileId { kind: FileKind::Manifest, number };
+        simulation.cluster.damage_file(node, key, file, Damage::FlipBit { bit_offset: 8 * 14 });
+    }
+}
+
+#[test]
+fn replica_that_joins_after_an_accepted_loss_restores_a_block_before_it_is_retired() -> CheckResult
+{
+    let (mut simulation, members) = start_two_shards(3)?;
+    // This block is beyond the sample that a rebuild reads.
+    let expected = simulation.read_block(200)?;
+    simulation.cluster.kill_node(members[0])?;
+    simulation.execute_request(build_write(SECOND_SHARD_BLOCK))?.unwrap();
+    let newer = simulation.read_block(SECOND_SHARD_BLOCK)?;
+    simulation.run_for(2 * SECOND)?;
+    damage_block(&mut simulation, members[1], &expected);
+    damage_shard_block(&mut simulation, members[1], SECOND_SHARD, &newer);
+    simulation.run_for(300 * SECOND)?;
+    simulation.cluster.start_node(members[0]);
+    simulation.run_for(120 * SECOND)?;
+    let loss = get_retention(&simulation).loss.unwrap();
+    simulation.execute_command(build_acceptance(loss.block_count))?;
+    simulation.run_for(100 * SECOND)?;
+    assert_eq!(simulation.cluster.get_volume_status(VOLUME).unwrap().replicas.len(), 2);
+    assert!(simulation.read_block(200)? == expected);
+    Ok(())
+}
+
+#[test]
+fn block_is_restored_from_an_evicted_replica_whose_other_store_does_not_open() -> CheckResult {
+    // With a spare node, the replica has been replaced when it returns.
+    for replica_node_count in [2, 3] {
+        let (mut simulation, members) = start_two_shards(replica_node_count)?;
+        let expected = simulation.read_block(200)?;
+        simulation.cluster.kill_node(members[1])?;
+        damage_block(&mut simulation, members[0], &expected);
+        flip_superblock_bits(&mut simulation, members[1], SECOND_SHARD);
+        simulation.run_for(300 * SECOND)?;
+        simulation.cluster.start_node(members[1]);
+        simulation.run_for(120 * SECOND)?;
+        assert!(simulation.read_block(200)? == expected, "{replica_node_count} nodes");
+    }
+    Ok(())
+}
+
+#[test]
+fn store_that_does_not_open_is_erased_for_a_lost_block_of_its_shard_only_after_an_acceptance()
+-> CheckResult {
+    for accepts_loss in [false, true] {
+        let (mut simulation, members) = start_two_shards(3)?;
+        let expected = [simulation.read_block(200)?, simulation.read_block(SECOND_SHARD_BLOCK)?];
+        simulation.cluster.kill_node(members[1])?;
+        damage_block(&mut simulation, members[0], &expected[0]);
+        damage_shard_block(&mut simulation, members[0], SECOND_SHARD, &expected[1]);
+        flip_superblock_bits(&mut simulation, members[1], SECOND_SHARD);
+        simulation.run_for(300 * SECOND)?;
+        simulation.cluster.start_node(members[1]);
+        simulation.run_for(120 * SECOND)?;
+        if accepts_loss {
+            simulation.execute_command(build_acceptance(2))?;
+        } else {
+            flip_superblock_bits(&mut simulation, members[1], SECOND_SHARD);
+        }
+        simulation.run_for(120 * SECOND)?;
+        assert_eq!(simulation.cluster.get_volume_status(VOLUME).unwrap().replicas.len(), 2);
+        assert!(simulation.read_block(200)? == expected[0]);
+        assert!(accepts_loss || simulation.read_block(SECOND_SHARD_BLOCK)? == expected[1]);
+    }
+    Ok(())
+}
+
+#[test]
+fn takeover_copies_the_latest_writes_of_a_member_whose_other_store_does_not_open() -> CheckResult {
+    let (mut simulation, members) = start_two_shards(2)?;
+    let damaged = simulation.read_block(0)?;
+    // Without a manager, the paused member is not evicted.
+    simulation.cluster.pause_node(NodeId::Manager);
+    simulation.cluster.pause_node(members[0]);
+    let offset = SECOND_SHARD_BLOCK * BLOCK_BYTES;
+    simulation.submit_request(Request::Write { offset, length: BLOCK_BYTES, is_durable: true });
+    simulation.run_for(60 * SECOND)?;
+    simulation.cut_all_power()?;
+    damage_block(&mut simulation, members[0], &damaged);
+    flip_superblock_bits(&mut simulation, members[1], FIRST_SHARD);
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(15 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), members[..1]);
+    simulation.run_for(60 * SECOND)?;
+    simulation.restore_export(VOLUME)?;
+    simulation.read_block(SECOND_SHARD_BLOCK)?;
+    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+
+    flip_superblock_bits(&mut simulation, members[1], FIRST_SHARD);
+    simulation.wait_for_members(&members)?;
+    assert!(simulation.read_block(0)? == damaged);
+    Ok(())
+}
