@@ -20,6 +20,15 @@ every second; now only a new epoch or healthy set does. Replaced metadata counts
 no fault, a write waited 200 ms behind others, on disks of 1 ms with room for one unsynced block. A timeout under 1 s passes if another request succeeded in its last 50 ms.
 In seed 616373992264, a reply that a network fault had delayed was still in transit 3 s after that fault. Such a message now extends its fault.
 
+**Third reading.** Two causes were still too wide, and a model that wrote neither narrowed them.
+
+| Cause | It also excused | It now needs | Test, which fails with the old rule |
+|---|---|---|---|
+| 13 s after a member's power loss | A slow eviction, and a link that a reset had already closed | An unanswered open (5 s) or ping (10 s) at the power loss, no redial more than 3 s ago, and no member without a fault | `power_loss_excuses_a_timeout_only_while_the_volume_needs_a_silent_member` |
+| Under 1 s, while other requests succeed | A dropped request in a busy volume | A reply, in its last 50 ms, to a request that started no later | `requests_that_have_overtaken_another_do_not_excuse_its_timeout` |
+
+30,000 fresh seeds from 387033501696 had no violation. One needed the first cause, and none the second. The nine seeds that had led to these causes still need them, and pass.
+
 **Limits.** Unreadable blocks excuse timeouts for the rest of a run. A scripted scenario announces no end of its
 faults, so it must forbid errors itself.
 

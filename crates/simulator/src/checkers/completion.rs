@@ -4,9 +4,9 @@
 use std::time::{Duration, Instant};
 
 use pipevol_checker::{OperationId, Request};
-use pipevol_protocol::{DiskId, OperationError, View};
-use pipevol_replication::timing::DEAD_TIMEOUT;
+use pipevol_protocol::{DiskId, Membership, OperationError, View, VolumeId};
 
+use super::loss_model::Loss;
 use super::observations::{BLOCK_BYTES, is_serving};
 use super::{CheckResult, CheckerKind, Checkers, Invocation, Violation};
 use crate::cluster::Cluster;
@@ -17,13 +17,6 @@ const SHARED_READ_AGE: Duration = Duration::from_secs(10);
 /// A volume that serves has recovered this long after the last fault, the last change of its members, and
 /// recovery mode, which refuses commits.
 const SETTLING_DURATION: Duration = Duration::from_secs(3);
-/// A power loss closes no connection. A controller that awaits the answer to an open or a ping sends nothing
-/// that the rebooted host would reset, and dials again after at most this long.
-const SILENT_LINK_TIMEOUT: Duration = DEAD_TIMEOUT.saturating_mul(2);
-/// With slow disks and small shard limits, a request can wait this long behind others.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
-/// Those others then succeed at least this often.
-const MAX_QUEUE_REPLY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// `deadline` is absent if `id` is not outstanding. A paused process answers when it resumes.
 pub(crate) fn check_reply_time(
@@ -69,23 +62,30 @@ fn may_time_out(checkers: &Checkers, invocation: &Invocation) -> bool {
             && is_serving(commit)
     });
     let changed_at = unchanged.last().map_or(*now, |(time, _)| *time);
-    let reboot_times =
-        membership.healthy_set.iter().filter_map(|disk| losses.get_disk(*disk).rebooted_at);
-    let redialed_at = reboot_times.max().map_or(Duration::ZERO, |time| time + SILENT_LINK_TIMEOUT);
     let durable_count = losses.list_durable_members(observations, volume).len();
     let min_count = usize::from(observations.get_assigned_min_replica_count(volume));
-    let is_queued = *now - invocation.invoked_at < MAX_QUEUE_DELAY
-        && checkers
-            .success_times
-            .get(&volume)
-            .is_some_and(|time| *now - *time < MAX_QUEUE_REPLY_INTERVAL);
     now.saturating_sub(changed_at.max(*faults_end_at).max(metadata.recovering_at)) < SETTLING_DURATION
-        || is_queued
-        || (*now < redialed_at + SETTLING_DURATION && !losses.are_members_confirmed(observations, volume))
+        || checkers.recent_replies.is_queued(*now, invocation)
+        || needs_silent_member(checkers, volume, membership)
         || membership.owner != invocation.owner
         || durable_count < min_count
         // A read of such a block is retried, also for a partial write, and later requests can wait for that.
         || losses.get_allowances(volume).unreadable_blocks
+}
+
+/// Whether the link to a member has been silent since its power loss, and no other member could evict it.
+fn needs_silent_member(checkers: &Checkers, volume: VolumeId, membership: &Membership) -> bool {
+    let Checkers { now, observations, losses, silent_links, .. } = checkers;
+    let is_unconfirmed = |disk: DiskId, key| losses.get_loss(disk, key) > Loss::None;
+    let is_silent = |disk: DiskId, key| {
+        let redialed_at = silent_links.get_redial_time(disk, key, membership.epoch);
+        redialed_at.is_some_and(|time| *now < time + SETTLING_DURATION) && is_unconfirmed(disk, key)
+    };
+    let mut members = membership.healthy_set.iter().copied();
+    members
+        .clone()
+        .all(|disk| observations.iter_shards(volume).any(|key| is_unconfirmed(disk, key)))
+        && members.any(|disk| observations.iter_shards(volume).any(|key| is_silent(disk, key)))
 }
 
 pub(super) fn check_error(

@@ -5,6 +5,7 @@
 
 mod acknowledgement;
 pub(crate) mod completion;
+mod delays;
 mod erasure;
 mod history;
 pub(crate) mod identity;
@@ -31,6 +32,7 @@ use pipevol_protocol::{
 use rand::Rng;
 
 use self::acknowledgement::{AcknowledgementChecker, StorageClaim};
+use self::delays::{RecentReplies, SilentLinks};
 use self::erasure::{LostMark, OperationTimes};
 use self::history::HistoryChecker;
 pub(crate) use self::inspector::{InspectedHost, Inspector};
@@ -111,8 +113,8 @@ pub(crate) struct Checkers {
     operation_times: OperationTimes,
     revocation: RevocationChecker,
     staleness: StalenessChecker,
-    /// When a request of each volume last succeeded.
-    success_times: BTreeMap<VolumeId, Time>,
+    recent_replies: RecentReplies,
+    silent_links: SilentLinks,
     deletion_times: BTreeMap<(VolumeId, SnapshotId), Time>,
     inspections: Vec<Inspection>,
     inspection_probability: f64,
@@ -135,7 +137,8 @@ impl Checkers {
             operation_times: OperationTimes::default(),
             revocation: RevocationChecker::default(),
             staleness: StalenessChecker::default(),
-            success_times: BTreeMap::new(),
+            recent_replies: RecentReplies::default(),
+            silent_links: SilentLinks::default(),
             deletion_times: BTreeMap::new(),
             inspections: Vec::new(),
             inspection_probability,
@@ -183,9 +186,11 @@ impl Checkers {
         self.own_writes.check_reply(invocation, result, checks_read)?;
         if let Err(error) = result {
             self.acknowledgement.forget_operation(invocation.id);
-            return completion::check_error(self, invocation, *error);
+            completion::check_error(self, invocation, *error)?;
+            self.recent_replies.record_reply(self.now, invocation, false);
+            return Ok(());
         }
-        self.success_times.insert(invocation.volume, self.now);
+        self.recent_replies.record_reply(self.now, invocation, true);
         staleness::check_read_owner(observations, losses, invocation)?;
         if (invocation.request, invocation.view) == (Request::Flush, View::Head) {
             losses.record_flush(invocation);
@@ -219,6 +224,7 @@ impl Checkers {
                 self.deletion_times.entry((link.key.volume, *snapshot)).or_insert(self.now);
             }
         }
+        self.silent_links.record_request(self.now, link, request);
         self.unreadable.record_request(self.now, &self.observations, link, request);
         self.inspections
             .extend(LostMark::from_request(request).map(|mark| Inspection::LostMark(link, mark)));
@@ -253,6 +259,7 @@ impl Checkers {
         if let Response::Opened(_) = response {
             self.losses.record_opened_arrival(self.now, link);
         }
+        self.silent_links.record_response(link, response);
         self.unreadable.record_response(self.now, &self.observations, &self.losses, link, response);
         identity::check_reported_damage(self, link, response)
     }
@@ -374,8 +381,10 @@ impl Checkers {
 
     pub fn observe_fault(&mut self, disk: DiskId, fault: DiskFault) {
         self.losses.record_fault(self.now, &self.observations, disk, fault);
-        if matches!(fault, DiskFault::Wipe) {
-            self.revocation.record_wiped_disk(disk);
+        match fault {
+            DiskFault::Wipe => self.revocation.record_wiped_disk(disk),
+            DiskFault::PowerLoss => self.silent_links.record_power_loss(self.now, disk),
+            _ => {}
         }
         for volume in self.observations.list_volumes() {
             let is_member = self.observations.list_members(volume).contains(&disk);

@@ -7,9 +7,10 @@ use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::{Checker, OperationId, Request};
 use pipevol_manager::rules::VolumeAction;
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, BlockRun, Checksum, Continuity, DiskId, LostRange, OpenedShard,
-    Operation, OperationError, Output, OwnerId, Position, Response, ScanEntry, Sequence,
-    ShardIndex, ShardKey, ShardState, StoreReply, StoreResponse, Tag, View, VolumeId,
+    BLOCK_SIZE, BlockData, BlockRun, Checksum, Continuity, DiskId, LostRange, OpenRequest,
+    OpenedShard, Operation, OperationError, Output, OwnerId, Position, Request as LinkRequest,
+    Response, ScanEntry, Sequence, ShardIndex, ShardKey, ShardState, StoreReply, StoreResponse,
+    Tag, View, VolumeId,
 };
 use pipevol_store::StoreTuning;
 use pipevol_store::disk::{FileId, FileKind};
@@ -367,8 +368,14 @@ fn old_zeros_do_not_prove_that_a_concurrent_trim_has_taken_effect() {
 
 /// Whether the checker accepts `error` for a write that starts and fails now.
 fn is_error_explained(simulation: &mut Simulation, error: OperationError) -> bool {
+    let invocation = build_invocation(simulation);
+    check_error(simulation.cluster.get_checkers(), &invocation, error).is_ok()
+}
+
+/// A write that starts now.
+fn build_invocation(simulation: &Simulation) -> Invocation {
     let client = simulation.find_client(VOLUME, View::Head).unwrap();
-    let invocation = Invocation {
+    Invocation {
         id: OperationId(0),
         owner: client.owner,
         volume: VOLUME,
@@ -376,8 +383,7 @@ fn is_error_explained(simulation: &mut Simulation, error: OperationError) -> boo
         export: client.export,
         request: Request::Write { offset: 0, length: BLOCK_SIZE as u64, is_durable: false },
         invoked_at: simulation.cluster.get_time(),
-    };
-    check_error(simulation.cluster.get_checkers(), &invocation, error).is_ok()
+    }
 }
 
 #[test]
@@ -528,5 +534,58 @@ fn queue_excuses_a_short_timeout_only_while_other_requests_succeed() -> CheckRes
     assert!(is_error_explained(&mut simulation, OperationError::TimedOut));
     simulation.run_for(SECOND / 10)?;
     assert!(!is_error_explained(&mut simulation, OperationError::TimedOut));
+    Ok(())
+}
+
+#[test]
+fn requests_that_have_overtaken_another_do_not_excuse_its_timeout() -> CheckResult {
+    let mut simulation = start_volume()?;
+    simulation.cluster.get_checkers().faults_end_at = simulation.cluster.get_time();
+    simulation.run_for(5 * SECOND)?;
+    let dropped = build_invocation(&simulation);
+    for _ in 0..20 {
+        simulation.run_for(SECOND / 100)?;
+        simulation.execute_requests(VOLUME, View::Head, &[Request::Flush])?;
+    }
+    let result = check_error(simulation.cluster.get_checkers(), &dropped, OperationError::TimedOut);
+    assert_eq!(get_failed_checker(result), Some(CheckerKind::Completion));
+    Ok(())
+}
+
+#[test]
+fn power_loss_excuses_a_timeout_only_while_the_volume_needs_a_silent_member() -> CheckResult {
+    let open = Some(LinkRequest::Open(OpenRequest {
+        disk: DiskId(0),
+        key: KEY,
+        owner: OwnerId(0),
+        link_number: 0,
+        discards_damaged: false,
+        accepts_loss: false,
+    }));
+    let ping = Some(LinkRequest::Ping);
+    // The last value is the last of the seconds 4, 7, 9, 12 and 14 after the power loss that is excused.
+    for (rebooted_count, pending_request, expected) in
+        [(3, &open, Some(7)), (3, &ping, Some(12)), (3, &None, None), (2, &ping, None)]
+    {
+        let mut simulation = start_volume()?;
+        simulation.run_for(5 * SECOND)?;
+        let (invocation, membership) =
+            (build_invocation(&simulation), simulation.cluster.get_membership(VOLUME));
+        let checkers = simulation.cluster.get_checkers();
+        for &disk in &membership.healthy_set[..rebooted_count] {
+            let link = LinkKey { disk, key: KEY, epoch: membership.epoch, connection: 0 };
+            checkers.observe_received_response(link, &Response::Pong)?;
+            if let Some(request) = pending_request {
+                checkers.observe_request(link, request)?;
+            }
+            checkers.observe_fault(disk, DiskFault::PowerLoss);
+        }
+        checkers.faults_end_at = checkers.now;
+        let last_excused = [4, 7, 9, 12, 14].into_iter().rfind(|seconds| {
+            checkers.now = checkers.faults_end_at + *seconds * SECOND;
+            check_error(checkers, &invocation, OperationError::TimedOut).is_ok()
+        });
+        assert_eq!(last_excused, expected, "{rebooted_count} {pending_request:?}");
+    }
     Ok(())
 }
