@@ -62,6 +62,8 @@ pub struct DiskImage {
     pub(crate) lacks_deallocated_space: bool,
     /// The blocks whose writes have started and not succeeded.
     unwritten_blocks: BTreeMap<SlotAddress, Checksum>,
+    /// The data blocks of journal frames whose writes have started, until any write of the same data succeeds.
+    unjournaled_blocks: Vec<Checksum>,
 }
 
 impl DiskImage {
@@ -75,11 +77,17 @@ impl DiskImage {
             deallocated_logs: BTreeSet::new(),
             lacks_deallocated_space: false,
             unwritten_blocks: BTreeMap::new(),
+            unjournaled_blocks: Vec::new(),
         }
     }
 
     pub(super) fn list_unwritten_blocks(&self) -> BTreeMap<ShardKey, Vec<Checksum>> {
-        group_by_key(self.unwritten_blocks.iter().map(|((key, ..), checksum)| (*key, *checksum)))
+        let in_slots = self.unwritten_blocks.iter().map(|((key, ..), checksum)| (*key, *checksum));
+        // The stores share the journal, so only its checksum attributes a block to one of them.
+        let keys = self.files.list_directories().into_iter().filter(|key| *key != JOURNAL_KEY);
+        let in_frames =
+            keys.flat_map(|key| self.unjournaled_blocks.iter().map(move |block| (key, *block)));
+        group_by_key(in_slots.chain(in_frames))
     }
 
     fn update_deallocated_space(&mut self, request: &PendingRequest, result: &DiskResult) {
@@ -104,14 +112,17 @@ impl DiskImage {
         for (slot, block) in list_written_slots(request) {
             self.unwritten_blocks.insert(slot, Checksum::compute(block));
         }
+        self.unjournaled_blocks.extend(list_frame_blocks(request));
     }
 
     fn record_success(&mut self, id: u64, request: &PendingRequest) {
         self.damaged_copies.record_success(id, &request.operation);
+        let mut written = list_frame_blocks(request);
         for (slot, _) in list_written_slots(request) {
-            self.unwritten_blocks.remove(&slot);
+            written.extend(self.unwritten_blocks.remove(&slot));
             self.deallocated_slots.remove(&slot);
         }
+        self.unjournaled_blocks.retain(|block| !written.contains(block));
     }
 
     /// The blocks of `file` that are only in the page cache, and that no sync will write.
@@ -133,6 +144,17 @@ fn list_written_slots(request: &PendingRequest) -> Vec<(SlotAddress, &[u8])> {
         DiskOperation::Write { file, offset, buffers } if file.kind == FileKind::Segment => {
             let slots = (*offset..).step_by(BLOCK_SIZE).map(|offset| (request.key, *file, offset));
             slots.zip(buffers.iter().flat_map(|buffer| buffer.chunks(BLOCK_SIZE))).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// The first buffer of a frame is its header. A write of the markers has no other.
+fn list_frame_blocks(request: &PendingRequest) -> Vec<Checksum> {
+    match &request.operation {
+        DiskOperation::WriteDurably { file, buffers, .. } if file.kind == FileKind::Journal => {
+            let blocks = buffers.iter().skip(1).flat_map(|buffer| buffer.chunks(BLOCK_SIZE));
+            blocks.map(Checksum::compute).collect()
         }
         _ => Vec::new(),
     }

@@ -33,4 +33,5 @@ mod support;
 mod takeover_outages;
 mod takeover_proofs;
 mod unaligned_trims;
+mod unfinished_frames;
 mod verification;
