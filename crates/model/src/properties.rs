@@ -2,7 +2,7 @@
 
 use stateright::Property;
 
-use crate::content::Content;
+use crate::content::{Content, MAX_SHARD_COUNT};
 use crate::controller::Controller;
 use crate::metadata::Mode;
 use crate::set::Set;
@@ -28,22 +28,9 @@ pub fn list_properties() -> Vec<Property<Protocol>> {
                 || state.has_replaced_disk
                 || state.usage.restore_count > 0
         }),
-        Property::always(
-            "a flushed write is durable on every proven member",
-            |_, state: &State| {
-                let record = state.metadata.record;
-                // A takeover can select a replica for only one shard.
-                let is_takeover = record.watermarks[0].epoch != record.epoch;
-                let mut members = record.members.iter().map(|index| state.replicas[index]);
-                state.metadata.mode != Mode::Current
-                    || !record.awaited.is_empty()
-                    || members.all(|replica| {
-                        replica.continuity == Continuity::Unproven
-                            || (is_takeover && !replica.durable.content.reaches(record.watermarks))
-                            || replica.durable.content.list_writes().includes(state.flushed)
-                    })
-            },
-        ),
+        Property::always("a flushed write is durable on every proven member", |_, state| {
+            are_flushes_durable(state)
+        }),
         Property::always(
             "a controller loses its own write only with a disk",
             |_, state: &State| state.has_replaced_disk || !state.has_revoked_export,
@@ -88,6 +75,26 @@ pub fn list_properties() -> Vec<Property<Protocol>> {
     ]
 }
 
+fn are_flushes_durable(state: &State) -> bool {
+    let record = state.metadata.record;
+    let is_takeover = record.watermarks[0].epoch != record.epoch;
+    let has_flushed_writes = |content: Content| {
+        // A takeover can select a replica for only some shards. It is below the watermarks of the others.
+        let omitted_shards = (0..MAX_SHARD_COUNT)
+            .filter(|shard| is_takeover && content.positions[*shard] < record.watermarks[*shard]);
+        let omitted =
+            omitted_shards.fold(Set::default(), |all, shard| all | state.shard_writes[shard]);
+        content.list_writes().includes(state.flushed - omitted)
+    };
+    let mut members = record.members.iter().map(|index| state.replicas[index]);
+    state.metadata.mode != Mode::Current
+        || !record.awaited.is_empty()
+        || members.all(|replica| {
+            replica.continuity == Continuity::Unproven
+                || has_flushed_writes(replica.durable.content)
+        })
+}
+
 fn are_reads_current(protocol: &Protocol, state: &State) -> bool {
     let owed = (state.acknowledged - state.losable) | state.flushed;
     iter_readers(protocol, state).all(|controller| {
@@ -120,4 +127,22 @@ fn iter_readable(
 ) -> impl Iterator<Item = Content> {
     let readable = controller.record.members & controller.links & protocol.get_required(controller);
     readable.iter().map(|index| state.replicas[index].held.content)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn member_below_one_watermark_still_owes_the_flushed_writes_of_other_shards() {
+        for (written_shard, is_excused) in [(0, true), (1, false)] {
+            let mut state = State::new(1, false);
+            let record = &mut state.metadata.record;
+            record.epoch = record.epoch.successor(0);
+            record.watermarks[0].sequence += 1;
+            state.flushed = Set::from_item(0);
+            state.shard_writes[written_shard] = state.flushed;
+            assert_eq!(are_flushes_durable(&state), is_excused);
+        }
+    }
 }

@@ -98,6 +98,7 @@ impl Protocol {
                     require(state.usage.write_count < self.bounds.write_count)?;
                     let ids = Set::from_item(state.usage.write_count.into());
                     controller.pending[shard] = Some(PendingWrite { ids, holders: Set::default() });
+                    state.shard_writes[shard] = state.shard_writes[shard] | ids;
                     state.usage.write_count += 1;
                 }
                 let write = controller.pending[shard].as_mut()?;

@@ -74,6 +74,8 @@ pub struct State {
     pub metadata: Metadata,
     pub replicas: [Replica; REPLICA_COUNT],
     pub controllers: [Controller; 2],
+    /// Every write that was ever sent to each shard.
+    pub shard_writes: [Set; MAX_SHARD_COUNT],
     pub acknowledged: Set,
     /// The writes that a fault took from the last member that held them.
     pub losable: Set,

@@ -41,16 +41,18 @@ const JOIN_AFTER_RESTORE: Bounds = Bounds { takeover_count: 2, ..RESTORE };
 const TWO_WRITES_AND_FAULT: Bounds = Bounds { write_count: 2, ..ONE_OF_EACH };
 const TWO_TAKEOVERS_AND_PROPOSAL: Bounds = Bounds { takeover_count: 2, ..ONE_OF_EACH };
 const RESTORE_AND_FAULT: Bounds = Bounds { fault_count: 1, ..RESTORE };
+const TWO_SHARDS_AND_FAULT: Bounds = Bounds { replica_count: 2, fault_count: 1, ..TWO_SHARDS };
 const TWO_SHARDS_AND_RESTORE: Bounds =
     Bounds { replica_count: 2, proposal_count: 2, restore_count: 1, ..TWO_SHARDS };
 
 /// Each has millions of states.
-pub const LARGE_BOUNDS: [Bounds; 7] = [
+pub const LARGE_BOUNDS: [Bounds; 8] = [
     TWO_PROPOSALS_AND_FAULT,
     TWO_PROPOSALS_AND_RESTORE,
     JOIN_AFTER_RESTORE,
     TWO_WRITES_AND_FAULT,
     TWO_TAKEOVERS_AND_PROPOSAL,
+    TWO_SHARDS_AND_FAULT,
     RESTORE_AND_FAULT,
     TWO_SHARDS_AND_RESTORE,
 ];
