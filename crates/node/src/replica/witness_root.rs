@@ -134,8 +134,8 @@ mod tests {
         let parent = tempfile::tempdir_in("/dev/shm").unwrap();
         create_shared_directory(&parent.path().join("root"));
         assert!(get_error(parent.path().join("root")).contains("0700"));
-        let on_disk = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap());
-        assert!(get_error(on_disk.unwrap().path().join("root")).contains("tmpfs"));
+        // It is private and never on tmpfs, which is true of no writable directory on every host.
+        assert!(get_error("/proc/self/fd".into()).contains("tmpfs"));
     }
 
     #[test]

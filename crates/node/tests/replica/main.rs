@@ -2,6 +2,7 @@
 
 mod deletion_orders;
 mod fixture;
+mod identity_files;
 
 use std::fs;
 use std::time::Duration;
