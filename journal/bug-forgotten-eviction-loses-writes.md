@@ -14,7 +14,7 @@ position. That holds only if it really was a member to the end, which a recovere
 inspection before a damaged store is replaced. With two proposals, the model found a fourth place. A takeover that falls back to one member no
 longer drops a newer replica that it would adopt. With two shards, it found a fifth: a replica whose join the metadata lacks was left out
 if it was ahead in one shard and lacked an unacknowledged write in another. It is adopted now. That case ran only in the model, as the weakness
-`recovery-omits-partly-ahead-replica`, and in `replica_that_is_ahead_in_one_shard_is_adopted_only_after_a_recovery`.
+`recovery-omits-partly-ahead-replica`, and in `replica_that_is_ahead_in_one_shard_is_adopted_only_after_a_recovery`, which fails without the fix.
 
 **Tests.** Both scenarios in `forgotten_evictions.rs` read the old block with the fix reverted, and
 `protected_member_does_not_displace_a_newer_replica_after_a_recovery` fails too. No test isolates the inspection. The model has the

@@ -24,6 +24,9 @@ power losses, and found two bugs in the first version:
 - A restored store lacked `Zero` versions that an undamaged one lists. Reads were right, but the replicas would have counted as diverged.
 - A recount that merged a partition twice dropped a trim, so the trimmed data returned (seed 708).
 
+A model that did not write `range_with_a_read_error_is_unread_and_is_kept_only_by_an_exact_prefix` later ran it with each of the erasure guard's three
+new conditions removed. It failed each time, at another assertion.
+
 The original case now loses 0 of 40 samples, with and without the drain (one run each). The drain command fails while the errors last, and the move ends after them.
 
 **Cost.** Store format 6. Each query in the range repeats the failing read. The space of the retained runs returns only when the store's last

@@ -52,7 +52,8 @@ The run reached its time limit after four of nine trials, so these are single tr
 The defaults stay. The rates do not separate io_uring from threads, but threads cost 1.8 times the CPU.
 With buffered I/O a flush took longer than the 5 s after which a replica counts as unresponsive; it
 probably waited for the dirty pages of the preceding overwrites. The fifth trial, with threads, had not
-finished after about 50 s, and the cause was not investigated.
+finished after about 50 s, and its logs were not kept. It did not repeat at 2ec9230: with `write-256` on 256 MiB, all nine trials of the same three
+subjects finished in 59 s without an eviction, those with threads at 89,000 to 116,000 writes/s. The cause remains unknown.
 
 ## Hazards
 

@@ -36,6 +36,8 @@ request took 69 ms. About 1.2 million requests had no error and no wrong read.
 Commit 9422ddd repeated the 400-server run without an error. Writes paused for up to 55 ms after one kill and 1.8 s
 after a rack's, and a cold start took 10.6 s. A first attempt, on a VM with the remains of an interrupted benchmark,
 made no visible progress for 160 s after attaching the volumes. Its logs were not kept, so the cause is unknown.
+The script prints nothing while it connects to the volumes and fills them, and allows 120 s for each of those steps, so that run need not have been stuck.
+At 2ec9230, three starts of 30 servers had no stall. The 400-server start was not repeated.
 
 ## The failure at 1,000 servers
 

@@ -1,18 +1,18 @@
 # Second reading of the last test changes
 
 This continues [the earlier reading](test-replacements.md). A model that wrote none of the changes read the other edits to tests,
-simulator checkers and the promise check since a050da4. Every verdict comes from reading, and nothing was tightened.
+simulator checkers and the promise check since a050da4. Every verdict comes from reading, unless it names a run.
 
 ## Looser
 
 | Change | Verdict |
 |---|---|
-| a486901 accepts a timeout for 13 s after a member's power loss, while a member is unconfirmed | Stricter than a050da4, which accepted any timeout, but wider than needed. Seeds showed only a 5 s redial. It also applies where the member should be evicted sooner, and where the unconfirmed member is another one. It can hide a slow eviction, but no wrong data or late reply. |
+| a486901 accepts a timeout for 13 s after a member's power loss, while a member is unconfirmed | Stricter than a050da4, which accepted any timeout, but wider than needed. Seeds showed only a 5 s redial. It also applies where the member should be evicted sooner, and where the unconfirmed member is another one. It could hide a slow eviction, and is [narrowed now](bug-simulator-accepts-any-timeout.md). |
 | a486901 extends a slow disk's fault until its last request is due | Right. Only requests that start during the fault count, as for delayed messages. |
 | a486901 judges timeouts by the assigned `min_replica_count` | Right, as writes below that count must time out. It trusts the manager's value. The acknowledgement checker still uses the requested one. |
 | cd88443 lets members differ in [an unwritten block of zeros](bug-checker-reappearing-zeros.md) | Right, as damage may remain until a verification. It covers only that block, and not the comparison after the verification. |
 | ef00145 requires the injected latency of FUA writes instead of plain ones | The old assertion was wrong, as plain writes are acknowledged from the staging ring. The new one bounds the median, which is stricter than the p99. |
-| b9ab734 and fb9d4b8 change the model's invariants | Not judged in full. A member that is rolled back in one shard no longer counts as a surviving copy, and a takeover may select a replica for one shard. Two new invariants cover failed exports. |
+| b9ab734 and fb9d4b8 change the model's invariants | [See below](#the-models-invariants). |
 
 ## As strict, or stricter
 
@@ -34,4 +34,25 @@ A model that wrote the first timeout rule, and none of these changes, read their
 | 5d3d24d runs `disk add` only under replaced metadata | Stricter. |
 | e29e42c and 6c058ab add fields | As strict. The inspector opens stores without accepting a loss. |
 | 4effe6d extends a network fault until its last delayed message is due | Looser, but right. Only messages sent during the fault count. |
-| A timeout under 1 s passes while other requests of the volume succeed | **Wider than needed.** It does not check that the request was queued, so it can hide a dropped request in a busy volume with a 200 ms timeout. It hides no wrong data, and 0.4.0's checker accepted every such timeout. |
+| A timeout under 1 s passes while other requests of the volume succeed | Wider than needed, and [narrowed now](bug-simulator-accepts-any-timeout.md). It did not check that the request was queued, so it could hide a dropped request in a busy volume with a 200 ms timeout. |
+
+## The model's invariants
+
+A model that wrote neither read b9ab734 and fb9d4b8 in full. It then undid each relaxation, and ran
+`--replicas 2 --shards 2 --writes 2 --proposals 1 --takeovers 1 --faults 1`.
+
+| Relaxation | Without it | Verdict |
+|---|---|---|
+| An image below its witness holds no unflushed write | A takeover refuses that image, and serves without its write | Right |
+| Nor does a member that is rolled back in another shard | A takeover adopts a stale replica for that shard, and then cannot reach the member | Right |
+| During a takeover, a member below any watermark owes no flushed write | A replica that is selected for one shard lacks a write of the other | **Too wide, and tightened.** It now owes the writes of each shard whose watermark it reaches. `member_below_one_watermark_still_owes_the_flushed_writes_of_other_shards` has both cases. |
+
+The first two excuse no flushed write, and no loss in an export that continues: a new invariant of b9ab734 forbids that. The invariant on revocations was only
+renamed, and every weakened rule must still have a counterexample. The watermarks of a takeover from itself follow the product.
+
+No bounds of the suite had both two shards and a fault, so none needed the last two relaxations. `--large-suite` now has these. With the tighter invariant they had no violation in
+1,157,022 states. Without proposals, a second fault (1,620,441 states) or a second takeover (1,264,201) had none either.
+
+## A test that depended on its host
+
+`root_must_be_private_and_volatile` took its build directory for a disk, and failed where that is on tmpfs. It now expects the same refusal for `/proc/self/fd`, which is private and never on tmpfs.

@@ -100,3 +100,6 @@ than 64 requests in 60 s, beside the depth-256 load and before any fault. No ans
 took 7 s. Overload is the likely cause, but that is not proven: four later runs passed. Two other
 guesses found no support. Handshakes took under 0.1 s of the client's 2 s timeout in a traced run. A
 lost kick would stall a queue, yet the longest of 91,000 reads at depths 1 and 8 per queue took 35 ms.
+
+It did not repeat at 2ec9230. That soak passed ten times on a 32-core VM with a load average near 170, and three times on one core
+beside 30 busy loops. Those three took 27 to 57 s, and their longest request 1.7 s. The cause remains unproven.
