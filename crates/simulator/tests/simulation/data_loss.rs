@@ -482,7 +482,8 @@ fn pending_clone_is_repeated_on_an_adopted_rebuild_target() -> CheckResult {
             simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
             simulation.start_admin_request(request);
             for (stalled_nodes, duration) in [
-                (&REPLICAS[2..], 2 * MILLISECOND),
+                // The check of the members, which needs no sync, ends first and starts the clone.
+                (&REPLICAS[..], 20 * MILLISECOND),
                 (members, 100 * MILLISECOND),
                 (&[], delay_us * MICROSECOND),
                 (members, 100 * MILLISECOND),
