@@ -29,7 +29,8 @@ Comparing every block in the copy itself was rejected: a diverged source would t
 
 **Tests.** `target_that_differs_only_outside_the_sample_is_compared_in_full`, `takeover_evicts_a_restored_member_that_contradicts_the_others` and
 `diverged_target_stays_distrusted_after_a_controller_restart` each fail without their part. `difference_that_no_copy_removes_is_no_divergence_of_the_target`
-tests the last rule; no run has shown that repetition.
+tests the last rule; no run has shown that repetition. On real processes, a store that 0.4.0 had left diverged returned zeros for 8 MiB after a rebuild, and for 16 MiB
+after a takeover. With the fix, both runs read every block.
 
 **Cost.** With 1 GiB in one shard, two replicas and a cached index, on a busy 32-core VM:
 
