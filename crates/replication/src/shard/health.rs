@@ -25,7 +25,7 @@ use crate::lineage::{
 use crate::timing::{
     ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, BLOCKED_CHANGE_TIMEOUT, CANDIDATE_PING_INTERVAL,
     DEAD_TIMEOUT, DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL,
-    MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT, STATUS_INTERVAL,
+    MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SHARED_DELAY_TIMEOUT, SLOW_TIMEOUT, STATUS_INTERVAL,
     TAKEOVER_MEMBER_TIMEOUT,
 };
 
@@ -337,7 +337,7 @@ impl ShardController {
             let peer = &self.replicas.peers[index];
             let others = self.replicas.peers.iter().filter(|other| other.disk != peer.disk);
             let links = others.filter_map(|other| match self.phase {
-                Phase::Suspended => other.get_open_link(),
+                Phase::Suspended | Phase::Reconciling => other.get_open_link(),
                 _ => other.get_member_link(),
             });
             let other_waits: SmallVec<[_; 8]> = links.map(|link| link.waits).collect();
@@ -356,9 +356,23 @@ impl ShardController {
         }
     }
 
+    /// An attempt ends at this timeout without a verdict, so it must outlast a sync of equally slow disks.
+    fn get_dead_timeout(&self, peer: &Peer) -> Duration {
+        let answers_pings = (peer.get_open_link())
+            .is_some_and(|link| link.waits.get_duration(WaitKind::Link) < DEAD_TIMEOUT);
+        // Idle members look prompt, and no request waits for the target of a rebuild.
+        let is_dead = peer.detector.get_verdict().is_some_and(Verdict::is_dead)
+            && (self.phase, peer.role) != (Phase::Serving, Role::Target);
+        if answers_pings && !is_dead && !self.is_retained(peer) {
+            SHARED_DELAY_TIMEOUT
+        } else {
+            DEAD_TIMEOUT
+        }
+    }
+
     /// The failure that the status shows. An eviction also needs the detector's verdict.
     fn diagnose_peer(&self, now: Instant, peer: &Peer) -> Option<Failure> {
-        if peer.link.as_ref()?.waits.find_longest() >= DEAD_TIMEOUT {
+        if peer.link.as_ref()?.waits.find_longest() >= self.get_dead_timeout(peer) {
             return Some(Failure::Unresponsive);
         }
         if self.phase == Phase::Reconciling && self.is_blocked_by_full_disk(now, peer) {

@@ -76,12 +76,15 @@ pub(super) struct ReplicaTracker {
 
 impl ReplicaTracker {
     /// Whether nothing shows yet that a delay in opening is the replica's fault. A controller that lacks
-    /// CPU time opens its links seconds apart, and lets some handshakes time out.
+    /// CPU time opens its links seconds apart, and lets some handshakes time out. Equally slow disks let every
+    /// open time out.
     pub fn may_open_soon(&self) -> bool {
         !self.is_late
             && match self.last_failure {
                 None => self.attempt.is_some(),
-                Some(Failure::Disconnected) => self.failure_count < MIN_UNREACHABLE_FAILURE_COUNT,
+                Some(Failure::Disconnected | Failure::Unresponsive) => {
+                    self.failure_count < MIN_UNREACHABLE_FAILURE_COUNT
+                }
                 Some(_) => false,
             }
     }

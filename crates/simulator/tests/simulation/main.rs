@@ -28,6 +28,7 @@ mod replication;
 mod retained_writes;
 mod salvaged_exports;
 mod seeds;
+mod slow_disks;
 mod store;
 mod support;
 mod takeover_outages;
