@@ -101,9 +101,9 @@ impl RevocationChecker {
         self.once_proven_stores.extend(is_proven.then_some((link.disk, link.key, link.epoch)));
     }
 
-    /// The stores of a wiped disk can no longer give the proof that they have sent.
+    /// The stores of a wiped disk can no longer give the proof that they have sent. An unproven open still counts.
     pub fn record_wiped_disk(&mut self, disk: DiskId) {
-        self.proven_stores.retain(|(other, ..), _| *other != disk);
+        self.proven_stores.retain(|(other, ..), is_proven| *other != disk || !*is_proven);
     }
 
     /// Returns whether `membership` may revoke an export for writes that an earlier owner kept.

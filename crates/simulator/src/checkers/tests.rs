@@ -454,6 +454,35 @@ fn awaited_replicas_excuse_a_possible_loss_only_if_some_member_is_unproven() -> 
     Ok(())
 }
 
+#[test]
+fn replaced_disk_excuses_a_possible_loss_only_if_an_earlier_open_was_unproven() -> CheckResult {
+    for (first_continuity, expected) in
+        [(Continuity::Unproven, None), (Continuity::ProcessCrash, Some(CheckerKind::Revocation))]
+    {
+        let mut simulation = start_volume()?;
+        let mut membership = simulation.cluster.get_membership(VOLUME);
+        membership.begin_epoch(membership.epoch.successor(0), OwnerId(7));
+        let checkers = simulation.cluster.get_checkers();
+        checkers.observe_membership(VOLUME, membership.clone())?;
+        membership.may_lack_writes = true;
+        checkers.observe_membership(VOLUME, membership.clone())?;
+        let disk = membership.healthy_set[0];
+        let position = checkers.observations.get_progress(disk, KEY).held;
+        for continuity in [first_continuity, Continuity::ProcessCrash] {
+            checkers.revocation.record_wiped_disk(disk);
+            let state = ShardState { position, ..Default::default() };
+            let (space, damage_count, known_stamps) = Default::default();
+            let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
+            let link = LinkKey { disk, key: KEY, epoch: membership.epoch, connection: 0 };
+            checkers.observe_sent_response(link, &Response::Opened(opened.into()));
+        }
+        membership.watermarks[0].epoch = membership.epoch;
+        membership.may_lack_writes = false;
+        assert_eq!(get_failed_checker(checkers.observe_membership(VOLUME, membership)), expected);
+    }
+    Ok(())
+}
+
 /// A later write creates the missing segment, whose hole matches the checksum of the block.
 #[test]
 fn unwritten_block_of_zeros_may_reappear_until_the_next_verification() -> CheckResult {
