@@ -1,7 +1,7 @@
 # After an accepted loss, a rebuilt replica was retired with a block's only intact copy
 
 **Found by** the simulator, with seed 276654460593 on commit 81d9382. Seed 995730586886 on 2ec9230 has the same sequence of acceptance, join and
-retirement. Other changes have since given that seed another schedule, so its pass does not show the fix.
+retirement. It passes on that commit with the fix applied; later commits give it another schedule.
 
 **Symptom.** The members lacked nine blocks, and a replaced replica was kept. It had older versions of some, so its rebuild waited. It also
 had the current version of one, in the other shard. After `volume accept-loss` it was rebuilt, joined, and was retired 1 ms later
