@@ -1,7 +1,8 @@
 //! A clone never lacks a block that a stale replica restores in its source.
 
+use pipevol_api::UpdateVolumeRequest;
 use pipevol_manager::rules::{Command, Operation, SnapshotAction, VolumeAction};
-use pipevol_protocol::{Output, View};
+use pipevol_protocol::{Output, ShardKey, View};
 
 use crate::erasure::start_volume;
 use crate::old_metadata::call_manager;
@@ -78,5 +79,30 @@ fn check_of_a_deleted_clone_delays_no_snapshot() -> CheckResult {
     simulation.execute_snapshot_action("new", SnapshotAction::Create)?;
     let duration = simulation.cluster.get_time() - started_at;
     assert!(duration < 5 * SECOND, "the snapshot took {duration:?}");
+    Ok(())
+}
+
+#[test]
+fn clone_during_a_retirement_leaves_no_orphan_store() -> CheckResult {
+    for delay_ms in (0..60).step_by(4) {
+        let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+        write_durable_block(&mut simulation)?;
+        let request = prepare_clone(&mut simulation)?;
+        // The clone then lasts until after the retirement that it overlaps.
+        for node in REPLICAS {
+            let faults = DiskFaults { constant_latency: MILLISECOND, ..Default::default() };
+            simulation.cluster.set_disk_faults(node, faults);
+        }
+        let update = UpdateVolumeRequest { replica_count: Some(1), ..Default::default() };
+        simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)));
+        simulation.run_for(delay_ms * MILLISECOND)?;
+        simulation.execute_command(request)?;
+        simulation.run_for(60 * SECOND)?;
+        let key = ShardKey { volume: CLONE, ..FIRST_SHARD };
+        let has_store =
+            |node: &NodeId| !simulation.cluster.get_disk(*node).files.list_files(key).is_empty();
+        let nodes = Vec::from_iter(REPLICAS.into_iter().filter(has_store));
+        assert_eq!(nodes, simulation.cluster.list_member_nodes(CLONE), "delay: {delay_ms} ms");
+    }
     Ok(())
 }
