@@ -13,6 +13,7 @@ export. Every request got `EIO`.
 covers no later write.
 
 **Cost and limits.** The stop of an idle, attached volume makes one commit. If no manager answers it, only the old node
-knows of the stop, and a moved export still fails. That loses nothing. A fix needs a mark in every store that the next write
-clears durably, and was not attempted. `export_that_stopped_cleanly_without_a_manager_survives_a_power_loss_and_a_move` shows the
+knows of the stop, and a moved export still fails. That loses nothing. No fix was attempted, because a wrong mark would hide lost writes.
+By reading, each shard could mark its stores' record copies after its last sync. The mark would name the epoch, so no write would have to
+clear it. It needs a further sync in each stop, and log space that a full disk may lack. `export_that_stopped_cleanly_without_a_manager_survives_a_power_loss_and_a_move` shows the
 case, and is expected to fail.

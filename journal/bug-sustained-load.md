@@ -5,28 +5,42 @@
 **Symptom.** No trial of a minute or more had a p99 under 2 ms; it was 1.3 to 10 s. The trials also had three evictions
 without a fault. Six later trials had none.
 
-**Cause of the latency.** Unknown. A minimal control server fell behind too, so the VM's disk was probably throttled.
+## Latency: open
 
-**A cause of evictions.** The simulator shows one, with disks that complete a fixed number of blocks per second. Whether it caused those
-in the trials is not known, and its staging ring is far smaller than a real one. Evictions in 20 s of 4 KiB writes without flushes, in one run each:
+**Cause.** Unknown. A minimal control server fell behind too, so the VM's disk was probably throttled.
+
+**Test.** `scripts/known_bugs/sustained_writes_miss_latency_target.py` sends 80,000 writes/s for 15 s, and is expected to miss the p99. On CI's two cores
+the lack of CPU time is enough for that, so it does not isolate the cause. `scripts/benchmark main --size 8G --duration 60s` on an idle 32-core machine does the full trial.
+
+## Evictions: one cause fixed
+
+The simulator shows one cause, with disks that complete a fixed number of blocks per second. Whether it caused the evictions
+in the trials is not known, and its staging ring is far smaller than a real one. The fix was not run on saturated real disks.
+
+**Cause.** Under saturation the queue collects at the slower members, however small their deficit, and the fastest one counts as prompt.
+A background query passes through that queue several times. After 5 s without its reply, a member counted as dead, although it
+completed writes all the time. That verdict needs only one survivor, so the traced run went down to one copy.
+
+**Wrong guess.** We first blamed the limit of 400 ms without a write. Three changes to the rules for slow members left the test's evictions as they
+were: not counting a write's wait as a pause, removing the limit of 2 s for one write, and letting the peers' slow writeback excuse a wait.
+
+**Fix.** A store reports whether its device has recently needed 100 ms or more for a write. While such a member completes writes, a sync or
+query has 25 s instead of 5 s before the member counts as dead. If a client waits and two others are prompt, it is still evicted after 5 s.
+
+Evictions in 20 s of 4 KiB writes without flushes, before and after the fix, in one run each:
 
 | Blocks/s of the three disks | Depth 64 | Depth 256 | Depth 2,048 |
 |---|---|---|---|
-| 500, 500, 500 | 0 | 0 | 0 |
-| 500, 525, 550 | 0 | 2 | 0 |
-| 2,000, 2,100, 2,200 | 0 | 0 | 2 |
-| 2,000, 4,000, 4,000 | 0 | 0 | 1 |
-| 50, 4,000, 4,000 | 1 | 1 | 1 |
+| 500, 500, 500 | 0, 0 | 0, 0 | 0, 0 |
+| 500, 525, 550 | 0, 0 | 2, 0 | 0, 0 |
+| 2,000, 2,100, 2,200 | 0, 0 | 0, 0 | 2, 0 |
+| 2,000, 4,000, 4,000 | 0, 0 | 0, 0 | 1, 0 |
+| 50, 4,000, 4,000 | 1, 1 | 1, 1 | 1, 1 |
 
-Under saturation the queue collects at the slowest member, however small its deficit. The others then wait for no write, and count as prompt.
-If the slowest one acknowledges nothing for 400 ms, it looks like a hung disk, and is evicted. Two members always remain.
+**Tests.** `saturating_writes_do_not_evict_a_slightly_slower_disk` (simulator), which failed without the fix.
+`member_whose_syncs_hang_is_evicted_although_its_slow_disk_completes_writes` checks both limits.
 
-**Failed attempts.** Not counting a write's wait as a short pause changed no eviction, and a member that does pause was no longer evicted.
-Also removing the limit of 2 s for one write changed none either.
+**Cost.** One more byte in each progress message. With two members, one whose disk writes slowly and hangs on a sync or a read is evicted after
+up to 25 s, so requests fail if the I/O timeout is shorter. Such a disk can delay a snapshot command or a rebuild for as long.
 
-**Open.** The controller cannot tell a long batch from a stall. A longer timeout would delay the eviction of every hung disk. The next thing to
-try is that a replica reports its device's progress within a batch.
-
-**Tests.** `saturating_writes_do_not_evict_a_slightly_slower_disk` (simulator) is expected to fail.
-`scripts/known_bugs/sustained_writes_miss_latency_target.py` sends 80,000 writes/s for 15 s, and is expected to miss the p99. On CI's two cores
-the lack of CPU time is enough for that, so it does not isolate the cause. `scripts/benchmark main --size 8G --duration 60s` on an idle 32-core machine does the full trial.
+**Limit.** The slowest member is still evicted, as designed, if it needs 2 s for one write while two others are prompt.

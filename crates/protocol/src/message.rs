@@ -243,6 +243,8 @@ pub struct Progress {
     /// Increases when the store finds a damaged index object, or a missing or short data file. It
     /// survives a restart, and is not zero while a range is lost.
     pub damage_count: u64,
+    /// The device has recently completed writes of the store, but slowly. A sync or query waits in the same queue.
+    pub has_slow_writeback: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,9 @@ pub(crate) const PAUSE_BUDGET: Duration = Duration::from_secs(2);
 pub const DEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// Replaces [`DEAD_TIMEOUT`] for the disk of a replica that is not serving yet, unless its peers are prompt.
 pub(crate) const SHARED_DELAY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Extends [`DEAD_TIMEOUT`] for a ping, sync or query while the replica completes writes through a long
+/// queue in its link or its device. The sum is below the default I/O timeout.
+pub(crate) const CONGESTION_ALLOWANCE: Duration = Duration::from_secs(20);
 /// How long a write may wait for space ahead of a trim. It leaves the time to evict the full member.
 pub(crate) const BLOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a change may wait for space if no trim follows it. A node releases its reserve file sooner.

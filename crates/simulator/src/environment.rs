@@ -34,6 +34,8 @@ pub struct NetworkFaults {
     pub reorder_probability: f64,
     /// A link to the node opens, and then stalls for this long at each store request, as with a wrong MTU.
     pub store_request_delay: Duration,
+    /// Each link to the node carries one mutation in this time, and later requests queue behind them.
+    pub mutation_interval: Duration,
 }
 
 pub(crate) struct Host {
@@ -177,6 +179,14 @@ impl Environment {
             due_time += self.hosts[&route.to.node].network_faults.store_request_delay;
         }
         let queue = self.queues.entry(route).or_default();
+        let interval = self.hosts[&route.to.node].network_faults.mutation_interval;
+        if let Message::Request(Frame { message: Request::Store(request), .. }) = &message
+            && let StoreRequest::Mutate { mutations, .. } = request
+            && !interval.is_zero()
+        {
+            let start_time = queue.iter().map(|(time, _)| *time).fold(due_time, Time::max);
+            due_time = start_time + interval * mutations.len() as u32;
+        }
         queue.push_back((due_time, message));
         let length = queue.len();
         if length == 1 {

@@ -180,7 +180,8 @@ impl Store {
             // Its task no longer needs the result.
             Some(_) if self.context.log.borrow().writeback.find_group(id).is_none() => return,
             Some(Err(error)) => self.fail(build_io_error("write batch", &error)),
-            Some(Ok(_)) if self.context.log.borrow_mut().handle_completion(&self.context, id) => {}
+            Some(Ok(_))
+                if self.context.log.borrow_mut().handle_completion(now, &self.context, id) => {}
             Some(Ok(_)) => return,
         }
         self.advance(now);
@@ -225,6 +226,7 @@ impl Store {
             self.advance(now);
             return self.poll_disk_request(now);
         }
+        self.context.log.borrow_mut().writeback.record_submission(now);
         let retries = &mut *self.context.space_retries.borrow_mut();
         retries.poll_request().or_else(|| {
             let mut request = self.context.scheduler.pop_request()?;
@@ -248,6 +250,8 @@ impl Store {
                 // The size is reported with the acknowledgement that is about to follow.
                 reported.space.used_bytes = progress.space.used_bytes;
             }
+            // The flag is reported with the next change of another field.
+            reported.has_slow_writeback = progress.has_slow_writeback;
             if progress != reported {
                 self.reported_progress = Some(progress);
                 return Some(StoreEvent::Response(StoreResponse::Progress(progress)));
@@ -316,7 +320,13 @@ impl Store {
     pub fn get_progress(&self) -> Progress {
         let (log, space) = (self.context.log.borrow(), self.get_space_report());
         let damage_count = self.context.contents.borrow().damage.count;
-        Progress { held: log.held.position, durable: log.durable.position, space, damage_count }
+        Progress {
+            held: log.held.position,
+            durable: log.durable.position,
+            space,
+            damage_count,
+            has_slow_writeback: log.writeback.has_slow_group(self.last_input_at),
+        }
     }
 
     /// Runs everything that the latest input has made possible.

@@ -26,10 +26,12 @@ pub(super) enum WaitKind {
     Disk,
     /// As `Disk`, but a query's wait includes the queries in front of it.
     DiskQueue,
+    /// As `Disk`, but only for what a client awaits: the pending sync or a read.
+    SyncOrRead,
 }
 
 /// When each wait began, indexed by [`WaitKind`].
-pub(super) type WaitStarts = [Option<Instant>; 5];
+pub(super) type WaitStarts = [Option<Instant>; 6];
 
 /// In ascending order of precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,7 +55,8 @@ impl Verdict {
     }
 }
 
-/// `verdict` applies after a wait of `timeout`, during all of which the peers were prompt in `peer_wait`.
+/// `verdict` applies after a wait of `timeout`, during all of which the peers were prompt in `wait`
+/// and in `peer_wait`.
 struct Rule {
     wait: WaitKind,
     peer_wait: WaitKind,
@@ -61,7 +64,7 @@ struct Rule {
     verdict: Verdict,
 }
 
-const RULES: [Rule; 6] = {
+const RULES: [Rule; 7] = {
     use WaitKind::*;
     [
         Rule { wait: Link, peer_wait: Link, timeout: SLOW_TIMEOUT, verdict: Verdict::SlowLink },
@@ -75,6 +78,13 @@ const RULES: [Rule; 6] = {
             wait: Backlog,
             peer_wait: DiskQueue,
             timeout: BACKLOG_TIMEOUT,
+            verdict: Verdict::SlowDisk,
+        },
+        // Congestion postpones the verdicts of death, but not the eviction of a dispensable member.
+        Rule {
+            wait: SyncOrRead,
+            peer_wait: DiskQueue,
+            timeout: DEAD_TIMEOUT,
             verdict: Verdict::SlowDisk,
         },
         Rule {
@@ -95,26 +105,35 @@ const RULES: [Rule; 6] = {
 
 /// The lengths of one replica's current waits, without the time for which the checks were overdue.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Waits([Duration; 5]);
+pub(super) struct Waits {
+    durations: [Duration; 6],
+    /// The part of each wait that congestion explains, and that is no sign of a dead replica.
+    pub allowance: Duration,
+}
 
 impl Waits {
     pub fn for_closed_link(duration: Duration) -> Self {
         let mut waits = Self::default();
-        waits.0[WaitKind::Link as usize] = duration;
+        waits.durations[WaitKind::Link as usize] = duration;
         waits
     }
 
     pub fn get_duration(&self, kind: WaitKind) -> Duration {
-        self.0[kind as usize]
+        self.durations[kind as usize]
+    }
+
+    /// The wait without its `allowance`.
+    pub fn get_stall(&self, kind: WaitKind) -> Duration {
+        self.get_duration(kind).saturating_sub(self.allowance)
     }
 
     pub fn find_longest(&self) -> Duration {
-        self.get_duration(WaitKind::Link).max(self.get_duration(WaitKind::Disk))
+        self.get_stall(WaitKind::Link).max(self.get_stall(WaitKind::Disk))
     }
 
     /// `elapsed` has passed since the previous call.
     pub fn advance(&mut self, now: Instant, elapsed: Duration, starts: WaitStarts) {
-        for (wait, start) in self.0.iter_mut().zip(starts) {
+        for (wait, start) in self.durations.iter_mut().zip(starts) {
             *wait = (*wait + elapsed).min(now - start.unwrap_or(now));
         }
     }
@@ -127,6 +146,8 @@ pub(super) struct FailureDetector {
     delays: [Duration; RULES.len()],
     /// The time in short pauses, less the time between them.
     pause_time: Duration,
+    /// See [`Waits::allowance`].
+    allowance: Duration,
 }
 
 impl FailureDetector {
@@ -139,10 +160,12 @@ impl FailureDetector {
         round_trip: Duration,
         peers: &[Waits],
     ) {
+        self.allowance = own.allowance;
         let (mut stall_time, mut is_shared) = (Duration::ZERO, false);
         for (rule, delay) in RULES.iter().zip(&mut self.delays) {
             let is_prompt = |peer: &&Waits| {
-                peer.get_duration(rule.peer_wait) < rule.timeout / PROMPTNESS_DIVISOR
+                let wait = peer.get_duration(rule.peer_wait).max(peer.get_duration(rule.wait));
+                wait < rule.timeout / PROMPTNESS_DIVISOR
             };
             // A slow member is evicted only while two others remain.
             let is_slow = rule.verdict <= Verdict::SlowLink;
@@ -170,7 +193,10 @@ impl FailureDetector {
     }
 
     pub fn get_verdict(&self) -> Option<Verdict> {
-        let expired = RULES.iter().zip(self.delays).filter(|(rule, delay)| *delay >= rule.timeout);
+        let expired = RULES.iter().zip(self.delays).filter(|(rule, delay)| {
+            let allowance = if rule.verdict.is_dead() { self.allowance } else { Duration::ZERO };
+            *delay >= rule.timeout + allowance
+        });
         let verdict = expired.map(|(rule, _)| rule.verdict).max();
         verdict.or((self.pause_time >= PAUSE_BUDGET).then_some(Verdict::SlowDisk))
     }

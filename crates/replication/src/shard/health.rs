@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::failure_detector::{FailureDetector, Verdict, WaitKind, WaitStarts, Waits};
 use super::peer::{LinkState, Peer, Ping, Role, Suspicion};
-use super::replica_set::QueryOwner;
+use super::replica_set::{Query, QueryOwner};
 use super::{Phase, ShardController};
 use crate::exchange::{
     AttemptStep, Failure, LinkId, OpenedSummary, PeerStatus, Report, ShardStatus,
@@ -24,9 +24,9 @@ use crate::lineage::{
 };
 use crate::timing::{
     ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, BLOCKED_CHANGE_TIMEOUT, CANDIDATE_PING_INTERVAL,
-    DEAD_TIMEOUT, DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL,
-    MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SHARED_DELAY_TIMEOUT, SLOW_TIMEOUT, STATUS_INTERVAL,
-    TAKEOVER_MEMBER_TIMEOUT,
+    CONGESTION_ALLOWANCE, DEAD_TIMEOUT, DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY,
+    IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SHARED_DELAY_TIMEOUT,
+    SLOW_TIMEOUT, STATUS_INTERVAL, TAKEOVER_MEMBER_TIMEOUT,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -43,7 +43,13 @@ impl ShardController {
         let OpenedShard { mut state, continuity, space, damage_count, known_stamps } = opened;
         let flushed = take_flushed_position(&mut state);
         let (position, rank) = (state.position, get_rank(&state));
-        let progress = Progress { held: position, durable: position, space, damage_count };
+        let progress = Progress {
+            held: position,
+            durable: position,
+            space,
+            damage_count,
+            has_slow_writeback: false,
+        };
         let is_complete = state.lineage.rebuild.is_none();
         let peer = &mut self.replicas.peers[index];
         let Some(link) = &mut peer.link else { return Ok(()) };
@@ -200,8 +206,7 @@ impl ShardController {
             };
             let is_open = link.is_open;
             // A link that answers pings still serves reads, and a new one would need a sync to open.
-            let is_link_dead =
-                !is_open || link.waits.get_duration(WaitKind::Link) >= 2 * DEAD_TIMEOUT;
+            let is_link_dead = !is_open || link.waits.get_stall(WaitKind::Link) >= 2 * DEAD_TIMEOUT;
             if !is_open
                 && peer.role == Role::Candidate
                 && peer.detector.get_verdict() >= Some(Verdict::LateLink)
@@ -303,7 +308,7 @@ impl ShardController {
         };
         // A full store holds its changes until it has space, and still serves reads.
         if peer.is_waiting_for_space() {
-            return [link_start, None, None, None, None];
+            return [link_start, None, None, None, None, None];
         }
         let write_start = (!link.unheld_frames.is_empty()).then_some(link.write_progress_at);
         let sync_start = (link.sync_requested > peer.durable).then_some(link.sync_progress_at);
@@ -311,13 +316,21 @@ impl ShardController {
         let query_start = link.oldest_query_at.map(|start| start.max(link.query_progress_at));
         let [disk_start, queue_start] = [query_start, link.oldest_query_at]
             .map(|start| [write_start, sync_start, start].into_iter().flatten().min());
-        [link_start, write_start, backlog_start, disk_start, queue_start]
+        let reads = self.iter_pending_queries(link.id);
+        let reads = reads.filter(|query| matches!(query.owner, QueryOwner::Read { .. }));
+        let read_start = reads.filter_map(|query| query.expected_at).min();
+        let read_start = read_start.map(|start| start.max(link.query_progress_at));
+        let client_start = sync_start.into_iter().chain(read_start).min();
+        [link_start, write_start, backlog_start, disk_start, queue_start, client_start]
+    }
+
+    fn iter_pending_queries(&self, link: LinkId) -> impl Iterator<Item = &Query> {
+        let queries = self.replicas.queries.values();
+        queries.filter(move |query| query.link == link && query.reply.is_none())
     }
 
     fn find_query_wait_start(&self, link: LinkId) -> Option<Instant> {
-        let queries = self.replicas.queries.values();
-        let pending = queries.filter(|query| query.link == link && query.reply.is_none());
-        pending.filter_map(|query| query.expected_at).min()
+        self.iter_pending_queries(link).filter_map(|query| query.expected_at).min()
     }
 
     fn sample_waits(&mut self, now: Instant, elapsed: Duration) {
@@ -331,6 +344,9 @@ impl ShardController {
             let starts = peer.link.as_ref().map(|link| self.find_wait_starts(peer, link));
             if let (Some(link), Some(starts)) = (&mut self.replicas.peers[index].link, starts) {
                 link.waits.advance(now, elapsed, starts);
+                let is_congested = is_recent(link.congested_progress_at, now, DEAD_TIMEOUT);
+                link.waits.allowance =
+                    if is_congested { CONGESTION_ALLOWANCE } else { Duration::ZERO };
             }
         }
         for index in 0..self.replicas.peers.len() {
@@ -359,7 +375,7 @@ impl ShardController {
     /// An attempt ends at this timeout without a verdict, so it must outlast a sync of equally slow disks.
     fn get_dead_timeout(&self, peer: &Peer) -> Duration {
         let answers_pings = (peer.get_open_link())
-            .is_some_and(|link| link.waits.get_duration(WaitKind::Link) < DEAD_TIMEOUT);
+            .is_some_and(|link| link.waits.get_stall(WaitKind::Link) < DEAD_TIMEOUT);
         // Idle members look prompt, and no request waits for the target of a rebuild.
         let is_dead = peer.detector.get_verdict().is_some_and(Verdict::is_dead)
             && (self.phase, peer.role) != (Phase::Serving, Role::Target);

@@ -12,7 +12,7 @@ use super::confirmation::Round;
 use super::failure_detector::{FailureDetector, WaitKind, Waits};
 use super::read_window::ReadWindow;
 use crate::exchange::{AttemptId, Failure, LinkId};
-use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL};
+use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT};
 
 /// A replica passes through these roles in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,6 +84,8 @@ pub(super) struct LinkState {
     /// When the pending writes, and the pending sync, began or last made progress.
     pub write_progress_at: Instant,
     pub sync_progress_at: Instant,
+    /// When writes last made progress while a ping was late, or while the device was slow.
+    pub congested_progress_at: Option<Instant>,
     /// As of the last check.
     pub waits: Waits,
     /// The sequence and the send time of the write, and of the sync, that is being timed.
@@ -122,6 +124,7 @@ impl LinkState {
             unheld_block_count: 0,
             write_progress_at: now,
             sync_progress_at: now,
+            congested_progress_at: None,
             waits: Waits::default(),
             timed_write: None,
             timed_sync: None,
@@ -200,6 +203,11 @@ impl Peer {
         let Some(link) = &mut self.link else { return };
         if progress.held.sequence > self.held {
             link.write_progress_at = now;
+            let is_ping_late =
+                link.pending_ping.is_some_and(|ping| ping.sent_at + SLOW_TIMEOUT <= now);
+            if is_ping_late || progress.has_slow_writeback {
+                link.congested_progress_at = Some(now);
+            }
         }
         if progress.durable.sequence > self.durable {
             link.sync_progress_at = now;

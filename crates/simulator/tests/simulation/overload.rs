@@ -205,11 +205,86 @@ fn saturating_writes_evict_a_far_slower_disk_but_no_equal_one() -> CheckResult {
     Ok(())
 }
 
-/// Open: see journal/bug-sustained-load.md.
 #[test]
-#[should_panic(expected = "load has evicted a working member")]
 fn saturating_writes_do_not_evict_a_slightly_slower_disk() {
     let count_evictions =
         |rate| run_saturating_writes([rate, rate * 21 / 20, rate * 11 / 10]).unwrap();
     assert_eq!([400, 450, 500].map(count_evictions), [0; 3], "load has evicted a working member");
+}
+
+/// The writes in flight need 12.8 s to pass each link.
+fn start_congested_volume(replica_count: u8) -> CheckResult<Simulation> {
+    let volume = VolumeConfig { replica_count, shard_count: 1, ..Default::default() };
+    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    for node in REPLICAS {
+        let faults = NetworkFaults { mutation_interval: 50 * MILLISECOND, ..Default::default() };
+        simulation.cluster.set_network_faults(node, faults);
+    }
+    Ok(simulation)
+}
+
+/// Returns the first reason for which the volume was not healthy.
+fn run_congesting_writes(
+    simulation: &mut Simulation,
+    duration: Duration,
+) -> CheckResult<Option<String>> {
+    const QUEUE_DEPTH: usize = 256;
+    let (client, deadline) = (simulation.get_client(), simulation.cluster.get_time() + duration);
+    let (data, mut reason) = (Bytes::from(vec![1; BLOCK_BYTES as usize]), None);
+    while simulation.cluster.get_time() < deadline {
+        for index in simulation.cluster.count_outstanding_requests()..QUEUE_DEPTH {
+            let offset = index as u64 * BLOCK_BYTES;
+            let write = Operation::Write { offset, data: data.clone(), is_durable: false };
+            simulation.cluster.submit_unchecked_operation(&client, write);
+        }
+        simulation.run_for(10 * MILLISECOND)?;
+        reason = reason.or(simulation.cluster.get_volume_status(VOLUME).unwrap().reason);
+    }
+    Ok(reason)
+}
+
+#[test]
+fn volume_stays_healthy_while_its_pings_wait_behind_writes() -> CheckResult {
+    for replica_count in [1, 3] {
+        let mut simulation = start_congested_volume(replica_count)?;
+        let reason = run_congesting_writes(&mut simulation, 60 * SECOND)?;
+        assert_eq!(reason, None, "replica_count={replica_count}");
+        assert_eq!(simulation.get_eviction_count(), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn member_that_stops_on_a_congested_link_is_still_evicted() -> CheckResult {
+    let mut simulation = start_congested_volume(2)?;
+    run_congesting_writes(&mut simulation, 20 * SECOND)?;
+    let members = simulation.cluster.list_member_nodes(VOLUME);
+    simulation.cluster.pause_node(members[0]);
+    // The other member is prompt only once its own link has drained.
+    run_congesting_writes(&mut simulation, 20 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), members[1..]);
+    Ok(())
+}
+
+#[test]
+fn member_whose_syncs_hang_is_evicted_although_its_slow_disk_completes_writes() -> CheckResult {
+    for (replica_count, limit_s) in [(3, 6), (2, 27)] {
+        let volume = VolumeConfig { replica_count, ..Default::default() };
+        let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+        simulation.write_stripes(1)?;
+        let members = simulation.cluster.list_member_nodes(VOLUME);
+        let constant_latency = 150 * MILLISECOND;
+        let faults = DiskFaults { constant_latency, stalls_syncs: true, ..Default::default() };
+        simulation.cluster.set_disk_faults(members[0], faults);
+        simulation.execute_request(build_write(0))?.expect("the write succeeds");
+        simulation.submit_request(Request::Flush);
+        for block in 1..=limit_s {
+            simulation.submit_request(build_write(block));
+            simulation.run_for(SECOND)?;
+        }
+        assert_eq!(simulation.cluster.list_member_nodes(VOLUME), members[1..]);
+        assert_eq!(simulation.cluster.count_outstanding_requests(), 0);
+        simulation.check_recovery()?;
+    }
+    Ok(())
 }

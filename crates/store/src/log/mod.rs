@@ -18,6 +18,7 @@ pub mod sync;
 pub mod writeback;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Instant;
 
 use bytes::Bytes;
 use pipevol_protocol::{Checksum, Position, Sequence, define_counter};
@@ -208,9 +209,14 @@ impl Log {
     }
 
     /// Records the success of a request that no task awaits. Returns whether it ends a group of writes.
-    pub fn handle_completion(&mut self, context: &Context, id: DiskRequestId) -> bool {
+    pub fn handle_completion(
+        &mut self,
+        now: Instant,
+        context: &Context,
+        id: DiskRequestId,
+    ) -> bool {
         let previous = self.writeback.written.batch;
-        if !self.writeback.complete_request(id) {
+        if !self.writeback.complete_request(now, id) {
             return false;
         }
         let written = self.writeback.written;

@@ -3,6 +3,7 @@
 //! The staging ring holds a batch meanwhile, so its blocks can wait for those of adjacent slots.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -15,6 +16,11 @@ use crate::StoreTuning;
 use crate::directory::Directory;
 use crate::disk::{DiskOperation, DiskRequestId, FileId, FileKind};
 use crate::slot::{Slot, WriteBatch};
+
+/// At this latency, a query of 50 dependent disk requests takes the controller's timeout for a dead disk.
+const SLOW_GROUP_LATENCY: Duration = Duration::from_millis(100);
+/// How long a slow group is reported. Under saturation, groups can be seconds apart.
+const SLOW_GROUP_REPORT_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WritebackScope {
@@ -31,6 +37,7 @@ struct Group {
     last_request: DiskRequestId,
     request_count: u64,
     completed_count: u64,
+    submitted_at: Option<Instant>,
     files: SmallVec<[FileId; 3]>,
     cached_slots: Vec<Slot>,
 }
@@ -50,6 +57,8 @@ pub struct Writeback {
     cached_blocks: HashMap<Slot, Bytes, FixedState>,
     queued_cached_slots: Vec<Slot>,
     in_flight: VecDeque<Group>,
+    /// When a group last ended after [`SLOW_GROUP_LATENCY`] or more.
+    slow_group_at: Option<Instant>,
     /// Every batch up to here is in the store's files.
     pub written: BatchEnd,
     /// The files with completed writes that no sync has covered.
@@ -129,6 +138,7 @@ impl Writeback {
             last_request,
             request_count,
             completed_count: 0,
+            submitted_at: None,
             files,
             cached_slots: std::mem::take(&mut self.queued_cached_slots),
         }));
@@ -141,14 +151,30 @@ impl Writeback {
         (group.last_request.0 - id.0 < group.request_count).then_some(index)
     }
 
+    /// Starts the timing of the groups that were started since the last call.
+    pub fn record_submission(&mut self, now: Instant) {
+        let groups = self.in_flight.iter_mut().rev();
+        for group in groups.take_while(|group| group.submitted_at.is_none()) {
+            group.submitted_at = Some(now);
+        }
+    }
+
+    /// See [`pipevol_protocol::Progress::has_slow_writeback`].
+    pub fn has_slow_group(&self, now: Instant) -> bool {
+        self.slow_group_at.is_some_and(|ended_at| now < ended_at + SLOW_GROUP_REPORT_PERIOD)
+    }
+
     /// Records the success of request `id`. Returns whether a group has ended.
-    pub fn complete_request(&mut self, id: DiskRequestId) -> bool {
+    pub fn complete_request(&mut self, now: Instant, id: DiskRequestId) -> bool {
         let Some(index) = self.find_group(id) else { return false };
         self.in_flight[index].completed_count += 1;
         let group_count = self.in_flight.len();
         while let Some(group) =
             self.in_flight.pop_front_if(|group| group.completed_count == group.request_count)
         {
+            if group.submitted_at.is_some_and(|start| start + SLOW_GROUP_LATENCY <= now) {
+                self.slow_group_at = Some(now);
+            }
             self.written = group.end.unwrap_or(self.written);
             self.unwritten_block_count -= group.block_count;
             self.dirty_files.extend(group.files);
