@@ -68,6 +68,9 @@ pub struct RequestRouter<C> {
     proof: OpenProof,
     /// For each shard that holds changes.
     proof_requests: BTreeMap<ShardIndex, ProofRequest>,
+    /// The proofs that entered `actions` since it was last polled. Each reaches its shard after every
+    /// change whose request for a proof has arrived, and costs that shard a pass over its held changes.
+    unsent_proofs: BTreeMap<ShardIndex, OpenProof>,
     input_ended_before: Option<Instant>,
     /// No deadline is earlier.
     next_expiry: Option<Instant>,
@@ -82,6 +85,7 @@ impl<C> RequestRouter<C> {
             requests: SlotMap::default(),
             proof: OpenProof { open_at: config.open_at, is_final: false },
             proof_requests: BTreeMap::new(),
+            unsent_proofs: BTreeMap::new(),
             input_ended_before: None,
             next_expiry: None,
             actions: VecDeque::new(),
@@ -235,6 +239,7 @@ impl<C> RequestRouter<C> {
     }
 
     pub fn poll_action(&mut self) -> Option<RouterAction<C>> {
+        self.unsent_proofs.clear();
         self.actions.pop_front()
     }
 
@@ -243,8 +248,13 @@ impl<C> RequestRouter<C> {
         self.proof_requests.retain(|&shard, pending| {
             if proof.is_final || pending.earliest < proof.open_at {
                 pending.earliest = proof.open_at;
-                let request = ShardRequest(ClientMessage::ProveOpen(client, proof));
-                self.actions.push_back(RouterAction::Submit { shard, request });
+                let unsent = self.unsent_proofs.insert(shard, proof);
+                if unsent.is_none_or(|old| {
+                    (old.open_at, old.is_final) != (proof.open_at, proof.is_final)
+                }) {
+                    let request = ShardRequest(ClientMessage::ProveOpen(client, proof));
+                    self.actions.push_back(RouterAction::Submit { shard, request });
+                }
             }
             !proof.is_final && proof.open_at <= pending.latest
         });
@@ -395,32 +405,52 @@ impl<C> RequestRouter<C> {
 mod tests {
     use super::*;
 
+    fn submit_trim(start: Instant) -> (RequestRouter<()>, ShardIndex, Requester) {
+        let mut router = RequestRouter::new(RouterConfig {
+            client: ClientId::default(),
+            export: ExportId(1),
+            open_at: start,
+            view: View::Head,
+            size_bytes: BLOCK_BYTES,
+            shard_count: 1,
+            io_timeout: Duration::from_secs(30),
+        });
+        router.submit(
+            start,
+            (),
+            Operation::Zero { offset: 0, length: BLOCK_BYTES, is_durable: false },
+        );
+        let Some(RouterAction::Submit {
+            shard,
+            request: ShardRequest(ClientMessage::Part(requester, _)),
+        }) = router.poll_action()
+        else {
+            panic!("the router has not submitted the write");
+        };
+        (router, shard, requester)
+    }
+
+    #[test]
+    fn one_proof_answers_each_batch_of_requests() {
+        let start = Instant::now();
+        let (mut router, shard, requester) = submit_trim(start);
+        router.handle_open_proof(start + Duration::from_secs(1));
+        // The shard may have held the second batch after the first proof reached it.
+        for _ in 0..2 {
+            for _ in 0..100 {
+                let output = ShardOutput::ProofNeeded { shard, since: start };
+                router.handle_reply(requester.into_reply(Ok(output)));
+            }
+            assert_eq!(std::iter::from_fn(|| router.poll_action()).count(), 1);
+        }
+    }
+
     #[test]
     fn only_an_unproven_write_of_a_blocked_connection_outlives_its_timeout() {
         let start = Instant::now();
         let after = |seconds| start + Duration::from_secs(seconds);
         for (proof_s, blocked_s, has_timed_out) in [(0, 2, false), (2, 2, true), (0, 20, true)] {
-            let mut router = RequestRouter::new(RouterConfig {
-                client: ClientId::default(),
-                export: ExportId(1),
-                open_at: start,
-                view: View::Head,
-                size_bytes: BLOCK_BYTES,
-                shard_count: 1,
-                io_timeout: Duration::from_secs(30),
-            });
-            router.submit(
-                start,
-                (),
-                Operation::Zero { offset: 0, length: BLOCK_BYTES, is_durable: false },
-            );
-            let Some(RouterAction::Submit {
-                shard,
-                request: ShardRequest(ClientMessage::Part(requester, _)),
-            }) = router.poll_action()
-            else {
-                panic!("the router has not submitted the write");
-            };
+            let (mut router, shard, requester) = submit_trim(start);
             router.handle_reply(
                 requester.into_reply(Ok(ShardOutput::ProofNeeded { shard, since: after(1) })),
             );

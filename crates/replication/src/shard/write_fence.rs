@@ -95,6 +95,12 @@ struct ProofRequest {
     needs_proof_after: Instant,
 }
 
+struct MergingBlock {
+    priority_end: Instant,
+    /// It has delayed a change, so its end needs a pass over the held changes.
+    has_waiter: bool,
+}
+
 #[derive(Default)]
 pub(super) struct WriteFence {
     history: WriteHistory,
@@ -110,9 +116,9 @@ pub(super) struct WriteFence {
     /// The answered changes that `poll_released` has yet to examine, oldest last.
     candidates: Vec<HeldKey>,
     are_candidates_outdated: bool,
-    /// The blocks that a released partial write is reading, each with the end of its priority. A
-    /// write of the whole block would cancel the read and outdate the proof.
-    merging_blocks: BTreeMap<BlockIndex, Instant>,
+    /// The blocks that a released partial write is reading. A write of the whole block would cancel
+    /// the read and outdate the proof.
+    merging_blocks: BTreeMap<BlockIndex, MergingBlock>,
 }
 
 impl WriteFence {
@@ -149,7 +155,10 @@ impl WriteFence {
         if conflicts.is_empty() {
             record_write(bytes);
             if let (Some(_), Change::Partial { block, .. }) = (release, &queued.change) {
-                self.merging_blocks.insert(*block, now + PRIORITY_DURATION);
+                let has_waiter =
+                    self.merging_blocks.get(block).is_some_and(|merge| merge.has_waiter);
+                let priority_end = now + PRIORITY_DURATION;
+                self.merging_blocks.insert(*block, MergingBlock { priority_end, has_waiter });
             }
             return Verdict::Admitted(queued);
         }
@@ -201,8 +210,9 @@ impl WriteFence {
     /// A mutation of `blocks` has been sequenced.
     pub fn handle_mutation(&mut self, blocks: BlockRange) {
         if !self.merging_blocks.is_empty() {
-            self.are_candidates_outdated |=
-                self.merging_blocks.extract_if(blocks, |_, _| true).count() > 0;
+            for (_, merge) in self.merging_blocks.extract_if(blocks, |_, _| true) {
+                self.are_candidates_outdated |= merge.has_waiter;
+            }
         }
     }
 
@@ -215,7 +225,7 @@ impl WriteFence {
     /// Returns a held change, which must be checked again before any new one.
     pub fn poll_released(&mut self, now: Instant) -> Option<QueuedChange> {
         if std::mem::take(&mut self.are_candidates_outdated) {
-            self.merging_blocks.retain(|_, priority_end| now < *priority_end);
+            self.merging_blocks.retain(|_, merge| now < merge.priority_end);
             let answered = self.held.iter().filter(|(_, held)| held.is_answered());
             self.candidates = answered.map(|(key, _)| *key).collect();
             self.candidates.sort_unstable_by_key(|key| std::cmp::Reverse(key.arrival_index));
@@ -266,7 +276,9 @@ impl WriteFence {
         }
         let first_block = bytes.start / BLOCK_BYTES;
         let whole_blocks = first_block..first_block + (bytes.end - bytes.start) / BLOCK_BYTES;
-        if self.merging_blocks.range(whole_blocks).any(|(_, priority_end)| now < *priority_end) {
+        let mut merges = self.merging_blocks.range_mut(whole_blocks);
+        if let Some((_, merge)) = merges.find(|(_, merge)| now < merge.priority_end) {
+            merge.has_waiter = true;
             return false;
         }
         let [start, end] = [(bytes.start + 1).saturating_sub(self.max_held_bytes), bytes.end]

@@ -196,3 +196,20 @@ fn connection_with_an_overdue_proof_delays_no_write_until_it_answers() {
     assert!(!fixture.try_admit(OLD, build_trim(1..2)));
     assert!(!fixture.try_admit(NEW, build_trim(1..2)));
 }
+
+#[test]
+fn merge_without_a_waiter_starts_no_pass_over_the_held_changes() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.try_admit(NEW, build_trim(0..1)));
+    for _ in 0..3 {
+        let bytes = Bytes::from_static(&[1; 512]);
+        let change = Change::Partial { block: 0, offset: 0, bytes, is_trim_edge: false };
+        assert!(!fixture.try_admit(OLD, change));
+    }
+    fixture.prove_open(OLD);
+    for _ in 0..3 {
+        assert!(matches!(fixture.check_released(), Some(Verdict::Admitted(_))));
+        fixture.fence.handle_mutation(0..1);
+        assert!(!fixture.fence.are_candidates_outdated);
+    }
+}
