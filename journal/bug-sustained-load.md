@@ -42,5 +42,6 @@ Evictions in 20 s of 4 KiB writes without flushes, before and after the fix, in 
 
 **Cost.** One more byte in each progress message. With two members, one whose disk writes slowly and hangs on a sync or a read is evicted after
 up to 25 s, so requests fail if the I/O timeout is shorter. Such a disk can delay a snapshot command or a rebuild for as long.
+On real processes with `fault set --latency 200ms --flush-stall 8s` and continuing writes, the flush took 25.1 s instead of 5.0 s, in one run each.
 
 **Limit.** The slowest member is still evicted, as designed, if it needs 2 s for one write while two others are prompt.

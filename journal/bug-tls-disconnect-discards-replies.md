@@ -11,5 +11,6 @@ No data was wrong, and without TLS no reply was lost.
 **Fix.** Every closing TCP connection with undelivered replies waits for the end of its input, for at most 10 s.
 
 **Test.** `input_after_a_disconnect_request_discards_no_reply` (real processes), which fails without the fix.
+With libnbd and the controller on one CPU, which provokes the race, 59 of 60 connections lost replies before the fix, and none after it.
 
 **Cost.** A client that does not close its end can occupy one of the export's 64 connections for those 10 s.
