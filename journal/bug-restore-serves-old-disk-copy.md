@@ -19,6 +19,10 @@ original on a node that the backup lacks. The salvage that `metadata recover` st
 **Tests.** `old_copy_of_a_moved_disk_stays_unused_after_a_restore` (real processes), and `disk_origins.rs` in the manager suite. Five of the latter's six
 first tests failed without the fix; the other checks that the mark ends. The script that showed the bug passes, and was removed.
 
+**An original that returns late.** A copy can still come into use: by `disk add`, on a host image that has the permission, or under unmarked old metadata. The original's newer
+record was then ignored, and the volume stayed `healthy`. A newer, authenticated record on an unused disk now starts recovery mode. The operator puts that disk into service and chooses
+its history with `--prefer-node`, or accepts the loss, which supersedes its record. `original_that_returns_after_a_recovery_from_its_copy_restarts_recovery_mode` (real processes) covers both, and failed without the fix.
+
 **A race that the tests exposed.** Just after `disk add`, a plan omitted the disk's unrecorded volumes until the node's next report, so `metadata recover` found
 nothing to do. `copy_that_no_manager_has_seen_stays_unused_with_empty_metadata` failed three times in a row on a busy machine. The evidence is now assessed with the addition.
 

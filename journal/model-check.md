@@ -118,11 +118,11 @@ These bounds, with three replicas and one shard, had no violation before the las
 
 The suite's seventh row (two replicas, two shards, two writes, two proposals and a restore) has no violation in 6,922,336 states at 81d9382, where the whole suite passed in 296 s on four threads.
 
-**An open counterexample.** `--replicas 2 --shards 2 --writes 2 --proposals 2 --takeovers 1 --faults 1 --restores 1` fails after about four minutes on 12 threads:
+**A last counterexample.** `--replicas 2 --shards 2 --writes 2 --proposals 2 --takeovers 1 --faults 1 --restores 1` failed after about four minutes on 12 threads:
 
 1. The only member is A. The metadata is backed up, and an image of B's empty disk is taken.
 2. B joins and A is evicted. A stores neither commit. B alone gets a flushed write.
 3. The metadata and B's disk are both restored, and the controller is lost.
 4. The recovery finds nothing missing. A proves its continuity, so the export continues without that write.
 
-No remaining replica has evidence of the write. The model omits the controller node's own record, which may have some. This was not tried in the simulator.
+The simulator reproduced it, and it is [fixed](bug-forgotten-join-loses-writes.md). One shard and one write suffice to show it, and those bounds are now in the suite.

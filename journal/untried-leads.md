@@ -20,7 +20,6 @@ Models that tested the product had no time for these. They come from reading unl
 
 ## Recovery and credentials
 
-- Seen in the [model check](model-check.md#a-client-that-outlives-its-controller): the metadata is restored together with the disk of a member that joined after the backup, and the export continues without its writes.
 - Seen once: an unrecorded volume that was never attached left the recovery plan after a restart of every node. Three later runs, also with a
   clone and a reboot, did not repeat it.
 - Seen once: after an upgrade from 0.4.0, a reboot, three killed starts and a restore, an idle export failed.
@@ -53,7 +52,6 @@ Models that tested the product had no time for these. They come from reading unl
 - A takeover that waits with `DamagedSources` may never open the damaged store again. Elsewhere, the 10 s retry may open a store while an operator is still putting its files back.
 - A replica that rejoined and then had its log damaged may report its older record, and not be awaited in a recovery. That could serve old data if no other member stored the join.
 - The end of a store's rollback mark is saved only at its next sync. A crash before that was not tried.
-- After [a recovery from a disk's old copy](bug-restore-serves-old-disk-copy.md), write to it and put the original back: which history wins is unknown.
 - An original disk that lost its permission through a late mount may yield to a stale copy that kept one, as on a host that was restored from an image.
 - With a backup of 0.1.0 that lists a lost disk, `--skip-losses` may recover no volume.
 

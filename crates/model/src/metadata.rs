@@ -159,7 +159,12 @@ impl Protocol {
             self.get_replicas()
         };
         let holders = reported.filter(|index| state.replicas[index].held.fence > Epoch::default());
-        let has_missing_member = !reported.includes(expected) || !holders.includes(newest.members);
+        let placed = match self.has_weakness(Weakness::RecoveryIgnoresEmptyReplica) {
+            true => Set::default(),
+            false => reported.filter(|index| state.replicas[index].is_placed),
+        };
+        let has_missing_member =
+            !reported.includes(expected) || !holders.includes(newest.members | placed);
         newest.is_revoked |=
             has_missing_member && !self.has_weakness(Weakness::RecoveryKeepsExport);
         // The commit with which a later epoch began to serve may have reached no disk.

@@ -103,4 +103,8 @@ pub enum Weakness {
     SingleMemberReplacesAdopted,
     /// After a recovery, leave out a replica that is ahead in one shard and behind in another
     RecoveryOmitsPartlyAheadReplica,
+    /// List no loss in a recovery for a placed replica whose disk has no store
+    RecoveryIgnoresEmptyReplica,
+    /// After a recovery, require no continuity of a replica that may have joined
+    IgnoresUnprovenSuccessor,
 }

@@ -72,7 +72,8 @@ impl<'a> Selector<'a> {
             _ => record.members,
         };
         let is_set_known = record.awaited.is_empty()
-            || members.iter().all(|index| self.has_acknowledged_writes(Set::from_item(index)))
+            || (members.iter().all(|index| self.has_acknowledged_writes(Set::from_item(index)))
+                && !self.has_unproven_successor(members))
             || has_weakness(Weakness::TrustsRecoveredMember);
         let proven_ranks = (is_set_known && !self.owner.has_served() && !record.may_lack_writes)
             .then(|| self.list_proven_ranks().or(proven_ranks))
@@ -86,6 +87,13 @@ impl<'a> Selector<'a> {
         let is_proven = (is_set_known && self.has_acknowledged_writes(members & selected))
             || proven_ranks.is_some_and(reaches_ranks);
         (is_proven, proven_ranks)
+    }
+
+    /// Whether an awaited replica may have replaced `members`, and lost writes since.
+    fn has_unproven_successor(&self, members: Set) -> bool {
+        let mut others = (self.owner.record.awaited - members).iter();
+        others.any(|index| self.state.replicas[index].continuity == Continuity::Unproven)
+            && !self.protocol.has_weakness(Weakness::IgnoresUnprovenSuccessor)
     }
 
     fn has_acknowledged_writes(&self, replicas: Set) -> bool {

@@ -254,6 +254,7 @@ impl Protocol {
         self.deliver_record_copy(state, Slot::Owner, index);
         let (owner, replica) =
             (&mut state.controllers[Slot::Owner as usize], &mut state.replicas[index]);
+        replica.is_placed = self.has_restores();
         let old = std::mem::replace(&mut replica.held.content, owner.committed);
         // A rebuild copies nothing to a store that is at the position of its source.
         for (shard, writes) in replica.held.content.writes.iter_mut().enumerate() {

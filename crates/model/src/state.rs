@@ -32,6 +32,8 @@ pub struct Replica {
     /// The durable position in the witness.
     pub witness: Positions,
     pub image: Option<Disk>,
+    /// The members' copies of the record list the replica. It is set only if the bounds allow a restore.
+    pub is_placed: bool,
 }
 
 impl Replica {
@@ -108,6 +110,7 @@ impl State {
             continuity: Continuity::Uninterrupted,
             witness: positions,
             image: None,
+            is_placed: has_record_copies,
         });
         state.controllers[Slot::Owner as usize] = Controller {
             phase: Phase::Serving,

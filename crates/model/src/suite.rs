@@ -22,6 +22,8 @@ const RESTORE_AND_TWO_TAKEOVERS: Bounds =
     Bounds { takeover_count: 2, proposal_count: 0, ..RESTORE };
 const ONE_REPLICA: Bounds =
     Bounds { replica_count: 1, takeover_count: 2, restore_count: 1, ..ONE_OF_EACH };
+const FORGOTTEN_JOIN: Bounds =
+    Bounds { replica_count: 2, proposal_count: 2, restore_count: 1, ..ONE_OF_EACH };
 
 /// Each takes seconds. The first reaches every scenario.
 pub const SMALL_BOUNDS: [Bounds; 8] = [
@@ -55,6 +57,7 @@ pub const LARGE_BOUNDS: [Bounds; 8] = [
     TWO_SHARDS_AND_FAULT,
     RESTORE_AND_FAULT,
     TWO_SHARDS_AND_RESTORE,
+    FORGOTTEN_JOIN,
 ];
 
 #[derive(Debug, thiserror::Error)]
@@ -104,6 +107,7 @@ fn get_bounds(weakness: Weakness) -> Bounds {
         AdoptedReplicaRefutesLoss => TWO_WRITES_AND_FAULT,
         KeepsCleanStop | RecoveryTrustsCleanStop => ONE_REPLICA,
         RecoveryOmitsPartlyAheadReplica => TWO_SHARDS_AND_RESTORE,
+        RecoveryIgnoresEmptyReplica | IgnoresUnprovenSuccessor => FORGOTTEN_JOIN,
         TrustsRecoveredMember => RESTORE_AND_FAULT,
         _ => ONE_OF_EACH,
     }

@@ -80,27 +80,58 @@ fn restore_keeps_a_disk_in_service_that_has_moved_since_the_backup() {
     assert_eq!(volume.wait_for_state(VolumeState::Healthy).replicas[0].node, "replica-2");
 }
 
+/// Moves the disk of `db` to replica-2 after the backup, and writes pattern 2. Then restores the backup, and
+/// starts every node but replica-2. Replica-1 has its old copy.
+fn restore_with_old_copy(cluster: &TestCluster) {
+    let volume = create_duplicate(cluster);
+    cluster.run_command("node cordon replica-1");
+    cluster.save_disk_image("replica-1");
+    cluster.wipe_node("replica-1");
+    cluster.start_nodes(&["replica-1"]).unwrap();
+    volume.wait_for_members(&["replica-2"]);
+    write_pattern(&volume.uri, 0..MIB, Pattern(2));
+    cluster.kill_all_nodes().unwrap();
+    ["manager-1", "controller-1"].into_iter().for_each(|node| cluster.wipe_node(node));
+    cluster.restore_disk_image("replica-1");
+    cluster
+        .run_command("metadata restore backup.json --manager-config nodes/manager-1/config.toml");
+    cluster.run_command("up --detach --only manager-1,controller-1,replica-1");
+}
+
 #[test]
 fn old_copy_of_a_moved_disk_stays_unused_after_a_restore() {
     for has_original in [true, false] {
         let (_witnesses, cluster) = start_cluster();
-        let volume = create_duplicate(&cluster);
-        cluster.run_command("node cordon replica-1");
-        cluster.save_disk_image("replica-1");
-        cluster.wipe_node("replica-1");
-        cluster.start_nodes(&["replica-1"]).unwrap();
-        volume.wait_for_members(&["replica-2"]);
-        write_pattern(&volume.uri, 0..MIB, Pattern(2));
-        cluster.kill_all_nodes().unwrap();
-        ["manager-1", "controller-1"].into_iter().for_each(|node| cluster.wipe_node(node));
-        cluster.restore_disk_image("replica-1");
-        cluster.run_command(
-            "metadata restore backup.json --manager-config nodes/manager-1/config.toml",
-        );
-        cluster.run_command("up --detach --only manager-1,controller-1,replica-1");
+        restore_with_old_copy(&cluster);
         cluster.run_command("metadata recover --skip-losses --yes");
         assert_contains(cluster.run_command("status"), "may be an old copy");
         assert_recovered_disk(&cluster, (!has_original).then_some("replica-1"));
+    }
+}
+
+#[test]
+fn original_that_returns_after_a_recovery_from_its_copy_restarts_recovery_mode() {
+    for keeps_original in [true, false] {
+        let (_witnesses, cluster) = start_cluster();
+        restore_with_old_copy(&cluster);
+        assert_recovered_disk(&cluster, Some("replica-1"));
+        write_pattern(&cluster.attach_volume("db").uri, 0..MIB, Pattern(3));
+        cluster.start_stopped_nodes();
+        wait_until(
+            || cluster.run_command("metadata recover --dry-run"),
+            |plan| plan.contains("unused disk of replica-2"),
+        );
+        cluster.build_command("volume detach db").expect_failure("recovery mode");
+        if keeps_original {
+            cluster.wipe_node("replica-1");
+            cluster.start_nodes(&["replica-1"]).unwrap();
+            cluster.run_command("metadata recover --prefer-node replica-2 --yes");
+        } else {
+            cluster.run_command("metadata recover --yes");
+        }
+        cluster.run_command("volume detach db");
+        let expected = Pattern(if keeps_original { 2 } else { 3 });
+        assert_pattern(&cluster.attach_volume("db").uri, 0..MIB, expected);
     }
 }
 

@@ -224,6 +224,22 @@ pub(super) fn has_acknowledged_writes(
     })
 }
 
+/// Whether a replica outside `members` may have replaced them, in commits that a recovered record lacks,
+/// and may have lost writes since.
+pub(super) fn has_unproven_successor(replicas: &[ObservedReplica], members: &[DiskId]) -> bool {
+    replicas.iter().filter(|replica| !members.contains(&replica.disk)).any(|replica| {
+        let mut stores = replica.stores.iter().flatten();
+        // A target is confirmed, and joins, only once each of its stores is complete and synced.
+        let may_have_joined =
+            replica.is_awaited && stores.clone().flatten().all(|store| store.is_complete);
+        stores.any(|store| match store.map_or(Continuity::Unproven, |store| store.continuity) {
+            Continuity::RolledBack => true,
+            Continuity::Unproven => may_have_joined,
+            Continuity::ProcessCrash | Continuity::Uninterrupted => false,
+        })
+    })
+}
+
 /// For each shard, the lowest rank of a fenced member that proves its continuity. No write beyond it was
 /// acknowledged.
 pub(super) fn list_proven_ranks(

@@ -16,9 +16,9 @@ use pipevol_protocol::{
 use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
 use super::selection::{
-    ObservedReplica, SelectionError, has_acknowledged_writes, has_writes_after, is_current,
-    is_proven_member, is_unwritten, list_proven_ranks, reaches_ranks, select_healthy_set,
-    select_salvage_set,
+    ObservedReplica, SelectionError, has_acknowledged_writes, has_unproven_successor,
+    has_writes_after, is_current, is_proven_member, is_unwritten, list_proven_ranks, reaches_ranks,
+    select_healthy_set, select_salvage_set,
 };
 use crate::exchange::{Command, Failure, ReconcilePlan, ShardStatus};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
@@ -340,9 +340,10 @@ impl Takeover {
         let have_every_write = |disks: BTreeSet<DiskId>| {
             has_acknowledged_writes(replicas, &disks, watermarks, has_served)
         };
-        // After a recovery, a member that has lost power may have forgotten the eviction of the others.
+        // After a recovery, a replica that has lost power may have forgotten the eviction of the others.
         let is_set_known = awaited_replicas.is_empty()
-            || members.iter().all(|disk| have_every_write([*disk].into()));
+            || (members.iter().all(|disk| have_every_write([*disk].into()))
+                && !has_unproven_successor(replicas, members));
         self.proven_ranks = (is_set_known && !has_served && !may_lack_writes)
             .then(|| list_proven_ranks(replicas, watermarks).or(self.proven_ranks.take()))
             .flatten();

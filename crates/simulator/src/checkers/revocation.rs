@@ -22,6 +22,8 @@ pub(super) struct RevocationChecker {
     proven_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
     /// The stores for which at least one open did.
     once_proven_stores: BTreeSet<(DiskId, ShardKey, Epoch)>,
+    /// The epochs in which a store of the volume has opened as rolled back.
+    rollback_epochs: BTreeSet<(VolumeId, Epoch)>,
     salvages: BTreeMap<VolumeId, AssignedSalvages>,
     /// The volumes for which an accepted recovery plan has named a loss, until their next epoch.
     pub lossy_recoveries: BTreeSet<VolumeId>,
@@ -99,6 +101,9 @@ impl RevocationChecker {
             && Some(&get_complete_position(&opened.state)) >= watermark;
         *self.proven_stores.entry((link.disk, link.key, link.epoch)).or_insert(true) &= is_proven;
         self.once_proven_stores.extend(is_proven.then_some((link.disk, link.key, link.epoch)));
+        if opened.continuity == Continuity::RolledBack {
+            self.rollback_epochs.insert((link.key.volume, link.epoch));
+        }
     }
 
     /// The stores of a wiped disk can no longer give the proof that they have sent. An unproven open still counts.
@@ -123,7 +128,13 @@ impl RevocationChecker {
             let mut keys = observations.iter_shards(volume);
             keys.all(|key| self.proven_stores.get(&(*disk, key, membership.epoch)) == Some(&true))
         };
+        // After a recovery that awaits replicas, one outside the healthy set may have replaced it.
+        let may_have_unproven_successor = !previous.awaited_replicas.is_empty()
+            && (self.rollback_epochs.contains(&(volume, membership.epoch))
+                || (previous.awaited_replicas.iter())
+                    .any(|disk| !previous.healthy_set.contains(disk) && !is_proven(disk)));
         let has_unjustified_flag = match (previous.may_lack_writes, membership.may_lack_writes) {
+            _ if may_have_unproven_successor => false,
             (false, true) => membership.healthy_set.iter().all(is_proven),
             // One proven member suffices, but only the last commit shows whether the takeover could use it.
             // After a recovery that awaits replicas, that member may have been evicted, unless all are proven.

@@ -12,6 +12,7 @@ mod exhausted_disks;
 mod failed_exports;
 mod fencing;
 mod forgotten_evictions;
+mod forgotten_joins;
 mod full_disks;
 mod intermittent_faults;
 mod kept_replicas;

@@ -127,7 +127,10 @@ impl<'a> Assessment<'a> {
     }
 
     pub fn is_record_old(&self) -> bool {
+        let has_newer_duplicate =
+            |record| self.duplicate_claims.iter().any(|claim| claim.proves_newer_record(record));
         self.iter_claims().any(|claim| claim.contradicts(self.record))
+            || self.record.is_some_and(has_newer_duplicate)
     }
 
     pub fn is_restored(&self) -> bool {
@@ -214,10 +217,14 @@ impl<'a> Assessment<'a> {
                 record.iter_disks().chain(self.view.disks.keys().copied().filter(is_unreported))
             });
         let members = branches.flat_map(|branch| branch.healthy_set.iter().copied()).chain(placed);
-        // The member that a join and an eviction have replaced may know of neither.
-        let unreported = self.description.into_iter().flat_map(VolumeRecord::iter_disks);
+        // The member that a join and an eviction have replaced may know of neither. A disk without a
+        // readable store may be an image from before that join.
+        let is_last_commit_known = self.is_last_commit_known();
+        let possible_members = self.description.into_iter().flat_map(VolumeRecord::iter_disks);
         members
-            .chain(unreported.filter(|disk| !self.is_inspected(disk)))
+            .chain(
+                possible_members.filter(|disk| !(is_last_commit_known && self.is_inspected(disk))),
+            )
             .filter(|disk| !(holders.contains(disk) || (is_unwritten && self.is_inspected(disk))))
             .collect()
     }

@@ -184,6 +184,7 @@ impl Manager {
             .recovery
             .evidence
             .iter_claims(view, id)
+            .chain(self.recovery.iter_newer_duplicates(view, id))
             .filter(|claim| !is_current && claim.lacks_copy(view.find_record(id)));
         let names = BTreeSet::from_iter(claims.map(|claim| claim.node.clone()));
         if matches!(diagnosis, Diagnosis::Old { .. }) {

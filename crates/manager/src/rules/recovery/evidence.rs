@@ -100,7 +100,7 @@ impl Claim {
         self.evidence.copy.is_some() && self.is_newer(record)
     }
 
-    fn is_newer(&self, record: &VolumeRecord) -> bool {
+    pub fn is_newer(&self, record: &VolumeRecord) -> bool {
         self.evidence.version.is_unrecorded(&record.membership, record.description_version)
     }
 

@@ -14,7 +14,9 @@ impl Assessment<'_> {
     }
 
     pub fn has_conflict(&self) -> bool {
-        self.has_fork() || !self.list_conflicting_nodes().is_empty()
+        self.has_fork()
+            || !self.list_conflicting_nodes().is_empty()
+            || self.iter_newer_duplicates().next().is_some()
     }
 
     /// Fails the head's exports until a detach. The recorded writer may predate the writes that are given

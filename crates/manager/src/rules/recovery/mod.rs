@@ -237,6 +237,17 @@ impl Recovery {
         assessment
     }
 
+    /// The claims of unused disks that are newer than the volume's record. The disk in use may be their old copy.
+    fn iter_newer_duplicates<'a>(
+        &'a self,
+        view: ClusterView<'a>,
+        id: VolumeId,
+    ) -> impl Iterator<Item = &'a Claim> {
+        let claims = self.evidence.iter_duplicate_claims(view, id);
+        claims
+            .filter(move |claim| view.find_record(id).is_some_and(|record| claim.is_newer(record)))
+    }
+
     fn diagnose_volume(&self, view: ClusterView, id: VolumeId) -> Diagnosis {
         let record = view.find_record(id);
         let is_contradicted = self.evidence.iter_claims(view, id).any(|claim| {
@@ -246,11 +257,12 @@ impl Recovery {
                 && (claim.evidence.kind == EvidenceKind::Store
                     || !self.abandoned_volumes.contains(&id))
         });
+        let has_newer_duplicate = self.iter_newer_duplicates(view, id).next().is_some();
         let is_stored = self
             .records
             .get(&id)
             .is_some_and(|stored| record.is_some() || stored.adopted_membership.is_some());
-        if !is_contradicted && !is_stored {
+        if !is_contradicted && !has_newer_duplicate && !is_stored {
             return Diagnosis::Current;
         }
         let assessment = self.assess_volume(view, id, None);

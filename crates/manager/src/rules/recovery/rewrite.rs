@@ -8,6 +8,7 @@ use pipevol_protocol::{
 };
 
 use super::assessment::Assessment;
+use super::evidence::Claim;
 use crate::rules::records::{ReplicaRecord, VolumeRecord};
 
 pub(super) struct Rewrite {
@@ -68,7 +69,7 @@ impl Assessment<'_> {
             sizes.fold(record.size_bytes, |size_bytes, other| size_bytes.max(other.size_bytes));
 
         // Neither counter advances by 1,000 each second, so the time is above any value that is unknown.
-        let claims = self.claims.trusted.iter().chain(&self.claims.untrusted);
+        let claims = self.claims.trusted.iter().copied().chain(self.iter_ignored_claims());
         let versions = claims.map(|claim| claim.evidence.version.description);
         let versions = versions.chain(self.record.map(|recorded| recorded.description_version));
         record.description_version = versions.fold(options.unix_time_ms, u64::max) + 1;
@@ -100,6 +101,11 @@ impl Assessment<'_> {
             IntentAction::ChangeCatalog(_) => true,
         });
         Some(Rewrite { record, needs_salvage })
+    }
+
+    /// The claims that select no history. They must not contradict the new record either.
+    fn iter_ignored_claims(&self) -> impl Iterator<Item = &Claim> {
+        self.claims.untrusted.iter().chain(&self.duplicate_claims).copied()
     }
 
     /// Whether the store on `disk`, which is no member, still has the record that it got as one. A
@@ -152,7 +158,7 @@ impl Assessment<'_> {
         stamps.extend(recorded.filter(|stamp| !membership.supersedes(*stamp)));
         let mut min_epoch = Epoch::default();
         if abandons_others {
-            stamps.extend(self.claims.untrusted.iter().flat_map(|claim| claim.iter_stamps()));
+            stamps.extend(self.iter_ignored_claims().flat_map(|claim| claim.iter_stamps()));
             // No volume has had a takeover for each second since 1970.
             min_epoch = Epoch::new(u32::try_from(options.unix_time_ms / 1000).unwrap_or(0), 0);
         }
