@@ -28,7 +28,6 @@ Models that tested the product had no time for these. They come from reading unl
 - Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
 - A salvage exempts its controller by name, which a replaced host shares.
 - A removal of a down node's disk ends if the node returns without it, so a later mount brings it back.
-- A restore of a backup of 0.1.0 reverses later detaches, with their TLS credentials.
 - A node that was replaced at a new address under 0.4.0 is refused after a restore of an earlier backup.
 - A forced snapshot attach on another node revokes the volume's TLS credential, and issues none.
 - A lease can pass to a standby that fewer nodes reach. After a compaction of etcd, a standby may reload at each refresh.

@@ -118,11 +118,20 @@ pub struct UnreachedMember {
     /// [`Membership::history`], it outlasts any number of takeovers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub source_positions: Vec<Position>,
+    /// The recovery of [`Membership::accepted_loss_epoch`] had its report, and has not given up its writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub survives_recovery: bool,
 }
 
 impl UnreachedMember {
     pub fn new(disk: DiskId, source_positions: Vec<Position>) -> Self {
-        Self { disk, lost_write_count: 0, predates_salvage: false, source_positions }
+        Self {
+            disk,
+            lost_write_count: 0,
+            predates_salvage: false,
+            source_positions,
+            survives_recovery: false,
+        }
     }
 }
 

@@ -111,6 +111,25 @@ fn empty_store_of_the_first_release_is_a_missing_member() {
 }
 
 #[test]
+fn backup_of_the_first_release_revives_no_tls_credential() {
+    for tls in [true, false] {
+        let mut fleet = create_fleet(1);
+        fleet.change_volume("db", VolumeAction::Detach).unwrap();
+        let request =
+            AttachRequest { listen: "127.0.0.1:10809".parse().ok(), tls, ..Default::default() };
+        let get_export = |fleet: &Fleet| fleet.nodes["c0"].assignments.volumes[0].spec.head_export;
+        fleet.change_volume("db", VolumeAction::Attach(request.clone())).unwrap();
+        let old_export = get_export(&fleet);
+        restore_first_release(&mut fleet, &["r0"]);
+        let loss = fleet.recover_metadata().remove(0).loss;
+        assert_eq!(loss.is_some_and(|loss| loss.contains("TLS credential")), tls);
+        assert_eq!(get_export(&fleet), old_export.filter(|_| !tls));
+        fleet.change_volume("db", VolumeAction::Attach(request)).unwrap();
+        assert_eq!(get_export(&fleet) > old_export, tls);
+    }
+}
+
+#[test]
 fn any_unreported_disk_may_have_a_volume_of_the_first_release() {
     let mut fleet = create_fleet(2);
     fleet.add_node("r2", NodeRole::Replica, 2);

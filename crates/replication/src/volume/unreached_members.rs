@@ -29,6 +29,7 @@ fn count_lost_writes(membership: &Membership, member: &UnreachedMember, attempt:
         let source = member.source_positions.get(index);
         // A recovery whose loss an operator has accepted clears the history.
         let is_counted = member.lost_write_count > 0
+            || member.survives_recovery
             || membership.history.iter().any(|end| end.epoch == store.rank.epoch);
         match source.filter(|_| membership.has_forgotten(store.rank.epoch)) {
             // A lineage without the store's epoch leaves all its mutations unshared.

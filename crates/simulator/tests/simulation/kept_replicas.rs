@@ -5,6 +5,7 @@ use pipevol_manager::rules::{NodeAction, VolumeAction};
 use pipevol_protocol::{MAX_HISTORY_LENGTH, VolumeState};
 
 use crate::erasure::{build_acceptance, get_retention, start_volume};
+use crate::old_metadata::{back_up_metadata, recover_metadata};
 use crate::rebuild::damage_block;
 use crate::support::*;
 
@@ -72,6 +73,31 @@ fn second_salvage_returns_the_writes_that_the_first_has_given_up() -> CheckResul
         simulation.check_recovery()?;
     }
     Ok(())
+}
+
+#[test]
+fn recovery_without_an_unrelated_node_keeps_a_reported_replica_from_before_a_salvage() -> CheckResult
+{
+    let mut simulation = start_on_first_nodes(3)?;
+    simulation.cluster.kill_node(REPLICAS[2])?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.wait_for_members(&REPLICAS[..1])?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.cluster.start_node(REPLICAS[1]);
+    salvage_volume(&mut simulation)?;
+    let backup = back_up_metadata(&simulation);
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.start_nodes(&[NodeId::Manager, CONTROLLER, REPLICAS[0]]);
+    simulation.run_for(10 * SECOND)?;
+    recover_metadata(&mut simulation, true)?;
+    simulation.run_for(100 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), [REPLICAS[1]]);
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    salvage_volume(&mut simulation)?;
+    assert!(simulation.read_block(0)? == expected);
+    simulation.check_recovery()
 }
 
 #[test]

@@ -174,6 +174,9 @@ impl Assessment<'_> {
         let name = renaming.map_or_else(|| self.get_name(), |renaming| renaming.new_name.clone());
         let advice = match self.is_renamed_to(&name) {
             true => "",
+            false if exports.iter().any(|export| self.may_be_revoked(export)) => {
+                ", because a detach since the backup may have revoked a TLS credential; attach again afterwards"
+            }
             false if !self.is_controller_node(controller) => ", unless that node reports first",
             false => return None,
         };

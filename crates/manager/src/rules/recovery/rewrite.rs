@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use pipevol_api::NodeRole;
 use pipevol_protocol::{
     Checksum, DiskId, Epoch, IntentAction, Membership, OwnerId, RecordStamp, Revision,
+    UnreachedMember,
 };
 
 use super::assessment::Assessment;
 use super::evidence::Claim;
-use crate::rules::records::{ReplicaRecord, VolumeRecord};
+use crate::rules::records::{ExportRecord, ReplicaRecord, VolumeRecord};
 
 pub(super) struct Rewrite {
     pub record: VolumeRecord,
@@ -55,6 +56,9 @@ impl Assessment<'_> {
         let mut record = self.description?.clone();
         if !self.is_controller_node(&record.controller) {
             record.controller = spare_controller?;
+            record.remove_exports();
+        }
+        if record.exports.iter().any(|export| self.may_be_revoked(export)) {
             record.remove_exports();
         }
         if let Some(recorded) = self.record {
@@ -117,6 +121,23 @@ impl Assessment<'_> {
         })
     }
 
+    /// Whether `member` has reported, and neither this recovery nor an earlier one gives up its writes.
+    fn keeps_unreached_member(&self, member: &UnreachedMember) -> bool {
+        let mut stores = self.iter_stores().filter(|claim| claim.is_readable_store(member.disk));
+        !self.has_forked_store(member.disk)
+            && stores.any(|claim| {
+                member.survives_recovery
+                    || Some(claim.evidence.version.stamp.epoch)
+                        >= self.membership.accepted_loss_epoch
+            })
+    }
+
+    /// Whether a detach since the backup may have revoked the credentials of `export`. The stores of
+    /// release 0.1.0 would not show that.
+    pub fn may_be_revoked(&self, export: &ExportRecord) -> bool {
+        export.spec.requires_tls && self.lacks_record_copies()
+    }
+
     /// Also returns [`Rewrite::needs_salvage`].
     fn build_membership(&self, options: RewriteOptions) -> (Membership, bool) {
         let mut membership = self.membership.clone();
@@ -173,6 +194,9 @@ impl Assessment<'_> {
         if abandons_others {
             membership.history.clear();
             membership.accepted_loss_epoch = Some(epoch);
+            for member in &mut membership.unreached_members {
+                member.survives_recovery = self.keeps_unreached_member(member);
+            }
         }
         (membership, needs_salvage)
     }
