@@ -217,6 +217,10 @@ pub(super) struct VolumeRecord {
     pub unfenced_nodes: BTreeSet<String>,
     /// In order of placement.
     pub replicas: Vec<ReplicaRecord>,
+    /// The disks that were unusable when their replica was removed. Until their store is deleted, a salvage
+    /// can continue from it without the knowledge of any member.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_disks: BTreeSet<DiskId>,
     /// Increases with each change other than a commit.
     #[serde(default)]
     pub description_version: u64,

@@ -171,8 +171,10 @@ impl Manager {
     /// the members. One on a lost disk is dropped without a permit, so it is judged if it returns.
     fn remove_surplus_replicas(&mut self, now: Instant, id: VolumeId) {
         for disk in self.list_removable_replicas(&self.volumes[&id]) {
+            let keeps_store = !self.disks[&disk].is_usable() && !self.disks[&disk].record.is_lost;
             self.reconfigure_volume(now, id, |record| {
-                record.replicas.retain(|replica| replica.disk != disk)
+                record.replicas.retain(|replica| replica.disk != disk);
+                record.former_disks.extend(keeps_store.then_some(disk));
             });
             self.create_tombstone(now, disk, id, DeletionCause::Surplus);
             self.permit_deletion(now, disk, id);

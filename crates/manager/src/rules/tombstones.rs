@@ -177,9 +177,12 @@ impl Manager {
             let is_deleted = self.is_store_deleted(disk, volume);
             let tombstone = self.get_tombstone_mut(disk, volume);
             tombstone.deleted_since = is_deleted.then(|| tombstone.deleted_since.unwrap_or(now));
-            if tombstone.deleted_since.is_some_and(|since| now - since >= RETENTION)
-                || time_ms.saturating_sub(tombstone.record.created_at_ms) >= MAX_AGE_MS
-            {
+            let has_expired = tombstone.deleted_since.is_some_and(|since| now - since >= RETENTION)
+                || time_ms.saturating_sub(tombstone.record.created_at_ms) >= MAX_AGE_MS;
+            if is_deleted || has_expired || self.disks[&disk].record.is_lost {
+                self.forget_former_disk(disk, volume);
+            }
+            if has_expired {
                 self.remove_tombstone(disk, volume);
             } else {
                 self.order_deletion_if_safe(disk, volume);
@@ -190,6 +193,17 @@ impl Manager {
             }
         }
         self.forget_unused_disks();
+    }
+
+    /// See [`VolumeRecord::former_disks`].
+    fn forget_former_disk(&mut self, disk: DiskId, id: VolumeId) {
+        if self.volumes.get(&id).is_some_and(|volume| volume.record.former_disks.contains(&disk))
+            && !self.is_warming_up()
+            && !self.is_record_suspect(id)
+        {
+            self.update_volume(id, |record| _ = record.former_disks.remove(&disk));
+            self.notify_controller(id);
+        }
     }
 
     fn get_tombstone_mut(&mut self, disk: DiskId, volume: VolumeId) -> &mut Tombstone {

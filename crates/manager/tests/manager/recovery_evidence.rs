@@ -68,6 +68,31 @@ fn salvage_of_a_recovery_waits_for_every_reported_replica() {
 }
 
 #[test]
+fn removed_replica_that_a_salvage_may_have_selected_is_missing_until_it_is_deleted_or_lost() {
+    for has_backup in [true, false] {
+        for outcome in ["absent", "deleted", "lost"] {
+            let mut fleet = create_fleet(2);
+            fleet.add_node("r2", NodeRole::Replica, 2);
+            fleet.stop_node("r0");
+            fleet.run_seconds(30);
+            assert_eq!(fleet.list_replica_nodes("db"), ["r1", "r2"]);
+            let backup = if has_backup { fleet.records.clone() } else { Records::new() };
+            match outcome {
+                "deleted" => fleet.start_node("r0"),
+                "lost" => _ = fleet.change_node("r0", NodeAction::Remove).unwrap(),
+                _ => {}
+            }
+            fleet.run_seconds(30);
+            ["c0", "r0"].into_iter().for_each(|node| fleet.stop_node(node));
+            fleet.start_node("c0");
+            fleet.restore_backup(backup);
+            let loss = fleet.recover_metadata().remove(0).loss;
+            assert_eq!(loss.is_some(), outcome == "absent", "{outcome}: {loss:?}");
+        }
+    }
+}
+
+#[test]
 fn detach_is_refused_while_a_recovery_could_reverse_it() {
     let mut fleet = create_fleet(1);
     fleet.stop_node("r0");

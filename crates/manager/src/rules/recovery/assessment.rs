@@ -3,6 +3,7 @@
 //! A replica is placed before it joins a healthy set, and a member receives each membership before any
 //! further write. So if every placed replica reports, every member with its data, and none has a later
 //! membership, then only a write in flight was acknowledged under one, unless a salvage started it.
+//! That can select a removed replica, so those that may still have a store must report too.
 
 use std::collections::BTreeSet;
 
@@ -221,7 +222,12 @@ impl<'a> Assessment<'a> {
         // readable store may be an image from before that join.
         let is_last_commit_known = self.is_last_commit_known();
         let possible_members = self.description.into_iter().flat_map(VolumeRecord::iter_disks);
+        let is_lost = |id| self.view.disks.get(id).is_some_and(|disk| disk.record.is_lost);
+        let former_disks = (self.description.into_iter())
+            .flat_map(|description| &description.former_disks)
+            .filter(|disk| !is_last_commit_known && !self.is_inspected(disk) && !is_lost(disk));
         members
+            .chain(former_disks.copied())
             .chain(
                 possible_members.filter(|disk| !(is_last_commit_known && self.is_inspected(disk))),
             )

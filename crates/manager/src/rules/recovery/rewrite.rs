@@ -92,6 +92,8 @@ impl Assessment<'_> {
             self.fail_exports(&mut record);
         }
         record.replicas.retain(|replica| self.view.disks.contains_key(&replica.disk));
+        // A store without a tombstone is an orphan, and no deletion would end its entry.
+        record.former_disks.retain(|disk| self.view.tombstones.contains_key(&(*disk, self.id)));
         for disk in record.membership.healthy_set.clone() {
             record.replicas.extend((!record.is_placed(disk)).then(|| ReplicaRecord::new(disk)));
         }
