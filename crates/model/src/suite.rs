@@ -48,7 +48,7 @@ const TWO_SHARDS_AND_RESTORE: Bounds =
     Bounds { replica_count: 2, proposal_count: 2, restore_count: 1, ..TWO_SHARDS };
 
 /// Each has millions of states.
-pub const LARGE_BOUNDS: [Bounds; 8] = [
+pub const LARGE_BOUNDS: [Bounds; 9] = [
     TWO_PROPOSALS_AND_FAULT,
     TWO_PROPOSALS_AND_RESTORE,
     JOIN_AFTER_RESTORE,
