@@ -21,7 +21,7 @@ the export. The model has the weaknesses `recovery-ignores-empty-replica` and `i
 restore, it found the bug in seconds, and now has no violation in 5,954,194 states.
 
 **Cost.** After a controller crash, a replica that was placed and never opened, or whose store is unreadable, makes `--skip-losses` skip its volume. An export can fail although
-such a replica had not joined. The simulator's checker permits that possible loss.
+such a replica had not joined. The simulator's checker permits that possible loss. Its first version missed a replica that the takeover then adopted, which failed 1 of 6,000 seeds.
 
 **Limits.** If the write was flushed, a new client reads the older block after the detach: its only copy was rolled back. If B returns as an image of its rebuild or of an earlier eviction
 and has also rebooted, or A died before it stored B's placement, no node has evidence, and the export continues. That is the case of [restored replicas](bug-restored-replicas-serve-old-data.md).

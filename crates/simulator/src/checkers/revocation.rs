@@ -129,26 +129,28 @@ impl RevocationChecker {
             keys.all(|key| self.proven_stores.get(&(*disk, key, membership.epoch)) == Some(&true))
         };
         // After a recovery that awaits replicas, one outside the healthy set may have replaced it.
-        let may_have_unproven_successor = !previous.awaited_replicas.is_empty()
-            && (self.rollback_epochs.contains(&(volume, membership.epoch))
-                || (previous.awaited_replicas.iter())
-                    .any(|disk| !previous.healthy_set.contains(disk) && !is_proven(disk)));
+        let mut earlier_commits = observations.list_commits(volume).iter().rev().skip(1);
+        let unflagged = earlier_commits.find(|(_, commit)| !commit.may_lack_writes);
+        let may_have_unproven_successor = unflagged.is_some_and(|(_, unflagged)| {
+            let Membership { awaited_replicas, healthy_set, .. } = unflagged;
+            let mut others = awaited_replicas.iter().filter(|disk| !healthy_set.contains(disk));
+            !awaited_replicas.is_empty()
+                && (self.rollback_epochs.contains(&(volume, membership.epoch))
+                    || others.any(|disk| !is_proven(disk)))
+        });
         let has_unjustified_flag = match (previous.may_lack_writes, membership.may_lack_writes) {
             _ if may_have_unproven_successor => false,
             (false, true) => membership.healthy_set.iter().all(is_proven),
             // One proven member suffices, but only the last commit shows whether the takeover could use it.
             // After a recovery that awaits replicas, that member may have been evicted, unless all are proven.
-            (true, false) if is_serving(membership) => {
-                let mut commits = observations.list_commits(volume).iter().rev().skip(1);
-                commits.find(|(_, commit)| !commit.may_lack_writes).is_some_and(|(_, unflagged)| {
-                    let is_kept = |disk: &&DiskId| unflagged.healthy_set.contains(disk);
-                    let is_set_known = previous.awaited_replicas.is_empty()
-                        || unflagged.healthy_set.iter().all(is_proven);
-                    unflagged.epoch == membership.epoch
-                        && is_set_known
-                        && membership.healthy_set.iter().filter(is_kept).any(is_proven)
-                })
-            }
+            (true, false) if is_serving(membership) => unflagged.is_some_and(|(_, unflagged)| {
+                let is_kept = |disk: &&DiskId| unflagged.healthy_set.contains(disk);
+                let is_set_known = previous.awaited_replicas.is_empty()
+                    || unflagged.healthy_set.iter().all(is_proven);
+                unflagged.epoch == membership.epoch
+                    && is_set_known
+                    && membership.healthy_set.iter().filter(is_kept).any(is_proven)
+            }),
             _ => false,
         };
         let has_proof = |key| {
