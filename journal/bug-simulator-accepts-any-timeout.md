@@ -27,7 +27,7 @@ In seed 616373992264, a reply that a network fault had delayed was still in tran
 | 13 s after a member's power loss | A slow eviction, and a link that a reset had already closed | An unanswered open (5 s) or ping (10 s) at the power loss, no redial more than 3 s ago, and no member without a fault | `power_loss_excuses_a_timeout_only_while_the_volume_needs_a_silent_member` |
 | Under 1 s, while other requests succeed | A dropped request in a busy volume | A reply, in its last 50 ms, to a request that started no later | `requests_that_have_overtaken_another_do_not_excuse_its_timeout` |
 
-30,000 fresh seeds from 387033501696 had no violation. One needed the first cause, and none the second. The nine seeds that had led to these causes still need them, and pass.
+30,000 fresh seeds from 387033501696 had no violation. One needed the first cause, and none the second. The nine seeds that had led to these causes still need them, and pass. At fa2e594, 25,462 more from 70148633670 had no violation.
 
 **Limits.** Unreadable blocks excuse timeouts for the rest of a run. A scripted scenario announces no end of its
 faults, so it must forbid errors itself.
