@@ -125,4 +125,4 @@ The suite's seventh row (two replicas, two shards, two writes, two proposals and
 3. The metadata and B's disk are both restored, and the controller is lost.
 4. The recovery finds nothing missing. A proves its continuity, so the export continues without that write.
 
-The simulator reproduced it, and it is [fixed](bug-forgotten-join-loses-writes.md). One shard and one write suffice to show it, and those bounds are now in the suite.
+The simulator reproduced it, and it is [fixed](bug-forgotten-join-loses-writes.md). One shard and one write suffice to show it, and those bounds are now in the suite. The larger ones were not run again.

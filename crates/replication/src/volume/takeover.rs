@@ -71,6 +71,8 @@ pub(super) struct Takeover {
     unproven_members: Vec<DiskId>,
     /// See [`list_proven_ranks`]. They outlast the eviction of the members that gave the proof.
     proven_ranks: Option<Vec<Position>>,
+    /// [`TAKEOVER_MEMBER_TIMEOUT`] restarts only once, so that a flapping member can still serve.
+    has_restarted_timeout: bool,
 }
 
 impl Takeover {
@@ -82,6 +84,7 @@ impl Takeover {
             salvage_count,
             has_lost_writes: false,
             fails_exports: false,
+            has_restarted_timeout: false,
             unreadable_sources,
             replaced_stores,
             has_partial_reconciliation: false,
@@ -261,7 +264,7 @@ impl Takeover {
         &mut self,
         now: Instant,
         context: &mut VolumeContext,
-        started_at: Instant,
+        mut started_at: Instant,
         has_every_answer: bool,
     ) {
         let (replicas, shard_count) =
@@ -281,6 +284,14 @@ impl Takeover {
         });
         let has_unrecorded_loss = writer.is_some() && !may_lack_writes && !is_proven;
         let has_refuted_loss = !self.unproven_members.is_empty() && *may_lack_writes && is_proven;
+        // After a shared fault, the members return moments apart.
+        if selection.is_ok()
+            && matches!(self.step, Step::Fencing { error: Some(SelectionError::Unreached(_)), .. })
+            && !std::mem::replace(&mut self.has_restarted_timeout, true)
+        {
+            started_at = now;
+            self.step = Step::Fencing { started_at, error: None };
+        }
         let is_incomplete = selection.is_err()
             || replicas.iter().any(|replica| replica.is_member && replica.stores.is_none());
         if is_incomplete && !context.check_deadline(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {

@@ -31,6 +31,24 @@ fn takeover_keeps_members_whose_disks_are_equally_slow() -> CheckResult {
 }
 
 #[test]
+fn takeover_keeps_members_that_return_together_after_a_long_partition() -> CheckResult {
+    let mut simulation = start_volume(3, 3)?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    REPLICAS.into_iter().for_each(|node| simulation.cluster.cut_one_way(CONTROLLER, node));
+    simulation.cluster.start_node(CONTROLLER);
+    simulation.run_for(60 * SECOND)?;
+    for node in REPLICAS {
+        simulation.cluster.remove_cuts(&[(CONTROLLER, node)]);
+        simulation.run_for(300 * MILLISECOND)?;
+    }
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.cluster.get_membership(VOLUME).eviction_count, 0);
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
+
+#[test]
 fn rebuild_finishes_on_a_disk_that_is_as_slow_as_the_members() -> CheckResult {
     for latency in LATENCIES {
         let mut simulation = start_volume(3, 3)?;
