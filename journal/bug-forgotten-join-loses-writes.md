@@ -23,5 +23,10 @@ restore, it found the bug in seconds, and now has no violation in 5,954,194 stat
 **Cost.** After a controller crash, a replica that was placed and never opened, or whose store is unreadable, makes `--skip-losses` skip its volume. An export can fail although
 such a replica had not joined. The simulator's checker permits that possible loss. Its first version missed a replica that the takeover then adopted, which failed 1 of 6,000 seeds.
 
-**Limits.** If the write was flushed, a new client reads the older block after the detach: its only copy was rolled back. If B returns as an image of its rebuild or of an earlier eviction
-and has also rebooted, or A died before it stored B's placement, no node has evidence, and the export continues. That is the case of [restored replicas](bug-restored-replicas-serve-old-data.md).
+## What remains
+
+If the write was flushed, a new client reads the older block after the detach, because its only copy was rolled back.
+
+If B returns as an image of its rebuild or of an earlier eviction and has also rebooted, or A died before it stored B's placement, the export continues. Every report then equals that of a
+run in which B never joined, as with [restored replicas](bug-restored-replicas-serve-old-data.md). Only failing the export in those ordinary runs too would cover it, which was not done.
+`export_fails_if_an_image_of_a_rebuild_returns_after_a_reboot` shows the first case, and is expected to fail.

@@ -16,5 +16,9 @@ would not do, because empty metadata has none.
 **Cost.** A field in the record, and one more write for each replica of a failed node. After a controller crash, `--skip-losses` skips the volumes of a failed node that is not
 removed yet, although no salvage may have run. With empty metadata, that loss must be accepted.
 
-**Limits.** A replica is not listed if an earlier release removed it, if its disk was lost or its tombstone has expired, or if its node failed between the removal and the deletion. The volume
+## What remains
+
+A replica is not listed if an earlier release removed it, if its disk was lost or its tombstone has expired, or if its node failed between the removal and the deletion. The volume
 enters recovery mode again when that replica returns, and both histories are kept.
+Listing every removed replica would cover the last case, at two more changes of the record for each move. That was not tried, for lack of time.
+`removed_replica_whose_node_fails_before_the_deletion_is_missing` shows it, and is expected to fail.

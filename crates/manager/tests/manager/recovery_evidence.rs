@@ -92,6 +92,29 @@ fn removed_replica_that_a_salvage_may_have_selected_is_missing_until_it_is_delet
     }
 }
 
+/// See `journal/bug-recovery-misses-salvaged-replica.md`.
+#[test]
+#[should_panic(expected = "the undeleted store is no missing member")]
+fn removed_replica_whose_node_fails_before_the_deletion_is_missing() {
+    let mut fleet = create_fleet(2);
+    let update = UpdateVolumeRequest { replica_count: Some(1), ..Default::default() };
+    let action = VolumeAction::Update(update);
+    fleet.submit_operation(Operation::Volume { volume: "db".into(), action }).unwrap();
+    for _ in 0..40 {
+        if fleet.list_replica_nodes("db").len() > 1 {
+            fleet.run_step();
+        }
+    }
+    let removed = if fleet.list_replica_nodes("db") == ["r0"] { "r1" } else { "r0" };
+    assert_eq!(fleet.count_stores(removed), 1);
+    fleet.stop_node(removed);
+    fleet.run_seconds(30);
+    fleet.stop_node("c0");
+    fleet.start_node("c0");
+    fleet.restore_backup(fleet.records.clone());
+    assert!(fleet.recover_metadata()[0].loss.is_some(), "the undeleted store is no missing member");
+}
+
 #[test]
 fn detach_is_refused_while_a_recovery_could_reverse_it() {
     let mut fleet = create_fleet(1);

@@ -12,6 +12,7 @@ use crate::support::*;
 enum TargetFault {
     EmptyImage,
     ImageDuringRebuild,
+    ImageDuringRebuildAndReboot,
     ImageBeforeJoin,
     ImageBeforeJoinAndReboot,
     PowerLoss,
@@ -66,7 +67,7 @@ fn check_export_fails(fault: TargetFault) -> CheckResult {
     let (mut simulation, [source, target], backup) = start_rebuild(|simulation, target| {
         image = Some(simulation.cluster.save_disk_image(target));
     })?;
-    if fault == TargetFault::ImageDuringRebuild {
+    if matches!(fault, TargetFault::ImageDuringRebuild | TargetFault::ImageDuringRebuildAndReboot) {
         image = Some(simulation.cluster.save_disk_image(target));
     }
     wait_for_join(&mut simulation)?;
@@ -85,7 +86,10 @@ fn check_export_fails(fault: TargetFault) -> CheckResult {
         TargetFault::PowerLoss => simulation.cluster.cut_power(target)?,
         _ => simulation.cluster.restore_disk(target, image.unwrap())?,
     }
-    if fault == TargetFault::ImageBeforeJoinAndReboot {
+    if matches!(
+        fault,
+        TargetFault::ImageDuringRebuildAndReboot | TargetFault::ImageBeforeJoinAndReboot
+    ) {
         simulation.cluster.cut_power(target)?;
     }
     simulation.cluster.set_errors_forbidden(false);
@@ -120,6 +124,13 @@ fn export_fails_if_a_replica_that_may_have_joined_returns_as_a_complete_image() 
 #[test]
 fn export_fails_if_such_an_image_returns_after_a_reboot() -> CheckResult {
     check_export_fails(TargetFault::ImageBeforeJoinAndReboot)
+}
+
+/// See `journal/bug-forgotten-join-loses-writes.md`.
+#[test]
+#[should_panic(expected = "which is stale or foreign")]
+fn export_fails_if_an_image_of_a_rebuild_returns_after_a_reboot() {
+    check_export_fails(TargetFault::ImageDuringRebuildAndReboot).unwrap();
 }
 
 #[test]
