@@ -42,10 +42,12 @@ after a takeover. With the fix, both runs read every block.
 That is about 0.12 s for each GiB, and by extrapolation a minute for a full shard of 500 GB. Requests wait that long in such a takeover, and writes
 in such a rebuild below `--min-replicas`, so they can time out. After a site's power loss, every volume compares at once.
 
-## Limits
+## What remains
 
-No known fault of this version makes a store misreport its position. If one does:
+No known fault of this version makes a store misreport its position, but 0.4.0 can have left one.
 
 - Nothing shows which of two contradicting stores is right. A rebuild takes the only member to be right. A takeover with two unproven members keeps both, and `volume verify` reports the difference.
-- A member that reaches its witness after a restart is trusted without a comparison, unless it was evicted meanwhile.
+- A member that reaches its witness after a restart is trusted without a comparison, unless it was evicted meanwhile. That includes the takeover after an
+  upgrade. Comparing then too was not tried: by the figures above, a kill of every node would fail the requests of a large volume.
+  `takeover_evicts_a_diverged_member_that_reaches_its_witness` is expected to fail.
 - A takeover compares after it has copied the ranges of the last writes, so a diverged source can pass on its contents in those.

@@ -18,5 +18,5 @@ processes, the takeover ended with three members after about 15 s and the rebuil
 
 **Cost.** A rebuild's target whose disk hangs under an idle volume holds its rebuild for 30 s instead of 5 s.
 
-**Limit.** An open still has 5 s for each attempt. In the simulator, with 1.5 s for each operation, a takeover started again and then evicted two members.
-No data is lost then. Meanwhile the reason calls the running nodes unreachable.
+**Limit.** An open still has 5 s for each attempt. In the simulator, with 2 s for each operation, a takeover started again and then evicted two members.
+No data is lost then. Meanwhile the reason calls the running nodes unreachable. `takeover_keeps_members_whose_opens_time_out_repeatedly` is expected to fail.

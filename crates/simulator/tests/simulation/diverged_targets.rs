@@ -94,3 +94,19 @@ fn diverged_target_stays_distrusted_after_a_controller_restart() -> CheckResult 
     assert_eq!(simulation.cluster.count_events(VolumeEventKind::RebuildFailed), 1);
     simulation.cluster.check_identical_replicas(VOLUME)
 }
+
+/// See `journal/bug-diverged-target-joins.md`.
+#[test]
+#[should_panic(expected = "the diverged store is still a member")]
+fn takeover_evicts_a_diverged_member_that_reaches_its_witness() {
+    let run_scenario = || -> CheckResult<_> {
+        let image = write_block_and_crash(3, 199)?.cluster.save_disk_image(REPLICAS[1]);
+        let mut simulation = write_block_and_crash(3, 200)?;
+        simulation.cluster.restore_disk(REPLICAS[1], image)?;
+        simulation.start_nodes(&[REPLICAS[1], CONTROLLER]);
+        simulation.run_for(10 * SECOND)?;
+        Ok(simulation)
+    };
+    let comparison = run_scenario().unwrap().cluster.check_identical_replicas(VOLUME);
+    comparison.expect("the diverged store is still a member");
+}

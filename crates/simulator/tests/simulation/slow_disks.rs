@@ -15,19 +15,29 @@ fn delay_every_disk(simulation: &mut Simulation, constant_latency: Duration) {
     }
 }
 
+fn check_takeover(latency: Duration) -> CheckResult {
+    let mut simulation = start_volume(3, 3)?;
+    let expected = write_durable_block(&mut simulation)?;
+    delay_every_disk(&mut simulation, latency);
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.start_node(CONTROLLER);
+    simulation.run_for(90 * SECOND)?;
+    let eviction_count = simulation.cluster.get_membership(VOLUME).eviction_count;
+    assert_eq!(eviction_count, 0, "the takeover has evicted a member");
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
+
 #[test]
 fn takeover_keeps_members_whose_disks_are_equally_slow() -> CheckResult {
-    for latency in LATENCIES {
-        let mut simulation = start_volume(3, 3)?;
-        let expected = write_durable_block(&mut simulation)?;
-        delay_every_disk(&mut simulation, latency);
-        simulation.cluster.kill_node(CONTROLLER)?;
-        simulation.cluster.start_node(CONTROLLER);
-        simulation.run_for(90 * SECOND)?;
-        assert_eq!(simulation.cluster.get_membership(VOLUME).eviction_count, 0);
-        assert!(simulation.read_block(0)? == expected);
-    }
-    Ok(())
+    LATENCIES.into_iter().try_for_each(check_takeover)
+}
+
+/// See `journal/bug-slow-disks-in-takeover.md`.
+#[test]
+#[should_panic(expected = "the takeover has evicted a member")]
+fn takeover_keeps_members_whose_opens_time_out_repeatedly() {
+    check_takeover(2 * SECOND).unwrap();
 }
 
 #[test]
