@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Catalog, Content, Continuity, Generation, Mutation, RepairToken,
-    Sequence, StoreReply, StoreRequest, VersionKey,
+    BlockIndex, BlockRange, Catalog, Content, Generation, Mutation, RepairToken, Sequence,
+    StoreReply, StoreRequest, VersionKey,
 };
 
 use super::comparison::{
@@ -84,7 +84,7 @@ pub(super) struct ChunkResults {
     pub has_protected_data: bool,
     /// The members agree on a version, and the intact index of the target has another.
     pub has_diverged_target: bool,
-    /// The only member without proven continuity whose index contradicts the others, which agree.
+    /// The only reopened member whose index contradicts the others, which agree.
     pub diverged_member: Option<LinkId>,
     /// In these, a read error has kept one replica from repairing the others.
     pub unread_ranges: Vec<BlockRange>,
@@ -567,7 +567,7 @@ fn find_diverged_member(context: &Context, links: &[LinkId], scans: &[Scan]) -> 
     }
     let mut diverged = links.iter().enumerate().filter(|(index, link)| {
         let peer = context.replicas.find_by_link(**link);
-        peer.is_some_and(|peer| context.replicas.peers[peer].continuity <= Continuity::Unproven)
+        peer.is_some_and(|peer| context.replicas.peers[peer].may_be_outvoted(scans.len() - 1))
             && has_diverged(scans, *index, context.catalog)
     });
     // If two unproven members contradict only each other, neither is known to be right.

@@ -91,6 +91,7 @@ impl ShardController {
         // taking over both need a commit, which reveals that owner.
         if continuity <= Continuity::Unproven
             || !is_current
+            || peer.has_diverged
             || !resumable.contains(&position.sequence)
         {
             tracing::debug!("member returned unproven or without acknowledged writes");

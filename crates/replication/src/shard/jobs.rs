@@ -44,7 +44,7 @@ pub(super) enum Purpose {
     Rebuild(LinkId),
     /// Reads the data that a rebuild has left in place on this target.
     CheckTarget(LinkId),
-    /// Ends a reconciliation that includes a member without proven continuity.
+    /// Finds a reopened member whose index contradicts the others.
     CompareMembers,
     Check(Check),
     Inspect(LinkId),
@@ -146,6 +146,11 @@ impl JobTable {
     pub fn start_inspection(&mut self, now: Instant, link: LinkId) {
         let traversal = Traversal::new(now, Mode::Inspect(link), 0..BLOCK_LIMIT, Duration::ZERO);
         self.start_traversal(Purpose::Inspect(link), traversal);
+    }
+
+    pub fn start_member_comparison(&mut self, now: Instant) {
+        let traversal = Traversal::new(now, Mode::CompareIndexes, 0..BLOCK_LIMIT, Duration::ZERO);
+        self.start_traversal(Purpose::CompareMembers, traversal);
     }
 
     pub fn request_urgent_scrub(&mut self) {
@@ -353,17 +358,29 @@ impl ShardController {
         self.jobs.wake_time = self.jobs.wake_time.into_iter().chain(wake_time).min();
 
         match purpose {
-            Purpose::CheckTarget(target) => return self.advance_target_check(target, traversal),
+            Purpose::CheckTarget(target) => {
+                return self.advance_target_check(now, target, traversal);
+            }
             Purpose::CompareMembers => {
                 if let Some(link) = traversal.results.diverged_member {
-                    tracing::debug!("takeover finds a member that diverges from the others");
+                    tracing::debug!("comparison finds a member that diverges from the others");
                     self.record_divergence(link);
                     return true;
                 }
-                if is_finished {
+                if self.comparison_deadline.take_if(|time| is_finished || *time <= now).is_some() {
                     self.jobs.start_broadcast(Broadcast::SyncReconciled);
                 }
-                return is_finished;
+                if is_finished && self.jobs.count_traversals(Purpose::CompareMembers) == 0 {
+                    self.replicas.trust_members();
+                }
+                match self.comparison_deadline {
+                    Some(time) => {
+                        self.jobs.wake_time = self.jobs.wake_time.into_iter().chain([time]).min()
+                    }
+                    // After a site's power loss, every volume compares at once.
+                    None => traversal.chunk_interval = URGENT_SCRUB_INTERVAL,
+                }
+                return is_finished || self.replicas.iter_members().count() < 2;
             }
             Purpose::Inspect(link) => {
                 let cursor = traversal.get_cursor();

@@ -19,6 +19,7 @@ use super::traversal::Traversal;
 use super::{Phase, ShardController};
 use crate::exchange::{LinkId, Report};
 use crate::lineage::{build_diverged_lineage, find_exact_prefix, get_rank, plan_rebuild};
+use crate::timing::BLOCKING_COMPARISON_TIMEOUT;
 
 /// The sample has as many versions as this many index scans: 16 MiB by default.
 const SAMPLE_SCAN_COUNT: u64 = 2;
@@ -34,6 +35,8 @@ pub(super) struct TargetCheck {
     compares_index: bool,
     /// The shard's position when the check last started. A store below it is not the one that was checked.
     started_at: Position,
+    /// From then on, writes that wait for the target do not wait for the comparison of its index.
+    comparison_deadline: Option<Instant>,
     /// The next copy must not trust the target's position.
     has_diverged: bool,
 }
@@ -94,6 +97,7 @@ impl ShardController {
         }
         let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
         check.started_at = position;
+        check.comparison_deadline = Some(now + BLOCKING_COMPARISON_TIMEOUT);
         if has_lost_data {
             check.remaining_version_count = None;
         }
@@ -117,15 +121,15 @@ impl ShardController {
     /// Returns whether the check has ended.
     pub(super) fn advance_target_check(
         &mut self,
+        now: Instant,
         target: LinkId,
         traversal: &mut Traversal,
     ) -> bool {
         let Some(index) = self.replicas.find_by_link(target) else { return true };
-        let peer = &self.replicas.peers[index];
+        let peer = &mut self.replicas.peers[index];
         let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
         if traversal.results.has_diverged_target {
             tracing::debug!("rebuild target diverges from the members");
-            *check = TargetCheck { has_diverged: true, ..TargetCheck::default() };
             self.record_divergence(target);
             return true;
         }
@@ -135,11 +139,18 @@ impl ShardController {
         let is_intact = summary.mismatch_count == 0 && peer.damage_count == 0;
         check.remaining_version_count = (check.remaining_version_count.filter(|_| is_intact))
             .map(|count| count.saturating_sub(version_count));
+        let is_overdue = !self.replicas.outbox.has_enough_members()
+            && check.comparison_deadline.is_some_and(|deadline| deadline <= now);
         if check.cursor < BLOCK_LIMIT
-            && (check.compares_index || check.remaining_version_count != Some(0))
+            && ((check.compares_index && !is_overdue) || check.remaining_version_count != Some(0))
         {
             return false;
         }
+        peer.has_deferred_comparison = check.compares_index && check.cursor < BLOCK_LIMIT;
+        peer.continuity = match peer.has_deferred_comparison {
+            true => Continuity::Unproven,
+            false => Continuity::Uninterrupted,
+        };
         let has_checked_damage = peer.damage_count == check.damage_count;
         self.target_checks.remove(&peer.disk);
         if summary.mismatch_count > 0 {
@@ -153,8 +164,14 @@ impl ShardController {
         true
     }
 
-    /// Fails the attempt once the store is marked, so that no later takeover or salvage trusts its position.
+    /// Fails the replica once the store is marked, so that no later takeover or salvage trusts its position.
     pub(super) fn record_divergence(&mut self, link: LinkId) {
+        let Some(index) = self.replicas.find_by_link(link) else { return };
+        let peer = &mut self.replicas.peers[index];
+        peer.has_diverged = true;
+        // The link can close before the store has the mark.
+        self.target_checks
+            .insert(peer.disk, TargetCheck { has_diverged: true, ..TargetCheck::default() });
         let request = StoreRequest::SetLineage(build_diverged_lineage());
         self.replicas.outbox.send_store_request(link, request);
         self.jobs.start_broadcast(Broadcast::SyncDiverged(link));

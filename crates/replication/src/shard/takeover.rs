@@ -1,28 +1,26 @@
 //! A shard's part of a takeover: end the old epoch, make the members identical, and start serving.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pipevol_protocol::{
-    BLOCK_LIMIT, BlockIndex, CatalogChange, Continuity, Epoch, Mutation, Request, Sequence,
-    ShardKey,
+    BLOCK_LIMIT, BlockIndex, CatalogChange, Epoch, Mutation, Request, Sequence, ShardKey,
 };
 
 use super::broadcast::Broadcast;
-use super::chunk::Mode;
-use super::jobs::{JobTable, Purpose};
+use super::jobs::JobTable;
 use super::log::MutationLog;
 use super::peer::Role;
-use super::traversal::Traversal;
 use super::{Phase, ShardController};
 use crate::exchange::{ReconcilePlan, Report};
 use crate::lineage::{derive_lineage, get_rank, iter_incomplete_snapshots};
+use crate::timing::BLOCKING_COMPARISON_TIMEOUT;
 
 impl ShardController {
     pub(super) fn suspend(&mut self) {
         self.phase = Phase::Suspended;
 
         self.remove_peers(|_| true);
-        self.jobs = JobTable::default();
+        (self.jobs, self.comparison_deadline) = (JobTable::default(), None);
         self.requeue_merges(0..BLOCK_LIMIT);
         self.reads.requeue_all();
         (self.unreleased_cut, self.unsynced_cut) = (None, None);
@@ -85,11 +83,10 @@ impl ShardController {
             }
         }
         self.phase = Phase::Reconciling;
-        // An unproven store may be a copy whose position does not describe its contents. The stores of a
+        // A reopened store may be a copy whose position does not describe its contents. The stores of a
         // new volume or clone are unproven too, but have no watermark from an epoch.
         self.needs_member_comparison = watermark.epoch > Epoch(0)
-            && states.len() > 1
-            && self.replicas.peers.iter().any(|peer| peer.continuity <= Continuity::Unproven);
+            && self.replicas.peers.iter().any(|peer| peer.may_be_outvoted(states.len() - 1));
 
         for (index, state) in states.iter().enumerate() {
             if std::ptr::eq(state, source) || (state == source && state.lineage.rebuild.is_none()) {
@@ -107,10 +104,10 @@ impl ShardController {
             return;
         }
         if self.needs_member_comparison {
-            let traversal =
-                Traversal::new(now, Mode::CompareIndexes, 0..BLOCK_LIMIT, Duration::ZERO);
-            self.jobs.start_traversal(Purpose::CompareMembers, traversal);
+            self.comparison_deadline = Some(now + BLOCKING_COMPARISON_TIMEOUT);
+            self.jobs.start_member_comparison(now);
         } else {
+            self.replicas.trust_members();
             self.jobs.start_broadcast(Broadcast::SyncReconciled);
         }
     }

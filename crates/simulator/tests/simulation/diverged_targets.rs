@@ -1,5 +1,7 @@
 //! A replica whose contents contradict its position does not join as it is.
 
+use pipevol_api::UpdateVolumeRequest;
+use pipevol_manager::rules::VolumeAction;
 use pipevol_protocol::VolumeEventKind;
 
 use crate::erasure::start_volume;
@@ -95,18 +97,76 @@ fn diverged_target_stays_distrusted_after_a_controller_restart() -> CheckResult 
     simulation.cluster.check_identical_replicas(VOLUME)
 }
 
+/// Restores replica 1 with block 199 instead of block 200, and restarts every node without a reboot.
+fn restart_with_diverged_member(replica_count: u8) -> CheckResult<Simulation> {
+    let image = write_block_and_crash(replica_count, 199)?.cluster.save_disk_image(REPLICAS[1]);
+    let mut simulation = write_block_and_crash(replica_count, 200)?;
+    simulation.cluster.restore_disk(REPLICAS[1], image)?;
+    for &node in &REPLICAS[..replica_count.into()] {
+        simulation.cluster.kill_node(node)?;
+        simulation.cluster.start_node(node);
+    }
+    simulation.cluster.start_node(CONTROLLER);
+    Ok(simulation)
+}
+
+/// A comparison of the first stripe, which takes 32 scans, then lasts over 6 s.
+fn delay_scans(simulation: &mut Simulation) {
+    for node in simulation.cluster.list_replica_nodes() {
+        let faults = NetworkFaults { store_request_delay: 200 * MILLISECOND, ..Default::default() };
+        simulation.cluster.set_network_faults(node, faults);
+    }
+}
+
+#[test]
+fn takeover_evicts_a_diverged_member_that_reaches_its_witness() -> CheckResult {
+    let mut simulation = restart_with_diverged_member(3)?;
+    simulation.run_for(10 * SECOND)?;
+    simulation.wait_for_members(&REPLICAS)?;
+    simulation.cluster.check_identical_replicas(VOLUME)
+}
+
+#[test]
+fn takeover_serves_before_a_long_comparison_finds_a_diverged_member() -> CheckResult {
+    let mut simulation = restart_with_diverged_member(3)?;
+    delay_scans(&mut simulation);
+    simulation.run_for(3 * SECOND)?;
+    assert_eq!(simulation.cluster.count_events(VolumeEventKind::TakeoverCompleted), 2);
+    assert_eq!(simulation.get_eviction_count(), 0);
+    simulation.run_for(60 * SECOND)?;
+    simulation.wait_for_members(&REPLICAS)?;
+    assert_eq!(simulation.get_eviction_count(), 1);
+    simulation.cluster.check_identical_replicas(VOLUME)
+}
+
+#[test]
+fn writes_below_the_minimum_do_not_wait_for_a_long_comparison() -> CheckResult {
+    let start_degraded_volume = |block| -> CheckResult<_> {
+        let mut simulation = write_block_and_evict(block)?;
+        let update = UpdateVolumeRequest { min_replica_count: Some(2), ..Default::default() };
+        simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)));
+        simulation.run_for(SECOND)?;
+        Ok(simulation)
+    };
+    let image = start_degraded_volume(199)?.cluster.save_disk_image(REPLICAS[1]);
+    let mut simulation = start_degraded_volume(200)?;
+    simulation.cluster.restore_disk(REPLICAS[1], image)?;
+    delay_scans(&mut simulation);
+    simulation.cluster.start_node(REPLICAS[1]);
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    assert_eq!(simulation.cluster.count_events(VolumeEventKind::RebuildFailed), 0);
+    simulation.run_for(60 * SECOND)?;
+    simulation.wait_for_members(&REPLICAS[..2])?;
+    assert_eq!(simulation.get_eviction_count(), 2);
+    simulation.cluster.check_identical_replicas(VOLUME)
+}
+
 /// See `journal/bug-diverged-target-joins.md`.
 #[test]
 #[should_panic(expected = "the diverged store is still a member")]
-fn takeover_evicts_a_diverged_member_that_reaches_its_witness() {
-    let run_scenario = || -> CheckResult<_> {
-        let image = write_block_and_crash(3, 199)?.cluster.save_disk_image(REPLICAS[1]);
-        let mut simulation = write_block_and_crash(3, 200)?;
-        simulation.cluster.restore_disk(REPLICAS[1], image)?;
-        simulation.start_nodes(&[REPLICAS[1], CONTROLLER]);
-        simulation.run_for(10 * SECOND)?;
-        Ok(simulation)
-    };
-    let comparison = run_scenario().unwrap().cluster.check_identical_replicas(VOLUME);
+fn takeover_evicts_the_diverged_one_of_two_restarted_members() {
+    let mut simulation = restart_with_diverged_member(2).unwrap();
+    simulation.run_for(10 * SECOND).unwrap();
+    let comparison = simulation.cluster.check_identical_replicas(VOLUME);
     comparison.expect("the diverged store is still a member");
 }
