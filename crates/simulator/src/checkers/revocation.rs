@@ -22,6 +22,10 @@ pub(super) struct RevocationChecker {
     proven_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
     /// The stores for which at least one open did.
     once_proven_stores: BTreeSet<(DiskId, ShardKey, Epoch)>,
+    /// Whether each open of a store in an epoch proved its continuity, at any position.
+    continuous_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
+    /// Whether each open of a store in an epoch showed an unfinished rebuild.
+    incomplete_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
     /// The epochs in which a store of the volume has opened as rolled back.
     rollback_epochs: BTreeSet<(VolumeId, Epoch)>,
     salvages: BTreeMap<VolumeId, AssignedSalvages>,
@@ -97,10 +101,14 @@ impl RevocationChecker {
         let membership = observations.get_membership(link.key.volume);
         let watermark =
             membership.and_then(|latest| latest.watermarks.get(link.key.shard.0 as usize));
-        let is_proven = opened.continuity >= Continuity::ProcessCrash
-            && Some(&get_complete_position(&opened.state)) >= watermark;
-        *self.proven_stores.entry((link.disk, link.key, link.epoch)).or_insert(true) &= is_proven;
-        self.once_proven_stores.extend(is_proven.then_some((link.disk, link.key, link.epoch)));
+        let store = (link.disk, link.key, link.epoch);
+        let is_continuous = opened.continuity >= Continuity::ProcessCrash;
+        let is_proven = is_continuous && Some(&get_complete_position(&opened.state)) >= watermark;
+        *self.proven_stores.entry(store).or_insert(true) &= is_proven;
+        self.once_proven_stores.extend(is_proven.then_some(store));
+        *self.continuous_stores.entry(store).or_insert(true) &= is_continuous;
+        *self.incomplete_stores.entry(store).or_insert(true) &=
+            opened.state.lineage.rebuild.is_some();
         if opened.continuity == Continuity::RolledBack {
             self.rollback_epochs.insert((link.key.volume, link.epoch));
         }
@@ -108,7 +116,11 @@ impl RevocationChecker {
 
     /// The stores of a wiped disk can no longer give the proof that they have sent. An unproven open still counts.
     pub fn record_wiped_disk(&mut self, disk: DiskId) {
-        self.proven_stores.retain(|(other, ..), is_proven| *other != disk || !*is_proven);
+        for stores in
+            [&mut self.proven_stores, &mut self.continuous_stores, &mut self.incomplete_stores]
+        {
+            stores.retain(|(other, ..), has_proof| *other != disk || !*has_proof);
+        }
     }
 
     /// Returns whether `membership` may revoke an export for writes that an earlier owner kept.
@@ -124,9 +136,17 @@ impl RevocationChecker {
         let commits = observations.list_commits(volume).iter().rev();
         let mut own_commits = commits.take_while(|(_, commit)| commit.owner == membership.owner);
         let is_new_owner = !own_commits.any(|(_, commit)| commit.epoch == served_epoch);
-        let is_proven = |disk: &DiskId| {
-            let mut keys = observations.iter_shards(volume);
-            keys.all(|key| self.proven_stores.get(&(*disk, key, membership.epoch)) == Some(&true))
+        let list_proofs = |stores: &BTreeMap<_, bool>, disk: DiskId| {
+            let keys = observations.iter_shards(volume);
+            Vec::from_iter(
+                keys.map(|key| stores.get(&(disk, key, membership.epoch)) == Some(&true)),
+            )
+        };
+        let is_proven = |disk: &DiskId| !list_proofs(&self.proven_stores, *disk).contains(&false);
+        // A replica joins only once each of its stores is complete.
+        let may_have_lost_writes_as_member = |disk: &DiskId| {
+            list_proofs(&self.continuous_stores, *disk).contains(&false)
+                && !list_proofs(&self.incomplete_stores, *disk).contains(&true)
         };
         // After a recovery that awaits replicas, one outside the healthy set may have replaced it.
         let mut earlier_commits = observations.list_commits(volume).iter().rev().skip(1);
@@ -136,7 +156,7 @@ impl RevocationChecker {
             let mut others = awaited_replicas.iter().filter(|disk| !healthy_set.contains(disk));
             !awaited_replicas.is_empty()
                 && (self.rollback_epochs.contains(&(volume, membership.epoch))
-                    || others.any(|disk| !is_proven(disk)))
+                    || others.any(may_have_lost_writes_as_member))
         });
         let has_unjustified_flag = match (previous.may_lack_writes, membership.may_lack_writes) {
             _ if may_have_unproven_successor => false,

@@ -455,6 +455,42 @@ fn awaited_replicas_excuse_a_possible_loss_only_if_some_member_is_unproven() -> 
 }
 
 #[test]
+fn awaited_non_member_excuses_a_possible_loss_only_if_it_is_complete_and_unproven() -> CheckResult {
+    let violation = Some(CheckerKind::Revocation);
+    for (other_continuity, is_complete, expected) in [
+        (Continuity::Unproven, true, None),
+        (Continuity::RolledBack, false, None),
+        (Continuity::Unproven, false, violation),
+        (Continuity::ProcessCrash, true, violation),
+    ] {
+        let mut simulation = start_volume()?;
+        let mut membership = simulation.cluster.get_membership(VOLUME);
+        membership.begin_epoch(membership.epoch.successor(0), OwnerId(7));
+        membership.awaited_replicas = membership.healthy_set.clone();
+        let other = membership.healthy_set.pop().unwrap();
+        let checkers = simulation.cluster.get_checkers();
+        checkers.observe_membership(VOLUME, membership.clone())?;
+        for &disk in &membership.awaited_replicas {
+            let (mut state, mut continuity) = (ShardState::default(), Continuity::ProcessCrash);
+            if disk == other {
+                continuity = other_continuity;
+                state.lineage.rebuild = (!is_complete).then(Default::default);
+            } else {
+                state.position = checkers.observations.get_progress(disk, KEY).held;
+            }
+            let (space, damage_count, known_stamps) = Default::default();
+            let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
+            let link = LinkKey { disk, key: KEY, epoch: membership.epoch, connection: 0 };
+            checkers.observe_sent_response(link, &Response::Opened(opened.into()));
+        }
+        membership.may_lack_writes = true;
+        let failed_checker = get_failed_checker(checkers.observe_membership(VOLUME, membership));
+        assert_eq!(failed_checker, expected, "{other_continuity:?}, is_complete: {is_complete}");
+    }
+    Ok(())
+}
+
+#[test]
 fn replaced_disk_excuses_a_possible_loss_only_if_an_earlier_open_was_unproven() -> CheckResult {
     for (first_continuity, expected) in
         [(Continuity::Unproven, None), (Continuity::ProcessCrash, Some(CheckerKind::Revocation))]
