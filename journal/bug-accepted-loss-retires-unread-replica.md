@@ -1,7 +1,7 @@
 # After an accepted loss, a rebuilt replica was retired with a block's only intact copy
 
-**Found by** the simulator, with seed 276654460593 on commit 81d9382. Seed 995730586886 on 2ec9230 has the same sequence of acceptance, join and
-retirement. It passes on that commit with the fix applied; later commits give it another schedule.
+**Found by** the simulator, with seed 276654460593 on commit 81d9382. Seeds 995730586886 and 394424775092 on 2ec9230 have the same sequence of acceptance, join and
+retirement. Both pass on that commit with the fix applied. The second then reaches the same join in the same microsecond, and the added check restores its block. Later commits give them other schedules.
 
 **Symptom.** The members lacked nine blocks, and a replaced replica was kept. It had older versions of some, so its rebuild waited. It also
 had the current version of one, in the other shard. After `volume accept-loss` it was rebuilt, joined, and was retired 1 ms later
@@ -21,4 +21,5 @@ The seed now passes. In one run each on real processes, with 100 MiB in two shar
 **Cost.** One more read of the volume before such a retirement. If that restores blocks, the count changes, and a further kept replica needs
 a new `accept-loss`.
 
-**Limit.** The acceptance still erases a replica that is absent, or that fails before that check has ended.
+**Limit.** The acceptance still erases a replica that is absent, or that fails before that check has ended. That is the command's purpose: it ends the
+wait for such a replica, and its prompt says that the replicas that may have the only copy are erased. The [runbook](../docs/runbook.md#kept-replica) says to start their nodes first.

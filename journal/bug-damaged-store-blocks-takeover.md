@@ -18,3 +18,4 @@ real processes, the volume was unavailable before the fix, and served the latest
 **Cost.** The volume serves with one copy less, and the bad blocks read `EIO`, where all requests waited before.
 
 **Limit.** If every member has a store that does not open, and a source has bad blocks, the volume still waits for a salvage.
+That is the [documented rule](../docs/guarantees.md#3-identical-replicas): to serve, the takeover would have to erase a store that may have a block's only intact copy.

@@ -19,4 +19,12 @@ processes, the block read `EIO` before the first rule and was restored with it.
 **Cost.** A kept replica can now have an emptied store. If its rebuild then stops to protect older versions, a salvage from it may lack that shard,
 as it did while the store did not open. After an acceptance, a replaced replica is rebuilt once before its deletion.
 
-**Limit.** If the members also lack a block of the damaged store's own shard, the other shards restore nothing until `accept-loss`.
+## What remains
+
+If the members also lack a block of the damaged store's own shard, that store is kept, so the replica's other shards restore nothing. Their blocks read `EIO`,
+although a returning replica should restore them. Nothing is erased. They are restored once the store opens, once the lost blocks of its shard are
+written again, or by `accept-loss`, which erases that store.
+
+A fix needs a rebuild of only some shards that ends without a join, and a rule for when to repeat it. It was not attempted: it would add a state to every rebuild,
+for a case that takes two blocks without an intact copy on any member, and two bad copies of one store's metadata.
+`block_is_restored_while_the_members_also_lack_a_block_of_the_store_that_does_not_open` is expected to fail.

@@ -11,6 +11,8 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 040c0af | 50,000 from 468674331470 | 3 | A timeout that the corrections below accept, a [copy that is not used](bug-partly-damaged-replica-restores-nothing.md), and a [false report of damage](bug-checker-unfinished-frame.md) |
 | 0c606d2 | 100,000 from 422955509946 | 0 | |
 | 81d9382 | 200,000 from 276654418943 | 3 | A [copy retired after an accepted loss](bug-accepted-loss-retires-unread-replica.md) and a [blocked takeover](bug-damaged-store-blocks-takeover.md), both fixed, and [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains) (276654518443) |
+| 2ec9230, with the product code of 81d9382 | 100,000 from 995730540020 | 2 | A [copy retired after an accepted loss](bug-accepted-loss-retires-unread-replica.md) (995730586886) and a [false report](bug-checker-forgets-unproven-open.md) (995730599446), both fixed |
+| The same | 100,000 from 394424689015 | 2 | That retired copy again (394424775092), and the two members with damaged last writes (394424735441) |
 
 Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes.
 

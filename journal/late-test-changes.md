@@ -56,3 +56,20 @@ No bounds of the suite had both two shards and a fault, so none needed the last 
 ## A test that depended on its host
 
 `root_must_be_private_and_volatile` took its build directory for a disk, and failed where that is on tmpfs. It now expects the same refusal for `/proc/self/fd`, which is private and never on tmpfs.
+
+## The last changes
+
+A model that wrote none of them read these.
+
+| Change | Verdict |
+|---|---|
+| cce44c8 turns an expected failure into a test of its fix | It compares bytes and adds a spare node, but replaced truncated manifests with flipped bits. The first scenario passes too, and is a test again. |
+| e39413c stalls every replica for 20 ms in the test of a pending clone, instead of the target for 2 ms | As strict. The old timing no longer reached the adoption. With the original bug put back, the test fails with an unavailable clone. |
+| 339632b counts the blocks of unfinished journal frames as unwritten | Looser, but right. It excuses only data that no write has ever brought to that image, so it does not matter which store wrote the frame. |
+| 64a5031 requires evidence for a silent link and for a queue | Stricter, except that a damaged member's silent link now counts too. That link delays requests like any other. |
+| 1140ab6 tightens the model's invariant for each shard | Stricter. With the old rule its test fails, in the case that must not be excused. |
+| a7bea6a breaks both proofs in a mutation | Stricter, as the old mutation remains with its test. |
+| d064070 expects the refusal of a witness directory for `/proc/self/fd` | As strict. The product accepts only tmpfs and ramfs, so procfs takes the same branch as a disk. |
+| 6c9526f keeps an unproven open after its disk is replaced | Looser, but right. The controller has seen that open, so its revocation is justified. |
+| a5f86d9 and beee790 permit a possible loss if an awaited replica outside the healthy set is unproven | **Too wide, and tightened.** It also excused a revocation for an unfinished rebuild target, which cannot have joined, and for a stale replica that proves its continuity. `awaited_non_member_excuses_a_possible_loss_only_if_it_is_complete_and_unproven` fails with the old rule. |
+| Expected failures in `diverged_targets.rs`, `kept_replicas.rs`, `lost_marks.rs` and `overload.rs` became tests of their fixes | Each keeps its scenario and its assertion. |

@@ -73,22 +73,69 @@ fn block_is_restored_from_an_evicted_replica_whose_other_store_does_not_open() -
 }
 
 #[test]
+fn block_is_restored_from_an_evicted_replica_whose_other_store_has_truncated_manifests()
+-> CheckResult {
+    let config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
+    let volume = VolumeConfig { replica_count: 2, shard_count: 2, ..Default::default() };
+    let mut simulation = start_empty_volume(config, volume)?;
+    simulation.cluster.set_errors_forbidden(false);
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.run_for(60 * SECOND)?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.wait_for_members(&REPLICAS[..1])?;
+    damage_block(&mut simulation, REPLICAS[0], &expected);
+    let files = simulation.cluster.get_disk(REPLICAS[1]).files.list_files(SECOND_SHARD);
+    for info in files.into_iter().filter(|info| info.file.kind == FileKind::Manifest) {
+        let damage = Damage::Truncate { size_bytes: 20 };
+        simulation.cluster.damage_file(REPLICAS[1], SECOND_SHARD, info.file, damage);
+    }
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(120 * SECOND)?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
+
+/// The members lack block 200 and [`SECOND_SHARD_BLOCK`]. Starts an evicted replica that has both, and whose
+/// store of the second shard does not open. Also returns its node, and the data of those blocks.
+fn start_replica_with_unopenable_lost_shard() -> CheckResult<(Simulation, NodeId, [Vec<u8>; 2])> {
+    let (mut simulation, members) = start_two_shards(3)?;
+    let expected = [simulation.read_block(200)?, simulation.read_block(SECOND_SHARD_BLOCK)?];
+    simulation.cluster.kill_node(members[1])?;
+    damage_block(&mut simulation, members[0], &expected[0]);
+    damage_shard_block(&mut simulation, members[0], SECOND_SHARD, &expected[1]);
+    flip_superblock_bits(&mut simulation, members[1], SECOND_SHARD);
+    simulation.run_for(300 * SECOND)?;
+    simulation.cluster.start_node(members[1]);
+    simulation.run_for(120 * SECOND)?;
+    Ok((simulation, members[1], expected))
+}
+
+#[test]
+#[should_panic(expected = "returned Err(DataLost)")]
+fn block_is_restored_while_the_members_also_lack_a_block_of_the_store_that_does_not_open() {
+    let (mut simulation, _, expected) = start_replica_with_unopenable_lost_shard().unwrap();
+    assert!(simulation.read_block(200).unwrap() == expected[0]);
+}
+
+#[test]
+fn block_is_restored_once_the_lost_block_of_the_store_that_does_not_open_is_rewritten()
+-> CheckResult {
+    let (mut simulation, _, expected) = start_replica_with_unopenable_lost_shard()?;
+    simulation.execute_request(build_write(SECOND_SHARD_BLOCK))?.unwrap();
+    simulation.run_for(120 * SECOND)?;
+    assert!(simulation.read_block(200)? == expected[0]);
+    Ok(())
+}
+
+#[test]
 fn store_that_does_not_open_is_erased_for_a_lost_block_of_its_shard_only_after_an_acceptance()
 -> CheckResult {
     for accepts_loss in [false, true] {
-        let (mut simulation, members) = start_two_shards(3)?;
-        let expected = [simulation.read_block(200)?, simulation.read_block(SECOND_SHARD_BLOCK)?];
-        simulation.cluster.kill_node(members[1])?;
-        damage_block(&mut simulation, members[0], &expected[0]);
-        damage_shard_block(&mut simulation, members[0], SECOND_SHARD, &expected[1]);
-        flip_superblock_bits(&mut simulation, members[1], SECOND_SHARD);
-        simulation.run_for(300 * SECOND)?;
-        simulation.cluster.start_node(members[1]);
-        simulation.run_for(120 * SECOND)?;
+        let (mut simulation, node, expected) = start_replica_with_unopenable_lost_shard()?;
         if accepts_loss {
             simulation.execute_command(build_acceptance(2))?;
         } else {
-            flip_superblock_bits(&mut simulation, members[1], SECOND_SHARD);
+            flip_superblock_bits(&mut simulation, node, SECOND_SHARD);
         }
         simulation.run_for(120 * SECOND)?;
         assert_eq!(simulation.cluster.get_volume_status(VOLUME).unwrap().replicas.len(), 2);
