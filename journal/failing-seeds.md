@@ -13,6 +13,8 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 81d9382 | 200,000 from 276654418943 | 3 | A [copy retired after an accepted loss](bug-accepted-loss-retires-unread-replica.md) and a [blocked takeover](bug-damaged-store-blocks-takeover.md), both fixed, and [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains) (276654518443) |
 | 2ec9230, with the product code of 81d9382 | 100,000 from 995730540020 | 2 | A [copy retired after an accepted loss](bug-accepted-loss-retires-unread-replica.md) (995730586886) and a [false report](bug-checker-forgets-unproven-open.md) (995730599446), both fixed |
 | The same | 100,000 from 394424689015 | 2 | That retired copy again (394424775092), and the two members with damaged last writes (394424735441) |
+| a6267a4 | 100,000 from 209676285947 | 2 | The [unreadable write after a recovery](bug-damaged-write-after-recovery.md) (209676316134), and a [wrong order of events in the simulator](bug-simulator-early-close.md) (209676326773), which is fixed |
+| A working copy just before a155a3f | 24,000 from 50983423857 and 408076746620 | 1 | That unreadable write again (408076764588) |
 
 Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes.
 

@@ -71,5 +71,5 @@ A model that wrote none of them read these.
 | a7bea6a breaks both proofs in a mutation | Stricter, as the old mutation remains with its test. |
 | d064070 expects the refusal of a witness directory for `/proc/self/fd` | As strict. The product accepts only tmpfs and ramfs, so procfs takes the same branch as a disk. |
 | 6c9526f keeps an unproven open after its disk is replaced | Looser, but right. The controller has seen that open, so its revocation is justified. |
-| a5f86d9 and beee790 permit a possible loss if an awaited replica outside the healthy set is unproven | **Too wide, and tightened.** It also excused a revocation for an unfinished rebuild target, which cannot have joined, and for a stale replica that proves its continuity. `awaited_non_member_excuses_a_possible_loss_only_if_it_is_complete_and_unproven` fails with the old rule. |
+| a5f86d9 and beee790 permit a possible loss if an awaited replica outside the healthy set is unproven | **Too wide, and tightened.** It also excused a revocation for an unfinished rebuild target, which cannot have joined, and for a stale replica that proves its continuity. `awaited_non_member_excuses_a_possible_loss_only_if_it_is_complete_and_unproven` fails with the old rule. The new one reported nothing in 24,000 fresh seeds. |
 | Expected failures in `diverged_targets.rs`, `kept_replicas.rs`, `lost_marks.rs` and `overload.rs` became tests of their fixes | Each keeps its scenario and its assertion. |

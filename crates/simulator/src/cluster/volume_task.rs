@@ -115,8 +115,14 @@ impl VolumeTask {
             },
             Machine::Shard(_, index) => match self.shards.get_mut(&index) {
                 Some(shard) => {
+                    let sender = turn.route.from.machine;
                     if shard.run_turn(context, turn)?.is_break() {
                         self.shards.remove(&index);
+                    } else if let Machine::Router(_, client) = sender
+                        && !self.clients.contains_key(&client)
+                    {
+                        // A real shard learns of a close after the last request of that client.
+                        shard.controller.handle_client_closed(client);
                     }
                 }
                 None => context.refuse_connection(&turn),

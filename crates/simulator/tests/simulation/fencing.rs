@@ -1,6 +1,7 @@
 //! Requests of connections and controllers that others have replaced.
 
 use pipevol_checker::Request;
+use pipevol_manager::rules::VolumeAction;
 
 use crate::support::*;
 
@@ -77,4 +78,26 @@ fn answer_to_an_earlier_ping_confirms_no_read() -> CheckResult {
     simulation.run_for(SECOND)?;
     assert_eq!(simulation.cluster.list_completions().len(), completion_count);
     simulation.check_recovery()
+}
+
+#[test]
+fn write_that_reaches_its_shard_after_a_detach_delays_no_write_of_the_next_export() -> CheckResult {
+    let mut simulation =
+        start_used_volume(ClusterConfig { transport: Transport::Tcp, ..Default::default() })?;
+    let client = simulation.get_client();
+    let stalled = simulation.cluster.add_connection(&client);
+    simulation.cluster.stall_requests(&stalled, RequestQueue::Shards, SECOND);
+    simulation.cluster.submit_request(&stalled, build_write(0));
+    simulation.run_for(MILLISECOND)?;
+    // The stalled write now needs a proof, which its connection cannot give after the detach.
+    simulation.cluster.submit_request(&client, build_write(0));
+    simulation.run_for(10 * MILLISECOND)?;
+    simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Detach))?;
+    simulation.run_for(SECOND)?;
+    simulation.restore_export(VOLUME)?;
+    let started_at = simulation.cluster.get_time();
+    simulation.execute_request(build_write(0))?.expect("the write succeeds");
+    let duration = simulation.cluster.get_time() - started_at;
+    assert!(duration < 50 * MILLISECOND, "the write took {duration:?}");
+    Ok(())
 }
