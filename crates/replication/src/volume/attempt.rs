@@ -14,6 +14,8 @@ use crate::timing::compute_retry_delay;
 /// A replica is unreachable once this many connections have failed.
 const MIN_UNREACHABLE_FAILURE_COUNT: u32 = 4;
 const INSPECTION_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A store can be damaged only for a while, as by read errors in its journal or until its files are put back.
+const DAMAGED_STORE_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// Each `-ing` stage ends when every shard has reported.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +42,8 @@ pub(super) struct Attempt {
     pub stage: Stage,
     pub stage_started_at: Instant,
     report_count: u16,
+    /// The damaged stores are opening again. Their last report restarts [`Stage::Opened`].
+    is_reopening: bool,
     /// For each shard. A store is absent until it has opened, and if it is damaged.
     pub stores: Vec<Option<OpenedSummary>>,
     inspections: BTreeMap<ShardIndex, Inspection>,
@@ -53,6 +57,7 @@ impl Attempt {
 
     pub fn enter_stage(&mut self, now: Instant, stage: Stage) {
         (self.stage, self.stage_started_at, self.report_count) = (stage, now, 0);
+        self.is_reopening = false;
     }
 }
 
@@ -115,7 +120,7 @@ impl VolumeContext {
         replica: &ReplicaSpec,
         discards_damaged: impl Fn(ShardIndex) -> bool,
     ) {
-        let ReplicaSpec { disk, address, .. } = *replica;
+        let disk = replica.disk;
         let retry_at = self.get_tracker(disk).retry_at.unwrap_or(now);
         if self.get_attempt(disk).is_some() || !self.check_deadline(now, retry_at) {
             return;
@@ -127,18 +132,53 @@ impl VolumeContext {
             stage: Stage::Opening,
             stage_started_at: now,
             report_count: 0,
+            is_reopening: false,
             stores: vec![None; self.spec.shard_count.into()],
             inspections: BTreeMap::new(),
             has_failed_inspection: false,
         });
-        let accepts_loss = self.spec.salvage_count > self.committer.membership.salvage_count;
         for shard in self.get_striping().iter_shards() {
-            let discards_damaged = discards_damaged(shard);
-            self.send_command(
-                shard,
-                Command::Open { disk, address, attempt, discards_damaged, accepts_loss },
-            );
+            self.open_store(replica, shard, attempt, discards_damaged(shard));
         }
+    }
+
+    /// No link remains to a damaged store, so nothing else would show a takeover that it opens again. The
+    /// other stores of its replica stay open, and keep their inspections.
+    pub fn reopen_damaged_stores(&mut self, now: Instant) {
+        for replica in self.spec.replicas.clone() {
+            let Some(attempt) = self.get_attempt(replica.disk).filter(|attempt| {
+                attempt.stage == Stage::Opened
+                    && attempt.has_damaged_store()
+                    && !attempt.is_reopening
+            }) else {
+                continue;
+            };
+            let (id, retry_at) = (attempt.id, attempt.stage_started_at + DAMAGED_STORE_RETRY_DELAY);
+            let mut shards = Vec::from_iter(self.get_striping().iter_shards());
+            shards.retain(|shard| attempt.stores[usize::from(shard.0)].is_none());
+            let opened_count = self.spec.shard_count - shards.len() as u16;
+            if self.check_deadline(now, retry_at)
+                && let Some(attempt) = &mut self.get_tracker(replica.disk).attempt
+            {
+                tracing::debug!("takeover opens a damaged store again");
+                (attempt.is_reopening, attempt.report_count) = (true, opened_count);
+                shards.into_iter().for_each(|shard| self.open_store(&replica, shard, id, false));
+            }
+        }
+    }
+
+    fn open_store(
+        &mut self,
+        &ReplicaSpec { disk, address, .. }: &ReplicaSpec,
+        shard: ShardIndex,
+        attempt: AttemptId,
+        discards_damaged: bool,
+    ) {
+        let accepts_loss = self.spec.salvage_count > self.committer.membership.salvage_count;
+        self.send_command(
+            shard,
+            Command::Open { disk, address, attempt, discards_damaged, accepts_loss },
+        );
     }
 
     /// Returns the unreadable blocks of the opened store of `shard` on `disk`, once all of it was read.

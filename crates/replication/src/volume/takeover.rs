@@ -26,8 +26,6 @@ use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE
 /// A member that has failed this many reconciliations is treated as unreached.
 const MAX_RECONCILIATION_FAILURE_COUNT: u32 = 2;
 const RECONCILIATION_RETRY_DELAY: Duration = Duration::from_secs(20);
-/// A store can be damaged only for a while, as by read errors in its journal or until its files are put back.
-const DAMAGED_STORE_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 enum Step {
     Acquiring {
@@ -332,7 +330,7 @@ impl Takeover {
             }
             Err(error) => {
                 self.step = Step::Fencing { started_at, error: Some(error) };
-                reopen_damaged_replicas(now, context);
+                context.reopen_damaged_stores(now);
             }
         }
     }
@@ -484,7 +482,7 @@ impl Takeover {
                 *error = (attempts.any(|attempt| attempt.has_failed_inspection))
                     .then(|| SelectionError::DamagedSources(Vec::from_iter(disks)));
             }
-            return;
+            return context.reopen_damaged_stores(now);
         }
         tracing::debug!("takeover replaces the damaged stores of a member");
         self.replaced_stores = damaged;
@@ -633,23 +631,6 @@ impl Takeover {
 
     fn is_salvage_pending(&self, context: &VolumeContext) -> bool {
         self.get_salvage_count(context) > context.committer.membership.salvage_count
-    }
-}
-
-/// No link remains to a damaged store, so nothing else would show that it opens again.
-fn reopen_damaged_replicas(now: Instant, context: &mut VolumeContext) {
-    for replica in context.spec.replicas.clone() {
-        let attempt = context.get_attempt(replica.disk);
-        let damaged =
-            attempt.filter(|attempt| attempt.stage == Stage::Opened && attempt.has_damaged_store());
-        if let Some(retry_at) =
-            damaged.map(|attempt| attempt.stage_started_at + DAMAGED_STORE_RETRY_DELAY)
-            && context.check_deadline(now, retry_at)
-        {
-            tracing::debug!("takeover opens a damaged store again");
-            context.cancel_attempt(replica.disk);
-            context.open_replica_if_due(now, &replica, |_| false);
-        }
     }
 }
 

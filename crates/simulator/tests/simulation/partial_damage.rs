@@ -1,7 +1,7 @@
 //! Damage in one shard of a replica does not keep its other shards from being used.
 
 use pipevol_checker::Request;
-use pipevol_protocol::{OperationError, ShardIndex, ShardKey};
+use pipevol_protocol::{OperationError, ShardIndex, ShardKey, VolumeState};
 use pipevol_replication::STRIPE_BYTES;
 use pipevol_store::disk::{FileId, FileKind};
 
@@ -169,5 +169,42 @@ fn takeover_copies_the_latest_writes_of_a_member_whose_other_store_does_not_open
     flip_superblock_bits(&mut simulation, members[1], FIRST_SHARD);
     simulation.wait_for_members(&members)?;
     assert!(simulation.read_block(0)? == damaged);
+    Ok(())
+}
+
+#[test]
+fn takeover_serves_once_the_damaged_store_of_either_member_opens_again() -> CheckResult {
+    for repaired_indexes in [&[0][..], &[1], &[0, 1]] {
+        let (mut simulation, members) = start_two_shards(2)?;
+        let expected = [simulation.read_block(0)?, simulation.read_block(SECOND_SHARD_BLOCK)?];
+        simulation.cut_all_power()?;
+        let keys = [FIRST_SHARD, SECOND_SHARD];
+        for (node, key) in members.iter().zip(keys) {
+            flip_superblock_bits(&mut simulation, *node, key);
+        }
+        damage_block(&mut simulation, members[1], &expected[0]);
+        simulation.cluster.remove_all_faults();
+        simulation.run_for(8 * SECOND)?;
+        // The repeated opens discard no result of an inspection, so the reason never changes.
+        for _ in 0..3000 {
+            simulation.run_for(10 * MILLISECOND)?;
+            let reason = simulation.cluster.get_volume_status(VOLUME).unwrap().reason.unwrap();
+            assert!(reason.contains("does not open"), "{reason}");
+        }
+        for &index in repaired_indexes {
+            flip_superblock_bits(&mut simulation, members[index], keys[index]);
+        }
+        simulation.run_for(15 * SECOND)?;
+        let status = simulation.cluster.get_volume_status(VOLUME).unwrap();
+        assert_ne!(status.state, VolumeState::Unavailable, "{repaired_indexes:?}: {status:?}");
+        simulation.restore_export(VOLUME)?;
+        assert!(simulation.read_block(SECOND_SHARD_BLOCK)? == expected[1]);
+        if !repaired_indexes.contains(&0) {
+            assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+            flip_superblock_bits(&mut simulation, members[0], FIRST_SHARD);
+        }
+        simulation.wait_for_members(&members)?;
+        assert!(simulation.read_block(0)? == expected[0]);
+    }
     Ok(())
 }
