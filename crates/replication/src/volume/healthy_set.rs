@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    DiskId, IntentAction, Membership, Refusal, ReplicaDirective, ReplicaSpec, StoreError,
-    VolumeEventKind, VolumeState,
+    DiskId, Membership, Refusal, ReplicaDirective, ReplicaSpec, StoreError, VolumeEventKind,
+    VolumeState,
 };
 
 use super::attempt::{Attempt, Stage};
@@ -272,12 +272,9 @@ impl VolumeController {
         let remaining = Vec::from_iter(remaining.map(|other| other.disk));
         let is_lost = member.directive.is_lost();
         // The manager places a clone on the disks that its source has when the clone completes.
-        let has_pending_clone = self.context.spec.intent.is_some_and(|intent| {
-            matches!(intent.action, IntentAction::Clone { .. })
-                && intent.id > self.context.committer.membership.completed_intent
-        });
+        let is_cloning = self.intent.as_ref().is_some_and(|intent| intent.is_clone);
         if self.context.spec.count_copies(&remaining) >= needed_count
-            && (is_lost || !has_pending_clone)
+            && (is_lost || !is_cloning)
             && self.is_removable(member.disk)
             && (is_lost
                 || (self.erasure_guard.permits_erasure(

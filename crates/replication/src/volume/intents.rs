@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{CatalogChange, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT};
+use pipevol_protocol::{
+    CatalogChange, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, ReplicaDirective,
+};
 
 use super::attempt::Stage;
 use super::clone_guard::CloneVerdict;
@@ -32,7 +34,7 @@ enum NextStep {
 
 pub(super) struct RunningIntent {
     pub id: IntentId,
-    is_clone: bool,
+    pub is_clone: bool,
     next_step: NextStep,
     pub sequenced_count: u16,
     pub durable_count: u16,
@@ -44,7 +46,15 @@ impl VolumeController {
         let mut attempts =
             self.context.trackers.values().filter_map(|tracker| tracker.attempt.as_ref());
         let is_joining = attempts.any(|attempt| attempt.stage >= Stage::Promoting);
+        // A member that is about to retire would keep a store of the clone that no record names.
+        let committer = &self.context.committer;
+        let may_retire_member = !committer.is_idle()
+            && self.context.spec.replicas.iter().any(|replica| {
+                replica.directive == ReplicaDirective::Retiring && committer.is_member(replica.disk)
+            });
         match (&mut self.intent, self.context.spec.intent) {
+            (None, Some(Intent { action: IntentAction::Clone { .. }, .. }))
+                if may_retire_member => {}
             (None, Some(intent))
                 if intent.id > self.context.committer.membership.completed_intent
                     && !is_joining =>
