@@ -11,6 +11,7 @@ the volume stayed unavailable until its controller restarted. Its reason still a
 
 **Rejected.** Opening the whole replica again would discard the reads of its other stores. On a large volume they take longer than 10 s, so they would never end.
 
-**Test.** `takeover_serves_once_the_damaged_store_of_either_member_opens_again` fails without the fix.
+**Tests.** `takeover_serves_once_the_damaged_store_of_either_member_opens_again` in the simulator, and
+`waiting_takeover_serves_once_the_damaged_stores_are_repaired` on real processes. Both fail without the fix.
 
 **Cost.** None.

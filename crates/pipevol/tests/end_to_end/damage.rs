@@ -294,3 +294,29 @@ fn scrub_finishes_a_pass_that_takes_longer_than_any_controller_runs() {
     };
     wait_until(run_controller, |locations| !locations.is_empty());
 }
+
+#[test]
+fn waiting_takeover_serves_once_the_damaged_stores_are_repaired() {
+    let cluster = TestCluster::start_with_options(WITHOUT_SCRUB);
+    let volume = cluster.create_named_volume("db", "--size 1G --replicas 2 --shards 2");
+    write_pattern(&volume.uri, 0..16 * MIB, Pattern(1));
+    let nodes = volume.list_nodes(pipevol_protocol::ReplicaState::Healthy);
+    cluster.stop_node("controller-1").unwrap();
+    nodes.iter().for_each(|node| cluster.stop_node(node).unwrap());
+    // The second call undoes the first.
+    let flip_superblock_bits = || {
+        for (shard, node) in nodes.iter().enumerate() {
+            let directory = volume.get_replica_directory(node).join(shard.to_string());
+            ["0.manifest", "3.manifest"]
+                .iter()
+                .for_each(|name| flip_bit(&directory.join(name), 14));
+        }
+    };
+    flip_superblock_bits();
+    damage_version(&volume, &nodes[1], 0, Pattern(1));
+    cluster.start_stopped_nodes();
+    volume.wait_for_reason("only intact copy");
+    flip_superblock_bits();
+    volume.wait_for_state(VolumeState::Healthy);
+    assert_pattern(&volume.uri, 0..16 * MIB, Pattern(1));
+}
