@@ -9,7 +9,7 @@
 
 mod history;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -65,10 +65,18 @@ pub(super) enum Verdict {
     Superseded(Requester, Vec<Mutation>),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct HeldKey {
     first_byte: u64,
+    end_byte: u64,
     arrival_index: u64,
+}
+
+impl HeldKey {
+    /// The changes with one `first_byte` all overlap, so this order is their order of release.
+    fn get_queue_position(&self) -> (u64, u64) {
+        (self.first_byte, self.arrival_index)
+    }
 }
 
 struct HeldChange {
@@ -95,10 +103,11 @@ struct ProofRequest {
     needs_proof_after: Instant,
 }
 
-struct MergingBlock {
-    priority_end: Instant,
-    /// It has delayed a change, so its end needs a pass over the held changes.
-    has_waiter: bool,
+/// What a change may not pass.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Blocker {
+    Merge(BlockIndex),
+    Change(HeldKey),
 }
 
 #[derive(Default)]
@@ -113,12 +122,17 @@ pub(super) struct WriteFence {
     next_arrival_index: u64,
     /// The latest `sent_before` of all changes that were ever held.
     held_sent_before: Option<Instant>,
-    /// The answered changes that `poll_released` has yet to examine, oldest last.
-    candidates: Vec<HeldKey>,
+    /// The answered changes of `held`, by [`HeldKey::get_queue_position`]. Only the oldest at each offset
+    /// can pass. Unless `are_candidates_outdated`, it is in `candidates` or in `waiters`.
+    answered: BTreeMap<(u64, u64), HeldKey>,
+    /// The changes that `poll_released` has yet to examine, by `arrival_index`.
+    candidates: BTreeMap<u64, HeldKey>,
+    /// The examined changes, which become candidates again when their blocker ends.
+    waiters: BTreeSet<(Blocker, HeldKey)>,
     are_candidates_outdated: bool,
-    /// The blocks that a released partial write is reading. A write of the whole block would cancel
-    /// the read and outdate the proof.
-    merging_blocks: BTreeMap<BlockIndex, MergingBlock>,
+    /// The blocks that a released partial write is reading, each with the end of its priority. A
+    /// write of the whole block would cancel the read and outdate the proof.
+    merging_blocks: BTreeMap<BlockIndex, Instant>,
 }
 
 impl WriteFence {
@@ -140,7 +154,8 @@ impl WriteFence {
             admitted_since: release.map_or(proof.open_at, |release| release.checked_until),
         });
         let conflict_time = conflicts.iter().map(|conflict| conflict.sent_before).max();
-        let is_blocked = release.is_none() && !self.try_pass(now, &bytes, self.next_arrival_index);
+        let is_blocked =
+            release.is_none() && self.try_pass(now, &bytes, self.next_arrival_index).is_err();
         if is_blocked || (conflict_time.is_some() && !proof.is_final) {
             return self.hold_change(now, queued, conflict_time);
         }
@@ -155,10 +170,7 @@ impl WriteFence {
         if conflicts.is_empty() {
             record_write(bytes);
             if let (Some(_), Change::Partial { block, .. }) = (release, &queued.change) {
-                let has_waiter =
-                    self.merging_blocks.get(block).is_some_and(|merge| merge.has_waiter);
-                let priority_end = now + PRIORITY_DURATION;
-                self.merging_blocks.insert(*block, MergingBlock { priority_end, has_waiter });
+                self.merging_blocks.insert(*block, now + PRIORITY_DURATION);
             }
             return Verdict::Admitted(queued);
         }
@@ -172,8 +184,15 @@ impl WriteFence {
 
     pub fn handle_proof(&mut self, client: ClientId, proof: OpenProof) {
         self.remove_answered_request(client, proof);
-        for held in self.held.values_mut().filter(|held| held.queued.requester.client == client) {
+        let changes = self.held.iter_mut();
+        for (key, held) in changes.filter(|(_, held)| held.queued.requester.client == client) {
+            let was_answered = held.is_answered();
             held.queued.proof = proof;
+            match (was_answered, held.is_answered()) {
+                (false, true) => _ = self.answered.insert(key.get_queue_position(), *key),
+                (true, false) => _ = self.answered.remove(&key.get_queue_position()),
+                _ => {}
+            }
             if !held.is_answered() {
                 let oldest = self.proof_requests.entry(client).or_insert(held.request);
                 *oldest = held.request.min(*oldest);
@@ -209,38 +228,61 @@ impl WriteFence {
 
     /// A mutation of `blocks` has been sequenced.
     pub fn handle_mutation(&mut self, blocks: BlockRange) {
-        if !self.merging_blocks.is_empty() {
-            for (_, merge) in self.merging_blocks.extract_if(blocks, |_, _| true) {
-                self.are_candidates_outdated |= merge.has_waiter;
-            }
+        while !self.merging_blocks.is_empty()
+            && let Some((&block, _)) = self.merging_blocks.range(blocks.clone()).next()
+        {
+            self.merging_blocks.remove(&block);
+            self.wake_waiters(Blocker::Merge(block));
         }
+    }
+
+    fn wake_waiters(&mut self, blocker: Blocker) {
+        let last_key = HeldKey { first_byte: u64::MAX, ..Default::default() };
+        let range = (blocker, HeldKey::default())..(blocker, last_key);
+        let waiters = self.waiters.extract_if(range, |_| true);
+        self.candidates.extend(waiters.map(|(_, key)| (key.arrival_index, key)));
+    }
+
+    /// The oldest answered change at the lowest offset from `first_byte` that has one.
+    fn find_oldest_answered(&self, first_byte: u64) -> Option<HeldKey> {
+        self.answered.range((first_byte, 0)..).next().map(|(_, key)| *key)
     }
 
     /// Must be called periodically while a change waits, so that priorities expire.
     pub fn retain_changes(&mut self, is_kept: impl Fn(&QueuedChange) -> bool) {
-        self.held.retain(|_, held| is_kept(&held.queued));
+        for (key, _) in self.held.extract_if(.., |_, held| !is_kept(&held.queued)) {
+            self.answered.remove(&key.get_queue_position());
+        }
         self.are_candidates_outdated = true;
     }
 
     /// Returns a held change, which must be checked again before any new one.
     pub fn poll_released(&mut self, now: Instant) -> Option<QueuedChange> {
         if std::mem::take(&mut self.are_candidates_outdated) {
-            self.merging_blocks.retain(|_, merge| now < merge.priority_end);
-            let answered = self.held.iter().filter(|(_, held)| held.is_answered());
-            self.candidates = answered.map(|(key, _)| *key).collect();
-            self.candidates.sort_unstable_by_key(|key| std::cmp::Reverse(key.arrival_index));
+            self.merging_blocks.retain(|_, priority_end| now < *priority_end);
+            self.waiters.clear();
+            let keys = std::iter::successors(self.find_oldest_answered(0), |key| {
+                self.find_oldest_answered(key.first_byte + 1)
+            });
+            self.candidates = keys.map(|key| (key.arrival_index, key)).collect();
         }
         loop {
-            let key = self.candidates.pop()?;
-            if self.try_pass(now, &self.held[&key].queued.get_byte_range(), key.arrival_index) {
-                let held = self.held.remove(&key)?;
-                let is_checked = held.is_proven() && !held.is_overtaken;
-                let checked_until = if is_checked { now } else { held.queued.proof.open_at };
-                return Some(QueuedChange {
-                    release: Some(Release { checked_until }),
-                    ..held.queued
-                });
+            let (_, key) = self.candidates.pop_first()?;
+            if let Err(blocker) =
+                self.try_pass(now, &(key.first_byte..key.end_byte), key.arrival_index)
+            {
+                self.waiters.insert((blocker, key));
+                continue;
             }
+            let held = self.held.remove(&key)?;
+            self.answered.remove(&key.get_queue_position());
+            self.wake_waiters(Blocker::Change(key));
+            let next = self.find_oldest_answered(key.first_byte);
+            let next = next.filter(|next| next.first_byte == key.first_byte);
+            self.candidates.extend(next.map(|next| (next.arrival_index, next)));
+            let is_checked = held.is_proven() && !held.is_overtaken;
+            let checked_until = if is_checked { now } else { held.queued.proof.open_at };
+            return Some(QueuedChange { release: Some(Release { checked_until }), ..held.queued });
         }
     }
 
@@ -257,49 +299,63 @@ impl WriteFence {
         let needs_proof_after = conflict_time.into_iter().fold(sent_before, Instant::max);
         let max_other_bytes = if self.held.is_empty() { 0 } else { self.max_held_bytes };
         self.max_held_bytes = max_other_bytes.max(bytes.end - bytes.start);
-        let key = HeldKey { first_byte: bytes.start, arrival_index: self.next_arrival_index };
+        let key = HeldKey {
+            first_byte: bytes.start,
+            end_byte: bytes.end,
+            arrival_index: self.next_arrival_index,
+        };
         self.next_arrival_index += 1;
         let request = ProofRequest { priority_end: now + PRIORITY_DURATION, needs_proof_after };
         self.remove_answered_request(requester.client, queued.proof);
         if !queued.proof.is_final {
             self.proof_requests.entry(requester.client).or_insert(request);
         }
-        self.held.insert(key, HeldChange { queued, request, is_overtaken: false });
+        let held = HeldChange { queued, request, is_overtaken: false };
+        if held.is_answered() {
+            self.answered.insert(key.get_queue_position(), key);
+            if self.find_oldest_answered(key.first_byte) == Some(key) {
+                self.candidates.insert(key.arrival_index, key);
+            }
+        }
+        self.held.insert(key, held);
         Verdict::NeedsProof(requester, needs_proof_after)
     }
 
-    /// Returns whether a change of `bytes` may pass those that arrived before `arrival_index`, and
-    /// marks the ones that it passes.
-    fn try_pass(&mut self, now: Instant, bytes: &Range<u64>, arrival_index: u64) -> bool {
+    /// Fails unless a change of `bytes` may pass those that arrived before `arrival_index`, and marks
+    /// the ones that it passes.
+    fn try_pass(
+        &mut self,
+        now: Instant,
+        bytes: &Range<u64>,
+        arrival_index: u64,
+    ) -> Result<(), Blocker> {
         if self.held.is_empty() && self.merging_blocks.is_empty() {
-            return true;
+            return Ok(());
         }
         let first_block = bytes.start / BLOCK_BYTES;
         let whole_blocks = first_block..first_block + (bytes.end - bytes.start) / BLOCK_BYTES;
-        let mut merges = self.merging_blocks.range_mut(whole_blocks);
-        if let Some((_, merge)) = merges.find(|(_, merge)| now < merge.priority_end) {
-            merge.has_waiter = true;
-            return false;
+        let mut merges = self.merging_blocks.range(whole_blocks);
+        if let Some((block, _)) = merges.find(|(_, priority_end)| now < **priority_end) {
+            return Err(Blocker::Merge(*block));
         }
         let [start, end] = [(bytes.start + 1).saturating_sub(self.max_held_bytes), bytes.end]
-            .map(|first_byte| HeldKey { first_byte, arrival_index: 0 });
+            .map(|first_byte| HeldKey { first_byte, ..Default::default() });
         let mut remaining_keys = start..end;
         while let Some((key, held)) = self.held.range_mut(remaining_keys.clone()).next() {
-            if key.arrival_index >= arrival_index {
-                // The remaining changes at this offset arrived later too.
-                remaining_keys.start = HeldKey { first_byte: key.first_byte + 1, arrival_index: 0 };
+            if key.end_byte <= bytes.start || key.arrival_index >= arrival_index {
+                // Skips the changes at this offset that end before `bytes`, and the later ones of this range.
+                let end_byte = key.end_byte.max(bytes.start) + 1;
+                remaining_keys.start = HeldKey { end_byte, arrival_index: 0, ..*key };
                 continue;
             }
             remaining_keys.start = HeldKey { arrival_index: key.arrival_index + 1, ..*key };
-            if overlaps(&held.queued.get_byte_range(), bytes) {
-                let oldest = self.proof_requests.get(&held.queued.requester.client);
-                if now < oldest.unwrap_or(&held.request).priority_end || held.is_answered() {
-                    return false;
-                }
-                held.is_overtaken = true;
+            let oldest = self.proof_requests.get(&held.queued.requester.client);
+            if now < oldest.unwrap_or(&held.request).priority_end || held.is_answered() {
+                return Err(Blocker::Change(*key));
             }
+            held.is_overtaken = true;
         }
-        true
+        Ok(())
     }
 }
 

@@ -213,3 +213,48 @@ fn merge_without_a_waiter_starts_no_pass_over_the_held_changes() {
         assert!(!fixture.fence.are_candidates_outdated);
     }
 }
+
+/// With a pass over the held changes for each change, this load needs minutes.
+#[test]
+fn deep_queue_of_sectors_and_blocks_is_released_in_order_without_quadratic_work() {
+    const CHANGE_COUNT: u32 = 100_000;
+    const BLOCK_COUNT: u64 = 4;
+    let mut fixture = Fixture::new();
+    let deadline = Instant::now() + Duration::from_secs(20);
+    assert!(fixture.try_admit(NEW, build_trim(0..BLOCK_COUNT)));
+    for index in 0..CHANGE_COUNT {
+        let block = u64::from(index / 2) % BLOCK_COUNT;
+        let (offset, bytes) = ((index as usize / 8 % 8 * 512) as _, Bytes::from_static(&[1; 512]));
+        let change = match index % 2 {
+            0 => Change::Partial { block, offset, bytes, is_trim_edge: false },
+            _ => build_trim(block..block + 1),
+        };
+        let mut queued = fixture.receive_change(OLD, change);
+        queued.requester.part_index = index;
+        assert!(matches!(fixture.check_change(queued), Verdict::NeedsProof(..)));
+        assert!(Instant::now() < deadline, "only {index} changes were held in time");
+    }
+    fixture.prove_open(OLD);
+    let mut last_indexes = [None; BLOCK_COUNT as usize];
+    let mut merging_blocks = Vec::new();
+    for count in 0..CHANGE_COUNT {
+        let verdict = fixture.check_released().or_else(|| {
+            merging_blocks
+                .drain(..)
+                .for_each(|block| fixture.fence.handle_mutation(block..block + 1));
+            fixture.check_released()
+        });
+        let Some(Verdict::Admitted(queued)) = verdict else {
+            panic!("only {count} changes were admitted");
+        };
+        let block = queued.get_byte_range().start / BLOCK_BYTES;
+        let index = Some(queued.requester.part_index);
+        assert!(std::mem::replace(&mut last_indexes[block as usize], index) < index);
+        assert!(!merging_blocks.contains(&block), "a write of block {block} has passed its merge");
+        if matches!(queued.change, Change::Partial { .. }) {
+            merging_blocks.push(block);
+        }
+        assert!(Instant::now() < deadline, "only {count} changes were released in time");
+    }
+    assert!(!fixture.fence.has_waiting_change());
+}
