@@ -10,9 +10,17 @@ controller closed links that moved data at full speed. The first member to catch
 The rule for one slow write had a similar mistake: a peer with the same backlog counted as prompt.
 
 **Fix.** A replica that completes writes while its ping is late has 20 s more before it counts as dead, as on a [saturated disk](bug-sustained-load.md).
-That ends 5 s after its last write. A peer is prompt for a rule only if it does not have the same wait.
+That ends 5 s after its last write, and [does not apply beside a prompt member](bug-slow-member-of-two-stays.md). A peer is prompt for a rule only if it does not have the same wait.
 
 **Tests.** `volume_stays_healthy_while_its_pings_wait_behind_writes` (simulator), which fails without either change, and
 `member_that_stops_on_a_congested_link_is_still_evicted`. The script that first showed the bug passes.
 
-**Limit.** Reads still wait behind the writes: 25 to 26 s on that link of 20 Mbit/s. A slower link reaches the I/O timeout. `volume set --max-bandwidth` avoids both.
+**Limit.** If one link drains and stays prompt while another's ping waits for 5 s, the latter's member is evicted.
+
+## Reads time out behind the writes: open
+
+A read waits for the pending ping and then for its own, and each waits behind up to 32 MiB of writes. Reads took 25 to 26 s on that link of 20 Mbit/s.
+With three members on 100 Mbit/s, two of four reads under load failed with `EIO` after 30 s, in both of two runs. `volume set --max-bandwidth` avoids it.
+We have not tried a fix. The next thing to try is a bound on a link's bytes by its measured rate.
+
+**Test.** `read_succeeds_while_writes_congest_every_link` (simulator) is expected to fail.

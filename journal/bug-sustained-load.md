@@ -24,8 +24,8 @@ completed writes all the time. That verdict needs only one survivor, so the trac
 **Wrong guess.** We first blamed the limit of 400 ms without a write. Three changes to the rules for slow members left the test's evictions as they
 were: not counting a write's wait as a pause, removing the limit of 2 s for one write, and letting the peers' slow writeback excuse a wait.
 
-**Fix.** A store reports whether its device has recently needed 100 ms or more for a write. While such a member completes writes, a sync or
-query has 25 s instead of 5 s before the member counts as dead. If a client waits and two others are prompt, it is still evicted after 5 s.
+**Fix.** A store reports whether its device has recently needed 100 ms or more for a write. While such a member completes writes, a background
+query has 25 s instead of 5 s before the member counts as dead. A sync or a read [still has 5 s](bug-slow-member-of-two-stays.md) if another member is prompt.
 
 Evictions in 20 s of 4 KiB writes without flushes, before and after the fix, in one run each:
 
@@ -38,10 +38,9 @@ Evictions in 20 s of 4 KiB writes without flushes, before and after the fix, in 
 | 50, 4,000, 4,000 | 1, 1 | 1, 1 | 1, 1 |
 
 **Tests.** `saturating_writes_do_not_evict_a_slightly_slower_disk` (simulator), which failed without the fix.
-`member_whose_syncs_hang_is_evicted_although_its_slow_disk_completes_writes` checks both limits.
+`member_whose_syncs_hang_is_evicted_although_its_slow_disk_completes_writes` checks the limit of 5 s.
 
-**Cost.** One more byte in each progress message. With two members, one whose disk writes slowly and hangs on a sync or a read is evicted after
-up to 25 s, so requests fail if the I/O timeout is shorter. Such a disk can delay a snapshot command or a rebuild for as long.
-On real processes with `fault set --latency 200ms --flush-stall 8s` and continuing writes, the flush took 25.1 s instead of 5.0 s, in one run each.
+**Cost.** One more byte in each progress message. A disk that writes slowly and hangs on a query can delay a snapshot command or a rebuild for 25 s.
 
-**Limit.** The slowest member is still evicted, as designed, if it needs 2 s for one write while two others are prompt.
+**Limit.** The slowest member is still evicted, as designed, if it needs 2 s for one write while two others are prompt,
+or 5 s for a ping, sync or read while one other is prompt.

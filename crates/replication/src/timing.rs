@@ -14,7 +14,7 @@ pub const DEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// Replaces [`DEAD_TIMEOUT`] for the disk of a replica that is not serving yet, unless its peers are prompt.
 pub(crate) const SHARED_DELAY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Extends [`DEAD_TIMEOUT`] for a ping, sync or query while the replica completes writes through a long
-/// queue in its link or its device. The sum is below the default I/O timeout.
+/// queue in its link or its device. It never delays the eviction of a member for a ping, sync or read.
 pub(crate) const CONGESTION_ALLOWANCE: Duration = Duration::from_secs(20);
 /// How long a write may wait for space ahead of a trim. It leaves the time to evict the full member.
 pub(crate) const BLOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -24,6 +24,8 @@ pub(crate) const BLOCKED_CHANGE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const CLONE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a disconnected member may take to return, if no request waits for it.
 pub(crate) const IDLE_EVICTION_DELAY: Duration = Duration::from_secs(1);
+/// Progress that arrives this long after a member's disconnect shows that its sender has survived it.
+pub(crate) const SURVIVOR_PROGRESS_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) const ACTIVE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) const ACTIVE_PING_INTERVAL: Duration = Duration::from_millis(200);

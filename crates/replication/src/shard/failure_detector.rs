@@ -80,13 +80,6 @@ const RULES: [Rule; 7] = {
             timeout: BACKLOG_TIMEOUT,
             verdict: Verdict::SlowDisk,
         },
-        // Congestion postpones the verdicts of death, but not the eviction of a dispensable member.
-        Rule {
-            wait: SyncOrRead,
-            peer_wait: DiskQueue,
-            timeout: DEAD_TIMEOUT,
-            verdict: Verdict::SlowDisk,
-        },
         Rule {
             wait: Link,
             peer_wait: Link,
@@ -96,6 +89,12 @@ const RULES: [Rule; 7] = {
         Rule { wait: Link, peer_wait: Link, timeout: DEAD_TIMEOUT, verdict: Verdict::DeadLink },
         Rule {
             wait: Disk,
+            peer_wait: DiskQueue,
+            timeout: DEAD_TIMEOUT,
+            verdict: Verdict::DeadDisk,
+        },
+        Rule {
+            wait: SyncOrRead,
             peer_wait: DiskQueue,
             timeout: DEAD_TIMEOUT,
             verdict: Verdict::DeadDisk,
@@ -194,7 +193,10 @@ impl FailureDetector {
 
     pub fn get_verdict(&self) -> Option<Verdict> {
         let expired = RULES.iter().zip(self.delays).filter(|(rule, delay)| {
-            let allowance = if rule.verdict.is_dead() { self.allowance } else { Duration::ZERO };
+            // Only `Disk` includes background queries. A client's request can need several of the other
+            // waits in sequence, so an allowance for those would let it time out beside a prompt peer.
+            let has_allowance = matches!(rule.wait, WaitKind::Disk);
+            let allowance = if has_allowance { self.allowance } else { Duration::ZERO };
             *delay >= rule.timeout + allowance
         });
         let verdict = expired.map(|(rule, _)| rule.verdict).max();

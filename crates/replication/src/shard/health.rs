@@ -26,7 +26,7 @@ use crate::timing::{
     ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, BLOCKED_CHANGE_TIMEOUT, CANDIDATE_PING_INTERVAL,
     CONGESTION_ALLOWANCE, DEAD_TIMEOUT, DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY,
     IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SHARED_DELAY_TIMEOUT,
-    SLOW_TIMEOUT, STATUS_INTERVAL, TAKEOVER_MEMBER_TIMEOUT,
+    SLOW_TIMEOUT, STATUS_INTERVAL, SURVIVOR_PROGRESS_DELAY, TAKEOVER_MEMBER_TIMEOUT,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -345,7 +345,9 @@ impl ShardController {
             let starts = peer.link.as_ref().map(|link| self.find_wait_starts(peer, link));
             if let (Some(link), Some(starts)) = (&mut self.replicas.peers[index].link, starts) {
                 link.waits.advance(now, elapsed, starts);
-                let is_congested = is_recent(link.congested_progress_at, now, DEAD_TIMEOUT);
+                // In a takeover, clients wait for every query.
+                let is_congested = self.phase == Phase::Serving
+                    && is_recent(link.congested_progress_at, now, DEAD_TIMEOUT);
                 link.waits.allowance =
                     if is_congested { CONGESTION_ALLOWANCE } else { Duration::ZERO };
             }
@@ -558,7 +560,12 @@ impl ShardController {
             let has_disk_progress = !needs_disk_probe
                 || other.is_waiting_for_space()
                 || link.answered_probe_at >= Some(suspicion.since);
-            if is_usable && has_disk_progress && link.answered_ping_at >= suspicion.since {
+            // A ping waits behind all writes of a congested link, so a much later write's progress also counts.
+            let has_answered = link.answered_ping_at >= suspicion.since
+                || (failure == Failure::Disconnected
+                    && link.congested_progress_at
+                        >= Some(suspicion.since + SURVIVOR_PROGRESS_DELAY));
+            if is_usable && has_disk_progress && has_answered {
                 responsive.push(other.disk);
             }
         }

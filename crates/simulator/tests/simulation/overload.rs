@@ -254,6 +254,21 @@ fn volume_stays_healthy_while_its_pings_wait_behind_writes() -> CheckResult {
     Ok(())
 }
 
+/// Open: see journal/bug-saturated-network-evicts-members.md.
+#[test]
+#[should_panic(expected = "no fault explains TimedOut")]
+fn read_succeeds_while_writes_congest_every_link() {
+    let mut simulation = start_congested_volume(3).unwrap();
+    // A ping needs 20 s, and a read waits for two of them.
+    let faults = NetworkFaults { mutation_interval: 80 * MILLISECOND, ..Default::default() };
+    REPLICAS.iter().for_each(|node| simulation.cluster.set_network_faults(*node, faults));
+    run_congesting_writes(&mut simulation, 2 * SECOND).unwrap();
+    simulation.submit_request(build_read(256));
+    run_congesting_writes(&mut simulation, 31 * SECOND).unwrap();
+    let completion = simulation.cluster.list_completions().last().expect("the read has a reply");
+    assert!(completion.result.is_ok(), "the read has timed out behind writes");
+}
+
 #[test]
 fn member_that_stops_on_a_congested_link_is_still_evicted() -> CheckResult {
     let mut simulation = start_congested_volume(2)?;
@@ -267,8 +282,33 @@ fn member_that_stops_on_a_congested_link_is_still_evicted() -> CheckResult {
 }
 
 #[test]
+fn disconnected_member_is_evicted_before_the_congested_links_have_drained() -> CheckResult {
+    let mut simulation = start_congested_volume(3)?;
+    run_congesting_writes(&mut simulation, 20 * SECOND)?;
+    let members = simulation.cluster.list_member_nodes(VOLUME);
+    simulation.cluster.kill_node(members[0])?;
+    run_congesting_writes(&mut simulation, 2 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), members[1..]);
+    Ok(())
+}
+
+#[test]
+fn member_with_the_only_congested_link_is_evicted_after_the_dead_timeout() -> CheckResult {
+    let volume = VolumeConfig { replica_count: 2, shard_count: 1, ..Default::default() };
+    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    let members = simulation.cluster.list_member_nodes(VOLUME);
+    // A ping needs 20 s, and a read waits for two of them.
+    let faults = NetworkFaults { mutation_interval: 80 * MILLISECOND, ..Default::default() };
+    simulation.cluster.set_network_faults(members[0], faults);
+    run_congesting_writes(&mut simulation, 6 * SECOND)?;
+    assert_eq!(simulation.get_eviction_count(), 1);
+    assert!(simulation.cluster.list_member_nodes(VOLUME).contains(&members[1]));
+    Ok(())
+}
+
+#[test]
 fn member_whose_syncs_hang_is_evicted_although_its_slow_disk_completes_writes() -> CheckResult {
-    for (replica_count, limit_s) in [(3, 6), (2, 27)] {
+    for replica_count in [3, 2] {
         let volume = VolumeConfig { replica_count, ..Default::default() };
         let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
         simulation.write_stripes(1)?;
@@ -278,7 +318,7 @@ fn member_whose_syncs_hang_is_evicted_although_its_slow_disk_completes_writes() 
         simulation.cluster.set_disk_faults(members[0], faults);
         simulation.execute_request(build_write(0))?.expect("the write succeeds");
         simulation.submit_request(Request::Flush);
-        for block in 1..=limit_s {
+        for block in 1..=6 {
             simulation.submit_request(build_write(block));
             simulation.run_for(SECOND)?;
         }
