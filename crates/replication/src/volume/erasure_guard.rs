@@ -38,6 +38,8 @@ struct RunningCheck {
     started_at: Instant,
     report_count: u16,
     result: CheckResult,
+    /// Each has reported a lost block since `started_at`, which the check may have read before its loss.
+    damaged_shards: BTreeSet<ShardIndex>,
 }
 
 #[derive(Default)]
@@ -79,7 +81,12 @@ impl ErasureGuard {
             tracing::debug!("members are checked before a copy is erased");
             let members = context.committer.membership.healthy_set.iter().copied().collect();
             let result = CheckResult { members, ..CheckResult::default() };
-            self.running = Some(RunningCheck { started_at: now, report_count: 0, result });
+            self.running = Some(RunningCheck {
+                started_at: now,
+                report_count: 0,
+                result,
+                damaged_shards: BTreeSet::new(),
+            });
             self.last_check_id += 1;
             context
                 .broadcast_command(Command::StartCheck(Check::BeforeErasure(self.last_check_id)));
@@ -134,7 +141,9 @@ impl ErasureGuard {
             check.result.intact_shards.insert(shard);
         }
         let finished = self.running.take_if(|check| check.report_count == shard_count);
-        let Some(RunningCheck { started_at, result, .. }) = finished else { return };
+        let Some(RunningCheck { started_at, result, damaged_shards, .. }) = finished else {
+            return;
+        };
         let has_failed = result.loss.is_some() || !result.incomplete_members.is_empty();
         self.failed_check_count = if has_failed { self.failed_check_count + 1 } else { 0 };
         let delay = match self.failed_check_count.checked_sub(REPORTED_CHECK_COUNT) {
@@ -146,6 +155,16 @@ impl ErasureGuard {
         self.retry_at = has_failed.then_some(now + delay);
         self.checked_members = &result.members - &result.incomplete_members;
         (self.last_result, self.last_ended_at) = (result, Some(now));
+        if !damaged_shards.is_disjoint(&self.last_result.intact_shards) {
+            tracing::debug!("check has missed a block that was lost while it ran");
+            self.expire_clean_check();
+        }
+    }
+
+    /// A read outside the check has found no intact copy of a block of `shard`.
+    pub fn handle_reported_loss(&mut self, shard: ShardIndex) {
+        self.expire_clean_check();
+        self.running.iter_mut().for_each(|check| _ = check.damaged_shards.insert(shard));
     }
 
     /// Whether the members lack a block that the last check did not read on `replica`. After an accepted

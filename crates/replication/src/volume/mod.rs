@@ -274,7 +274,7 @@ impl VolumeController {
             (Report::Usage { id, snapshots }, ..) => self.handle_usage(id, snapshots),
             (Report::DamageFound(summary), ..) => {
                 if summary.lost_block_count > 0 {
-                    self.erasure_guard.expire_clean_check();
+                    self.erasure_guard.handle_reported_loss(shard);
                 }
                 self.handle_damage(now, shard, &summary);
             }

@@ -208,3 +208,29 @@ fn takeover_serves_once_the_damaged_store_of_either_member_opens_again() -> Chec
     }
     Ok(())
 }
+
+#[test]
+fn store_that_does_not_open_is_kept_for_a_block_that_is_lost_during_the_check() -> CheckResult {
+    let (mut simulation, members) = start_two_shards(2)?;
+    let expected = simulation.read_block(0)?;
+    simulation.cluster.kill_node(members[1])?;
+    simulation.wait_for_members(&members[..1])?;
+    flip_superblock_bits(&mut simulation, members[1], FIRST_SHARD);
+    // The check then takes over 6 s, and has passed block 0 when that is damaged.
+    let faults = NetworkFaults { store_request_delay: 200 * MILLISECOND, ..Default::default() };
+    simulation.cluster.set_network_faults(members[0], faults);
+    simulation.cluster.start_node(members[1]);
+    assert_reaches_path("members are checked before a copy is erased", || {
+        simulation.run_for(2 * SECOND)
+    })?;
+    damage_block(&mut simulation, members[0], &expected);
+    assert_eq!(simulation.execute_request(build_read(0))?, Err(OperationError::DataLost));
+    simulation.run_for(120 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), members[..1], "the store is erased");
+
+    flip_superblock_bits(&mut simulation, members[1], FIRST_SHARD);
+    simulation.cluster.remove_all_faults();
+    simulation.wait_for_members(&members)?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
