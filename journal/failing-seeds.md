@@ -15,8 +15,15 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | The same | 100,000 from 394424689015 | 2 | That retired copy again (394424775092), and the two members with damaged last writes (394424735441) |
 | a6267a4 | 100,000 from 209676285947 | 2 | The [unreadable write after a recovery](bug-damaged-write-after-recovery.md) (209676316134), and a [wrong order of events in the simulator](bug-simulator-early-close.md) (209676326773), which is fixed |
 | A working copy just before a155a3f | 24,000 from 50983423857 and 408076746620 | 1 | That unreadable write again (408076764588) |
+| fa2c728 | 24,000 from 272625142379 | 1 | An [acceptance after the deadline](#an-acceptance-after-the-deadline) (272625154213) |
 
 Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes.
+
+## An acceptance after the deadline
+
+In seed 272625154213, three stale replicas had versions of a block that the only member could not read. Their rebuilds ran one at a time, and each
+retried that block for 36 s before it stopped. The simulated operator's `accept-loss` preceded the controller's report to the manager, and was refused. Its next one was due at the
+progress checker's deadline, which counts such retries only for a rebuild that writes a lost mark. In a trial with a later deadline, all three had joined 7 s after it. The checker is unchanged, so this can fail another seed.
 
 ## False reports of a timeout
 

@@ -48,7 +48,9 @@ Models that tested the product had no time for these. They come from reading unl
 - An erasure check may expire before every erasure, if a full or damaged target is retried less often than each 60 s.
 - A TCP client that pauses in the last quarter of a held write's timeout may get `EIO`.
 - Retention by failure domain has run only in the simulator. With two members in one domain, a third with stalled syncs may stop writes for long.
-- A takeover that waits with `DamagedSources` may never open the damaged store again. Elsewhere, the 10 s retry may open a store while an operator is still putting its files back.
+- A takeover's 10 s retry may open a damaged store while an operator is still putting its files back.
+- A takeover reconciles the shards without a damaged store only once, so a member that is selected later may leave it waiting for a salvage.
+- A salvage from a kept replica whose emptied store is only partly rebuilt was not tried.
 - A replica that rejoined and then had its log damaged may report its older record, and not be awaited in a recovery. That could serve old data if no other member stored the join.
 - The end of a store's rollback mark is saved only at its next sync. A crash before that was not tried.
 - An original disk that lost its permission through a late mount may yield to a stale copy that kept one, as on a host that was restored from an image.
