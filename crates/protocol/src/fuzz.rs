@@ -97,6 +97,7 @@ fn mutated_response_frame_is_refused_or_round_trips() {
     let opened = OpenedShard {
         state: build_state(),
         continuity: Continuity::ProcessCrash,
+        is_proven_target: true,
         damage_count: 9,
         known_stamps: Default::default(),
         space: SpaceReport::default(),

@@ -58,7 +58,8 @@ pub struct OpenedShard {
     /// The store's state, all of it on stable storage.
     pub state: ShardState,
     pub continuity: Continuity,
-
+    /// The store is in a rebuild that began since its host started. Had it joined since, it would be rolled back.
+    pub is_proven_target: bool,
     pub space: SpaceReport,
     /// See [`Progress::damage_count`].
     pub damage_count: u64,

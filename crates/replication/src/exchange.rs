@@ -289,6 +289,8 @@ pub(crate) struct OpenedSummary {
     pub rank: Position,
     pub known_stamps: [RecordStamp; 2],
     pub is_complete: bool,
+    /// See [`pipevol_protocol::OpenedShard::is_proven_target`].
+    pub is_proven_target: bool,
     pub is_full: bool,
     pub used_bytes: u64,
     /// The store lacks writes that this controller has seen on stable storage.

@@ -1,7 +1,7 @@
 //! Each store's last acknowledged and durable positions, in memory that outlives the process but not a reboot.
 //!
 //! A witness is a mapped file, `<root>/<disk id>/<volume id>/<shard>`, so recording a position takes
-//! six stores to memory and no system call. Losing a witness is always safe: the replica then
+//! seven stores to memory and no system call. Losing a witness is always safe: the replica then
 //! counts as unproven. Keeping an outdated one is not.
 
 #![allow(unsafe_code)]
@@ -19,6 +19,7 @@ use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
 const MAGIC_AND_VERSION: [u8; 8] = *b"PVWIT003";
+const REBUILD_MARKER: u64 = u64::from_le_bytes(*b"REBUILD1");
 
 /// A position goes to the unused slot before the selector changes, so that SIGKILL cannot tear it.
 #[repr(C)]
@@ -30,6 +31,8 @@ struct Record {
     id: AtomicU64,
     /// See [`super::mount_instance`]. It is 0 if unknown.
     mount_instance: AtomicU64,
+    /// Any value but [`REBUILD_MARKER`] means that [`Witness::has_rebuild_start`] is false.
+    rebuild_marker: AtomicU64,
 }
 
 /// The lowest bit is `slot_index`, and the others are a checksum. A position that damage has lowered
@@ -71,7 +74,7 @@ impl WitnessFile {
     }
 
     pub fn load_witness(&self) -> Witness {
-        let Record { selector, slots, id, .. } = self.get_record();
+        let Record { selector, slots, id, rebuild_marker, .. } = self.get_record();
         let selector = selector.load(Ordering::Acquire);
         let index = (selector & 1) as usize;
         let words = slots[index].each_ref().map(|word| word.load(Ordering::Acquire));
@@ -83,7 +86,8 @@ impl WitnessFile {
             sequence: Sequence(words[offset + 1]),
         });
         let id = WitnessId(id.load(Ordering::Acquire));
-        Witness { id, held: (held.epoch != Epoch(0)).then_some(held), durable }
+        let has_rebuild_start = rebuild_marker.load(Ordering::Acquire) == REBUILD_MARKER;
+        Witness { id, held: (held.epoch != Epoch(0)).then_some(held), durable, has_rebuild_start }
     }
 
     /// A device that was unmounted may have lost its write cache although the host kept running. The witness then
@@ -110,13 +114,15 @@ impl WitnessFile {
         self.store_witness(source.load_witness());
     }
 
-    pub fn store_witness(&mut self, Witness { id, held, durable }: Witness) {
+    pub fn store_witness(&mut self, Witness { id, held, durable, has_rebuild_start }: Witness) {
         let record @ Record { selector, slots, .. } = self.get_record();
         let held = held.unwrap_or_default();
         let words = [held.epoch.0, held.sequence.0, durable.epoch.0, durable.sequence.0];
         let index = (!selector.load(Ordering::Acquire) & 1) as usize;
         slots[index].iter().zip(words).for_each(|(slot, word)| slot.store(word, Ordering::Release));
         selector.store(compute_selector(index, words), Ordering::Release);
+        let marker = if has_rebuild_start { REBUILD_MARKER } else { 0 };
+        record.rebuild_marker.store(marker, Ordering::Release);
         record.id.store(id.0, Ordering::Release);
     }
 }
@@ -139,6 +145,7 @@ pub(super) mod tests {
         id: WitnessId(7),
         held: Some(Position { sequence: Sequence(9), ..POSITION }),
         durable: POSITION,
+        has_rebuild_start: false,
     };
 
     #[test]
@@ -159,6 +166,17 @@ pub(super) mod tests {
         ] {
             open_witness(previous).store_witness(stored);
             assert_eq!(open_witness(current).load_witness(), expected);
+        }
+    }
+
+    #[test]
+    fn rebuild_start_outlives_the_process() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let handle = DirectoryHandle::open(directory.path()).unwrap();
+        for has_rebuild_start in [true, false] {
+            let expected = Witness { has_rebuild_start, ..WITNESS };
+            WitnessFile::open(&handle, "witness").unwrap().store_witness(expected);
+            assert_eq!(WitnessFile::open(&handle, "witness").unwrap().load_witness(), expected);
         }
     }
 

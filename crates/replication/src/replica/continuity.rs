@@ -15,6 +15,8 @@ pub struct Witness {
     pub held: Option<Position>,
     /// The store has had every mutation up to here on stable storage.
     pub durable: Position,
+    /// A rebuild of the store has begun since the host started, so `durable` shows any later join.
+    pub has_rebuild_start: bool,
 }
 
 impl Witness {
@@ -68,6 +70,10 @@ impl ContinuityTracker {
         if !self.has_failed_sync {
             self.continuity = Continuity::Uninterrupted;
         }
+    }
+
+    pub fn handle_rebuild_start(&mut self) {
+        self.witness.has_rebuild_start = true;
     }
 
     /// The store is closed without a sync, and must reach the witness again.

@@ -315,6 +315,9 @@ impl ReplicaShard {
                 if let (StoreRequest::Reset(state), Some(session)) = (&request, &mut self.session) {
                     session.sequencer.continue_after(state.position.sequence);
                     self.is_confirmed = false;
+                    if state.lineage.rebuild.is_some() {
+                        self.continuity.handle_rebuild_start();
+                    }
                 }
                 if let Some(tag) = request.get_tag_mut() {
                     *tag = self.register_recipient(Recipient::Controller { link, tag: *tag });

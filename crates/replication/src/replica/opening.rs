@@ -139,6 +139,8 @@ impl ReplicaShard {
                 true => Continuity::RolledBack,
                 false => self.continuity.get_continuity(get_rank(&state)),
             },
+            is_proven_target: state.lineage.rebuild.is_some()
+                && self.continuity.get_witness().has_rebuild_start,
             state,
             space: progress.space,
             damage_count: progress.damage_count,

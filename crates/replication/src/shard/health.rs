@@ -40,7 +40,14 @@ impl ShardController {
         index: usize,
         opened: OpenedShard,
     ) -> Result<(), Failure> {
-        let OpenedShard { mut state, continuity, space, damage_count, known_stamps } = opened;
+        let OpenedShard {
+            mut state,
+            continuity,
+            is_proven_target,
+            space,
+            damage_count,
+            known_stamps,
+        } = opened;
         let flushed = take_flushed_position(&mut state);
         let (position, rank) = (state.position, get_rank(&state));
         let progress = Progress {
@@ -66,6 +73,7 @@ impl ShardController {
                 flushed,
                 known_stamps,
                 is_complete,
+                is_proven_target,
                 is_full: space.is_full,
                 used_bytes: space.used_bytes,
                 lacks_durable_writes: rank < self.durability.durable(),

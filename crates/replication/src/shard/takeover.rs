@@ -191,7 +191,15 @@ mod tests {
                 }),
             );
             let opened = Response::Opened(
-                OpenedShard { state, continuity, space, damage_count, known_stamps }.into(),
+                OpenedShard {
+                    state,
+                    continuity,
+                    is_proven_target: false,
+                    space,
+                    damage_count,
+                    known_stamps,
+                }
+                .into(),
             );
             shard.handle_response(now, LinkId(disk.0 as u64), build_frame(opened));
         }
@@ -227,7 +235,14 @@ mod tests {
             shard.replicas.dial_peer(now, 0, false, false);
             let (damage_count, space, known_stamps) = Default::default();
             let continuity = Continuity::Uninterrupted;
-            let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
+            let opened = OpenedShard {
+                state,
+                continuity,
+                is_proven_target: false,
+                space,
+                damage_count,
+                known_stamps,
+            };
             assert_eq!(shard.handle_opened(now, 0, opened).err(), expected.map(Failure::Refused));
         }
     }

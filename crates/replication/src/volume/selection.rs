@@ -229,9 +229,10 @@ pub(super) fn has_acknowledged_writes(
 pub(super) fn has_unproven_successor(replicas: &[ObservedReplica], members: &[DiskId]) -> bool {
     replicas.iter().filter(|replica| !members.contains(&replica.disk)).any(|replica| {
         let mut stores = replica.stores.iter().flatten();
-        // A target is confirmed, and joins, only once each of its stores is complete and synced.
+        // A target is confirmed, and joins, only once each of its stores is complete and synced. After a
+        // reboot, an incomplete store may be an image from before that.
         let may_have_joined =
-            replica.is_awaited && stores.clone().flatten().all(|store| store.is_complete);
+            replica.is_awaited && !stores.clone().flatten().any(|store| store.is_proven_target);
         stores.any(|store| match store.map_or(Continuity::Unproven, |store| store.continuity) {
             Continuity::RolledBack => true,
             Continuity::Unproven => may_have_joined,
@@ -315,6 +316,7 @@ mod tests {
             rank: Position { epoch: Epoch(1), sequence: Sequence(sequence) },
             known_stamps: Default::default(),
             is_complete: true,
+            is_proven_target: false,
             is_full: false,
             used_bytes: 0,
             lacks_durable_writes: false,

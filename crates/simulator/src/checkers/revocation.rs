@@ -24,7 +24,7 @@ pub(super) struct RevocationChecker {
     once_proven_stores: BTreeSet<(DiskId, ShardKey, Epoch)>,
     /// Whether each open of a store in an epoch proved its continuity, at any position.
     continuous_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
-    /// Whether each open of a store in an epoch showed an unfinished rebuild.
+    /// Whether each open of a store in an epoch showed an unfinished rebuild, with no reboot since its start.
     incomplete_stores: BTreeMap<(DiskId, ShardKey, Epoch), bool>,
     /// The epochs in which a store of the volume has opened as rolled back.
     rollback_epochs: BTreeSet<(VolumeId, Epoch)>,
@@ -108,7 +108,7 @@ impl RevocationChecker {
         self.once_proven_stores.extend(is_proven.then_some(store));
         *self.continuous_stores.entry(store).or_insert(true) &= is_continuous;
         *self.incomplete_stores.entry(store).or_insert(true) &=
-            opened.state.lineage.rebuild.is_some();
+            opened.state.lineage.rebuild.is_some() && opened.is_proven_target;
         if opened.continuity == Continuity::RolledBack {
             self.rollback_epochs.insert((link.key.volume, link.epoch));
         }

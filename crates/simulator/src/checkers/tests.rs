@@ -337,7 +337,14 @@ fn lost_flush_is_not_excused_by_damage_and_a_power_loss() -> CheckResult {
         let (state, continuity) =
             (ShardState { position, ..Default::default() }, Continuity::Unproven);
         let (space, damage_count, known_stamps) = Default::default();
-        let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
+        let opened = OpenedShard {
+            state,
+            continuity,
+            is_proven_target: false,
+            space,
+            damage_count,
+            known_stamps,
+        };
         checkers.observe_sent_response(link, &Response::Opened(opened.into()));
         assert_eq!(checkers.losses.get_loss(disk, KEY), Loss::Unflushed);
     }
@@ -443,7 +450,14 @@ fn awaited_replicas_excuse_a_possible_loss_only_if_some_member_is_unproven() -> 
             let (state, continuity) =
                 (ShardState { position, ..Default::default() }, Continuity::ProcessCrash);
             let (space, damage_count, known_stamps) = Default::default();
-            let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
+            let opened = OpenedShard {
+                state,
+                continuity,
+                is_proven_target: false,
+                space,
+                damage_count,
+                known_stamps,
+            };
             let link = LinkKey { disk, key: KEY, epoch: membership.epoch, connection: 0 };
             checkers.observe_sent_response(link, &Response::Opened(opened.into()));
         }
@@ -479,7 +493,14 @@ fn awaited_non_member_excuses_a_possible_loss_only_if_it_is_complete_and_unprove
                 state.position = checkers.observations.get_progress(disk, KEY).held;
             }
             let (space, damage_count, known_stamps) = Default::default();
-            let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
+            let opened = OpenedShard {
+                state,
+                continuity,
+                is_proven_target: !is_complete,
+                space,
+                damage_count,
+                known_stamps,
+            };
             let link = LinkKey { disk, key: KEY, epoch: membership.epoch, connection: 0 };
             checkers.observe_sent_response(link, &Response::Opened(opened.into()));
         }
@@ -508,7 +529,14 @@ fn replaced_disk_excuses_a_possible_loss_only_if_an_earlier_open_was_unproven() 
             checkers.revocation.record_wiped_disk(disk);
             let state = ShardState { position, ..Default::default() };
             let (space, damage_count, known_stamps) = Default::default();
-            let opened = OpenedShard { state, continuity, space, damage_count, known_stamps };
+            let opened = OpenedShard {
+                state,
+                continuity,
+                is_proven_target: false,
+                space,
+                damage_count,
+                known_stamps,
+            };
             let link = LinkKey { disk, key: KEY, epoch: membership.epoch, connection: 0 };
             checkers.observe_sent_response(link, &Response::Opened(opened.into()));
         }

@@ -4,6 +4,7 @@ use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
 use pipevol_manager::rules::{Records, VolumeAction};
 use pipevol_protocol::{OperationError, VolumeEventKind};
+use pipevol_store::disk::FileKind;
 
 use crate::old_metadata::{back_up_metadata, call_manager, recover_metadata};
 use crate::support::*;
@@ -126,11 +127,9 @@ fn export_fails_if_such_an_image_returns_after_a_reboot() -> CheckResult {
     check_export_fails(TargetFault::ImageBeforeJoinAndReboot)
 }
 
-/// See `journal/bug-forgotten-join-loses-writes.md`.
 #[test]
-#[should_panic(expected = "which is stale or foreign")]
-fn export_fails_if_an_image_of_a_rebuild_returns_after_a_reboot() {
-    check_export_fails(TargetFault::ImageDuringRebuildAndReboot).unwrap();
+fn export_fails_if_an_image_of_a_rebuild_returns_after_a_reboot() -> CheckResult {
+    check_export_fails(TargetFault::ImageDuringRebuildAndReboot)
 }
 
 #[test]
@@ -152,4 +151,75 @@ fn export_survives_a_recovery_during_a_rebuild_or_its_join() -> CheckResult {
         simulation.check_recovery()?;
     }
     Ok(())
+}
+
+/// An evicted replica joins again, the other member is evicted, and that stores neither commit. After a
+/// flushed write, the replica's log is cut back to its eviction, or its disk returns as an image of that time.
+/// It then reboots, and answers the first takeover after the recovery late.
+fn check_export_fails_after_rejoin(restores_image: bool) -> CheckResult {
+    let mut config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
+    // The journal would be a third copy of the log's end.
+    config.store_tuning = config.store_tuning.with_journal(false);
+    let volume = VolumeConfig { replica_count: 2, shard_count: 1, ..Default::default() };
+    let mut simulation = start_empty_volume(config, volume)?;
+    let (source, target) = (REPLICAS[0], REPLICAS[1]);
+    write_durable_block(&mut simulation)?;
+    simulation.run_for(60 * SECOND)?;
+    simulation.cluster.kill_node(target)?;
+    simulation.write_stripes(1)?;
+    simulation.wait_for_members(&[source])?;
+    simulation.run_for(SECOND)?;
+    let (backup, image) =
+        (back_up_metadata(&simulation), simulation.cluster.save_disk_image(target));
+    let old_files = simulation.cluster.get_disk(target).files.clone();
+    let faults = NetworkFaults { store_request_delay: 200 * MILLISECOND, ..Default::default() };
+    simulation.cluster.set_network_faults(source, faults);
+    simulation.cluster.start_node(target);
+    simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
+    let faults = CommitFaults { assignment_delay: 600 * SECOND, ..Default::default() };
+    simulation.cluster.set_commit_faults(faults);
+    wait_for_join(&mut simulation)?;
+    simulation.cluster.kill_node(source)?;
+    simulation.wait_for_members(&[target])?;
+    write_durable_block(&mut simulation)?;
+    simulation.run_for(60 * SECOND)?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.cut_power(target)?;
+    if restores_image {
+        simulation.cluster.restore_disk(target, image)?;
+        simulation.cluster.cut_power(target)?;
+    } else {
+        let files = simulation.cluster.get_disk(target).files.clone();
+        let logs = files.list_files(FIRST_SHARD).into_iter().map(|info| info.file);
+        for file in logs.filter(|file| file.kind == FileKind::Log) {
+            let [old_bytes, bytes] = [&old_files, &files]
+                .map(|files| files.read_file(FIRST_SHARD, file).unwrap_or_default());
+            let common_bytes = old_bytes.iter().zip(&bytes).take_while(|(old, new)| old == new);
+            let damage = Damage::Truncate { size_bytes: common_bytes.count() as u64 };
+            simulation.cluster.damage_file(target, FIRST_SHARD, file, damage);
+        }
+    }
+    simulation.cluster.set_errors_forbidden(false);
+    restart_from_backup(&mut simulation, backup)?;
+
+    simulation.cluster.cut_one_way(CONTROLLER, target);
+    let plan = call_manager(&mut simulation, |manager, now| manager.get_recovery_plan(now, None))?;
+    recover_metadata(&mut simulation, plan.unwrap().volumes[0].loss.is_some())?;
+    simulation.run_for(20 * SECOND)?;
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(20 * SECOND)?;
+    assert_eq!(simulation.execute_request(build_read(0))?.err(), Some(OperationError::Revoked));
+    Ok(())
+}
+
+#[test]
+fn export_fails_if_log_damage_hides_that_an_evicted_replica_has_joined_again() -> CheckResult {
+    check_export_fails_after_rejoin(false)
+}
+
+/// See `journal/bug-forgotten-join-loses-writes.md`.
+#[test]
+#[should_panic(expected = "which is stale or foreign")]
+fn export_fails_if_an_image_of_an_earlier_eviction_returns_after_a_reboot() {
+    check_export_fails_after_rejoin(true).unwrap();
 }
