@@ -27,4 +27,4 @@ its history with `--prefer-node`, or accepts the loss, which supersedes its reco
 nothing to do. `copy_that_no_manager_has_seen_stays_unused_with_empty_metadata` failed three times in a row on a busy machine. The evidence is now assessed with the addition.
 
 **Cost.** A field in the disk's record, and one write for each disk after a restore. A disk then needs `disk add` if it moves before its first
-report, or its node has run without it or has a new credential. Backups of 0.1.0 are exempt, because that release stored no permissions.
+report, or its node has run without it or has a new credential. With a backup of 0.1.0, which stored no permissions, the [plan lists a loss](bug-first-release-backup-serves-old-copy.md) instead.

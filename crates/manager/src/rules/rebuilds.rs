@@ -149,8 +149,20 @@ impl Manager {
             let rebuild = self.rebuilds.get_mut(&key).expect("a selected rebuild exists");
             (rebuild.active_at, rebuild.was_admitted) = (active_at, true);
             if !std::mem::replace(&mut rebuild.is_admitted, true) {
+                self.clear_queued_flag(key.0, key.1);
                 self.notify_controller(key.0);
             }
+        }
+    }
+
+    /// The members receive this record ahead of the rebuild's first read.
+    fn clear_queued_flag(&mut self, id: VolumeId, disk: DiskId) {
+        if self.volumes[&id].record.is_replica_queued(disk) {
+            self.write_queue.start_group();
+            self.update_volume(id, |record| {
+                let replicas = record.replicas.iter_mut().filter(|replica| replica.disk == disk);
+                replicas.for_each(|replica| replica.is_queued = false);
+            });
         }
     }
 

@@ -217,8 +217,8 @@ pub(super) struct VolumeRecord {
     pub unfenced_nodes: BTreeSet<String>,
     /// In order of placement.
     pub replicas: Vec<ReplicaRecord>,
-    /// The disks that were unusable when their replica was removed. Until their store is deleted, a salvage
-    /// can continue from it without the knowledge of any member.
+    /// The disks of removed replicas. Until such a store is deleted, a salvage can continue from it
+    /// without the knowledge of any member.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub former_disks: BTreeSet<DiskId>,
     /// Increases with each change other than a commit.
@@ -272,11 +272,14 @@ pub(super) struct ReplicaRecord {
     pub disk: DiskId,
     /// Rebalancing has placed a replacement.
     pub is_moving: bool,
+    /// It was placed without a store, and no rebuild has been admitted since, so it cannot have joined.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_queued: bool,
 }
 
 impl ReplicaRecord {
     pub fn new(disk: DiskId) -> Self {
-        Self { disk, is_moving: false }
+        Self { disk, is_moving: false, is_queued: false }
     }
 }
 
@@ -342,6 +345,11 @@ impl VolumeRecord {
 
     pub fn iter_disks(&self) -> impl DoubleEndedIterator<Item = DiskId> + '_ {
         self.replicas.iter().map(|replica| replica.disk)
+    }
+
+    /// See [`ReplicaRecord::is_queued`].
+    pub fn is_replica_queued(&self, disk: DiskId) -> bool {
+        self.replicas.iter().any(|replica| replica.disk == disk && replica.is_queued)
     }
 
     pub fn is_placed(&self, disk: DiskId) -> bool {

@@ -139,8 +139,9 @@ impl Manager {
         purpose: &str,
     ) {
         self.remove_tombstone(disk, id);
+        let is_queued = !self.disks[&disk].reports_store(id);
         self.reconfigure_volume(now, id, |record| {
-            record.replicas.push(ReplicaRecord::new(disk));
+            record.replicas.push(ReplicaRecord { is_queued, ..ReplicaRecord::new(disk) });
         });
         self.reserve_space(id, disk);
         let node = self.disks[&disk].record.node.clone();
@@ -171,7 +172,7 @@ impl Manager {
     /// the members. One on a lost disk is dropped without a permit, so it is judged if it returns.
     fn remove_surplus_replicas(&mut self, now: Instant, id: VolumeId) {
         for disk in self.list_removable_replicas(&self.volumes[&id]) {
-            let keeps_store = !self.disks[&disk].is_usable() && !self.disks[&disk].record.is_lost;
+            let keeps_store = !self.disks[&disk].record.is_lost;
             self.reconfigure_volume(now, id, |record| {
                 record.replicas.retain(|replica| replica.disk != disk);
                 record.former_disks.extend(keeps_store.then_some(disk));

@@ -94,7 +94,23 @@ fn removed_replica_that_a_salvage_may_have_selected_is_missing_until_it_is_delet
 
 /// See `journal/bug-recovery-misses-salvaged-replica.md`.
 #[test]
-#[should_panic(expected = "the undeleted store is no missing member")]
+#[should_panic(expected = "the store of the removed node is no missing member")]
+fn removed_replica_on_a_lost_disk_is_missing() {
+    let mut fleet = create_fleet(2);
+    fleet.add_node("r2", NodeRole::Replica, 2);
+    fleet.stop_node("r0");
+    fleet.run_seconds(30);
+    fleet.change_node("r0", NodeAction::Remove).unwrap();
+    fleet.run_seconds(30);
+    assert_eq!(fleet.count_stores("r0"), 1);
+    fleet.stop_node("c0");
+    fleet.start_node("c0");
+    fleet.restore_backup(fleet.records.clone());
+    let loss = fleet.recover_metadata().remove(0).loss;
+    assert!(loss.is_some(), "the store of the removed node is no missing member");
+}
+
+#[test]
 fn removed_replica_whose_node_fails_before_the_deletion_is_missing() {
     let mut fleet = create_fleet(2);
     let update = UpdateVolumeRequest { replica_count: Some(1), ..Default::default() };
@@ -113,6 +129,55 @@ fn removed_replica_whose_node_fails_before_the_deletion_is_missing() {
     fleet.start_node("c0");
     fleet.restore_backup(fleet.records.clone());
     assert!(fleet.recover_metadata()[0].loss.is_some(), "the undeleted store is no missing member");
+}
+
+#[test]
+fn removed_replica_is_missing_after_a_clean_stop_while_another_controller_node_is_down() {
+    for is_other_controller_down in [true, false] {
+        let mut fleet = create_fleet(2);
+        fleet.add_node("c1", NodeRole::Controller, 0);
+        fleet.add_node("r2", NodeRole::Replica, 2);
+        fleet.stop_node("r0");
+        fleet.run_seconds(30);
+        let (volume, disk) = (fleet.get_volume("db").id, get_disk_id(&fleet, "r1"));
+        let marker = VolumeMarker::CleanStop(fleet.record_copies[&(disk, volume)].clone());
+        ["c0", "c1"].into_iter().for_each(|node| fleet.stop_node(node));
+        fleet.get_node_mut("c0").report.markers = Some(vec![marker.to_evidence(volume, None)]);
+        fleet.start_node("c0");
+        if !is_other_controller_down {
+            fleet.start_node("c1");
+        }
+        fleet.restore_backup(fleet.records.clone());
+        let plan = fleet.manager.get_recovery_plan(fleet.now, None).unwrap();
+        assert_eq!(plan.volumes[0].loss.is_some(), is_other_controller_down, "{plan:?}");
+    }
+}
+
+#[test]
+fn replica_without_a_store_is_missing_only_once_its_rebuild_was_admitted() {
+    let policy = ManagerPolicy { max_rebuilds_per_node: 1, ..Default::default() };
+    let mut fleet = Fleet::with_policy(1, 1, 1, policy);
+    for name in ["first", "second"] {
+        fleet.create_volume(name, 1).unwrap();
+    }
+    fleet.add_node("r1", NodeRole::Replica, 1);
+    fleet.run_seconds(3);
+    let backup = fleet.records.clone();
+    for name in ["first", "second"] {
+        let update = UpdateVolumeRequest { replica_count: Some(2), ..Default::default() };
+        let action = VolumeAction::Update(update);
+        fleet.submit_operation(Operation::Volume { volume: name.into(), action }).unwrap();
+        (0..3).for_each(|_| fleet.run_step());
+        assert_eq!(fleet.list_replica_nodes(name).len(), 2);
+    }
+    assert_eq!(fleet.count_stores("r1"), 1);
+    fleet.stop_node("c0");
+    fleet.get_node_mut("r1").report.disks[0].volumes.clear();
+    fleet.start_node("c0");
+    fleet.restore_backup(backup);
+    let plan = fleet.recover_metadata();
+    let losses = Vec::from_iter(plan.iter().map(|volume| (&*volume.name, volume.loss.is_some())));
+    assert_eq!(losses, [("first", true), ("second", false)]);
 }
 
 #[test]
@@ -137,14 +202,43 @@ fn backup_of_empty_metadata_is_refused_while_no_replica_node_has_returned() {
     assert_refused(fleet.manager.validate_backup(fleet.now), FailedPrecondition, "no replica node");
 }
 
-/// Restores a backup from release 0.1.0, of which the stores on `fenced_nodes` have data.
-fn restore_first_release(fleet: &mut Fleet, fenced_nodes: &[&str]) {
-    fleet.stop_node("c0");
-    // That release had epochs without a random id, and no record copies.
+/// Release 0.1.0 had epochs without a random id.
+fn build_first_release_backup(fleet: &Fleet) -> Records {
     let epoch = fleet.record_copies.values().next().unwrap().membership.epoch;
     let [current, old] = [epoch, Epoch(1)].map(|epoch| serde_json::to_string(&epoch).unwrap());
     let mut backup = fleet.records.clone();
     backup.values_mut().for_each(|value| *value = value.replace(&current, &old));
+    backup
+}
+
+#[test]
+fn newer_store_without_a_permission_is_a_loss_with_a_backup_of_the_first_release() {
+    for has_permission in [false, true] {
+        let mut fleet = create_fleet(1);
+        let backup = build_first_release_backup(&fleet);
+        ["c0", "r0"].into_iter().for_each(|node| fleet.stop_node(node));
+        fleet.record_copies.clear();
+        fleet.replace_metadata(backup.clone());
+        ["c0", "r0"].into_iter().for_each(|node| fleet.start_node(node));
+        fleet.run_seconds(5);
+        assert_eq!(fleet.get_volume("db").state, VolumeState::Healthy);
+        ["c0", "r0"].into_iter().for_each(|node| fleet.stop_node(node));
+        fleet.get_node_mut("r0").report.permitted_disks.retain(|_| has_permission);
+        fleet.restore_backup(backup);
+        ["c0", "r0"].into_iter().for_each(|node| fleet.start_node(node));
+        fleet.run_seconds(5);
+        let loss = fleet.recover_metadata().remove(0).loss;
+        let is_listed = loss.as_ref().map(|loss| loss.contains("may be an old copy"));
+        assert_eq!(is_listed, (!has_permission).then_some(true), "{loss:?}");
+        assert_eq!(fleet.manager.count_recovering_volumes(), 0);
+    }
+}
+
+/// Restores a backup from release 0.1.0, of which the stores on `fenced_nodes` have data.
+fn restore_first_release(fleet: &mut Fleet, fenced_nodes: &[&str]) {
+    fleet.stop_node("c0");
+    let backup = build_first_release_backup(fleet);
+    // That release had no record copies.
     fleet.record_copies.clear();
     fleet.fences = fenced_nodes.iter().map(|node| (get_disk_id(fleet, node), Epoch(1))).collect();
     fleet.start_node("c0");

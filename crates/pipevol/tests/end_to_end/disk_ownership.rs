@@ -1,5 +1,7 @@
 //! Old or empty metadata meets a disk that was copied or moved.
 
+use std::fs;
+
 use pipevol_protocol::VolumeState;
 
 use crate::harness::*;
@@ -132,6 +134,67 @@ fn original_that_returns_after_a_recovery_from_its_copy_restarts_recovery_mode()
         cluster.run_command("volume detach db");
         let expected = Pattern(if keeps_original { 2 } else { 3 });
         assert_pattern(&cluster.attach_volume("db").uri, 0..MIB, expected);
+    }
+}
+
+#[test]
+fn new_leader_remembers_the_newer_record_of_an_unused_disk_whose_node_is_down() {
+    let (_witnesses, cluster) = start_cluster();
+    restore_with_old_copy(&cluster);
+    assert_recovered_disk(&cluster, Some("replica-1"));
+    cluster.start_stopped_nodes();
+    let get_plan = || cluster.run_command("metadata recover --dry-run");
+    wait_until(get_plan, |plan| plan.contains("the writes of another history"));
+    ["replica-2", "manager-1"].into_iter().for_each(|node| cluster.kill_node(node).unwrap());
+    cluster.start_nodes(&["manager-1"]).unwrap();
+    assert_contains(get_plan(), "the writes of another history");
+    cluster.run_command("metadata recover --yes");
+    cluster.start_stopped_nodes();
+    cluster.run_command("volume detach db");
+    assert_pattern(&cluster.attach_volume("db").uri, 0..MIB, Pattern(1));
+}
+
+#[test]
+fn original_that_lost_its_permission_is_a_loss_if_its_old_copy_kept_one() {
+    for has_backup in [true, false] {
+        let (_witnesses, cluster) = start_cluster();
+        let volume = create_duplicate(&cluster);
+        cluster.run_command("node cordon replica-1");
+        let get_path = |node, name| cluster.get_data_dir(node).with_file_name(name);
+        let permissions_path = get_path("replica-1", "tls.pem.permissions");
+        let old_permissions = fs::read(&permissions_path).unwrap();
+        let start_without_disk = |node| {
+            fs::rename(get_path(node, "data"), get_path(node, "unmounted")).unwrap();
+            fs::create_dir(get_path(node, "data")).unwrap();
+            cluster.start_nodes(&[node]).unwrap();
+            // This returns once the node has stored its permissions.
+            cluster.run_command(&format!("fault clear {node}"));
+        };
+        start_without_disk("replica-1");
+        volume.wait_for_members(&["replica-2"]);
+        write_pattern(&volume.uri, 0..MIB, Pattern(2));
+        cluster.kill_node("controller-1").unwrap();
+        cluster.stop_node("replica-2").unwrap();
+        start_without_disk("replica-2");
+        cluster.kill_all_nodes().unwrap();
+        for node in ["replica-1", "replica-2"] {
+            cluster.wipe_node(node);
+            fs::rename(get_path(node, "unmounted"), get_path(node, "data")).unwrap();
+        }
+        fs::write(&permissions_path, old_permissions).unwrap();
+        ["manager-1", "controller-1"].into_iter().for_each(|node| cluster.wipe_node(node));
+        if has_backup {
+            cluster.run_command(
+                "metadata restore backup.json --manager-config nodes/manager-1/config.toml",
+            );
+        }
+        cluster.start_stopped_nodes();
+        let plan = cluster.run_command("metadata recover --dry-run");
+        assert_contains(plan, "unused disk of replica-2");
+
+        cluster.stop_node("replica-1").unwrap();
+        start_without_disk("replica-1");
+        assert_recovered_disk(&cluster, None);
     }
 }
 

@@ -13,7 +13,7 @@ use pipevol_protocol::{DiskId, Epoch, Membership, RecordStamp, Revision, VolumeI
 use super::ClusterView;
 use super::evidence::Claim;
 use super::trust::SortedClaims;
-use crate::rules::records::{RecoveryRecord, VolumeRecord};
+use crate::rules::records::{RecoveryRecord, UnconfirmedOrigin, VolumeRecord};
 
 pub(super) struct Assessment<'a> {
     pub view: ClusterView<'a>,
@@ -143,12 +143,14 @@ impl<'a> Assessment<'a> {
         is_from_first_release(&self.membership)
     }
 
-    /// The newest commit that the record lacks.
+    /// The newest commit that the record lacks, also on an unused disk.
     pub fn get_newest_stamp(&self) -> RecordStamp {
         let is_unrecorded = |stamp: &RecordStamp| {
             self.record.is_none_or(|record| !record.membership.supersedes(*stamp))
         };
-        self.iter_stamps().filter(is_unrecorded).max().unwrap_or_default()
+        let proven_duplicates = self.iter_newer_duplicates().filter_map(Claim::get_membership);
+        let stamps = self.iter_stamps().chain(proven_duplicates.map(Membership::get_stamp));
+        stamps.filter(is_unrecorded).max().unwrap_or_default()
     }
 
     /// The known commits that are not in the history that continues.
@@ -222,17 +224,40 @@ impl<'a> Assessment<'a> {
         // readable store may be an image from before that join.
         let is_last_commit_known = self.is_last_commit_known();
         let possible_members = self.description.into_iter().flat_map(VolumeRecord::iter_disks);
+        let is_excluded = |disk: &DiskId| {
+            self.is_inspected(disk) && (is_last_commit_known || self.is_replica_queued(*disk))
+        };
+        // A salvage fences no member, so only its own controller node would know of it.
+        let excludes_salvage =
+            is_last_commit_known && self.view.warm_up.have_controllers_reported();
         let is_lost = |id| self.view.disks.get(id).is_some_and(|disk| disk.record.is_lost);
         let former_disks = (self.description.into_iter())
             .flat_map(|description| &description.former_disks)
-            .filter(|disk| !is_last_commit_known && !self.is_inspected(disk) && !is_lost(disk));
+            .filter(|disk| !excludes_salvage && !self.is_inspected(disk) && !is_lost(disk));
         members
             .chain(former_disks.copied())
-            .chain(
-                possible_members.filter(|disk| !(is_last_commit_known && self.is_inspected(disk))),
-            )
+            .chain(possible_members.filter(|disk| !is_excluded(disk)))
             .filter(|disk| !(holders.contains(disk) || (is_unwritten && self.is_inspected(disk))))
             .collect()
+    }
+
+    pub fn is_replica_queued(&self, disk: DiskId) -> bool {
+        self.description.is_some_and(|description| description.is_replica_queued(disk))
+    }
+
+    /// The stores that a release with permissions has served, on disks that are in use without one because
+    /// the metadata is from release 0.1.0. Each may be the old copy of a disk that has moved.
+    pub fn iter_unpermitted_stores(&self) -> impl Iterator<Item = &'a Claim> {
+        self.iter_stores().filter(|claim| {
+            let disk = claim.get_store_disk().and_then(|disk| self.view.disks.get(&disk));
+            let mut records = self.view.volumes.values().map(|volume| &volume.record);
+            claim.has_record_copy()
+                && !self.lacks_record_copies()
+                && disk.is_some_and(|disk| {
+                    disk.record.unconfirmed_origin == Some(UnconfirmedOrigin::Provisional)
+                })
+                && records.any(|record| is_from_first_release(&record.membership))
+        })
     }
 
     /// Whether another history may have acknowledged writes.

@@ -17,6 +17,7 @@ impl Assessment<'_> {
         self.has_fork()
             || !self.list_conflicting_nodes().is_empty()
             || self.iter_newer_duplicates().next().is_some()
+            || self.iter_unpermitted_stores().next().is_some()
     }
 
     /// Fails the head's exports until a detach. The recorded writer may predate the writes that are given

@@ -151,6 +151,9 @@ impl Assessment<'_> {
         losses.extend(self.iter_newer_duplicates().map(|claim| {
             format!("the newer writes on an unused disk of {}; `pipevol status` says how to use that disk instead", claim.node)
         }));
+        losses.extend(self.iter_unpermitted_stores().map(|claim| {
+            format!("any newer writes on the original of the disk of {}, which may be an old copy; start every node first", claim.node)
+        }));
         losses.extend(
             renamings.iter().filter_map(|(id, renaming)| self.describe_renaming(*id, renaming)),
         );

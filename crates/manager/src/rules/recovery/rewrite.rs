@@ -165,6 +165,7 @@ impl Assessment<'_> {
         let may_be_member = |disk: &DiskId| {
             membership.healthy_set.contains(disk)
                 || (self.description.is_some_and(|description| description.is_placed(*disk))
+                    && !self.is_replica_queued(*disk)
                     && !self.is_still_evicted(*disk))
         };
         membership.awaited_replicas = holders.filter(may_be_member).collect();
