@@ -23,6 +23,9 @@ first tests failed without the fix; the other checks that the mark ends. The scr
 record was then ignored, and the volume stayed `healthy`. A newer, authenticated record on an unused disk now starts recovery mode. The operator puts that disk into service and chooses
 its history with `--prefer-node`, or accepts the loss, which supersedes its record. `original_that_returns_after_a_recovery_from_its_copy_restarts_recovery_mode` (real processes) covers both, and failed without the fix.
 
+**An original without its permission.** If its node has run without it, and the old copy's host image has the permission, the copy comes into use. The plan lists the original's newer record as a loss, so
+no old data is served unannounced. `original_that_lost_its_permission_is_a_loss_if_its_old_copy_kept_one` (real processes) shows that, and needed no fix.
+
 **A race that the tests exposed.** Just after `disk add`, a plan omitted the disk's unrecorded volumes until the node's next report, so `metadata recover` found
 nothing to do. `copy_that_no_manager_has_seen_stays_unused_with_empty_metadata` failed three times in a row on a busy machine. The evidence is now assessed with the addition.
 

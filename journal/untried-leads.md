@@ -51,9 +51,11 @@ Models that tested the product had no time for these. They come from reading unl
 - A takeover's 10 s retry may open a damaged store while an operator is still putting its files back.
 - A takeover reconciles the shards without a damaged store only once, so a member that is selected later may leave it waiting for a salvage.
 - A salvage from a kept replica whose emptied store is only partly rebuilt was not tried.
-- A replica that rejoined and then had its log damaged may report its older record, and not be awaited in a recovery. That could serve old data if no other member stored the join.
 - The end of a store's rollback mark is saved only at its next sync. A crash before that was not tried.
-- An original disk that lost its permission through a late mount may yield to a stale copy that kept one, as on a host that was restored from an image.
+- A removed replica that reports with an unreadable store is no missing member in a recovery, unlike a placed one.
+- A tombstone that expires during a warm-up or a recovery leaves its disk in the record's list of removed replicas.
+- A volume without a record that is only on an unused original may not be listed while an old copy of that disk is in use.
+- A node that cannot write its permissions file deletes it, so its disks would need `disk add` after a restore and a restart.
 - With a backup of 0.1.0 that lists a lost disk, `--skip-losses` may recover no volume.
 
 ## Not tested

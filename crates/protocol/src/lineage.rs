@@ -16,6 +16,8 @@ pub struct Fence {
 pub struct StoreSummary {
     pub fence_epoch: Epoch,
     pub record_copy: EncodedRecordCopy,
+    /// The store has lost flushed records, which may have included a later `record_copy`.
+    pub is_rolled_back: bool,
 }
 
 /// Describes which mutations a store's contents derive from.

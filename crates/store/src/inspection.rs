@@ -104,5 +104,6 @@ async fn read_summary(directory: Directory<'_>, key: ShardKey) -> Result<StoreSu
             }
         }
     }
-    Ok(StoreSummary { fence_epoch: fence.epoch, record_copy })
+    let is_rolled_back = superblock.is_rolled_back || reader.position < reader.durable_marker;
+    Ok(StoreSummary { fence_epoch: fence.epoch, record_copy, is_rolled_back })
 }

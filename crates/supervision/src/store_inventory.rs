@@ -9,6 +9,7 @@ use pipevol_protocol::{DiskId, Epoch, RecordCopy, ShardIndex, ShardKey, StoreSum
 #[derive(Default)]
 struct Replica {
     uninspected_shards: BTreeSet<ShardIndex>,
+    rolled_back_shards: BTreeSet<ShardIndex>,
     /// The fence and the record copy of each store that has opened.
     summaries: BTreeMap<ShardIndex, (Epoch, Option<Arc<RecordCopy>>)>,
 }
@@ -41,7 +42,11 @@ impl StoreInventory {
     /// `summary` is absent if the store did not open.
     pub fn handle_summary(&mut self, disk: DiskId, key: ShardKey, summary: Option<StoreSummary>) {
         let replica = self.replicas.entry((disk, key.volume)).or_default();
-        if let Some(StoreSummary { fence_epoch, record_copy }) = summary {
+        if let Some(StoreSummary { fence_epoch, record_copy, is_rolled_back }) = summary {
+            match is_rolled_back {
+                true => replica.rolled_back_shards.insert(key.shard),
+                false => replica.rolled_back_shards.remove(&key.shard),
+            };
             replica.summaries.insert(key.shard, (fence_epoch, record_copy.decode().map(Arc::new)));
         }
         replica.uninspected_shards.remove(&key.shard);
@@ -63,10 +68,13 @@ impl StoreInventory {
             let copies = replica.summaries.values().filter_map(|(_, copy)| copy.clone());
             let copy = copies.max_by_key(|copy| (copy.get_version(), !copy.is_removal_notice));
             let fences = replica.summaries.values().map(|(fence, _)| *fence);
+            let evidence = Evidence::from_copy(volume, Some(disk), EvidenceKind::Store, copy);
             Evidence {
+                // A lost record may be that of a later rebuild.
+                has_member_copy: evidence.has_member_copy && replica.rolled_back_shards.is_empty(),
                 observed_stamp: fences.clone().max().map(Into::into),
                 fenced_store_count: fences.filter(|fence| *fence > Epoch(0)).count() as u16,
-                ..Evidence::from_copy(volume, Some(disk), EvidenceKind::Store, copy)
+                ..evidence
             }
         }));
         let is_inspecting = report.stores.len() < self.replicas.len();

@@ -180,6 +180,25 @@ fn replica_without_a_store_is_missing_only_once_its_rebuild_was_admitted() {
     assert_eq!(losses, [("first", true), ("second", false)]);
 }
 
+/// See `journal/bug-queued-rebuild-counts-as-loss.md`.
+#[test]
+#[should_panic(expected = "the unopened target is a loss")]
+fn admitted_target_that_was_never_opened_is_no_loss() {
+    let mut fleet = create_fleet(1);
+    fleet.add_node("r1", NodeRole::Replica, 1);
+    fleet.run_seconds(3);
+    fleet.get_node_mut("c0").is_running = false;
+    let update = UpdateVolumeRequest { replica_count: Some(2), ..Default::default() };
+    let action = VolumeAction::Update(update);
+    fleet.submit_operation(Operation::Volume { volume: "db".into(), action }).unwrap();
+    (0..2).for_each(|_| fleet.run_step());
+    assert_eq!((fleet.list_replica_nodes("db").len(), fleet.count_stores("r1")), (2, 0));
+    fleet.stop_node("c0");
+    fleet.start_node("c0");
+    fleet.restore_backup(fleet.records.clone());
+    assert!(fleet.recover_metadata()[0].loss.is_none(), "the unopened target is a loss");
+}
+
 #[test]
 fn detach_is_refused_while_a_recovery_could_reverse_it() {
     let mut fleet = create_fleet(1);

@@ -412,6 +412,7 @@ impl ReplicaShard {
         let summary = StoreSummary {
             fence_epoch: self.accepted_fence.epoch,
             record_copy: self.get_store().get_record_copy(),
+            is_rolled_back: self.get_store().is_rolled_back(),
         };
         self.actions.push_back(ReplicaAction::PublishSummary(Ok(summary)));
     }

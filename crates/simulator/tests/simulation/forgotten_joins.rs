@@ -4,6 +4,7 @@ use pipevol_api::UpdateVolumeRequest;
 use pipevol_checker::Request;
 use pipevol_manager::rules::{Records, VolumeAction};
 use pipevol_protocol::{OperationError, VolumeEventKind};
+use pipevol_store::StoreTuning;
 use pipevol_store::disk::FileKind;
 
 use crate::old_metadata::{back_up_metadata, call_manager, recover_metadata};
@@ -157,22 +158,22 @@ fn export_survives_a_recovery_during_a_rebuild_or_its_join() -> CheckResult {
 /// flushed write, the replica's log is cut back to its eviction, or its disk returns as an image of that time.
 /// It then reboots, and answers the first takeover after the recovery late.
 fn check_export_fails_after_rejoin(restores_image: bool) -> CheckResult {
-    let mut config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
-    // The journal would be a third copy of the log's end.
-    config.store_tuning = config.store_tuning.with_journal(false);
+    // The journal or a checkpoint would be another copy of the newer record.
+    let store_tuning = StoreTuning::default().with_journal(false);
+    let config = ClusterConfig { replica_node_count: 2, store_tuning, ..build_in_place_config(0) };
     let volume = VolumeConfig { replica_count: 2, shard_count: 1, ..Default::default() };
     let mut simulation = start_empty_volume(config, volume)?;
     let (source, target) = (REPLICAS[0], REPLICAS[1]);
     write_durable_block(&mut simulation)?;
     simulation.run_for(60 * SECOND)?;
     simulation.cluster.kill_node(target)?;
-    simulation.write_stripes(1)?;
+    write_durable_block(&mut simulation)?;
     simulation.wait_for_members(&[source])?;
     simulation.run_for(SECOND)?;
     let (backup, image) =
         (back_up_metadata(&simulation), simulation.cluster.save_disk_image(target));
     let old_files = simulation.cluster.get_disk(target).files.clone();
-    let faults = NetworkFaults { store_request_delay: 200 * MILLISECOND, ..Default::default() };
+    let faults = NetworkFaults { store_request_delay: 10 * MILLISECOND, ..Default::default() };
     simulation.cluster.set_network_faults(source, faults);
     simulation.cluster.start_node(target);
     simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
@@ -182,7 +183,6 @@ fn check_export_fails_after_rejoin(restores_image: bool) -> CheckResult {
     simulation.cluster.kill_node(source)?;
     simulation.wait_for_members(&[target])?;
     write_durable_block(&mut simulation)?;
-    simulation.run_for(60 * SECOND)?;
     simulation.cluster.kill_node(CONTROLLER)?;
     simulation.cluster.cut_power(target)?;
     if restores_image {
