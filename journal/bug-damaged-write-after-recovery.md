@@ -1,6 +1,7 @@
 # A damaged, unacknowledged write makes its block unreadable after a recovery
 
-**Found by** the simulator, in seed 724973680212 of commit 4b5a7b6, and again in 209676316134 of a6267a4 and 408076764588 of a155a3f. It was not shown on real processes.
+**Found by** the simulator, in seed 724973680212 of commit 4b5a7b6, and again in 209676316134 of a6267a4, 408076764588 of a155a3f
+and 886471518844 of ce24672. It was not shown on real processes.
 
 **Symptom.** One member had an unacknowledged write, a fault damaged it, and the metadata was lost before the takeover could drop that
 member. After the recovery, the block reads `EIO` instead of its previous version. The seed ends with "no fault explains DataLost".

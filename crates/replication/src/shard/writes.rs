@@ -11,10 +11,11 @@ use super::ShardController;
 use super::confirmation::Round;
 use super::log::{LogEntry, get_range};
 use super::outbox::RequestKind;
-use super::peer::Role;
+use super::peer::{Peer, Role};
 use super::reads::{ReadKey, Reader};
 use super::write_fence::{QueuedChange, Verdict};
 use crate::exchange::{Change, ClientId, ReadKind, ShardOutput, get_zeros};
+use crate::timing::DEAD_TIMEOUT;
 
 /// Partial writes that wait for the current contents of their block.
 pub(super) struct PendingMerge {
@@ -81,7 +82,7 @@ impl ShardController {
                 && (self.lacks_log_space()
                     || !matches!(queued.change, Change::Whole(Mutation::Trim(_))))
             {
-                if self.can_evict_full_member() || !self.has_connected_full_member() {
+                if self.can_evict_full_member() || !self.has_connected_full_member(now) {
                     // The full replica is about to be evicted, or reports its space again when it returns.
                     return self.queued_changes.push_front(queued);
                 }
@@ -97,8 +98,12 @@ impl ShardController {
         }
     }
 
-    fn has_connected_full_member(&self) -> bool {
-        self.replicas.iter_required().any(|peer| peer.is_full && peer.get_open_link().is_some())
+    /// A link stays open for a while after its ping has timed out, and its last space report is then outdated.
+    fn has_connected_full_member(&self, now: Instant) -> bool {
+        let full_peers = self.replicas.iter_required().filter(|peer| peer.is_full);
+        full_peers
+            .filter_map(Peer::get_open_link)
+            .any(|link| link.pending_ping.is_none_or(|ping| now < ping.sent_at + DEAD_TIMEOUT))
     }
 
     pub(super) fn can_evict_full_member(&self) -> bool {

@@ -354,3 +354,33 @@ fn old_report_of_a_disconnected_full_member_refuses_no_write() -> CheckResult {
     }
     Ok(())
 }
+
+/// Neither fault closes a connection, and the controller keeps a silent link open for 10 s.
+#[test]
+fn old_report_of_a_silent_full_member_refuses_no_write() -> CheckResult {
+    for (available_bytes, expected) in [(None, None), (FULL_BYTES, Some(OperationError::NoSpace))] {
+        for is_partitioned in [false, true] {
+            let (mut simulation, _) = start_idle_volume(1)?;
+            let node = simulation.cluster.list_member_nodes(VOLUME)[0];
+            simulation.cluster.limit_free_space(node, FULL_BYTES);
+            simulation.run_for(5 * SECOND)?;
+            assert_eq!(simulation.execute_request(build_write(0))?, Err(OperationError::NoSpace));
+            let mut cuts = Vec::new();
+            if is_partitioned {
+                cuts = simulation.cluster.partition_network(&[node]);
+            } else {
+                simulation.cluster.pause_node(node);
+            }
+            simulation.cluster.limit_free_space(node, available_bytes);
+            simulation.run_for(8 * SECOND)?;
+            simulation.submit_request(build_write(0));
+            simulation.run_for(SECOND)?;
+            simulation.cluster.remove_cuts(&cuts);
+            simulation.cluster.start_node(node);
+            simulation.wait_for_replies()?;
+            let write = simulation.cluster.list_completions().last().unwrap();
+            assert_eq!(write.result.clone().err(), expected, "is_partitioned: {is_partitioned}");
+        }
+    }
+    Ok(())
+}
