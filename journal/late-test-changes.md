@@ -73,3 +73,11 @@ A model that wrote none of them read these.
 | 6c9526f keeps an unproven open after its disk is replaced | Looser, but right. The controller has seen that open, so its revocation is justified. |
 | a5f86d9 and beee790 permit a possible loss if an awaited replica outside the healthy set is unproven | **Too wide, and tightened.** It also excused a revocation for an unfinished rebuild target, which cannot have joined, and for a stale replica that proves its continuity. `awaited_non_member_excuses_a_possible_loss_only_if_it_is_complete_and_unproven` fails with the old rule. The new one reported nothing in 24,000 fresh seeds. |
 | Expected failures in `diverged_targets.rs`, `kept_replicas.rs`, `lost_marks.rs` and `overload.rs` became tests of their fixes | Each keeps its scenario and its assertion. |
+
+Another model that wrote none of them read these, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| e6e5b04 tells a simulated shard of a close again, after a request that arrives later | Right, and no checker changed. A real connection sends its requests and then its removal through the shard's one mailbox. |
+| 0480e93 lowers a test's limit for an eviction from 27 s to 6 s | Stricter. |
+| 9840a87 permits a possible loss for an incomplete store whose host has rebooted since its rebuild began | Looser, but it follows the safer rule, and excuses only a failed export. It trusts the replica's own flag, so only `export_survives_a_recovery_during_a_rebuild_or_its_join` would notice one that is never set. |
