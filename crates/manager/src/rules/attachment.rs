@@ -131,6 +131,15 @@ impl Manager {
         }
         // It gets a new id, so that no request that waits on the old node runs if the volume returns.
         let moved_head = record.find_export(View::Head).filter(|_| is_moving && view != View::Head);
+        // The head's credential is bound to its id, and the response has a credential only for `view`.
+        if moved_head.is_some_and(|head| head.spec.requires_tls) {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "a move to node {controller} would revoke the TLS credential of volume {0}; move the \
+                 volume first with `pipevol volume attach {0} --force --node {controller} --listen \
+                 ADDRESS --tls-dir DIR`, or detach it",
+                record.name
+            )));
+        }
         let specs =
             Vec::from_iter(moved_head.map(|head| head.spec.clone()).into_iter().chain([spec]));
         specs.iter().try_for_each(|spec| self.require_free_address(&controller, id, spec))?;

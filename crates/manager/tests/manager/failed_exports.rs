@@ -101,3 +101,21 @@ fn forced_attach_does_not_compete_for_the_address_of_another_export() {
         fleet.change_volume("db", build_request(address)).unwrap();
     }
 }
+
+#[test]
+fn snapshot_attach_does_not_move_a_volume_that_has_a_tls_credential() {
+    let mut fleet = create_fleet();
+    let listen = "127.0.0.1:10809".parse().ok();
+    let request = AttachRequest { listen, tls: true, ..Default::default() };
+    fleet.change_volume("db", VolumeAction::Attach(request.clone())).unwrap();
+    fleet.change_snapshot("db", "old", SnapshotAction::Create).unwrap();
+    let export = get_spec(&fleet, "c0").head_export;
+    let forced = AttachRequest { node: Some("c1".into()), force: true, ..Default::default() };
+    let result = fleet.change_snapshot("db", "old", SnapshotAction::Attach(forced.clone()));
+    assert_refused(result, FailedPrecondition, "`pipevol volume attach db --force --node c1");
+    assert_eq!(get_spec(&fleet, "c0").head_export, export);
+
+    let request = AttachRequest { listen: request.listen, tls: true, ..forced.clone() };
+    fleet.change_volume("db", VolumeAction::Attach(request)).unwrap();
+    fleet.change_snapshot("db", "old", SnapshotAction::Attach(forced)).unwrap();
+}
