@@ -26,10 +26,9 @@ Models that tested the product had no time for these. They come from reading unl
 - Seen in 1 of 154 takeovers: an export failed although one member, which was stalled, had only a process restart.
 - A waiting salvage may ignore a node that returns with an unopened or duplicate disk.
 - Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
-- A salvage exempts its controller by name, which a replaced host shares.
 - A removal of a down node's disk ends if the node returns without it, so a later mount brings it back.
 - A node that was replaced at a new address under 0.4.0 is refused after a restore of an earlier backup.
-- A forced snapshot attach on another node revokes the volume's TLS credential, and issues none.
+- A lossy recovery may miss a [replaced controller host](bug-replaced-controller-host-still-serves.md) if the metadata is lost or predates the attach.
 - A lease can pass to a standby that fewer nodes reach. After a compaction of etcd, a standby may reload at each refresh.
 
 ## Clients

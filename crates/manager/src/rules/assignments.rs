@@ -184,9 +184,11 @@ impl Manager {
             salvage_candidates: self.volumes[&record.id].salvage_candidates.clone(),
             salvaged_export: self.volumes[&record.id].salvaged_export,
             // A salvage may fence no member of the predecessor.
-            salvage_count: match record.has_unfenced_predecessor() {
-                true => 0,
-                false => self.volumes[&record.id].salvage_count,
+            salvage_count: match self.volumes[&record.id].salvage_count {
+                0 => 0,
+                _ if record.has_unfenced_predecessor() => 0,
+                _ if self.find_replaced_node(record.id).is_some() => 0,
+                count => count,
             },
             accepted_loss: self.volumes[&record.id].accepted_loss.clone(),
         }

@@ -2,11 +2,13 @@
 //! still serve.
 //!
 //! An export that the record takes from a node has ended only once that node has applied the change,
-//! a takeover on another node has fenced it, or an operator has removed it.
+//! a takeover on another node has fenced it, or an operator has removed it. After a node has registered
+//! with a new credential, its reports say nothing about the host that has the earlier one.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
-use pipevol_api::{ApiError, ErrorCode};
+use pipevol_api::{ApiError, ErrorCode, NodeIdentity};
 use pipevol_protocol::VolumeId;
 
 use super::state::{Node, Volume};
@@ -66,6 +68,7 @@ impl Manager {
         volume: &Volume,
         exempt_node: Option<&String>,
     ) -> Result<(), ApiError> {
+        self.require_fenced_host(now, volume)?;
         let record = &volume.record;
         let Some(name) = record.unfenced_nodes.iter().find(|name| Some(*name) != exempt_node)
         else {
@@ -84,6 +87,60 @@ impl Manager {
              run `pipevol node remove {name}`; then repeat this command",
             record.name
         )))
+    }
+
+    /// Succeeds once no replaced host of a controller node can serve an export of the volume.
+    fn require_fenced_host(&self, now: Instant, volume: &Volume) -> Result<(), ApiError> {
+        let Some(name) = self.find_replaced_node(volume.record.id) else {
+            return Ok(());
+        };
+        let is_pending = volume.is_available()
+            || self
+                .require_available(now, volume)
+                .is_err_and(|error| error.code == ErrorCode::Pending);
+        let code = if is_pending { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
+        Err(code.with_message(describe_replaced_node(name, &volume.record.name)))
+    }
+
+    /// A controller node whose earlier host may still serve an export of volume `id`.
+    pub(super) fn find_replaced_node(&self, id: VolumeId) -> Option<&String> {
+        let mut records = self.nodes.values().map(|node| &node.record);
+        records.find(|record| record.unfenced_volumes.contains(&id)).map(|record| &record.name)
+    }
+
+    /// The `unfenced_volumes` of the node's record after a registration with `identity`.
+    pub(super) fn list_unfenced_volumes(&self, identity: &NodeIdentity) -> BTreeSet<VolumeId> {
+        let Some(node) = self.nodes.get(&identity.name).filter(|node| !node.record.is_removed())
+        else {
+            return BTreeSet::new();
+        };
+        let mut volumes = node.record.unfenced_volumes.clone();
+        if identity.serial > node.record.serial {
+            let attached =
+                node.volumes.iter().filter(|id| !self.volumes[id].record.exports.is_empty());
+            volumes.extend(attached.chain(node.closing_exports.keys()));
+        }
+        volumes
+    }
+
+    /// Ends the tracking of the volumes that serve again or are deleted, or of all if node `name` is
+    /// removed. This covers a takeover in recovery mode, whose commits do not change the record.
+    pub(super) fn confirm_fenced_host(&mut self, name: &str) {
+        let record = &self.nodes[name].record;
+        let fenced = record.unfenced_volumes.iter().copied().filter(|id| {
+            record.is_removed() || self.volumes.get(id).is_none_or(|volume| volume.is_available())
+        });
+        for id in Vec::from_iter(fenced) {
+            self.write_queue.start_group();
+            self.forget_unfenced_volume(id, name);
+        }
+    }
+
+    fn forget_unfenced_volume(&mut self, id: VolumeId, name: &str) {
+        self.update_node(name, |record| _ = record.unfenced_volumes.remove(&id));
+        if self.volumes.contains_key(&id) {
+            self.notify_controller(id);
+        }
     }
 
     /// Call this when the record takes an export from the volume's controller node.
@@ -125,6 +182,9 @@ impl Manager {
 
     /// A completed takeover has fenced every earlier owner.
     pub(super) fn confirm_fenced_exports(&mut self, id: VolumeId) {
+        while let Some(name) = self.find_replaced_node(id).cloned() {
+            self.forget_unfenced_volume(id, &name);
+        }
         let record = &self.volumes[&id].record;
         let fenced = record.unfenced_nodes.iter().filter(|name| **name != record.controller);
         for name in Vec::from_iter(fenced.cloned()) {
@@ -143,4 +203,14 @@ impl Manager {
         node.session.is_some()
             || now - node.state_changed_at < self.get_node_timeout() + SWEEP_INTERVAL
     }
+}
+
+pub(super) fn describe_replaced_node(name: &str, volume_name: &str) -> String {
+    format!(
+        "node {name} has joined with a new credential, and its earlier host may still serve its \
+         clients of volume {volume_name}. Start or reconnect a current replica, so that a takeover \
+         fences that host. Or stop that host for good, stop node {name}, detach its exports (a detach \
+         is recorded although it fails), run `pipevol node remove {name}`, and join the node again; \
+         then repeat this command"
+    )
 }

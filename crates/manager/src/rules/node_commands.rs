@@ -150,6 +150,7 @@ impl Manager {
         self.set_node_mode(name, NodeMode::Removed);
         self.nodes[name].disks.clone().into_iter().for_each(|disk| self.mark_disk_lost(disk));
         self.confirm_closed_exports(name);
+        self.confirm_fenced_host(name);
     }
 
     fn delete_orphans(&mut self, now: Instant, name: &str) {

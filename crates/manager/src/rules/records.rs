@@ -69,6 +69,9 @@ pub(super) struct NodeRecord {
     /// one that has been deleted since is no sign of old metadata.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub former_volumes: BTreeSet<VolumeId>,
+    /// The volumes whose exports a host with an earlier credential of this controller node may still serve.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unfenced_volumes: BTreeSet<VolumeId>,
 }
 
 impl NodeRecord {

@@ -311,6 +311,7 @@ impl Manager {
             },
             maintenance_ends_at_ms: None,
             former_volumes: BTreeSet::new(),
+            unfenced_volumes: self.list_unfenced_volumes(identity),
         };
         let is_new = !self.nodes.contains_key(name);
         let node = self.nodes.entry(name.clone()).or_insert_with(|| Node::new(record.clone(), now));
@@ -393,6 +394,7 @@ impl Manager {
                 self.apply_evidence(now, name, evidence.collect(), report.markers);
                 self.apply_volume_reports(now, name, report.volumes);
                 self.confirm_closed_exports(name);
+                self.confirm_fenced_host(name);
                 self.forget_former_volumes(name);
             }
             NodeRole::Replica => {

@@ -22,6 +22,7 @@ mod random_faults;
 mod recovery;
 mod recovery_evidence;
 mod repair;
+mod replaced_controllers;
 mod scale;
 mod unlisted_controllers;
 mod versions;

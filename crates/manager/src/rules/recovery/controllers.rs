@@ -12,6 +12,7 @@ use pipevol_protocol::VolumeId;
 
 use super::assessment::Assessment;
 use crate::rules::Manager;
+use crate::rules::enforcement::describe_replaced_node;
 use crate::rules::records::{NodeMode, NodeRecord};
 use crate::rules::state::Node;
 
@@ -73,6 +74,10 @@ impl Manager {
         assessment: &Assessment,
         action: &str,
     ) -> Result<(), ApiError> {
+        if let Some(name) = self.find_replaced_node(assessment.id) {
+            let message = describe_replaced_node(name, &assessment.get_name());
+            return Err(ErrorCode::FailedPrecondition.with_message(message));
+        }
         let is_silent = |name: &&String| {
             self.nodes.get(*name).is_none_or(|node| !node.is_up() && !self.is_revoked(&node.record))
         };
@@ -131,6 +136,7 @@ impl Manager {
             proves_metadata_loss: false,
             maintenance_ends_at_ms: None,
             former_volumes: BTreeSet::new(),
+            unfenced_volumes: BTreeSet::new(),
         };
         self.nodes.insert(name.into(), Node::new(record, now));
     }

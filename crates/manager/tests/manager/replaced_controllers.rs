@@ -1,0 +1,106 @@
+//! The host that a controller node replaces under the same name may serve until a takeover fences it.
+
+use pipevol_api::ErrorCode::*;
+use pipevol_api::*;
+use pipevol_manager::rules::*;
+
+use crate::fleet::{Fleet, assert_refused};
+
+/// Volume `db` is attached on `c0`, and `r0` is its only member.
+fn create_fleet() -> Fleet {
+    let mut fleet = Fleet::new(1, 2, 2);
+    fleet.create_volume("db", 2).unwrap();
+    fleet.change_volume("db", VolumeAction::Attach(Default::default())).unwrap();
+    fleet.stop_node("r1");
+    fleet.run_seconds(1);
+    fleet.stop_node("c0");
+    fleet
+}
+
+fn replace_controller(fleet: &mut Fleet) {
+    let request =
+        JoinRequest { role: NodeRole::Controller, name: "c0".into(), tls_names: Vec::new() };
+    let scope = JoinScope::Node("c0".into());
+    let identity = fleet.manager.admit_node(fleet.now, "test".into(), &scope, &request).unwrap();
+    let node = fleet.get_node_mut("c0");
+    (node.identity, node.registration.address) = (identity, "127.0.0.2:1".parse().unwrap());
+    fleet.start_node("c0");
+    fleet.run_seconds(7);
+}
+
+fn lose_member(fleet: &mut Fleet) {
+    fleet.stop_node("r0");
+    fleet.start_node("r1");
+}
+
+fn submit_salvage(fleet: &mut Fleet) -> Result<(), ApiError> {
+    let salvage = Operation::Volume { volume: "db".into(), action: VolumeAction::Salvage };
+    fleet.submit_operation(salvage).map(drop)
+}
+
+#[test]
+fn salvage_is_refused_until_the_replaced_node_is_removed() {
+    let mut fleet = create_fleet();
+    lose_member(&mut fleet);
+    replace_controller(&mut fleet);
+    fleet.restart_manager();
+    fleet.run_seconds(60);
+    assert_refused(submit_salvage(&mut fleet), FailedPrecondition, "`pipevol node remove c0`");
+
+    // The steps that the refusal names, in a cluster with one controller node.
+    fleet.stop_node("c0");
+    fleet.run_seconds(7);
+    let detach = fleet.change_volume("db", VolumeAction::Detach);
+    assert_refused(detach, FailedPrecondition, "`pipevol node remove c0`");
+    fleet.change_node("c0", NodeAction::Remove).unwrap();
+    replace_controller(&mut fleet);
+    submit_salvage(&mut fleet).unwrap();
+}
+
+#[test]
+fn detach_is_refused_until_a_takeover_fences_the_replaced_host() {
+    for is_detached_first in [false, true] {
+        let mut fleet = create_fleet();
+        lose_member(&mut fleet);
+        if is_detached_first {
+            fleet.change_volume("db", VolumeAction::Detach).unwrap_err();
+        }
+        replace_controller(&mut fleet);
+        for action in [VolumeAction::Detach, VolumeAction::Delete] {
+            assert_refused(fleet.change_volume("db", action), FailedPrecondition, "earlier host");
+        }
+        fleet.start_node("r0");
+        fleet.run_seconds(3);
+        fleet.change_volume("db", VolumeAction::Detach).unwrap();
+    }
+}
+
+#[test]
+fn replaced_host_that_a_takeover_has_fenced_blocks_no_salvage() {
+    let mut fleet = create_fleet();
+    replace_controller(&mut fleet);
+    fleet.stop_node("c0");
+    lose_member(&mut fleet);
+    fleet.start_node("c0");
+    fleet.run_seconds(7);
+    submit_salvage(&mut fleet).unwrap();
+}
+
+#[test]
+fn recovery_gives_up_no_member_while_the_replaced_host_may_serve() {
+    let mut fleet = create_fleet();
+    lose_member(&mut fleet);
+    replace_controller(&mut fleet);
+    fleet.restore_backup(fleet.records.clone());
+    let accepted_loss_digest =
+        fleet.manager.get_recovery_plan(fleet.now, None).unwrap().loss_digest;
+    let request = RecoverRequest { accepted_loss_digest, preferred_node: None };
+    let result = fleet.submit_operation(Operation::RecoverMetadata(request));
+    assert_refused(result, FailedPrecondition, "earlier host");
+
+    fleet.stop_node("c0");
+    fleet.run_seconds(7);
+    fleet.change_node("c0", NodeAction::Remove).unwrap();
+    replace_controller(&mut fleet);
+    fleet.recover_metadata();
+}
