@@ -1,11 +1,13 @@
 //! Ties a request to the volume, snapshot or export that it returns.
 //!
 //! An outcome is looked up by name. A request that waits, or is repeated, must not return a later object
-//! of that name: a replaced attach would get the URI and a credential of its successor.
+//! of that name: a replaced attach would get the URI and a credential of its successor. A revert is
+//! identified by its intent, so that its result does not depend on its snapshot.
 
 use pipevol_api::{ApiError, ErrorCode, Event};
 use pipevol_protocol::View;
 
+use super::records::VolumeRecord;
 use super::{Command, Manager, Operation, SnapshotAction, VolumeAction};
 
 impl Manager {
@@ -23,14 +25,21 @@ impl Manager {
         operation: &Operation,
         accepted_id: Option<&str>,
     ) -> Result<(), ApiError> {
-        match accepted_id.zip(self.find_result_id(operation)) {
-            Some((accepted_id, current_id)) if accepted_id != current_id => {
-                Err(ErrorCode::FailedPrecondition.with_message(format!(
-                    "a later request has replaced the result of this one ({operation}); see `pipevol events`"
-                )))
+        let Some(accepted_id) = accepted_id else { return Ok(()) };
+        let is_replaced = match operation {
+            Operation::Snapshot { volume, snapshot, action: SnapshotAction::Revert } => {
+                let Ok(volume) = self.find_volume(volume) else { return Ok(()) };
+                volume.record.require_unrefused_revert(snapshot, accepted_id)?;
+                !accepted_id.starts_with(&format!("{}/", volume.record.id))
             }
-            _ => Ok(()),
+            _ => self.find_result_id(operation).is_some_and(|id| id != accepted_id),
+        };
+        if is_replaced {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "a later request has replaced the result of this one ({operation}); see `pipevol events`"
+            )));
         }
+        Ok(())
     }
 
     pub(super) fn find_audit_event(&self, command: &Command) -> Option<&Event> {
@@ -48,11 +57,16 @@ impl Manager {
                 let record = find_record(volume)?;
                 (record, record.find_export(View::Head)?.spec.id.0)
             }
+            Operation::Volume {
+                volume,
+                action: VolumeAction::Update(_) | VolumeAction::Salvage,
+            } => (find_record(volume)?, 0),
             Operation::Snapshot { volume, snapshot, action } => {
                 let record = find_record(volume)?;
                 let id = record.snapshots.iter().find(|other| other.name == *snapshot)?.id;
                 match action {
                     SnapshotAction::Create => (record, id.0),
+                    SnapshotAction::Revert => (record, record.intents.back()?.id.0),
                     SnapshotAction::Attach(_) => {
                         (record, record.find_export(View::Snapshot(id))?.spec.id.0)
                     }
@@ -61,6 +75,25 @@ impl Manager {
             }
             _ => return None,
         };
-        Some(format!("{}/{id}", record.id))
+        Some(record.format_result_id(id))
+    }
+}
+
+impl VolumeRecord {
+    fn format_result_id(&self, id: u64) -> String {
+        format!("{}/{id}", self.id)
+    }
+
+    fn require_unrefused_revert(&self, snapshot: &str, result_id: &str) -> Result<(), ApiError> {
+        if !self.refused_reverts.iter().any(|id| self.format_result_id(id.0) == result_id) {
+            return Ok(());
+        }
+        // Its advice to delete the snapshot does not apply to a later snapshot of that name.
+        self.require_not_lost(snapshot)?;
+        Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "the replicas do not hold snapshot {}@{snapshot} as it was at this request, so nothing \
+             was changed; it was lost in a salvage or a recovery",
+            self.name
+        )))
     }
 }

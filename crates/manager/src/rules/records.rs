@@ -9,8 +9,8 @@ use pipevol_api::{
     VolumeLimits,
 };
 use pipevol_protocol::{
-    CatalogChange, DiskId, ExportId, Intent, IntentAction, Membership, RecordStamp, Revision,
-    SnapshotId, View, VolumeDescription, VolumeId,
+    CatalogChange, DiskId, ExportId, Intent, IntentAction, IntentId, Membership, RecordStamp,
+    Revision, SnapshotId, View, VolumeDescription, VolumeId,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -248,6 +248,9 @@ pub(super) struct VolumeRecord {
     /// The snapshots whose latest revert or clone failed because the replicas lack them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lost_snapshot_names: BTreeSet<String>,
+    /// The latest reverts that the controller refused, oldest first. They outlast their snapshots.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub refused_reverts: VecDeque<IntentId>,
     pub intents: VecDeque<Intent>,
     /// Intents, snapshots and exports share one sequence of ids.
     pub last_id: u64,

@@ -14,6 +14,8 @@ use super::records::{DeletionCause, ReplicaRecord, SnapshotRecord, VolumeRecord}
 use super::{Manager, Outcome, SnapshotAction, VolumeAction};
 
 const MAX_PENDING_INTENTS: usize = 64;
+/// Bounds [`VolumeRecord::refused_reverts`]. Every pending intent can be one.
+const MAX_REFUSED_REVERTS: usize = MAX_PENDING_INTENTS;
 
 impl VolumeRecord {
     /// The snapshots that are neither being created nor being deleted.
@@ -49,7 +51,7 @@ impl VolumeRecord {
         })
     }
 
-    fn require_not_lost(&self, name: &str) -> Result<(), ApiError> {
+    pub(super) fn require_not_lost(&self, name: &str) -> Result<(), ApiError> {
         if !self.lost_snapshot_names.contains(name) {
             return Ok(());
         }
@@ -234,10 +236,14 @@ impl Manager {
                 record.set_snapshot_lost(deleted, false);
                 record.snapshots.retain(|snapshot| snapshot.id != deleted);
             }
-            IntentAction::ChangeCatalog(Revert(snapshot))
-            | IntentAction::Clone { snapshot, .. } => {
+            IntentAction::ChangeCatalog(Revert(snapshot)) => {
                 record.set_snapshot_lost(snapshot, has_failed);
+                record.refused_reverts.extend(has_failed.then_some(intent.id));
+                if record.refused_reverts.len() > MAX_REFUSED_REVERTS {
+                    record.refused_reverts.pop_front();
+                }
             }
+            IntentAction::Clone { snapshot, .. } => record.set_snapshot_lost(snapshot, has_failed),
             IntentAction::ChangeCatalog(_) => {}
         });
         self.notify_controller(id);

@@ -23,6 +23,7 @@ mod recovery;
 mod recovery_evidence;
 mod repair;
 mod replaced_controllers;
+mod repeated_requests;
 mod scale;
 mod unlisted_controllers;
 mod versions;

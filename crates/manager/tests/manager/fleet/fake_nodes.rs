@@ -197,6 +197,11 @@ impl Fleet {
             && !self.are_intents_stalled
         {
             membership.completed_intent = intent.id;
+            if self.are_reverts_refused
+                && matches!(intent.action, IntentAction::ChangeCatalog(CatalogChange::Revert(_)))
+            {
+                membership.failed_intent = intent.id;
+            }
             if let IntentAction::Clone { volume, .. } = intent.action {
                 membership.healthy_set.iter().for_each(|disk| self.create_store(*disk, volume));
             }

@@ -45,6 +45,8 @@ pub struct Fleet {
     pub keeps_frozen_volumes: bool,
     /// Whether controllers leave their intents unfinished, as while a sync is slow.
     pub are_intents_stalled: bool,
+    /// Whether controllers refuse each revert, as when the replicas lack its snapshot.
+    pub are_reverts_refused: bool,
     /// The usage that each member of a volume reports.
     pub data_bytes: BTreeMap<VolumeId, u64>,
     /// The fence that the stores of each disk report.
@@ -90,6 +92,7 @@ impl Fleet {
             has_record_copies: true,
             keeps_frozen_volumes: false,
             are_intents_stalled: false,
+            are_reverts_refused: false,
             data_bytes: BTreeMap::new(),
             fences: BTreeMap::new(),
             record_copies: BTreeMap::new(),
