@@ -10,6 +10,8 @@ use crate::NodeReport;
 
 /// Further copies wait until the manager has received these, and no longer asks for them.
 const MAX_REPORTED_DESCRIPTION_BYTES: usize = 2 << 20;
+/// Beyond this, the oldest markers of volumes that have left are dropped.
+pub const MAX_MARKER_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

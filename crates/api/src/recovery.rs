@@ -30,7 +30,7 @@ pub struct RecoveryPlan {
     /// These had joined before, and the empty metadata did not list them.
     #[serde(default)]
     pub unrecorded_nodes: Vec<String>,
-    /// For each disk that is not used although the metadata lists no original, why, and what to do.
+    /// For each disk that is not used although the metadata lists no original or lacks one of its volumes, why, and what to do.
     #[serde(default)]
     pub unused_disks: Vec<String>,
     pub volumes: Vec<VolumeRecovery>,

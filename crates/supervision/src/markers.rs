@@ -3,12 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use pipevol_api::{Evidence, VolumeMarker};
+use pipevol_api::{Evidence, MAX_MARKER_COUNT, VolumeMarker};
 use pipevol_protocol::{DiskId, RecordCopy, VolumeId};
 use serde::{Deserialize, Serialize};
-
-/// Beyond this, the oldest markers of volumes that have left are dropped.
-const MAX_MARKER_COUNT: usize = 1024;
 
 /// In the order of their last change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

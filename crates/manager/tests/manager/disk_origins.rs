@@ -3,7 +3,7 @@
 use pipevol_api::ErrorCode::*;
 use pipevol_api::*;
 use pipevol_manager::rules::{Operation, *};
-use pipevol_protocol::DiskId;
+use pipevol_protocol::{DiskId, VolumeId};
 
 use crate::fleet::{Fleet, assert_refused};
 
@@ -139,4 +139,72 @@ fn salvage_of_a_recovery_is_refused_while_an_unused_disk_has_the_volume() {
     assert_refused(result, FailedPrecondition, "may be an old copy");
     add_disk(&mut fleet, "r1");
     assert_eq!(fleet.recover_metadata()[0].loss, None);
+}
+
+#[test]
+fn unrecorded_volume_on_an_unused_original_blocks_backups_and_creation() {
+    let mut fleet = Fleet::new(1, 2, 2);
+    fleet.change_node("r0", NodeAction::Cordon).unwrap();
+    fleet.create_volume("other", 1).unwrap();
+    let backup = fleet.records.clone();
+    fleet.change_node("r1", NodeAction::Cordon).unwrap();
+    fleet.add_node("r2", NodeRole::Replica, 2);
+    let other_disk = fleet.create_disk("data");
+    let image = fleet.swap_disk("r0", other_disk.clone());
+    fleet.swap_disk("r2", image.clone());
+    fleet.run_seconds(3);
+    fleet.create_volume("db", 1).unwrap();
+    fleet.run_seconds(2);
+
+    ["c0", "r2"].into_iter().for_each(|node| fleet.stop_node(node));
+    fleet.swap_disk("r0", image.clone());
+    fleet.get_node_mut("r0").report.permitted_disks.insert(image.id);
+    fleet.start_node("c0");
+    fleet.restore_backup(backup);
+    fleet.start_node("r2");
+    fleet.run_seconds(3);
+    fleet.recover_metadata();
+    fleet.restart_manager();
+    fleet.run_seconds(5);
+    let expected_text = "restart r0 without it";
+    assert_refused(fleet.manager.validate_backup(fleet.now), FailedPrecondition, expected_text);
+    assert_refused(fleet.create_volume("db", 1), FailedPrecondition, expected_text);
+    let plan = fleet.manager.get_recovery_plan(fleet.now, None).unwrap();
+    assert!(plan.unused_disks[0].contains(expected_text), "{plan:?}");
+
+    fleet.swap_disk("r0", other_disk);
+    fleet.run_seconds(5);
+    assert_eq!(fleet.recover_metadata()[0].name, "db");
+    fleet.manager.validate_backup(fleet.now).unwrap();
+}
+
+#[test]
+fn old_copy_with_a_deleted_volume_blocks_neither_backups_nor_creation() {
+    for has_dropped_marker in [false, true] {
+        let (mut fleet, disk, _) = create_moved_disk();
+        let id = fleet.get_volume("db").id;
+        let copy = fleet.record_copies[&(disk.id, id)].clone();
+        fleet.change_volume("db", VolumeAction::Delete).unwrap();
+        fleet.run_seconds(5);
+        let volumes = match has_dropped_marker {
+            true => {
+                Vec::from_iter((0..MAX_MARKER_COUNT).map(|_| VolumeId(fleet.allocate_id().into())))
+            }
+            false => vec![id],
+        };
+        let marker = VolumeMarker::Deletion(copy.membership.get_stamp());
+        let markers = volumes.into_iter().map(|id| marker.to_evidence(id, Some(disk.id)));
+        fleet.get_node_mut("r1").report.markers = Some(markers.collect());
+        fleet.record_copies.insert((disk.id, id), copy);
+        fleet.swap_disk("r0", disk.clone());
+        fleet.run_seconds(3);
+        assert_eq!(fleet.manager.get_node("r0").unwrap().duplicate_disks.len(), 1);
+        fleet.manager.validate_backup(fleet.now).unwrap();
+        fleet.create_volume("db", 1).unwrap();
+
+        fleet.stop_node("r1");
+        fleet.restart_manager();
+        fleet.run_seconds(60);
+        fleet.manager.validate_backup(fleet.now).unwrap();
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pipevol_api::{Evidence, EvidenceKind, RecordKey};
+use pipevol_api::{Evidence, EvidenceKind, MAX_MARKER_COUNT, RecordKey};
 use pipevol_protocol::{DiskId, Membership, RecordStamp, RecordVersion, VolumeId};
 
 use super::ClusterView;
@@ -209,6 +209,12 @@ impl EvidenceTable {
         let claimants =
             self.claimants.range((id, String::new())..).take_while(move |(other, _)| *other == id);
         claimants.flat_map(move |(_, name)| self.nodes[name].iter_claims(id))
+    }
+
+    /// Whether `disk` of node `name` may have dropped the marker of a volume that has left it.
+    pub fn may_have_dropped_markers(&self, name: &str, disk: DiskId) -> bool {
+        let keys = self.nodes.get(name).into_iter().flat_map(|node| node.markers.keys());
+        keys.filter(|key| key.1 == Some(disk)).count() >= MAX_MARKER_COUNT
     }
 
     pub fn iter_volumes(&self, name: &str) -> impl Iterator<Item = VolumeId> {

@@ -117,6 +117,9 @@ impl Manager {
     /// Describes an unused disk that may hold a volume which the metadata lacks.
     fn find_unused_volume_disk(&self) -> Option<String> {
         let view = self.get_view();
+        if let Some(description) = self.recovery.describe_unused_originals(view).pop() {
+            return Some(description);
+        }
         if self.volumes.is_empty() {
             return view.describe_unused_disks().next();
         }

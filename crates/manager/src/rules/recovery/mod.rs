@@ -14,6 +14,7 @@ mod names;
 mod plan;
 mod rewrite;
 mod trust;
+mod unused_originals;
 mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};

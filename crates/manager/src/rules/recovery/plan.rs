@@ -40,7 +40,8 @@ impl Recovery {
         let loss_digest = (!losses.is_empty())
             .then(|| format!("{:016x}", Checksum::compute(losses.as_bytes()).0));
         let unrecorded_nodes = view.iter_unrecorded_nodes().cloned().collect();
-        let unused_disks = view.describe_unused_disks().collect();
+        let unused_disks =
+            view.describe_unused_disks().chain(self.describe_unused_originals(view)).collect();
         RecoveryPlan {
             reported_nodes,
             unreported_nodes,
