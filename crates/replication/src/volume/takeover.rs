@@ -438,7 +438,8 @@ impl Takeover {
         let committed =
             BTreeSet::from_iter(context.committer.membership.healthy_set.iter().copied());
         if selected != committed {
-            return propose_healthy_set(now, context, &committed, &selected, |disk| {
+            let is_salvage = self.salvage_count.is_some();
+            return propose_healthy_set(now, context, &committed, &selected, is_salvage, |disk| {
                 if let Some(failure) = self.blocked_replicas.get(disk) {
                     failure.clone()
                 } else if self.reconciliation_failure_counts.contains_key(disk) {
@@ -717,11 +718,13 @@ fn propose_healthy_set(
     context: &mut VolumeContext,
     committed: &BTreeSet<DiskId>,
     selected: &BTreeSet<DiskId>,
+    is_salvage: bool,
     get_failure: impl Fn(&DiskId) -> Failure,
 ) {
     if !selected.is_subset(committed) {
         tracing::debug!("takeover adopts a replica from outside the healthy set");
     }
+    let source_positions = list_source_positions(context, selected);
     let mut unreached = context.committer.membership.unreached_members.clone();
     unreached
         .retain(|member| !selected.contains(&member.disk) && !committed.contains(&member.disk));
@@ -732,7 +735,7 @@ fn propose_healthy_set(
             tracker.last_failure = Some(get_failure(disk));
         } else {
             tracing::debug!("takeover evicts an unreached or empty member");
-            unreached.push(UnreachedMember::new(*disk, list_source_positions(context, selected)));
+            unreached.push(UnreachedMember::new(*disk, source_positions.clone()));
         }
     }
     context.committer.propose(now, |membership| {
@@ -741,5 +744,10 @@ fn propose_healthy_set(
         membership.eviction_count += committed.difference(selected).count() as u64;
         membership.healthy_set.retain(|disk| selected.contains(disk));
         membership.healthy_set.extend(selected.difference(committed));
+        // After this commit, an ordinary takeover can continue from `selected`.
+        if is_salvage {
+            let replicas = context.spec.replicas.iter().map(|replica| replica.disk);
+            membership.record_salvaged_replicas(replicas, &source_positions);
+        }
     });
 }

@@ -76,6 +76,41 @@ fn second_salvage_returns_the_writes_that_the_first_has_given_up() -> CheckResul
 }
 
 #[test]
+fn salvage_that_is_interrupted_after_its_selection_keeps_the_newer_replica() -> CheckResult {
+    let mut simulation = start_on_first_nodes(2)?;
+    write_durable_block(&mut simulation)?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.wait_for_members(&REPLICAS[..1])?;
+    simulation.run_for(2 * SECOND)?;
+    // The write is unflushed, so replica 1 still reaches the watermark.
+    simulation.execute_request(build_write(0))?.expect("the write succeeds");
+    let expected = simulation.read_block(0)?;
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.start_nodes(&[CONTROLLER, REPLICAS[1]]);
+    simulation.run_for(10 * SECOND)?;
+    simulation.start_salvage(VOLUME);
+    let deadline = simulation.cluster.get_time() + 30 * SECOND;
+    while simulation.cluster.list_member_nodes(VOLUME) != [REPLICAS[1]] {
+        assert!(simulation.cluster.get_time() < deadline, "the salvage has selected no replica");
+        simulation.run_for(50 * MICROSECOND)?;
+    }
+    simulation.cluster.kill_node(CONTROLLER)?;
+    simulation.cluster.kill_node(NodeId::Manager)?;
+    simulation.start_nodes(&[NodeId::Manager, CONTROLLER]);
+    simulation.run_for(30 * SECOND)?;
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.run_for(100 * SECOND)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), [REPLICAS[1]]);
+
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    salvage_volume(&mut simulation)?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
+}
+
+#[test]
 fn recovery_without_an_unrelated_node_keeps_a_reported_replica_from_before_a_salvage() -> CheckResult
 {
     let mut simulation = start_on_first_nodes(3)?;
