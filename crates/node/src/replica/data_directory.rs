@@ -120,6 +120,12 @@ impl DataDirectory {
         (has_identity || is_empty).then_some(()).ok_or(DataDirectoryError::NotEmpty)
     }
 
+    /// The id of the disk at `path`, if an identity file is readable. Changes nothing. Blocks.
+    pub fn read_disk_id(path: &Path) -> Option<DiskId> {
+        let read_copy = |name| decode_identity(&fs::read(path.join(name)).ok()?).ok()?;
+        IDENTITY_FILE_NAMES.into_iter().find_map(read_copy).map(|(_, id)| id)
+    }
+
     /// Gives `NotFound` if `path` no longer leads to the directory that was opened. Blocks.
     pub fn check_presence(&self) -> io::Result<()> {
         self.handle.check_presence().and_then(|()| self.disk.check_presence())

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use pipevol_api::{DiskReport, NodeReport, ReplicaConfig};
 use pipevol_io::lock_mutex;
-use pipevol_protocol::ShardKey;
+use pipevol_protocol::{DiskId, ShardKey};
 
 use super::ReplicaError;
 use super::data_directory::{DataDirectory, DataDirectoryError};
@@ -79,12 +79,12 @@ impl DiskOpener {
             return Err(DataDirectoryError::Nested(parent));
         }
         let disk = self.open_disk(path)?;
-        lock_mutex(&self.paths).set_listed(path, true)?;
+        lock_mutex(&self.paths).record_addition(disk.report.id, path)?;
         Ok(disk)
     }
 
-    pub fn remove_path(&self, path: &Path) -> io::Result<()> {
-        lock_mutex(&self.paths).set_listed(path, false)
+    pub fn remove_disk(&self, id: DiskId, path: &Path) -> io::Result<()> {
+        lock_mutex(&self.paths).record_removal(id, path)
     }
 
     fn open_disk(&self, path: &Path) -> Result<OpenedDisk, DataDirectoryError> {

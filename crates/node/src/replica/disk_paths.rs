@@ -9,9 +9,11 @@ use std::{fs, io};
 use pipevol_api::ReplicaConfig;
 use pipevol_files::{encode_checked_json, load_checked_json, replace_private_file};
 use pipevol_io::ignore_not_found;
+use pipevol_protocol::DiskId;
 use serde::{Deserialize, Serialize};
 
 use super::ReplicaError;
+use super::data_directory::DataDirectory;
 
 pub(super) struct DiskPaths {
     file_path: PathBuf,
@@ -24,6 +26,22 @@ pub(super) struct DiskPaths {
 struct PathChanges {
     added: Vec<PathBuf>,
     removed: Vec<PathBuf>,
+    /// The disk that each path in `removed` had. Release 0.4.0 did not store it.
+    removed_disks: Vec<(DiskId, PathBuf)>,
+}
+
+impl PathChanges {
+    fn remove_entries(&mut self, path: &Path) {
+        self.added.retain(|added| added != path);
+        self.removed.retain(|removed| removed != path);
+        self.removed_disks.retain(|(_, removed)| removed != path);
+    }
+
+    fn insert_removal(&mut self, id: DiskId, path: &Path) {
+        self.remove_entries(path);
+        self.removed.push(path.into());
+        self.removed_disks.push((id, path.into()));
+    }
 }
 
 impl DiskPaths {
@@ -43,11 +61,29 @@ impl DiskPaths {
             configured: data_dirs.iter().map(std::path::absolute).collect::<io::Result<_>>()?,
             changes: changes.transpose()?.unwrap_or_default(),
         };
+        paths.store_changes(paths.changes.clone())?;
+        while let Some((id, old_path, new_path)) = paths.find_moved_removal() {
+            let mut changes = paths.changes.clone();
+            changes.remove_entries(&old_path);
+            changes.insert_removal(id, &new_path);
+            paths.store_changes(changes)?;
+        }
         for path in paths.configured.iter().filter(|path| paths.changes.removed.contains(path)) {
             tracing::warn!(?path, "ignoring a removed disk in data_dirs until `pipevol disk add`");
         }
-        paths.store_changes(paths.changes.clone())?;
         Ok(paths)
+    }
+
+    /// A removed disk that is now at another path of `data_dirs`, with its old and its new path. The old
+    /// path must hold another disk. It is read last, because the requests of a removed disk may hang.
+    fn find_moved_removal(&self) -> Option<(DiskId, PathBuf, PathBuf)> {
+        self.changes.removed_disks.iter().find_map(|(id, old_path)| {
+            let mut paths =
+                self.configured.iter().filter(|path| !self.changes.removed.contains(path));
+            let new_path = paths.find(|path| DataDirectory::read_disk_id(path) == Some(*id))?;
+            (DataDirectory::read_disk_id(old_path)? != *id)
+                .then(|| (*id, old_path.clone(), new_path.clone()))
+        })
     }
 
     pub fn list_paths(&self) -> Vec<PathBuf> {
@@ -56,11 +92,18 @@ impl DiskPaths {
     }
 
     /// Blocks.
-    pub fn set_listed(&mut self, path: &Path, is_listed: bool) -> io::Result<()> {
+    pub fn record_addition(&mut self, id: DiskId, path: &Path) -> io::Result<()> {
         let mut changes = self.changes.clone();
-        changes.added.retain(|added| added != path);
-        changes.removed.retain(|removed| removed != path);
-        (if is_listed { &mut changes.added } else { &mut changes.removed }).push(path.into());
+        changes.remove_entries(path);
+        changes.removed_disks.retain(|(removed, _)| *removed != id);
+        changes.added.push(path.into());
+        self.store_changes(changes)
+    }
+
+    /// Blocks.
+    pub fn record_removal(&mut self, id: DiskId, path: &Path) -> io::Result<()> {
+        let mut changes = self.changes.clone();
+        changes.insert_removal(id, path);
         self.store_changes(changes)
     }
 
@@ -68,6 +111,7 @@ impl DiskPaths {
     fn store_changes(&mut self, mut changes: PathChanges) -> io::Result<()> {
         changes.added.retain(|path| !self.configured.contains(path));
         changes.removed.retain(|path| self.configured.contains(path));
+        changes.removed_disks.retain(|(_, path)| self.configured.contains(path));
         if changes != self.changes {
             replace_private_file(&self.file_path, encode_checked_json(&changes))?;
             self.changes = changes;
@@ -87,10 +131,19 @@ mod tests {
             DiskPaths::load_file(&directory.path().join("disks"), &[path.into()]).unwrap()
         };
         let mut paths = load_paths("/old");
-        paths.set_listed("/new".as_ref(), true).unwrap();
-        paths.set_listed("/old".as_ref(), false).unwrap();
+        paths.record_addition(DiskId(2), "/new".as_ref()).unwrap();
+        paths.record_removal(DiskId(1), "/old".as_ref()).unwrap();
         for (configured, expected) in [("/old", "/new"), ("/new", "/new"), ("/old", "/old")] {
             assert_eq!(load_paths(configured).list_paths(), [Path::new(expected)]);
         }
+    }
+
+    #[test]
+    fn removal_without_a_disk_id_applies_to_its_path() {
+        let directory = tempfile::tempdir().unwrap();
+        let file_path = directory.path().join("disks");
+        fs::write(&file_path, r#"{"added":["/new"],"removed":["/old"]}"#).unwrap();
+        let paths = DiskPaths::load_file(&file_path, &["/old".into()]).unwrap();
+        assert_eq!(paths.list_paths(), [Path::new("/new")]);
     }
 }

@@ -124,7 +124,7 @@ impl DiskSet {
         let opener = self.opener.clone();
         self.changes.spawn(async move {
             let removed_path = path.clone();
-            if !is_path_reused && let Err(error) = run_blocking(move || opener.remove_path(&removed_path)).await {
+            if !is_path_reused && let Err(error) = run_blocking(move || opener.remove_disk(id, &removed_path)).await {
                 tracing::error!(?path, %error, "the removed disk will be opened again at the next start");
             }
             if tokio::time::timeout(SHUTDOWN_TIMEOUT, tokio::spawn(close_disk(disk, shutdown))).await.is_err() {

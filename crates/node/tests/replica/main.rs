@@ -3,6 +3,7 @@
 mod deletion_orders;
 mod fixture;
 mod identity_files;
+mod removed_disks;
 
 use std::fs;
 use std::time::Duration;
