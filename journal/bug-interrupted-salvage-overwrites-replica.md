@@ -12,6 +12,7 @@ watermark, so an ordinary takeover continued from it, and that keeps a replica o
 **Fix.** `propose_healthy_set` records the salvaged replicas in the same commit. It has no known cost.
 
 **Test.** `salvage_that_is_interrupted_after_its_selection_keeps_the_newer_replica` in the simulator's suite failed without the fix.
+On real processes, the first case now keeps both replicas, and a second salvage returns the write (2 of 2 runs).
 
 ## What remains
 
