@@ -10,9 +10,7 @@ neither a placement nor a tombstone.
 
 **Fix.** No member retires while a clone runs, and no clone starts while a retirement may be in its commit.
 
-The first version waited until no clone was pending. A model that tested it found that queued clones then kept a drain from ending for over 40 s.
-That drain now takes 1.2 s, in 3 of 3 runs on real processes. No test in the suites shows it: two simulated scenarios gave the same result with both versions.
-In one, 12 clones were queued before the replica count was lowered, and the retirement waited for all of them. The cause is not diagnosed.
+The first version [waited for every queued clone](bug-queued-clones-block-retirement.md).
 
 **Test.** `clone_during_a_retirement_leaves_no_orphan_store` fails without that. The script that found it left no store on real processes afterwards, in one run.
 

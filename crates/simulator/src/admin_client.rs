@@ -222,15 +222,23 @@ fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
             attempt.snapshot_creation = Some(checkers.history.model.begin_snapshot(volume));
         }
         AdminRequest::Snapshot(source, _, SnapshotAction::Clone { id, .. }) => {
-            checkers.register_volume(id, checkers.observations.get_shard_count(source));
-            let min_replica_count = checkers.observations.get_min_replica_count(source);
-            checkers.observations.set_min_replica_count(id, min_replica_count);
-            checkers.unreadable.register_clone(source, id);
-            checkers.losses.register_clone(source, id);
+            cluster.register_clone(source, id)
         }
         _ => {}
     }
     attempt
+}
+
+impl Cluster {
+    /// Tells the checkers of a clone. Call it before requesting one through [`Self::call_manager`].
+    pub fn register_clone(&mut self, source: VolumeId, id: VolumeId) {
+        let checkers = self.get_checkers();
+        checkers.register_volume(id, checkers.observations.get_shard_count(source));
+        let min_replica_count = checkers.observations.get_min_replica_count(source);
+        checkers.observations.set_min_replica_count(id, min_replica_count);
+        checkers.unreadable.register_clone(source, id);
+        checkers.losses.register_clone(source, id);
+    }
 }
 
 fn record_success(cluster: &mut Cluster, inventory: &mut Inventory, request: &AdminRequest) {

@@ -2,7 +2,7 @@
 
 use pipevol_api::UpdateVolumeRequest;
 use pipevol_manager::rules::{Command, Operation, SnapshotAction, VolumeAction};
-use pipevol_protocol::{Output, ShardKey, View};
+use pipevol_protocol::{Output, ShardKey, View, VolumeId};
 
 use crate::erasure::start_volume;
 use crate::old_metadata::call_manager;
@@ -105,4 +105,46 @@ fn clone_during_a_retirement_leaves_no_orphan_store() -> CheckResult {
         assert_eq!(nodes, simulation.cluster.list_member_nodes(CLONE), "delay: {delay_ms} ms");
     }
     Ok(())
+}
+
+#[test]
+fn member_retires_between_queued_clones() -> CheckResult {
+    const CLONE_COUNT: usize = 12;
+    let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+    write_durable_block(&mut simulation)?;
+    simulation.execute_snapshot_action("old", SnapshotAction::Create)?;
+    for node in REPLICAS {
+        let faults = DiskFaults { constant_latency: 20 * MILLISECOND, ..Default::default() };
+        simulation.cluster.set_disk_faults(node, faults);
+    }
+    // The admin client sends a request only once the previous one has completed, so it would queue nothing.
+    let clones = (CLONE.0..).take(CLONE_COUNT).map(|id| Operation::Snapshot {
+        volume: "volume-1".into(),
+        snapshot: "old".into(),
+        action: SnapshotAction::Clone { id: VolumeId(id), name: format!("volume-{id}") },
+    });
+    let update = UpdateVolumeRequest { replica_count: Some(2), ..Default::default() };
+    let update =
+        Operation::Volume { volume: "volume-1".into(), action: VolumeAction::Update(update) };
+    for id in (CLONE.0..).take(CLONE_COUNT) {
+        simulation.cluster.register_clone(VOLUME, VolumeId(id));
+    }
+    let first_intent = simulation.cluster.get_membership(VOLUME).completed_intent;
+    for operation in clones.chain([update]) {
+        let request_id = Some(operation.to_string());
+        let command = Command { request_id, actor: "admin".into(), operation };
+        call_manager(&mut simulation, |manager, now| manager.handle_command(now, &command))?
+            .expect("the command is accepted");
+    }
+    let count_clones = |simulation: &Simulation| {
+        (simulation.cluster.get_membership(VOLUME).completed_intent.0 - first_intent.0) as usize
+    };
+    simulation.wait_until(60 * SECOND, "the retirement", |simulation| {
+        simulation.cluster.get_membership(VOLUME).healthy_set.len() == 2
+    })?;
+    let clone_count = count_clones(&simulation);
+    assert!(clone_count < CLONE_COUNT - 2, "the retirement has waited for {clone_count} clones");
+    simulation.wait_until(60 * SECOND, "the other clones", |simulation| {
+        count_clones(simulation) == CLONE_COUNT
+    })
 }
