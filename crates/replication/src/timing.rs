@@ -39,8 +39,6 @@ pub(crate) const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How long a takeover waits for an unreached member before it may evict that member.
 pub(crate) const TAKEOVER_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long requests may wait for a comparison of indexes. It then continues in the background.
-pub(crate) const BLOCKING_COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a takeover waits for the first answer of a replica outside the healthy set.
 pub(crate) const TAKEOVER_STALE_TIMEOUT: Duration = Duration::from_millis(500);
 

@@ -72,7 +72,7 @@ impl ShardController {
             }
             Broadcast::SyncDiverged(link) => {
                 if let Some(index) = self.replicas.find_by_link(link) {
-                    self.fail_link(now, index, Failure::Diverged);
+                    self.report_step(index, AttemptStep::Failed(Failure::Diverged));
                 }
             }
             Broadcast::Clone { .. } => {

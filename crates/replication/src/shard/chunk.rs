@@ -47,8 +47,6 @@ pub(super) enum Mode {
     RepairWithTarget(LinkId),
     /// Read the stored bytes of one opened replica, and fill [`ChunkResults::unreadable_ranges`].
     Inspect(LinkId),
-    /// Compare the indexes of the members, and set [`ChunkResults::diverged_member`].
-    CompareIndexes,
 }
 
 /// What a chunk shares with the other chunks of its traversal.
@@ -65,8 +63,6 @@ pub(super) struct Context<'a> {
     pub concurrency: usize,
     /// A rebuild retries unreadable versions for this long before it marks them lost on the target.
     pub unreadable_timeout: Duration,
-    /// The first scan of each chunk reads no data. Any repair does.
-    pub reads_only_indexes: bool,
     /// For the chunks of the other jobs.
     pub restorations: &'a mut Vec<Restoration>,
 }
@@ -84,8 +80,6 @@ pub(super) struct ChunkResults {
     pub has_protected_data: bool,
     /// The members agree on a version, and the intact index of the target has another.
     pub has_diverged_target: bool,
-    /// The only reopened member whose index contradicts the others, which agree.
-    pub diverged_member: Option<LinkId>,
     /// In these, a read error has kept one replica from repairing the others.
     pub unread_ranges: Vec<BlockRange>,
     /// Disjoint, and in any order.
@@ -221,17 +215,13 @@ impl Chunk {
         let Some(mut links) = links else { return };
         let target = match self.mode {
             Mode::Rebuild { target, .. } | Mode::RepairWithTarget(target) => Some(target),
-            Mode::Verify | Mode::Repair | Mode::Inspect(_) | Mode::CompareIndexes => None,
+            Mode::Verify | Mode::Repair | Mode::Inspect(_) => None,
         };
         self.loss_guard = LossGuard::new(links.iter().copied().chain(target).collect());
         let (mut limit, mut verifies_data) =
             (context.scan_entry_count.div_ceil(8 * context.scan_divisor), true);
         if let Mode::Rebuild { .. } = self.mode {
             links.truncate(if self.scans_all_members { links.len() } else { 1 });
-            (limit, verifies_data) = (context.scan_entry_count, false);
-        } else if self.mode == Mode::CompareIndexes
-            || (context.reads_only_indexes && !self.is_delimited())
-        {
             (limit, verifies_data) = (context.scan_entry_count, false);
         }
         links.extend(target);
@@ -280,8 +270,7 @@ impl Chunk {
         let Some(scans) = self.delimit_scans(replies) else {
             return State::Waiting { until: context.now + UNREADABLE_RETRY_INTERVAL };
         };
-        // A provisional lost range is left out of a comparison, like a final one.
-        if self.mode != Mode::CompareIndexes && self.awaits_final_scans(context, &scans) {
+        if self.awaits_final_scans(context, &scans) {
             return State::Waiting { until: context.now + PROVISIONAL_SCAN_INTERVAL };
         }
         self.scan_count += 1;
@@ -319,11 +308,6 @@ impl Chunk {
             }
             Mode::Inspect(_) => {
                 results.unreadable_ranges.extend(scans[0].list_lost_blocks(context.catalog));
-                None
-            }
-            Mode::CompareIndexes => {
-                results.diverged_member = (results.diverged_member)
-                    .or_else(|| find_diverged_member(context, links, &scans));
                 None
             }
             _ => self.plan_repair(context, results, links, &scans),
@@ -561,19 +545,6 @@ impl Chunk {
     }
 }
 
-fn find_diverged_member(context: &Context, links: &[LinkId], scans: &[Scan]) -> Option<LinkId> {
-    if !find_damage(scans, context.catalog).has_divergence {
-        return None;
-    }
-    let mut diverged = links.iter().enumerate().filter(|(index, link)| {
-        let peer = context.replicas.find_by_link(**link);
-        peer.is_some_and(|peer| context.replicas.peers[peer].may_be_outvoted(scans.len() - 1))
-            && has_diverged(scans, *index, context.catalog)
-    });
-    // If two unproven members contradict only each other, neither is known to be right.
-    diverged.next().filter(|_| diverged.next().is_none()).map(|(_, link)| *link)
-}
-
 fn plan_rebuild(expected: &Scan, target: &Scan, catalog: &Catalog) -> Option<Correction> {
     // A range becomes lost before its versions are removed.
     let ranges = expected.list_unshared_lost_ranges(target);
@@ -654,7 +625,6 @@ mod tests {
             copy_version_count: 4,
             concurrency: 1,
             unreadable_timeout: Duration::ZERO,
-            reads_only_indexes: false,
             restorations: &mut Vec::new(),
         };
         let build_range = |trimmed_generations, has_read_error| LostRange {

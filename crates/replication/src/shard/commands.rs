@@ -123,9 +123,6 @@ impl ShardController {
         for peer in self.replicas.peers.iter_mut().filter(|peer| members.contains(&peer.disk)) {
             assert!(peer.role >= Role::Joining, "a replica joined before it was flushed");
             peer.role = Role::Member;
-            if std::mem::take(&mut peer.has_deferred_comparison) {
-                self.jobs.start_member_comparison(now);
-            }
             if let Some(suspicion) = &mut peer.suspicion {
                 suspicion.reported_at = None;
             }

@@ -20,8 +20,7 @@ impl ShardController {
         self.flush_recorded_at = Some(now);
         let mut lineage = self.lineage.clone();
         lineage.epoch_ends.push(flushed);
-        let members =
-            self.replicas.iter_members().filter(|peer| !peer.is_full && !peer.has_diverged);
+        let members = self.replicas.iter_members().filter(|peer| !peer.is_full);
         for link in Vec::from_iter(members.filter_map(|peer| Some(peer.get_open_link()?.id))) {
             self.replicas
                 .outbox

@@ -63,7 +63,7 @@ impl ShardController {
         link.is_open = true;
         if peer.role == Role::Candidate {
             let unshared_write_count = count_unshared_mutations(&self.lineage, &state);
-            (peer.opened_state, peer.continuity) = (Some(state), continuity);
+            peer.opened_state = Some(state);
             // A slow open is no pause of the member that this candidate becomes.
             peer.detector = FailureDetector::default();
             // A store reports only changes, and a rebuild of an idle volume changes no position.
@@ -99,7 +99,6 @@ impl ShardController {
         // taking over both need a commit, which reveals that owner.
         if continuity <= Continuity::Unproven
             || !is_current
-            || peer.has_diverged
             || !resumable.contains(&position.sequence)
         {
             tracing::debug!("member returned unproven or without acknowledged writes");

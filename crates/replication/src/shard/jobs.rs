@@ -44,8 +44,6 @@ pub(super) enum Purpose {
     Rebuild(LinkId),
     /// Reads the data that a rebuild has left in place on this target.
     CheckTarget(LinkId),
-    /// Finds a reopened member whose index contradicts the others.
-    CompareMembers,
     Check(Check),
     Inspect(LinkId),
     ReadRepair,
@@ -146,11 +144,6 @@ impl JobTable {
     pub fn start_inspection(&mut self, now: Instant, link: LinkId) {
         let traversal = Traversal::new(now, Mode::Inspect(link), 0..BLOCK_LIMIT, Duration::ZERO);
         self.start_traversal(Purpose::Inspect(link), traversal);
-    }
-
-    pub fn start_member_comparison(&mut self, now: Instant) {
-        let traversal = Traversal::new(now, Mode::CompareIndexes, 0..BLOCK_LIMIT, Duration::ZERO);
-        self.start_traversal(Purpose::CompareMembers, traversal);
     }
 
     pub fn request_urgent_scrub(&mut self) {
@@ -326,8 +319,6 @@ impl ShardController {
         let has_active_client = self.phase == Phase::Serving
             && is_recent(self.last_request_at, now, CLIENT_ACTIVITY_PERIOD);
         let unreadable_timeout = self.get_unreadable_timeout(purpose);
-        let reads_only_indexes =
-            matches!(purpose, Purpose::CheckTarget(target) if self.has_read_sample(target));
         let mut restorations = Vec::new();
         let context = &mut Context {
             now,
@@ -342,7 +333,6 @@ impl ShardController {
             copy_version_count: self.limits.copy_version_count,
             concurrency: if has_active_client { 1 } else { IDLE_CONCURRENCY },
             unreadable_timeout,
-            reads_only_indexes,
             restorations: &mut restorations,
         };
         traversal.advance(context);
@@ -358,30 +348,7 @@ impl ShardController {
         self.jobs.wake_time = self.jobs.wake_time.into_iter().chain(wake_time).min();
 
         match purpose {
-            Purpose::CheckTarget(target) => {
-                return self.advance_target_check(now, target, traversal);
-            }
-            Purpose::CompareMembers => {
-                if let Some(link) = traversal.results.diverged_member {
-                    tracing::debug!("comparison finds a member that diverges from the others");
-                    self.record_divergence(link);
-                    return true;
-                }
-                if self.comparison_deadline.take_if(|time| is_finished || *time <= now).is_some() {
-                    self.jobs.start_broadcast(Broadcast::SyncReconciled);
-                }
-                if is_finished && self.jobs.count_traversals(Purpose::CompareMembers) == 0 {
-                    self.replicas.trust_members();
-                }
-                match self.comparison_deadline {
-                    Some(time) => {
-                        self.jobs.wake_time = self.jobs.wake_time.into_iter().chain([time]).min()
-                    }
-                    // After a site's power loss, every volume compares at once.
-                    None => traversal.chunk_interval = URGENT_SCRUB_INTERVAL,
-                }
-                return is_finished || self.replicas.iter_members().count() < 2;
-            }
+            Purpose::CheckTarget(target) => return self.advance_target_check(target, traversal),
             Purpose::Inspect(link) => {
                 let cursor = traversal.get_cursor();
                 let ranges = &mut traversal.results.unreadable_ranges;

@@ -126,10 +126,6 @@ pub struct ShardController {
     jobs: JobTable,
     /// They outlive their links, so that an interrupted check continues.
     target_checks: BTreeMap<DiskId, TargetCheck>,
-    /// The current reconciliation ends with a comparison of the members' indexes.
-    needs_member_comparison: bool,
-    /// Present while the reconciliation waits for that comparison.
-    comparison_deadline: Option<Instant>,
     /// No later mutation is acknowledged until every shard has sequenced this catalog change.
     unreleased_cut: Option<Sequence>,
     /// The catalog change of the current intent, until it is durable.
@@ -166,8 +162,6 @@ impl ShardController {
             reads: ReadTable::default(),
             jobs: JobTable::default(),
             target_checks: BTreeMap::new(),
-            needs_member_comparison: false,
-            comparison_deadline: None,
             unreleased_cut: None,
             unsynced_cut: None,
             is_stopping: false,

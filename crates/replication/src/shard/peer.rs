@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, Continuity, DiskId, Progress, ReplicaLatencies, Sequence, ShardState, SpaceShortage,
+    BlockIndex, DiskId, Progress, ReplicaLatencies, Sequence, ShardState, SpaceShortage,
 };
 
 use super::confirmation::Round;
@@ -54,12 +54,6 @@ pub(super) struct Peer {
     pub confirmed_round: Round,
     pub damage_count: u64,
     pub rebuild_cursor: BlockIndex,
-    /// What the store reported when it opened as a candidate, until it is compared or needs no comparison.
-    pub continuity: Continuity,
-    /// It joins before its index was compared in full.
-    pub has_deferred_comparison: bool,
-    /// Its store has been sent the mark of a divergence, which no later lineage may replace.
-    pub has_diverged: bool,
     /// See [`crate::exchange::Command::PermitLostMarks`].
     pub permits_lost_marks: bool,
     pub suspicion: Option<Suspicion>,
@@ -166,24 +160,12 @@ impl Peer {
             latencies: ReplicaLatencies::default(),
             confirmed_round: Round(0),
             damage_count: 0,
-            continuity: Continuity::Unproven,
-            has_deferred_comparison: false,
-            has_diverged: false,
             rebuild_cursor: 0,
             permits_lost_marks: false,
             suspicion: None,
             detector: FailureDetector::default(),
             redial_at: now,
             redial_interval: MIN_REDIAL_INTERVAL,
-        }
-    }
-
-    /// Whether `other_count` members that agree are taken to be right if this one contradicts them.
-    pub fn may_be_outvoted(&self, other_count: usize) -> bool {
-        match self.continuity {
-            Continuity::RolledBack | Continuity::Unproven => other_count >= 1,
-            Continuity::ProcessCrash => other_count >= 2,
-            Continuity::Uninterrupted => false,
         }
     }
 

@@ -1,14 +1,13 @@
 //! The steps of one rebuild in a shard: copy what differs, then check what the target has kept.
 //!
 //! Reading all of a large target would make each short outage as slow as a full copy. The check
-//! therefore reads a sample, and everything once there is any sign of damage. If the store was
-//! recovered from its files since it was last a member, the rest of its index is compared too. A target
-//! whose index contradicts the members is copied again, with a comparison of every block.
+//! therefore reads a sample, and everything once there is any sign of damage. A target whose index
+//! contradicts the members is copied again, with a comparison of every block.
 
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BLOCK_LIMIT, BlockIndex, CatalogChange, Continuity, Position, ShardState, StoreRequest,
+    BLOCK_LIMIT, BlockIndex, CatalogChange, Position, ShardState, StoreRequest,
 };
 
 use super::broadcast::Broadcast;
@@ -19,7 +18,6 @@ use super::traversal::Traversal;
 use super::{Phase, ShardController};
 use crate::exchange::{LinkId, Report};
 use crate::lineage::{build_diverged_lineage, find_exact_prefix, get_rank, plan_rebuild};
-use crate::timing::BLOCKING_COMPARISON_TIMEOUT;
 
 /// The sample has as many versions as this many index scans: 16 MiB by default.
 const SAMPLE_SCAN_COUNT: u64 = 2;
@@ -31,12 +29,6 @@ pub(super) struct TargetCheck {
     damage_count: u64,
     /// Absent once damage is known.
     remaining_version_count: Option<u64>,
-    /// After the sample, the check continues without reading data.
-    compares_index: bool,
-    /// The shard's position when the check last started. A store below it is not the one that was checked.
-    started_at: Position,
-    /// From then on, writes that wait for the target do not wait for the comparison of its index.
-    comparison_deadline: Option<Instant>,
     /// The next copy must not trust the target's position.
     has_diverged: bool,
 }
@@ -52,14 +44,7 @@ impl ShardController {
             if get_rank(&state) == Position::default() { 0 } else { SAMPLE_SCAN_COUNT };
         let remaining_version_count = Some(scan_count * u64::from(self.limits.scan_entry_count));
         let check = TargetCheck { remaining_version_count, ..TargetCheck::default() };
-        let peer = &self.replicas.peers[index];
-        let check = self.target_checks.entry(peer.disk).or_insert(check);
-        let compares_index =
-            peer.continuity < Continuity::Uninterrupted && state.position != Position::default();
-        if (compares_index && !check.compares_index) || state.position < check.started_at {
-            check.cursor = 0;
-        }
-        check.compares_index |= compares_index;
+        let check = self.target_checks.entry(self.replicas.peers[index].disk).or_insert(check);
         if std::mem::take(&mut check.has_diverged) {
             state.lineage = build_diverged_lineage();
         }
@@ -86,18 +71,15 @@ impl ShardController {
         // The copy does not visit a lost range whose stamp the target has reached.
         let has_lost_data =
             has_lost_data || self.replicas.iter_members().any(|member| member.damage_count > 0);
-        let position = self.get_state().position;
         let peer = &mut self.replicas.peers[index];
         if self.phase != Phase::Serving {
             peer.role = Role::Member;
             if has_lost_data {
                 self.jobs.request_urgent_scrub();
             }
-            return self.sync_if_reconciled(now);
+            return self.sync_if_reconciled();
         }
         let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
-        check.started_at = position;
-        check.comparison_deadline = Some(now + BLOCKING_COMPARISON_TIMEOUT);
         if has_lost_data {
             check.remaining_version_count = None;
         }
@@ -111,26 +93,22 @@ impl ShardController {
         );
     }
 
-    /// Whether the check of `target` has read its sample, and found no sign of damage.
-    pub(super) fn has_read_sample(&self, target: LinkId) -> bool {
-        let peer = self.replicas.find_by_link(target).map(|index| &self.replicas.peers[index]);
-        let check = peer.and_then(|peer| self.target_checks.get(&peer.disk));
-        check.is_some_and(|check| check.compares_index && check.remaining_version_count == Some(0))
-    }
-
     /// Returns whether the check has ended.
     pub(super) fn advance_target_check(
         &mut self,
-        now: Instant,
         target: LinkId,
         traversal: &mut Traversal,
     ) -> bool {
         let Some(index) = self.replicas.find_by_link(target) else { return true };
-        let peer = &mut self.replicas.peers[index];
+        let peer = &self.replicas.peers[index];
         let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");
         if traversal.results.has_diverged_target {
             tracing::debug!("rebuild target diverges from the members");
-            self.record_divergence(target);
+            *check = TargetCheck { has_diverged: true, ..TargetCheck::default() };
+            // The attempt fails once the store is marked, so that no later takeover or salvage trusts its position.
+            let request = StoreRequest::SetLineage(build_diverged_lineage());
+            self.replicas.outbox.send_store_request(target, request);
+            self.jobs.start_broadcast(Broadcast::SyncDiverged(target));
             return true;
         }
         check.cursor = traversal.get_cursor();
@@ -139,18 +117,9 @@ impl ShardController {
         let is_intact = summary.mismatch_count == 0 && peer.damage_count == 0;
         check.remaining_version_count = (check.remaining_version_count.filter(|_| is_intact))
             .map(|count| count.saturating_sub(version_count));
-        let is_overdue = !self.replicas.outbox.has_enough_members()
-            && check.comparison_deadline.is_some_and(|deadline| deadline <= now);
-        if check.cursor < BLOCK_LIMIT
-            && ((check.compares_index && !is_overdue) || check.remaining_version_count != Some(0))
-        {
+        if check.cursor < BLOCK_LIMIT && check.remaining_version_count != Some(0) {
             return false;
         }
-        peer.has_deferred_comparison = check.compares_index && check.cursor < BLOCK_LIMIT;
-        peer.continuity = match peer.has_deferred_comparison {
-            true => Continuity::Unproven,
-            false => Continuity::Uninterrupted,
-        };
         let has_checked_damage = peer.damage_count == check.damage_count;
         self.target_checks.remove(&peer.disk);
         if summary.mismatch_count > 0 {
@@ -162,18 +131,5 @@ impl ShardController {
         }
         self.jobs.start_broadcast(Broadcast::SyncRebuilt(target));
         true
-    }
-
-    /// Fails the replica once the store is marked, so that no later takeover or salvage trusts its position.
-    pub(super) fn record_divergence(&mut self, link: LinkId) {
-        let Some(index) = self.replicas.find_by_link(link) else { return };
-        let peer = &mut self.replicas.peers[index];
-        peer.has_diverged = true;
-        // The link can close before the store has the mark.
-        self.target_checks
-            .insert(peer.disk, TargetCheck { has_diverged: true, ..TargetCheck::default() });
-        let request = StoreRequest::SetLineage(build_diverged_lineage());
-        self.replicas.outbox.send_store_request(link, request);
-        self.jobs.start_broadcast(Broadcast::SyncDiverged(link));
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    Continuity, DiskId, OpenRequest, ReplicaStatistics, Request, Sequence, ShardKey, StoreReply,
-    StoreRequest, Tag,
+    DiskId, OpenRequest, ReplicaStatistics, Request, Sequence, ShardKey, StoreReply, StoreRequest,
+    Tag,
 };
 use slotmap::{Key, SlotMap};
 use smallvec::SmallVec;
@@ -120,12 +120,6 @@ impl ReplicaSet {
         let peer = &mut self.peers[index];
         peer.has_deferred_repair = peer.lacks_repair_space;
         peer.has_deferred_repair
-    }
-
-    /// A later comparison then takes the current members to be right.
-    pub fn trust_members(&mut self) {
-        let members = self.peers.iter_mut().filter(|peer| peer.role == Role::Member);
-        members.for_each(|peer| peer.continuity = Continuity::Uninterrupted);
     }
 
     pub fn iter_required(&self) -> impl Iterator<Item = &Peer> {

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    BLOCK_LIMIT, BlockIndex, CatalogChange, Epoch, Mutation, Request, Sequence, ShardKey,
+    BLOCK_LIMIT, BlockIndex, CatalogChange, Mutation, Request, Sequence, ShardKey,
 };
 
 use super::broadcast::Broadcast;
@@ -13,14 +13,13 @@ use super::peer::Role;
 use super::{Phase, ShardController};
 use crate::exchange::{ReconcilePlan, Report};
 use crate::lineage::{derive_lineage, get_rank, iter_incomplete_snapshots};
-use crate::timing::BLOCKING_COMPARISON_TIMEOUT;
 
 impl ShardController {
     pub(super) fn suspend(&mut self) {
         self.phase = Phase::Suspended;
 
         self.remove_peers(|_| true);
-        (self.jobs, self.comparison_deadline) = (JobTable::default(), None);
+        self.jobs = JobTable::default();
         self.requeue_merges(0..BLOCK_LIMIT);
         self.reads.requeue_all();
         (self.unreleased_cut, self.unsynced_cut) = (None, None);
@@ -83,10 +82,6 @@ impl ShardController {
             }
         }
         self.phase = Phase::Reconciling;
-        // A reopened store may be a copy whose position does not describe its contents. The stores of a
-        // new volume or clone are unproven too, but have no watermark from an epoch.
-        self.needs_member_comparison = watermark.epoch > Epoch(0)
-            && self.replicas.peers.iter().any(|peer| peer.may_be_outvoted(states.len() - 1));
 
         for (index, state) in states.iter().enumerate() {
             if std::ptr::eq(state, source) || (state == source && state.lineage.rebuild.is_none()) {
@@ -96,18 +91,11 @@ impl ShardController {
                 self.start_copy(now, index, state);
             }
         }
-        self.sync_if_reconciled(now);
+        self.sync_if_reconciled();
     }
 
-    pub(super) fn sync_if_reconciled(&mut self, now: Instant) {
-        if self.replicas.peers.iter().any(|peer| peer.role != Role::Member) {
-            return;
-        }
-        if self.needs_member_comparison {
-            self.comparison_deadline = Some(now + BLOCKING_COMPARISON_TIMEOUT);
-            self.jobs.start_member_comparison(now);
-        } else {
-            self.replicas.trust_members();
+    pub(super) fn sync_if_reconciled(&mut self) {
+        if self.replicas.peers.iter().all(|peer| peer.role == Role::Member) {
             self.jobs.start_broadcast(Broadcast::SyncReconciled);
         }
     }

@@ -30,7 +30,7 @@ pub(super) struct Traversal {
     /// Ascending and disjoint.
     pending_ranges: VecDeque<BlockRange>,
     pub chunks: Vec<Chunk>,
-    pub chunk_interval: Duration,
+    chunk_interval: Duration,
     next_chunk_at: Instant,
     pub results: ChunkResults,
     sync_queries: Option<(Vec<DiskId>, Vec<QueryKey>)>,

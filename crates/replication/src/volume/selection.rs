@@ -13,9 +13,9 @@ pub(super) struct ObservedReplica {
     pub was_removed_late: bool,
     /// See [`pipevol_protocol::Membership::awaited_replicas`].
     pub is_awaited: bool,
-    /// A reconciliation has failed because its disk is full or it has diverged, or to keep its data from lost marks.
+    /// A reconciliation has failed because its disk is full, or to keep its data from lost marks.
     pub is_blocked: bool,
-    /// It is blocked for the last of those reasons.
+    /// It is blocked for the second of those reasons.
     pub is_protected: bool,
     /// Absent if the replica has not answered. A store is absent if it is damaged or its disk is lost.
     pub stores: Option<Vec<Option<OpenedSummary>>>,

@@ -162,11 +162,11 @@ impl Takeover {
     ) {
         if matches!(self.step, Step::Reconciling { .. }) {
             *self.reconciliation_failure_counts.entry(disk).or_default() += 1;
-            let blocked = context.trackers.iter().filter_map(|(disk, tracker)| {
-                let failure = tracker.last_failure.clone()?;
-                matches!(failure, Failure::Full | Failure::Diverged).then_some((*disk, failure))
-            });
-            self.blocked_replicas.extend(blocked);
+            let full = context
+                .trackers
+                .iter()
+                .filter(|(_, tracker)| tracker.last_failure == Some(Failure::Full));
+            self.blocked_replicas.extend(full.map(|(disk, _)| (*disk, Failure::Full)));
             self.restart(context, now + MAX_REDIAL_INTERVAL / 4);
         }
     }
