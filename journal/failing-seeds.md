@@ -17,6 +17,7 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | A working copy just before a155a3f | 24,000 from 50983423857 and 408076746620 | 1 | That unreadable write again (408076764588) |
 | ce24672 | 100,000 from 886471516850 | 3 | That unreadable write (886471518844, which also fails on 2ec9230), the two members with damaged last writes (886471601137), and the [old space report of a silent member](bug-silent-member-refuses-writes.md) (886471522960), which is fixed |
 | fa2c728 | 24,000 from 272625142379 | 1 | An [acceptance after the deadline](#an-acceptance-after-the-deadline) (272625154213) |
+| fa2c728 | 100,000 from 784484691550 | 1 | A [delay after a cancelled partial write](bug-cancelled-merge-delays-writes.md) (784484703012, which also fails on 2ec9230), which is fixed |
 
 Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes.
 

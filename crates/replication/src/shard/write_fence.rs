@@ -256,6 +256,12 @@ impl WriteFence {
         self.are_candidates_outdated = true;
     }
 
+    /// Ends the priority of each merge that has failed or was cancelled, and so sequenced no mutation.
+    pub fn retain_merges(&mut self, is_reading: impl Fn(BlockIndex) -> bool) {
+        self.merging_blocks.retain(|block, _| is_reading(*block));
+        self.are_candidates_outdated = true;
+    }
+
     /// Returns a held change, which must be checked again before any new one.
     pub fn poll_released(&mut self, now: Instant) -> Option<QueuedChange> {
         if std::mem::take(&mut self.are_candidates_outdated) {

@@ -42,6 +42,7 @@ impl ShardController {
         });
         self.merging_change_count = self.merges.values().map(|merge| merge.changes.len()).sum();
         self.write_fence.retain_changes(is_kept);
+        self.write_fence.retain_merges(|block| self.merges.contains_key(&block));
     }
 
     fn requeue_changes(&mut self, changes: Vec<QueuedChange>) {

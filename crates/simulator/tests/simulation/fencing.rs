@@ -101,3 +101,32 @@ fn write_that_reaches_its_shard_after_a_detach_delays_no_write_of_the_next_expor
     assert!(duration < 50 * MILLISECOND, "the write took {duration:?}");
     Ok(())
 }
+
+#[test]
+fn merge_that_a_detach_cancels_delays_no_write_of_the_next_export() -> CheckResult {
+    let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+    simulation.cluster.set_errors_forbidden(false);
+    write_durable_block(&mut simulation)?;
+    simulation.run_for(15 * SECOND)?;
+    let client = simulation.get_client();
+    let stalled = simulation.cluster.add_connection(&client);
+    let partial_write = Request::Write { offset: 0, length: 512, is_durable: false };
+    simulation.cluster.stall_requests(&stalled, RequestQueue::Shards, 10 * MILLISECOND);
+    simulation.cluster.submit_request(&stalled, partial_write);
+    simulation.run_for(MILLISECOND)?;
+    // The stalled write now needs a proof, and then reads its block until after the detach.
+    simulation.cluster.submit_request(&client, partial_write);
+    simulation.run_for(8 * MILLISECOND)?;
+    REPLICAS.into_iter().for_each(|node| simulation.cluster.pause_node(node));
+    simulation.run_for(5 * MILLISECOND)?;
+    simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Detach));
+    simulation.run_for(5 * MILLISECOND)?;
+    simulation.start_nodes(&REPLICAS);
+    simulation.run_for(20 * MILLISECOND)?;
+    simulation.restore_export(VOLUME)?;
+    let started_at = simulation.cluster.get_time();
+    simulation.execute_request(build_write(0))?.expect("the write succeeds");
+    let duration = simulation.cluster.get_time() - started_at;
+    assert!(duration < 50 * MILLISECOND, "the write took {duration:?}");
+    Ok(())
+}
