@@ -269,6 +269,37 @@ fn read_succeeds_while_writes_congest_every_link() {
     assert!(completion.result.is_ok(), "the read has timed out behind writes");
 }
 
+/// Open: see journal/bug-restarted-member-lags-on-congested-link.md.
+#[test]
+#[should_panic(expected = "no fault explains TimedOut")]
+fn write_succeeds_while_a_reconnected_member_lags_behind_congested_ones() {
+    let run_write = |has_reset: bool| {
+        let mut simulation = start_congested_volume(3).unwrap();
+        let build_faults = |interval_ms: u32| NetworkFaults {
+            mutation_interval: interval_ms * MILLISECOND,
+            ..Default::default()
+        };
+        // A write needs 20 s.
+        REPLICAS
+            .iter()
+            .for_each(|node| simulation.cluster.set_network_faults(*node, build_faults(80)));
+        run_congesting_writes(&mut simulation, 2 * SECOND).unwrap();
+        simulation.submit_request(build_write(256));
+        run_congesting_writes(&mut simulation, 10 * SECOND).unwrap();
+        if has_reset {
+            // Its new connection gets a third of the bandwidth of each other member's.
+            let member = simulation.cluster.list_member_nodes(VOLUME)[0];
+            simulation.cluster.set_network_faults(member, build_faults(240));
+            simulation.cluster.reset_links(member, || true);
+        }
+        run_congesting_writes(&mut simulation, 21 * SECOND).map(|_| {
+            simulation.cluster.list_completions().last().is_some_and(|last| last.result.is_ok())
+        })
+    };
+    assert!(run_write(false).is_ok_and(|is_successful| is_successful));
+    assert!(run_write(true).unwrap());
+}
+
 #[test]
 fn member_that_stops_on_a_congested_link_is_still_evicted() -> CheckResult {
     let mut simulation = start_congested_volume(2)?;

@@ -258,3 +258,28 @@ fn deep_queue_of_sectors_and_blocks_is_released_in_order_without_quadratic_work(
     }
     assert!(!fixture.fence.has_waiting_change());
 }
+
+/// Open: see journal/bug-long-trim-slows-held-writes.md.
+#[test]
+#[should_panic(expected = "a long held trim slows the other writes")]
+fn long_held_trim_does_not_slow_writes_beside_it() {
+    const BLOCK_COUNT: u64 = 2048;
+    let measure_writes = |trim_blocks: u64| {
+        let mut fixture = Fixture::new();
+        let trim_range = 2 * BLOCK_COUNT..2 * BLOCK_COUNT + trim_blocks;
+        assert!(fixture.try_admit(NEW, build_trim(0..trim_range.end)));
+        assert!(!fixture.try_admit(OLD, build_trim(trim_range)));
+        let started_at = Instant::now();
+        for block in 0..BLOCK_COUNT {
+            assert!(!fixture.try_admit(OLD, build_trim(block..block + 1)));
+        }
+        started_at.elapsed()
+    };
+    // The shortest of several runs excludes the delays of a busy host.
+    let short_duration = (0..20).map(|_| measure_writes(1)).min().unwrap();
+    let long_duration = measure_writes(BLOCK_COUNT);
+    assert!(
+        long_duration < 5 * short_duration,
+        "a long held trim slows the other writes: {long_duration:?} against {short_duration:?}"
+    );
+}
