@@ -15,7 +15,7 @@ That ends 5 s after its last write, and [does not apply beside a prompt member](
 **Tests.** `volume_stays_healthy_while_its_pings_wait_behind_writes` (simulator), which fails without either change, and
 `member_that_stops_on_a_congested_link_is_still_evicted`. The script that first showed the bug passes.
 
-**Limit.** If one link drains and stays prompt while another's ping waits for 5 s, the latter's member is evicted.
+**Limit.** If one link drains and stays prompt while another's ping waits for 5 s, the latter's member is evicted, [even if the former's disk has just hung](bug-congested-member-evicted-for-hung-disk.md).
 
 ## Reads time out behind the writes: open
 

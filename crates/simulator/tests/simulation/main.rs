@@ -2,6 +2,7 @@
 //! asserts only what its scenario adds to the guarantees.
 
 mod awaited_replicas;
+mod congested_links;
 mod damage_recovery;
 mod data_loss;
 mod data_path;
