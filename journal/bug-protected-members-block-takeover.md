@@ -24,8 +24,9 @@ disks exchanged it passed, because the tie then favours the right member.
 
 ## What remains
 
-After a power loss, each of two members can have the latest writes of another shard, with damage in both tails. Four fresh seeds
-(305720721256 on a working copy, 276654518443 on 81d9382, 394424735441 on 2ec9230 and 886471601137 on ce24672) reached this.
+After a power loss, each of two members can have the latest writes of another shard, with damage in both tails. Five fresh seeds
+(305720721256 on a working copy, 276654518443 on 81d9382, 394424735441 on 2ec9230, 886471601137 on ce24672 and 540242709149 on 643f3c7) reached this.
+In the last, one member's damage was in its index, and made 255 blocks of its shard unreadable.
 Neither member proves its continuity, so leaving one out could lose flushed writes
 if the other is an old image. A copy in either direction would replace what may be the last flushed version of a block. The volume
 waits for a salvage, and nothing is erased.
