@@ -1,5 +1,6 @@
 //! Follows each disk as it is added, wiped, moved to another node or returned.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Instant;
 
@@ -96,6 +97,22 @@ impl Manager {
         let disk = &self.disks[&id];
         (disk.record.unconfirmed_origin)
             .filter(|_| disk.record.node == name && self.is_disk_provisional(disk))
+    }
+
+    /// The [`DiskRecord::unverified_stores`] of the disk of `report` once node `name` uses it.
+    fn list_unverified_stores(&self, name: &str, report: &DiskReport) -> BTreeSet<VolumeId> {
+        let Some(previous) = self.disks.get(&report.id).map(|disk| &disk.record) else {
+            return BTreeSet::new();
+        };
+        let has_permission = self.nodes[name].has_disk_permission(report.id);
+        if previous.is_restored() && !has_permission && self.may_predate_permissions(report.id) {
+            return report.volumes.clone();
+        }
+        let is_original = previous.node != name && has_permission;
+        let is_unrecovered =
+            |id: &VolumeId| self.recovery.is_recovering(*id) || !self.volumes.contains_key(id);
+        let stores = previous.unverified_stores.intersection(&report.volumes).copied();
+        stores.filter(|id| !is_original && is_unrecovered(id)).collect()
     }
 
     /// Ends the additions and removals that `reports` reflect, and drops the reports of removed disks.
@@ -272,7 +289,13 @@ impl Manager {
         };
         let (kept, unused): (Vec<_>, Vec<_>) =
             node.list_duplicate_disks().iter().partition(is_kept);
-        let owned = node.disks.iter().copied().filter(|id| self.disks[id].is_reachable());
+        // The node stores a permission, and a later restore takes it for proof of the original.
+        let is_unverified = |disk: &Disk| {
+            !disk.record.unverified_stores.is_empty()
+                && disk.volumes.iter().all(|id| self.recovery.is_recovering(*id))
+        };
+        let is_permitted = |disk: &Disk| disk.is_reachable() && !is_unverified(disk);
+        let owned = node.disks.iter().copied().filter(|id| is_permitted(&self.disks[id]));
         Permissions {
             disks: owned.chain(kept.iter().map(|disk| disk.id)).collect(),
             revocations: self.revocations.clone(),
@@ -319,6 +342,7 @@ impl Manager {
             is_lost: false,
             retirement: unmoved.and_then(|known| known.retirement),
             unconfirmed_origin: self.assess_disk_origin(name, id),
+            unverified_stores: self.list_unverified_stores(name, report),
         };
         if previous == Some(&record) {
             return;

@@ -35,7 +35,7 @@ impl Manager {
         let volume_count = (&(&placed | &recovering) | &node.volumes).len();
         let store_counts =
             disks.map(|disk| match node.has_inspected_stores() || !disk.is_usable() {
-                true => self.count_undeleted_stores(disk),
+                true => self.count_undeleted_stores(disk) + self.count_unconfirmed_deletions(disk),
                 false => disk.iter_unplaced_stores().count(),
             });
         DrainProgress {

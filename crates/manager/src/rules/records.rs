@@ -108,6 +108,10 @@ pub(super) struct DiskRecord {
     /// Absent if the disk that `node` has under this id is known to be the original.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unconfirmed_origin: Option<UnconfirmedOrigin>,
+    /// The volumes whose stores the disk had when it came into use without a permission, under restored
+    /// metadata of release 0.1.0. An entry ends when its volume is recovered, or the original reports.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unverified_stores: BTreeSet<VolumeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -399,12 +399,20 @@ impl Manager {
             return;
         }
         let healthy_set = source.membership.healthy_set.clone();
+        // Under a record that may be old, the clone may have completed earlier and rebuilt any replica.
+        let is_new = !self.is_record_suspect(source_id) && !self.recovery.is_recovering(id);
+        let replicas = Vec::from_iter(disks.into_iter().map(|disk| ReplicaRecord {
+            is_queued: is_new
+                && !healthy_set.contains(&disk)
+                && !self.disks[&disk].reports_store(id),
+            ..ReplicaRecord::new(disk)
+        }));
         let shard_count = self.volumes[&id].record.shard_count;
         self.store_membership(id, Membership::for_clone(healthy_set, shard_count, epoch));
         self.get_volume_mut(id).last_available_at = now;
         self.reconfigure_volume(now, id, |record| {
             record.clone_source = None;
-            record.replicas = disks.into_iter().map(ReplicaRecord::new).collect();
+            record.replicas = replicas;
         });
         self.queue_repair(id);
     }

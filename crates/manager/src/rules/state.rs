@@ -401,6 +401,11 @@ impl Manager {
                 disk.replica_count = update_sum(disk.replica_count, 1);
                 disk.provisioned_bytes = update_sum(disk.provisioned_bytes, record.size_bytes);
             }
+            // A volume in service ends the withholding of the disk's permission.
+            if !disk.record.unverified_stores.is_empty() {
+                let name = disk.record.node.clone();
+                self.notify_node(&name);
+            }
             self.rank_disk(replica.disk);
         }
     }

@@ -160,6 +160,17 @@ impl Manager {
         tombstones.filter(|((_, id), _)| disk.is_usable() && disk.reports_store(*id)).count()
     }
 
+    /// The deleted stores of `disk` that [`VolumeRecord::former_disks`] still lists. Such an entry ends only
+    /// while the disk is reachable, and a recovery counts it as a missing member.
+    pub(super) fn count_unconfirmed_deletions(&self, disk: &Disk) -> usize {
+        let is_listed = |id: &VolumeId| {
+            let volume = self.volumes.get(id).filter(|_| !self.is_record_suspect(*id));
+            volume.is_some_and(|volume| volume.record.former_disks.contains(&disk.record.id))
+        };
+        let volumes = self.tombstones.range(get_disk_range(disk.record.id)).map(|(key, _)| key.1);
+        volumes.filter(|id| disk.is_usable() && !disk.reports_store(*id) && is_listed(id)).count()
+    }
+
     /// The stores on `disk` that are not placed, and await neither deletion nor a recovery.
     pub(super) fn list_orphans(&self, disk: &Disk) -> Vec<VolumeId> {
         let is_orphan = |id: &VolumeId| {
@@ -305,8 +316,12 @@ impl Manager {
         if self.recovery.count_volumes() > 0 {
             return;
         }
+        // Without the record, a duplicate that its next heartbeat puts into service would need `disk add`.
+        let nodes = self.nodes.values().filter(|node| self.is_disk_move_due(node));
+        let moving_disks = Vec::from_iter(nodes.flat_map(|node| &node.unused_disks).copied());
         let is_unused = |id: &DiskId, disk: &mut Disk| {
             disk.record.is_lost
+                && !moving_disks.contains(id)
                 && (!disk.record.is_removing() || self.nodes[&disk.record.node].record.is_removed())
                 && disk.volumes.is_empty()
                 && self.tombstones.range(get_disk_range(*id)).next().is_none()

@@ -532,3 +532,131 @@ fn copy_that_came_into_use_without_a_permission_yields_to_the_original() {
         assert_eq!(fleet.list_replica_nodes("db"), ["r1"]);
     }
 }
+
+#[test]
+fn possible_old_copy_stays_a_loss_after_a_partial_recovery_and_a_placement() {
+    for is_in_backup in [false, true] {
+        let mut fleet = create_fleet(1);
+        fleet.change_node("r0", NodeAction::Cordon).unwrap();
+        fleet.add_node("r1", NodeRole::Replica, 1);
+        fleet.run_seconds(2);
+        let create_copied_volume = |fleet: &mut Fleet| {
+            let creation = fleet.build_creation("copied", |request| {
+                (request.replica_count, request.shard_count) = (Some(1), Some(1));
+            });
+            fleet.execute_operation(creation).unwrap();
+            fleet.run_seconds(2);
+        };
+        if is_in_backup {
+            create_copied_volume(&mut fleet);
+        }
+        let (backup, nodes) = (build_first_release_backup(&fleet), ["c0", "r0", "r1"]);
+        nodes.into_iter().for_each(|node| fleet.stop_node(node));
+        fleet.record_copies.clear();
+        fleet.replace_metadata(backup.clone());
+        nodes.into_iter().for_each(|node| fleet.start_node(node));
+        fleet.run_seconds(5);
+        if !is_in_backup {
+            create_copied_volume(&mut fleet);
+        }
+        nodes.into_iter().for_each(|node| fleet.stop_node(node));
+        fleet.get_node_mut("r1").report.permitted_disks.clear();
+        fleet.restore_backup(backup);
+        nodes.into_iter().for_each(|node| fleet.start_node(node));
+        fleet.run_seconds(5);
+        let request = RecoverRequest { preferred_node: None, accepted_loss_digest: None };
+        fleet.submit_operation(Operation::RecoverMetadata(request)).unwrap();
+        fleet.run_seconds(2);
+        assert_eq!(fleet.manager.count_recovering_volumes(), 1);
+        fleet.create_volume("new", 1).unwrap();
+        assert_eq!(fleet.list_replica_nodes("new"), ["r1"]);
+        fleet.restart_manager();
+        fleet.run_seconds(10);
+        let loss = fleet.recover_metadata().remove(0).loss;
+        assert!(loss.as_ref().is_some_and(|loss| loss.contains("may be an old copy")), "{loss:?}");
+        fleet.run_seconds(5);
+        assert_eq!(fleet.manager.count_recovering_volumes(), 0);
+        assert!(fleet.records.values().all(|json| !json.contains("unverified_stores")));
+    }
+}
+
+#[test]
+fn clone_replica_whose_rebuild_was_never_admitted_is_no_loss() {
+    let mut fleet = create_fleet(2);
+    fleet.change_snapshot("db", "s", SnapshotAction::Create).unwrap();
+    fleet.stop_node("r0");
+    fleet.run_seconds(10);
+    let action = SnapshotAction::Clone { id: VolumeId(999), name: "clone".into() };
+    fleet.change_snapshot("db", "s", action).unwrap();
+    fleet.run_seconds(2);
+    assert_eq!(fleet.list_replica_nodes("clone").len(), 2);
+    fleet.stop_node("c0");
+    fleet.restore_backup(fleet.records.clone());
+    ["c0", "r0"].into_iter().for_each(|node| fleet.start_node(node));
+    fleet.run_seconds(5);
+    let losses = Vec::from_iter(fleet.recover_metadata().into_iter().map(|volume| volume.loss));
+    assert_eq!(losses, [None, None]);
+}
+
+#[test]
+fn node_that_stops_at_the_end_of_its_drain_is_no_missing_member() {
+    // The sweep and the heartbeats are periodic, so the drain starts at several offsets.
+    for step_count in 0..10 {
+        let mut fleet = create_fleet(1);
+        fleet.add_node("r1", NodeRole::Replica, 1);
+        fleet.run_seconds(2);
+        (0..step_count).for_each(|_| fleet.run_step());
+        fleet.change_node("r0", NodeAction::Drain).unwrap();
+        let is_drained = (0..1000).any(|_| {
+            fleet.run_step();
+            fleet.manager.get_drain_progress("r0").unwrap().remaining_count == 0
+        });
+        assert!(is_drained);
+        fleet.stop_node("r0");
+        let backup = fleet.records.clone();
+        fleet.stop_node("c0");
+        fleet.start_node("c0");
+        fleet.restore_backup(backup);
+        assert_eq!(fleet.recover_metadata()[0].loss, None);
+    }
+}
+
+/// With `places_volume`, a volume is created on the disk between the restores.
+fn assert_loss_survives_second_restore(places_volume: bool) {
+    let mut fleet = create_fleet(1);
+    let backup = build_first_release_backup(&fleet);
+    ["c0", "r0"].into_iter().for_each(|node| fleet.stop_node(node));
+    fleet.record_copies.clear();
+    fleet.replace_metadata(backup.clone());
+    ["c0", "r0"].into_iter().for_each(|node| fleet.start_node(node));
+    fleet.run_seconds(5);
+    fleet.get_node_mut("r0").report.permitted_disks.clear();
+    for ordinal in ["first", "second"] {
+        ["c0", "r0"].into_iter().for_each(|node| fleet.stop_node(node));
+        fleet.restore_backup(backup.clone());
+        ["c0", "r0"].into_iter().for_each(|node| fleet.start_node(node));
+        fleet.run_seconds(5);
+        let plan = fleet.manager.get_recovery_plan(fleet.now, None).unwrap();
+        assert!(plan.volumes[0].loss.is_some(), "the {ordinal} restore lists no loss");
+        if places_volume {
+            let request = RecoverRequest { preferred_node: None, accepted_loss_digest: None };
+            fleet.submit_operation(Operation::RecoverMetadata(request)).unwrap();
+            fleet.create_volume("new", 1).unwrap();
+            assert_eq!(fleet.nodes["r0"].report.permitted_disks.len(), 1);
+        }
+    }
+    fleet.recover_metadata();
+    assert_eq!(fleet.nodes["r0"].report.permitted_disks.len(), 1);
+}
+
+#[test]
+fn possible_old_copy_stays_a_loss_after_a_second_restore() {
+    assert_loss_survives_second_restore(false);
+}
+
+/// See `journal/bug-second-restore-serves-old-copy.md`.
+#[test]
+#[should_panic(expected = "the second restore lists no loss")]
+fn possible_old_copy_with_a_volume_in_service_stays_a_loss_after_a_second_restore() {
+    assert_loss_survives_second_restore(true);
+}

@@ -13,7 +13,7 @@ use pipevol_protocol::{DiskId, Epoch, Membership, RecordStamp, Revision, VolumeI
 use super::ClusterView;
 use super::evidence::Claim;
 use super::trust::SortedClaims;
-use crate::rules::records::{RecoveryRecord, UnconfirmedOrigin, VolumeRecord};
+use crate::rules::records::{RecoveryRecord, VolumeRecord};
 
 pub(super) struct Assessment<'a> {
     pub view: ClusterView<'a>,
@@ -250,13 +250,9 @@ impl<'a> Assessment<'a> {
     pub fn iter_unpermitted_stores(&self) -> impl Iterator<Item = &'a Claim> {
         self.iter_stores().filter(|claim| {
             let disk = claim.get_store_disk().and_then(|disk| self.view.disks.get(&disk));
-            let mut records = self.view.volumes.values().map(|volume| &volume.record);
             claim.has_record_copy()
                 && !self.lacks_record_copies()
-                && disk.is_some_and(|disk| {
-                    disk.record.unconfirmed_origin == Some(UnconfirmedOrigin::Provisional)
-                })
-                && records.any(|record| is_from_first_release(&record.membership))
+                && disk.is_some_and(|disk| disk.record.unverified_stores.contains(&self.id))
         })
     }
 
