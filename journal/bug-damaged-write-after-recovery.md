@@ -1,12 +1,13 @@
 # A damaged, unacknowledged write makes its block unreadable after a recovery
 
 **Found by** the simulator, in seed 724973680212 of commit 4b5a7b6, and again in 209676316134 of a6267a4, 408076764588 of a155a3f
-and 886471518844 of ce24672, and in 540242702717, 540242710935 and 540242760567 of 643f3c7. It was not shown on real processes.
+and 886471518844 of ce24672, in 540242702717, 540242710935 and 540242760567 of 643f3c7, and in 564139673976 of d259a13.
+It was not shown on real processes.
 
 **Symptom.** One member had an unacknowledged write, a fault damaged it, and the metadata was lost before the takeover could drop that
 member. After the recovery, the block reads `EIO` instead of its previous version. The seed ends with "no fault explains DataLost".
-In 540242702717, two of three members had the write, and both copies were damaged. Seed 540242760567 ends with "a verification without mismatches" instead:
-one member has the damaged version and the other a lost mark with its checksum, which `volume verify` reports as a mismatch and a lost block. No readable data differs.
+In 540242702717, two of three members had the write, and both copies were damaged. Seeds 540242760567 and 564139673976 end with "a verification without mismatches" instead:
+one member has the damaged version and each other one a lost mark with its checksum, which `volume verify` reports as a mismatch and a lost block. No readable data differs.
 
 **Cause.** After a recovery, the other members [may have been evicted](bug-forgotten-eviction-loses-writes.md), so the takeover does not
 continue from them.

@@ -19,8 +19,10 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | fa2c728 | 24,000 from 272625142379 | 1 | An [acceptance after the deadline](#an-acceptance-after-the-deadline) (272625154213) |
 | fa2c728 | 100,000 from 784484691550 | 1 | A [delay after a cancelled partial write](bug-cancelled-merge-delays-writes.md) (784484703012, which also fails on 2ec9230), which is fixed |
 | 643f3c7 | 100,000 from 540242695439 | 5 | That unreadable write (540242702717, 540242710935 and 540242760567), the two members with damaged last writes (540242709149), and a [delayed assignment](#an-assignment-that-outlasts-its-fault) (540242705848) |
+| d259a13 | 100,000 from 564139634646 | 1 | That unreadable write (564139673976) |
 
 Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes. So can the two false reports that follow.
+The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.
 
 ## An assignment that outlasts its fault
 
@@ -28,8 +30,6 @@ In seed 540242705848, a fault of 0.2 s delayed the manager's assignments to the 
 meanwhile restarted at another address. The controller dialed the old one until a write timed out, 4.7 s after that restart. The completion checker extends a
 fault until its delayed network messages and disk requests are due, but omits these assignments, so the report is false. In a trial that counted them, the assignment arrived
 0.12 s after the timeout, the member resumed 36 ms later, and the seed passed. The checker is unchanged.
-
-The replays show the cause of each of that run's five seeds, so none of those verdicts is only probable.
 
 ## An acceptance after the deadline
 
