@@ -10,7 +10,7 @@ A lossy `metadata recover` also took that report for the old host's.
 
 **Fix.** A registration with a new credential stores the node's attached volumes, and those with an unconfirmed detach, in the node's record. A volume leaves that set when a takeover
 completes or the node is removed. Until then a salvage, a lossy recovery, a detach, a change and a deletion are refused, and a waiting salvage is withheld from the controller.
-The address is not compared, because another host can take it over.
+A new credential counts at the same address too, because another host can take an address over.
 
 **Test.** `replaced_controllers.rs` (manager). Its three tests of refusals failed without the fix, and the fourth checks that a fenced host blocks nothing. On real processes, the original script
 now gets the refusal for the salvage and for the detach, and its controls pass. So did a replacement of a killed controller with no further step, and the refusal's steps with one controller node. Each ran once.
@@ -18,5 +18,5 @@ now gets the refusal for the salvage and for the detach, and its controls pass. 
 **Cost.** Node records gain the optional field `unfenced_volumes`, and are written once more for each such volume. If a controller node joins again while no member of an attached volume
 can return, the salvage needs `node remove` and another join, for which all exports of that node must be detached.
 
-**What remains.** The set comes from the manager's records at the registration. Metadata that is lost, or that predates the attach, has no entry for the volume.
-A lossy recovery may then miss the replaced host. That follows from the code, and was not run.
+**What remains.** This fix missed [a copy of the host](bug-copied-controller-host-still-serves.md), and
+[metadata that is lost or predates the attach](bug-recovery-misses-replaced-controller-host.md).

@@ -31,7 +31,6 @@ Models that tested the product had no time for these. They come from reading unl
 - A waiting salvage may ignore a node that returns with an unopened or duplicate disk.
 - Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
 - A node that was replaced at a new address under 0.4.0 is refused after a restore of an earlier backup.
-- A lossy recovery may miss a [replaced controller host](bug-replaced-controller-host-still-serves.md) if the metadata is lost or predates the attach.
 - A lease can pass to a standby that fewer nodes reach. After a compaction of etcd, a standby may reload at each refresh.
 - After an upgrade from 0.1.0, a salvage may not keep a replica whose last write was in an earlier epoch.
 - If a recovery removes a volume as a loss, a tombstone from the backup may erase its store. Three runs did not reach that removal.

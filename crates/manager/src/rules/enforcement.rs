@@ -3,12 +3,12 @@
 //!
 //! An export that the record takes from a node has ended only once that node has applied the change,
 //! a takeover on another node has fenced it, or an operator has removed it. After a node has registered
-//! with a new credential, its reports say nothing about the host that has the earlier one.
+//! with a new credential or from a new address, its reports say nothing about the earlier host.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use pipevol_api::{ApiError, ErrorCode, NodeIdentity};
+use pipevol_api::{ApiError, ErrorCode, NodeIdentity, NodeRole, Registration};
 use pipevol_protocol::VolumeId;
 
 use super::state::{Node, Volume};
@@ -108,14 +108,34 @@ impl Manager {
         records.find(|record| record.unfenced_volumes.contains(&id)).map(|record| &record.name)
     }
 
-    /// The `unfenced_volumes` of the node's record after a registration with `identity`.
-    pub(super) fn list_unfenced_volumes(&self, identity: &NodeIdentity) -> BTreeSet<VolumeId> {
+    /// Whether `registration` may come from another host than the controller node's recorded one. A copy
+    /// of that host has the same credential.
+    pub(super) fn is_replacing_host(
+        &self,
+        identity: &NodeIdentity,
+        registration: &Registration,
+    ) -> bool {
+        self.nodes.get(&identity.name).is_some_and(|Node { record, .. }| {
+            let has_moved = registration.incarnation != record.registration.incarnation
+                && registration.address != record.registration.address;
+            record.role == NodeRole::Controller
+                && !record.is_removed()
+                && (identity.serial > record.serial || has_moved)
+        })
+    }
+
+    /// The `unfenced_volumes` of the node's record after `registration`.
+    pub(super) fn list_unfenced_volumes(
+        &self,
+        identity: &NodeIdentity,
+        registration: &Registration,
+    ) -> BTreeSet<VolumeId> {
         let Some(node) = self.nodes.get(&identity.name).filter(|node| !node.record.is_removed())
         else {
             return BTreeSet::new();
         };
         let mut volumes = node.record.unfenced_volumes.clone();
-        if identity.serial > node.record.serial {
+        if self.is_replacing_host(identity, registration) {
             let attached =
                 node.volumes.iter().filter(|id| !self.volumes[id].record.exports.is_empty());
             volumes.extend(attached.chain(node.closing_exports.keys()));
@@ -205,9 +225,9 @@ impl Manager {
     }
 }
 
-pub(super) fn describe_replaced_node(name: &str, volume_name: &str) -> String {
+fn describe_replaced_node(name: &str, volume_name: &str) -> String {
     format!(
-        "node {name} has joined with a new credential, and its earlier host may still serve its \
+        "node {name} has a new credential or address, and its earlier host may still serve its \
          clients of volume {volume_name}. Start or reconnect a current replica, so that a takeover \
          fences that host. Or stop that host for good, stop node {name}, detach its exports (a detach \
          is recorded although it fails), run `pipevol node remove {name}`, and join the node again; \

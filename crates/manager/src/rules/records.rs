@@ -69,9 +69,12 @@ pub(super) struct NodeRecord {
     /// one that has been deleted since is no sign of old metadata.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub former_volumes: BTreeSet<VolumeId>,
-    /// The volumes whose exports a host with an earlier credential of this controller node may still serve.
+    /// The volumes whose exports an earlier host of this controller node may still serve.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unfenced_volumes: BTreeSet<VolumeId>,
+    /// `unfenced_volumes` may be incomplete, because the metadata may have been old when the host was replaced.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_untracked_host: bool,
 }
 
 impl NodeRecord {

@@ -224,6 +224,7 @@ impl Manager {
             self.write_queue.start_group();
             self.relocate_detached_volume(now, id);
         }
+        self.clear_untracked_hosts();
     }
 
     /// Forgets everything that the node has reported.
@@ -297,6 +298,8 @@ impl Manager {
     ) {
         let name = &identity.name;
         let is_returning = std::mem::take(&mut registration.is_returning);
+        let unfenced_volumes = self.list_unfenced_volumes(identity, &registration);
+        let has_untracked_host = self.has_untracked_host(identity, &registration);
         let mut record = NodeRecord {
             name: name.clone(),
             role: identity.role,
@@ -311,7 +314,8 @@ impl Manager {
             },
             maintenance_ends_at_ms: None,
             former_volumes: BTreeSet::new(),
-            unfenced_volumes: self.list_unfenced_volumes(identity),
+            unfenced_volumes,
+            has_untracked_host,
         };
         let is_new = !self.nodes.contains_key(name);
         let node = self.nodes.entry(name.clone()).or_insert_with(|| Node::new(record.clone(), now));

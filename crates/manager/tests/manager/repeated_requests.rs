@@ -68,3 +68,15 @@ fn repeated_request_does_not_succeed_on_a_later_volume_of_that_name() {
         assert_refused(send_request(&mut fleet, &command), FailedPrecondition, "later request");
     }
 }
+
+/// An open bug: journal/bug-applied-revert-reports-refusal.md.
+#[test]
+#[should_panic(expected = "the applied revert reports a refusal")]
+fn applied_revert_keeps_its_result_after_a_later_revert_is_refused() {
+    let mut fleet = create_fleet();
+    send_request(&mut fleet, &build_revert("executed")).unwrap();
+    fleet.are_reverts_refused = true;
+    send_request(&mut fleet, &build_revert("refused")).unwrap_err();
+    let result = send_request(&mut fleet, &build_revert("executed"));
+    assert!(result.is_ok(), "the applied revert reports a refusal: {result:?}");
+}

@@ -104,3 +104,95 @@ fn recovery_gives_up_no_member_while_the_replaced_host_may_serve() {
     replace_controller(&mut fleet);
     fleet.recover_metadata();
 }
+
+/// Starts a host that has the credential of `c0`.
+fn start_copy(fleet: &mut Fleet, address: &str) {
+    fleet.get_node_mut("c0").registration.address = address.parse().unwrap();
+    fleet.start_node("c0");
+    fleet.run_seconds(7);
+}
+
+fn submit_recovery(fleet: &mut Fleet) -> Result<(), ApiError> {
+    let accepted_loss_digest =
+        fleet.manager.get_recovery_plan(fleet.now, None).unwrap().loss_digest;
+    let request = RecoverRequest { accepted_loss_digest, preferred_node: None };
+    fleet.submit_operation(Operation::RecoverMetadata(request)).map(drop)
+}
+
+#[test]
+fn salvage_and_detach_are_refused_while_a_copied_host_may_serve() {
+    let mut fleet = create_fleet();
+    lose_member(&mut fleet);
+    start_copy(&mut fleet, "127.0.0.2:1");
+    assert_refused(submit_salvage(&mut fleet), FailedPrecondition, "earlier host");
+    let detach = fleet.change_volume("db", VolumeAction::Detach);
+    assert_refused(detach, FailedPrecondition, "earlier host");
+    fleet.start_node("r0");
+    fleet.run_seconds(3);
+    fleet.change_volume("db", VolumeAction::Detach).unwrap();
+}
+
+#[test]
+fn recovery_is_refused_if_the_metadata_lacks_the_attach_of_a_replaced_host() {
+    for (has_backup, is_replica_first) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let mut fleet = Fleet::new(1, 2, 2);
+        fleet.create_volume("db", 2).unwrap();
+        let backup = if has_backup { fleet.records.clone() } else { Records::new() };
+        fleet.change_volume("db", VolumeAction::Attach(Default::default())).unwrap();
+        fleet.run_seconds(2);
+        fleet.stop_node("r1");
+        fleet.run_seconds(1);
+        ["c0", "r0"].into_iter().for_each(|name| fleet.stop_node(name));
+        if is_replica_first {
+            fleet.start_node("r1");
+        }
+        fleet.restore_backup(backup);
+        replace_controller(&mut fleet);
+        fleet.start_node("r1");
+        fleet.run_seconds(7);
+        fleet.restart_manager();
+        fleet.run_seconds(60);
+        assert_refused(submit_recovery(&mut fleet), FailedPrecondition, "earlier host");
+
+        fleet.stop_node("c0");
+        fleet.run_seconds(7);
+        fleet.change_node("c0", NodeAction::Remove).unwrap();
+        replace_controller(&mut fleet);
+        fleet.recover_metadata();
+    }
+}
+
+#[test]
+fn replaced_host_that_a_takeover_has_fenced_blocks_no_recovery() {
+    let mut fleet = create_fleet();
+    replace_controller(&mut fleet);
+    fleet.stop_node("c0");
+    lose_member(&mut fleet);
+    fleet.start_node("c0");
+    fleet.restore_backup(fleet.records.clone());
+    fleet.recover_metadata();
+}
+
+/// An open bug: journal/bug-copied-controller-host-still-serves.md.
+#[test]
+#[should_panic(expected = "the salvage ignores the earlier host")]
+fn salvage_is_refused_while_a_copied_host_with_the_same_address_may_serve() {
+    let mut fleet = create_fleet();
+    lose_member(&mut fleet);
+    let address = fleet.nodes["c0"].registration.address.to_string();
+    start_copy(&mut fleet, &address);
+    assert!(submit_salvage(&mut fleet).is_err(), "the salvage ignores the earlier host");
+}
+
+/// An open bug: journal/bug-recovery-misses-replaced-controller-host.md.
+#[test]
+#[should_panic(expected = "the recovery ignores the earlier host")]
+fn recovery_is_refused_if_the_metadata_is_lost_after_a_replacement() {
+    let mut fleet = create_fleet();
+    lose_member(&mut fleet);
+    replace_controller(&mut fleet);
+    fleet.restore_backup(Records::new());
+    assert!(submit_recovery(&mut fleet).is_err(), "the recovery ignores the earlier host");
+}

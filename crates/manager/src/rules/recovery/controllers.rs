@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Instant;
 
-use pipevol_api::{ApiError, ErrorCode, FaultSettings, NodeRole, Registration};
+use pipevol_api::{ApiError, ErrorCode, FaultSettings, NodeIdentity, NodeRole, Registration};
 use pipevol_protocol::VolumeId;
 
 use super::assessment::Assessment;
 use crate::rules::Manager;
-use crate::rules::enforcement::describe_replaced_node;
 use crate::rules::records::{NodeMode, NodeRecord};
 use crate::rules::state::Node;
 
@@ -41,10 +40,66 @@ impl Manager {
         mut serials: BTreeMap<String, u64>,
     ) {
         if !serials.is_empty() {
+            for (controller, serial) in &serials {
+                if self.nodes.get(controller).is_some_and(|Node { record, .. }| {
+                    record.role == NodeRole::Controller
+                        && !record.has_untracked_host
+                        && self.is_earlier_credential(controller, *serial, record.serial)
+                }) {
+                    self.write_queue.start_group();
+                    self.update_node(controller, |record| record.has_untracked_host = true);
+                }
+            }
             serials.retain(|controller, serial| {
                 self.nodes.get(controller).is_none_or(|node| node.record.serial < *serial)
             });
             self.get_node_mut(name).unlisted_controllers = serials;
+        }
+    }
+
+    /// The [`NodeRecord::has_untracked_host`] of the node's record after `registration`.
+    pub(in crate::rules) fn has_untracked_host(
+        &self,
+        identity: &NodeIdentity,
+        registration: &Registration,
+    ) -> bool {
+        if identity.role != NodeRole::Controller {
+            return false;
+        }
+        let name = &identity.name;
+        let record = self.nodes.get(name).map(|node| &node.record);
+        if let Some(record) = record.filter(|record| !record.is_removed()) {
+            return record.has_untracked_host || self.is_replacing_host(identity, registration);
+        }
+        let mut serials =
+            self.nodes.values().filter_map(|node| node.unlisted_controllers.get(name));
+        serials.any(|serial| self.is_earlier_credential(name, *serial, identity.serial))
+    }
+
+    /// Whether `serial` precedes `current_serial`, and no recorded replacement or removal has revoked it.
+    fn is_earlier_credential(&self, name: &str, serial: u64, current_serial: u64) -> bool {
+        (self.get_min_serial(name)..current_serial).contains(&serial)
+    }
+
+    /// The metadata is current once every replica node has reported, and none contradicts it.
+    pub(in crate::rules) fn clear_untracked_hosts(&mut self) {
+        let untracked = self.iter_controllers().filter(|record| record.has_untracked_host);
+        let names = Vec::from_iter(untracked.map(|record| record.name.clone()));
+        let is_unreported = |Node { record, .. }: &Node| {
+            record.role == NodeRole::Replica
+                && !record.is_removed()
+                && !self.warm_up.has_reported(&record.name)
+        };
+        if names.is_empty()
+            || self.is_warming_up()
+            || self.recovery.count_volumes() > 0
+            || self.nodes.values().any(is_unreported)
+        {
+            return;
+        }
+        for name in names {
+            self.write_queue.start_group();
+            self.update_node(&name, |record| record.has_untracked_host = false);
         }
     }
 
@@ -74,9 +129,17 @@ impl Manager {
         assessment: &Assessment,
         action: &str,
     ) -> Result<(), ApiError> {
-        if let Some(name) = self.find_replaced_node(assessment.id) {
-            let message = describe_replaced_node(name, &assessment.get_name());
-            return Err(ErrorCode::FailedPrecondition.with_message(message));
+        let untracked = self.iter_controllers().find(|record| record.has_untracked_host);
+        if let Some(name) =
+            self.find_replaced_node(assessment.id).or(untracked.map(|record| &record.name))
+        {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!(
+                "cannot {action} volume {}: node {name} has a new credential or address, and its \
+                 earlier host may still serve its clients. Start or reconnect the missing replicas. Or \
+                 stop that host for good, stop node {name}, run `pipevol node remove {name}`, and join \
+                 the node again; then repeat this command",
+                assessment.get_name()
+            )));
         }
         let is_silent = |name: &&String| {
             self.nodes.get(*name).is_none_or(|node| !node.is_up() && !self.is_revoked(&node.record))
@@ -137,6 +200,7 @@ impl Manager {
             maintenance_ends_at_ms: None,
             former_volumes: BTreeSet::new(),
             unfenced_volumes: BTreeSet::new(),
+            has_untracked_host: false,
         };
         self.nodes.insert(name.into(), Node::new(record, now));
     }
