@@ -62,6 +62,7 @@ Models that tested the product had no time for these. They come from reading unl
 - A tombstone that expires during a warm-up or a recovery leaves its disk in the record's list of removed replicas.
 - A node that cannot write its permissions file deletes it, so its disks would need `disk add` after a restore and a restart.
 - With a backup of 0.1.0 that lists a lost disk, `--skip-losses` may recover no volume.
+- With a backup of 0.1.0, a store that is missing from its disk's first report, or that of an unrecorded volume from a later one, may count as verified.
 - A second shared fault within one takeover may evict members, as their timeout restarts only once.
 - A takeover that must copy between members over congested links has only 5 s for each wait.
 - A takeover during a clone, with a retirement before that clone restarts, may leave an orphan.

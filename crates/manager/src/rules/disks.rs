@@ -109,9 +109,12 @@ impl Manager {
             return report.volumes.clone();
         }
         let is_original = previous.node != name && has_permission;
-        let is_unrecovered =
-            |id: &VolumeId| self.recovery.is_recovering(*id) || !self.volumes.contains_key(id);
-        let stores = previous.unverified_stores.intersection(&report.volumes).copied();
+        // The store of a recovering volume may be absent from one report, and return.
+        let is_unrecovered = |id: &VolumeId| {
+            self.recovery.is_recovering(*id)
+                || (!self.volumes.contains_key(id) && report.volumes.contains(id))
+        };
+        let stores = previous.unverified_stores.iter().copied();
         stores.filter(|id| !is_original && is_unrecovered(id)).collect()
     }
 
