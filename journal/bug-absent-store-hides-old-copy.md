@@ -7,8 +7,12 @@ directory, and again with it. The plan no longer listed the loss, and `--skip-lo
 
 **Cause.** The disk's record kept only those unverified stores that each report still had.
 
-**Fix.** The entry of a recovering volume stays, whatever the disk reports.
+**Fix.** An entry stays until its volume is recovered, whatever the disk reports. One whose store is absent withholds the disk's permission only while its volume is recovering.
 
-**Test.** `possible_old_copy_stays_a_loss_after_a_report_without_its_store` (manager) fails without that.
+**Failed attempt.** We first kept only the entries of recovering volumes. The same model then showed old data for a volume that the backup lacks, which is
+recovering only while a node reports its store (5 of 6 runs).
 
-**Cost.** None.
+**Test.** `possible_old_copy_stays_a_loss_after_a_report_without_its_store` (manager) fails without that, and with the first attempt.
+The scripts of both cases pass on real processes (one and two runs). No other model has tested the second fix.
+
+**Cost.** The disk's record keeps the id of a volume whose store never returns.

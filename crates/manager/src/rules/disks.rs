@@ -109,11 +109,9 @@ impl Manager {
             return report.volumes.clone();
         }
         let is_original = previous.node != name && has_permission;
-        // The store of a recovering volume may be absent from one report, and return.
-        let is_unrecovered = |id: &VolumeId| {
-            self.recovery.is_recovering(*id)
-                || (!self.volumes.contains_key(id) && report.volumes.contains(id))
-        };
+        // A store may be absent from one report, and return.
+        let is_unrecovered =
+            |id: &VolumeId| self.recovery.is_recovering(*id) || !self.volumes.contains_key(id);
         let stores = previous.unverified_stores.iter().copied();
         stores.filter(|id| !is_original && is_unrecovered(id)).collect()
     }
@@ -294,7 +292,10 @@ impl Manager {
             node.list_duplicate_disks().iter().partition(is_kept);
         // The node stores a permission, and a later restore takes it for proof of the original.
         let is_unverified = |disk: &Disk| {
-            !disk.record.unverified_stores.is_empty()
+            // The entry of a store that has never returned must not withhold the permission.
+            let is_pending =
+                |id: &VolumeId| self.recovery.is_recovering(*id) || disk.reports_store(*id);
+            disk.record.unverified_stores.iter().any(is_pending)
                 && disk.volumes.iter().all(|id| self.recovery.is_recovering(*id))
         };
         let is_permitted = |disk: &Disk| disk.is_reachable() && !is_unverified(disk);

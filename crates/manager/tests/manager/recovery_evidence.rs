@@ -662,13 +662,18 @@ fn possible_old_copy_with_a_volume_in_service_stays_a_loss_after_a_second_restor
 }
 
 /// The store of `db` on r0 then has a copy of its record, and may be an old copy of that disk.
-fn restore_first_release_backup_without_permission(fleet: &mut Fleet) {
+/// So does that of each volume in `later_volumes`, which the backup lacks.
+fn restore_first_release_backup_without_permission(fleet: &mut Fleet, later_volumes: &[&str]) {
     let old_backup = build_first_release_backup(fleet);
     ["c0", "r0"].into_iter().for_each(|node| fleet.stop_node(node));
     fleet.record_copies.clear();
     fleet.replace_metadata(old_backup.clone());
     ["c0", "r0"].into_iter().for_each(|node| fleet.start_node(node));
     fleet.run_seconds(5);
+    for name in later_volumes {
+        fleet.create_volume(name, 1).unwrap();
+        fleet.run_seconds(2);
+    }
     fleet.get_node_mut("r0").report.permitted_disks.clear();
     ["c0", "r0"].into_iter().for_each(|node| fleet.stop_node(node));
     fleet.restore_backup(old_backup);
@@ -682,7 +687,7 @@ fn restore_first_release_backup_without_permission(fleet: &mut Fleet) {
 fn backup_just_after_the_recovery_of_a_first_release_backup_lists_no_loss() {
     for (delay_s, description) in [(5, "delayed"), (0, "immediate")] {
         let mut fleet = create_fleet(1);
-        restore_first_release_backup_without_permission(&mut fleet);
+        restore_first_release_backup_without_permission(&mut fleet, &[]);
         let plan = fleet.manager.get_recovery_plan(fleet.now, None).unwrap();
         let request =
             RecoverRequest { preferred_node: None, accepted_loss_digest: plan.loss_digest };
@@ -703,13 +708,17 @@ fn backup_just_after_the_recovery_of_a_first_release_backup_lists_no_loss() {
 #[test]
 fn possible_old_copy_stays_a_loss_after_a_report_without_its_store() {
     let mut fleet = create_fleet(1);
-    restore_first_release_backup_without_permission(&mut fleet);
+    restore_first_release_backup_without_permission(&mut fleet, &["later"]);
     let mut empty_disk = fleet.nodes["r0"].report.disks[0].clone();
     empty_disk.volumes.clear();
     let disk = fleet.swap_disk("r0", empty_disk);
     fleet.run_seconds(5);
     fleet.swap_disk("r0", disk);
     fleet.run_seconds(5);
-    let loss = fleet.recover_metadata().remove(0).loss;
-    assert!(loss.as_ref().is_some_and(|loss| loss.contains("may be an old copy")), "{loss:?}");
+    let volumes = fleet.recover_metadata();
+    assert_eq!(volumes.len(), 2);
+    for volume in volumes {
+        let loss = volume.loss.unwrap_or_default();
+        assert!(loss.contains("may be an old copy"), "volume {} lists {loss:?}", volume.name);
+    }
 }
