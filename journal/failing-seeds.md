@@ -20,6 +20,7 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | fa2c728 | 100,000 from 784484691550 | 1 | A [delay after a cancelled partial write](bug-cancelled-merge-delays-writes.md) (784484703012, which also fails on 2ec9230), which is fixed |
 | 643f3c7 | 100,000 from 540242695439 | 5 | That unreadable write (540242702717, 540242710935 and 540242760567), the two members with damaged last writes (540242709149), and a [delayed assignment](#an-assignment-that-outlasts-its-fault) (540242705848) |
 | d259a13 | 100,000 from 564139634646 | 1 | That unreadable write (564139673976) |
+| d736b2b | 100,000 from 813964125006 | 0 | |
 
 Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes. So can the two false reports that follow.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.

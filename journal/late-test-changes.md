@@ -81,3 +81,4 @@ Another model that wrote none of them read these, and ran nothing.
 | e6e5b04 tells a simulated shard of a close again, after a request that arrives later | Right, and no checker changed. A real connection sends its requests and then its removal through the shard's one mailbox. |
 | 0480e93 lowers a test's limit for an eviction from 27 s to 6 s | Stricter. |
 | 9840a87 permits a possible loss for an incomplete store whose host has rebooted since its rebuild began | Looser, but it follows the safer rule, and excuses only a failed export. It trusts the replica's own flag, so only `export_survives_a_recovery_during_a_rebuild_or_its_join` would notice one that is never set. |
+| ce35206 turns two tests of diverged stores into expected failures, and replaces or trims three | It follows the [removal of that fix](bug-vote-erases-intact-member.md). The reopened bug is a known issue, and the new tests require that an intact copy survives. |

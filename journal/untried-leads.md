@@ -62,13 +62,17 @@ Models that tested the product had no time for these. They come from reading unl
 - A tombstone that expires during a warm-up or a recovery leaves its disk in the record's list of removed replicas.
 - A node that cannot write its permissions file deletes it, so its disks would need `disk add` after a restore and a restart.
 - With a backup of 0.1.0 that lists a lost disk, `--skip-losses` may recover no volume.
-- With a backup of 0.1.0, a store that is missing from its disk's first report, or that of an unrecorded volume from a later one, may count as verified.
+- With a backup of 0.1.0, a store that is missing from its disk's first report may count as verified.
 - A second shared fault within one takeover may evict members, as their timeout restarts only once.
 - A takeover that must copy between members over congested links has only 5 s for each wait.
 - A takeover during a clone, with a retirement before that clone restarts, may leave an orphan.
 - Read errors that report a loss in every erasure check repeat that check without a backoff.
 - Below `--min-replicas`, a rebuild's target that hangs after its open holds the rebuild for 30 s, which is the default I/O timeout.
 - Trims of one range that alternate with snapshots have different generations, so a merge applies each.
+- Seen twice: a volume that was recovered from an old copy of a disk, under a backup of 0.1.0, stayed unavailable.
+- A controller's mark of an untracked host can enter a backup while a replica node is down, and then block a lossy recovery until `node remove`.
+- A removed disk that returned to service at another path may be closed again if another disk takes its old path.
+- An old image with a marker of a volume from an earlier stay may hide that volume's store on the unused original.
 
 ## Not tested
 
