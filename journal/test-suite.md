@@ -47,3 +47,9 @@ withdrawal and reports that it is not running. This delays the next rebuild by o
   two nodes for 9 s before the kill reproduces a failure: the killed replica is then the last member,
   which never becomes stale. The test now waits until every volume is healthy before the kill, and
   passes with the same pause. That this was the original cause is an inference.
+
+## A plan that changed during its command
+
+`original_that_returns_after_a_recovery_from_its_copy_restarts_recovery_mode` failed once on two cores. It ran `metadata recover --yes` just as the original disk
+came into use, so the plan changed between the command's two requests. The manager rightly refused it: "the losses differ from the accepted ones".
+That test and one with the same steps now wait until the plan lists that disk. Their assertions are unchanged. A model that did not write the change read it, and judged both as strict as before.

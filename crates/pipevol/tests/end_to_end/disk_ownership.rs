@@ -52,6 +52,17 @@ fn assert_recovered_disk(cluster: &TestCluster, copy_node: Option<&str>) {
     );
 }
 
+/// Once replica-1 runs without its copy, the disk of replica-2 comes into use at that node's next heartbeat.
+fn wait_for_original_in_plan(cluster: &TestCluster) {
+    wait_until(
+        || cluster.run_command("metadata recover --dry-run"),
+        |plan| {
+            !plan.contains("unused disk")
+                && plan.lines().any(|line| line.starts_with("db ") && line.contains("replica-2"))
+        },
+    );
+}
+
 #[test]
 fn copy_of_a_disk_stays_unused_with_empty_metadata() {
     for has_original in [true, false] {
@@ -127,6 +138,7 @@ fn original_that_returns_after_a_recovery_from_its_copy_restarts_recovery_mode()
         if keeps_original {
             cluster.wipe_node("replica-1");
             cluster.start_nodes(&["replica-1"]).unwrap();
+            wait_for_original_in_plan(&cluster);
             cluster.run_command("metadata recover --prefer-node replica-2 --yes");
         } else {
             cluster.run_command("metadata recover --yes");
@@ -194,6 +206,7 @@ fn original_that_lost_its_permission_is_a_loss_if_its_old_copy_kept_one() {
 
         cluster.stop_node("replica-1").unwrap();
         start_without_disk("replica-1");
+        wait_for_original_in_plan(&cluster);
         assert_recovered_disk(&cluster, None);
     }
 }
