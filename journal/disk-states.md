@@ -18,7 +18,7 @@ ran only while its rebuild was admitted, and four were admitted at a time.
 An unmounted disk is found by comparing the device and inode of its path with those of the locked directory. That check
 also precedes each measurement, which would otherwise create the space reserve in the bare mount point.
 
-A disk whose reads all fail while its writes succeed was not detected at first. [The probe now reads too](bug-unreadable-disk-stays-healthy.md).
+A disk whose reads all fail while its writes succeed was not detected at first. [The probe now reads too](bugs/unreadable-disk-stays-healthy.md).
 
 ## A faulty disk is not lost
 

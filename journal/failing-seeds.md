@@ -6,18 +6,18 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | Commit | Seeds | Violations | Causes |
 |---|---|---|---|
 | 8ed28fd | 135,719 from 475174242804 | 11 | Product bugs and gaps of the checkers, each with its own journal file |
-| e1a65b4 | 200,000 from 854935717085 | 8 | A [hidden loss](bug-salvage-trusts-old-boot-id.md), a [blocked takeover](bug-protected-members-block-takeover.md), a [false report](bug-blocked-member-counts-as-unproven.md) and a [stale order](bug-stale-deletion-order-blocks-rebuild.md), all fixed |
-| 4b5a7b6 | 120,000 from 724973675009 | 6 | Five false reports of a timeout, below, and an [unreadable write after a recovery](bug-damaged-write-after-recovery.md) (724973680212) |
-| 040c0af | 50,000 from 468674331470 | 3 | A timeout that the corrections below accept, a [copy that is not used](bug-partly-damaged-replica-restores-nothing.md), and a [false report of damage](bug-checker-unfinished-frame.md) |
+| e1a65b4 | 200,000 from 854935717085 | 8 | A [hidden loss](bugs/salvage-trusts-old-boot-id.md), a [blocked takeover](bugs/protected-members-block-takeover.md), a [false report](bugs/blocked-member-counts-as-unproven.md) and a [stale order](bugs/stale-deletion-order-blocks-rebuild.md), all fixed |
+| 4b5a7b6 | 120,000 from 724973675009 | 6 | Five false reports of a timeout, below, and an [unreadable write after a recovery](bugs/damaged-write-after-recovery.md) (724973680212) |
+| 040c0af | 50,000 from 468674331470 | 3 | A timeout that the corrections below accept, a [copy that is not used](bugs/partly-damaged-replica-restores-nothing.md), and a [false report of damage](bugs/checker-unfinished-frame.md) |
 | 0c606d2 | 100,000 from 422955509946 | 0 | |
-| 81d9382 | 200,000 from 276654418943 | 3 | A [copy retired after an accepted loss](bug-accepted-loss-retires-unread-replica.md) and a [blocked takeover](bug-damaged-store-blocks-takeover.md), both fixed, and [two members with damaged last writes](bug-protected-members-block-takeover.md#what-remains) (276654518443) |
-| 2ec9230, with the product code of 81d9382 | 100,000 from 995730540020 | 2 | A [copy retired after an accepted loss](bug-accepted-loss-retires-unread-replica.md) (995730586886) and a [false report](bug-checker-forgets-unproven-open.md) (995730599446), both fixed |
+| 81d9382 | 200,000 from 276654418943 | 3 | A [copy retired after an accepted loss](bugs/accepted-loss-retires-unread-replica.md) and a [blocked takeover](bugs/damaged-store-blocks-takeover.md), both fixed, and [two members with damaged last writes](bugs/protected-members-block-takeover.md#what-remains) (276654518443) |
+| 2ec9230, with the product code of 81d9382 | 100,000 from 995730540020 | 2 | A [copy retired after an accepted loss](bugs/accepted-loss-retires-unread-replica.md) (995730586886) and a [false report](bugs/checker-forgets-unproven-open.md) (995730599446), both fixed |
 | The same | 100,000 from 394424689015 | 2 | That retired copy again (394424775092), and the two members with damaged last writes (394424735441) |
-| a6267a4 | 100,000 from 209676285947 | 2 | The [unreadable write after a recovery](bug-damaged-write-after-recovery.md) (209676316134), and a [wrong order of events in the simulator](bug-simulator-early-close.md) (209676326773), which is fixed |
+| a6267a4 | 100,000 from 209676285947 | 2 | The [unreadable write after a recovery](bugs/damaged-write-after-recovery.md) (209676316134), and a [wrong order of events in the simulator](bugs/simulator-early-close.md) (209676326773), which is fixed |
 | A working copy just before a155a3f | 24,000 from 50983423857 and 408076746620 | 1 | That unreadable write again (408076764588) |
-| ce24672 | 100,000 from 886471516850 | 3 | That unreadable write (886471518844, which also fails on 2ec9230), the two members with damaged last writes (886471601137), and the [old space report of a silent member](bug-silent-member-refuses-writes.md) (886471522960), which is fixed |
+| ce24672 | 100,000 from 886471516850 | 3 | That unreadable write (886471518844, which also fails on 2ec9230), the two members with damaged last writes (886471601137), and the [old space report of a silent member](bugs/silent-member-refuses-writes.md) (886471522960), which is fixed |
 | fa2c728 | 24,000 from 272625142379 | 1 | An [acceptance after the deadline](#an-acceptance-after-the-deadline) (272625154213) |
-| fa2c728 | 100,000 from 784484691550 | 1 | A [delay after a cancelled partial write](bug-cancelled-merge-delays-writes.md) (784484703012, which also fails on 2ec9230), which is fixed |
+| fa2c728 | 100,000 from 784484691550 | 1 | A [delay after a cancelled partial write](bugs/cancelled-merge-delays-writes.md) (784484703012, which also fails on 2ec9230), which is fixed |
 | 643f3c7 | 100,000 from 540242695439 | 5 | That unreadable write (540242702717, 540242710935 and 540242760567), the two members with damaged last writes (540242709149), and a [delayed assignment](#an-assignment-that-outlasts-its-fault) (540242705848) |
 | d259a13 | 100,000 from 564139634646 | 1 | That unreadable write (564139673976) |
 | d736b2b | 100,000 from 813964125006 | 0 | |
@@ -45,11 +45,11 @@ fail on 4b5a7b6.
 
 | Seeds | What delayed the request | Correction |
 |---|---|---|
-| 653978799145, 653978835556, 653978848626, 111334138826, 724973688915, 724973699090, 724973759194 | A member lost power with an unanswered open. That closes no connection, so the controller dialed again only after its 5 s timeout. | Such a link counts until 3 s after its redial. [The first correction was too wide](bug-simulator-accepts-any-timeout.md). |
+| 653978799145, 653978835556, 653978848626, 111334138826, 724973688915, 724973699090, 724973759194 | A member lost power with an unanswered open. That closes no connection, so the controller dialed again only after its 5 s timeout. | Such a link counts until 3 s after its redial. [The first correction was too wide](bugs/simulator-accepts-any-timeout.md). |
 | 724973758473 | A slow disk's request, whose random latency outlasted the fault by over 4 s | The fault lasts until that request is due. |
 | 724973717468 | `--min-replicas 2` with one member. The manager had refused to lower it, but the checker used the requested value. | The checker uses the assigned value. |
 
-Seeds 653978846307 and 404393423092, from the same runs, were a [product bug](bug-old-space-report-refuses-writes.md), and pass on 4b5a7b6.
+Seeds 653978846307 and 404393423092, from the same runs, were a [product bug](bugs/old-space-report-refuses-writes.md), and pass on 4b5a7b6.
 
 ## Deliberate bugs that seeds miss
 

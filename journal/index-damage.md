@@ -51,7 +51,7 @@ bitmap again, which also repairs a bad bitmap. That reads 0.4% of the data, and 
 
 A sector is given up after ten failed reads, each after a successful read of the superblock. With random errors at
 rate p that has probability (p(1-p))^10, at most 2^-20. Only device errors count: with no descriptors left, the
-index cannot be opened while the disk is fine. The store [retains such a page](bug-index-read-error-becomes-loss.md), in case the errors end.
+index cannot be opened while the disk is fine. The store [retains such a page](bugs/index-read-error-becomes-loss.md), in case the errors end.
 
 ## Changes to the controller
 

@@ -7,10 +7,10 @@ simulator checkers and the promise check since a050da4. Every verdict comes from
 
 | Change | Verdict |
 |---|---|
-| a486901 accepts a timeout for 13 s after a member's power loss, while a member is unconfirmed | Stricter than a050da4, which accepted any timeout, but wider than needed. Seeds showed only a 5 s redial. It also applies where the member should be evicted sooner, and where the unconfirmed member is another one. It could hide a slow eviction, and is [narrowed now](bug-simulator-accepts-any-timeout.md). |
+| a486901 accepts a timeout for 13 s after a member's power loss, while a member is unconfirmed | Stricter than a050da4, which accepted any timeout, but wider than needed. Seeds showed only a 5 s redial. It also applies where the member should be evicted sooner, and where the unconfirmed member is another one. It could hide a slow eviction, and is [narrowed now](bugs/simulator-accepts-any-timeout.md). |
 | a486901 extends a slow disk's fault until its last request is due | Right. Only requests that start during the fault count, as for delayed messages. |
 | a486901 judges timeouts by the assigned `min_replica_count` | Right, as writes below that count must time out. It trusts the manager's value. The acknowledgement checker still uses the requested one. |
-| cd88443 lets members differ in [an unwritten block of zeros](bug-checker-reappearing-zeros.md) | Right, as damage may remain until a verification. It covers only that block, and not the comparison after the verification. |
+| cd88443 lets members differ in [an unwritten block of zeros](bugs/checker-reappearing-zeros.md) | Right, as damage may remain until a verification. It covers only that block, and not the comparison after the verification. |
 | ef00145 requires the injected latency of FUA writes instead of plain ones | The old assertion was wrong, as plain writes are acknowledged from the staging ring. The new one bounds the median, which is stricter than the p99. |
 | b9ab734 and fb9d4b8 change the model's invariants | [See below](#the-models-invariants). |
 
@@ -34,7 +34,7 @@ A model that wrote the first timeout rule, and none of these changes, read their
 | 5d3d24d runs `disk add` only under replaced metadata | Stricter. |
 | e29e42c and 6c058ab add fields | As strict. The inspector opens stores without accepting a loss. |
 | 4effe6d extends a network fault until its last delayed message is due | Looser, but right. Only messages sent during the fault count. |
-| A timeout under 1 s passes while other requests of the volume succeed | Wider than needed, and [narrowed now](bug-simulator-accepts-any-timeout.md). It did not check that the request was queued, so it could hide a dropped request in a busy volume with a 200 ms timeout. |
+| A timeout under 1 s passes while other requests of the volume succeed | Wider than needed, and [narrowed now](bugs/simulator-accepts-any-timeout.md). It did not check that the request was queued, so it could hide a dropped request in a busy volume with a 200 ms timeout. |
 
 ## The model's invariants
 
@@ -81,4 +81,4 @@ Another model that wrote none of them read these, and ran nothing.
 | e6e5b04 tells a simulated shard of a close again, after a request that arrives later | Right, and no checker changed. A real connection sends its requests and then its removal through the shard's one mailbox. |
 | 0480e93 lowers a test's limit for an eviction from 27 s to 6 s | Stricter. |
 | 9840a87 permits a possible loss for an incomplete store whose host has rebooted since its rebuild began | Looser, but it follows the safer rule, and excuses only a failed export. It trusts the replica's own flag, so only `export_survives_a_recovery_during_a_rebuild_or_its_join` would notice one that is never set. |
-| ce35206 turns two tests of diverged stores into expected failures, and replaces or trims three | It follows the [removal of that fix](bug-vote-erases-intact-member.md). The reopened bug is a known issue, and the new tests require that an intact copy survives. |
+| ce35206 turns two tests of diverged stores into expected failures, and replaces or trims three | It follows the [removal of that fix](bugs/vote-erases-intact-member.md). The reopened bug is a known issue, and the new tests require that an intact copy survives. |

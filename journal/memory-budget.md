@@ -50,4 +50,4 @@ A replica node could refuse a link for a new store, but the volume would then ex
 how many stores it has descriptors for, and the manager counts the placed shards against that. Counting the open descriptors
 instead would admit idle volumes, which need more once they are written.
 
-A controller node has [such a limit too](bug-controller-overload.md). A replica node that restarts with a lower limit keeps the stores that it has.
+A controller node has [such a limit too](bugs/controller-overload.md). A replica node that restarts with a lower limit keeps the stores that it has.

@@ -100,7 +100,7 @@ The last three rows are now part of `--large-suite`.
 ## A client that outlives its controller
 
 The model now has possible losses, clean stops, failed exports, and members that a takeover leaves out. Its client must read each of its
-acknowledged writes unless the export has failed. That found [a loss after a recovery](bug-forgotten-eviction-loses-writes.md), in three forms.
+acknowledged writes unless the export has failed. That found [a loss after a recovery](bugs/forgotten-eviction-loses-writes.md), in three forms.
 
 Four other counterexamples were errors of the model. Two counted an unflushed write on a rolled-back member as still held. Two required a flushed write on a
 replica that a takeover had selected for one shard, below its watermark. The invariants now permit those cases.
@@ -125,4 +125,4 @@ The suite's seventh row (two replicas, two shards, two writes, two proposals and
 3. The metadata and B's disk are both restored, and the controller is lost.
 4. The recovery finds nothing missing. A proves its continuity, so the export continues without that write.
 
-The simulator reproduced it, and it is [fixed](bug-forgotten-join-loses-writes.md). One shard and one write suffice to show it, and those bounds are now in the suite. The larger ones were not run again.
+The simulator reproduced it, and it is [fixed](bugs/forgotten-join-loses-writes.md). One shard and one write suffice to show it, and those bounds are now in the suite. The larger ones were not run again.

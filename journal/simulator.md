@@ -539,6 +539,6 @@ had failed. It passes on that commit with only that fix.
 | 3a907e3 | 944000000 | 200,000 | 1 |
 | 2750570 | 945000000 | 200,000 | 1 |
 
-Seed 945047461 was [a bug of the identity checker](bug-checker-reappearing-zeros.md).
+Seed 945047461 was [a bug of the identity checker](bugs/checker-reappearing-zeros.md).
 
 `trust-failed-journal-write` was first caught at seed 4043 on b81f174, and by none of 5,000 on 2750570. It needs a scripted test.

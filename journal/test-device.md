@@ -67,7 +67,7 @@ In the samples of the guest's kernel stacks, sync threads wait in `xfs_file_fsyn
 Meanwhile `fallocate` waits in `xfs_ilock`, direct writes in `xfs_vn_update_time`, and direct reads in
 `xfs_ilock_for_iomap`. I read this as a sync that holds a segment's inode lock while it forces the log,
 with an exclusive waiter that blocks the readers behind it. A store now
-[syncs such a file without its lock](bug-xfs-flush-blocks-requests.md).
+[syncs such a file without its lock](bugs/xfs-flush-blocks-requests.md).
 
 ## Second reading of the small commits
 

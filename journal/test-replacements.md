@@ -63,11 +63,11 @@ A model that did not write them read these. The verdicts come from reading, unle
 | f38778f does that in a test of real processes, and in the promise check | The test is stricter, as it requires that the replica is kept. The promise check still trusts the volume's reason, so it would miss a false one. Its history check is unchanged. |
 | 1622241 and e217770 let the operator run `disk add` for a disk that the metadata lacks | The episode is as strict: it does so only for the node that it started without its disk. The simulated operator was weaker, as it also did so with current metadata. It now needs replaced metadata. |
 | fd45c3c raises `eviction_count` in two manager tests | As strict. Without it the commits are retirements. |
-| 0d49109 accepts a timeout or `ENOSPC` only near its fault | Stricter. [Two of its causes were too wide](bug-simulator-accepts-any-timeout.md), and a checker test fails with either. |
+| 0d49109 accepts a timeout or `ENOSPC` only near its fault | Stricter. [Two of its causes were too wide](bugs/simulator-accepts-any-timeout.md), and a checker test fails with either. |
 
 ## Allowances that answered failing seeds
 
-- A torn flush no longer counts as an old image. 3d036ff removed that allowance together with [its bug](bug-unmarked-flush.md).
+- A torn flush no longer counts as an old image. 3d036ff removed that allowance together with [its bug](bugs/unmarked-flush.md).
 - On full disks, the operator frees space after a write got `ENOSPC` in a slot, or in both copies of a log, that a fault had deleted or truncated.
   That is the limit which [the runbook](../docs/runbook.md#full-disk) states: the acknowledged write is only in the staging ring, and the disk has no byte left
   for it. The allowance also covered volumes whose other members should have served. It now applies only where a takeover needs that member.

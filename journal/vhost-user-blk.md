@@ -79,7 +79,7 @@ libblkio's driver initializes the status to success, so the request would appear
 
 Not handled: `close` of a descriptor that a client passed can block (a FUSE file, a lingering
 socket). That needs a compromised QEMU; a guest cannot cause it.
-[bug-blocking-descriptor-close.md](bug-blocking-descriptor-close.md) has the later fix.
+[bugs/blocking-descriptor-close.md](bugs/blocking-descriptor-close.md) has the later fix.
 
 ## The benchmark client
 

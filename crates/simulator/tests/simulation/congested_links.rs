@@ -37,7 +37,7 @@ fn hung_disk_is_evicted_after_a_burst_of_3_seconds() -> CheckResult {
     check_hung_disk_is_evicted(85)
 }
 
-/// Open: see journal/bug-congested-member-evicted-for-hung-disk.md.
+/// Open: see journal/bugs/congested-member-evicted-for-hung-disk.md.
 #[test]
 #[should_panic(expected = "the working member was evicted")]
 fn hung_disk_is_evicted_after_a_burst_of_9_seconds() {

@@ -35,7 +35,7 @@ fn target_that_differs_outside_its_missed_writes_is_compared_in_full() -> CheckR
     Ok(())
 }
 
-/// See `journal/bug-diverged-target-joins.md`.
+/// See `journal/bugs/diverged-target-joins.md`.
 #[test]
 #[should_panic(expected = "the diverged store has joined")]
 fn target_that_differs_only_outside_the_sample_is_compared_in_full() {
@@ -159,7 +159,7 @@ fn writes_below_the_minimum_do_not_wait_for_a_long_comparison() -> CheckResult {
     simulation.wait_for_members(&REPLICAS[..2])
 }
 
-/// See `journal/bug-diverged-target-joins.md`.
+/// See `journal/bugs/diverged-target-joins.md`.
 #[test]
 #[should_panic(expected = "the diverged store is still a member")]
 fn takeover_evicts_the_diverged_one_of_two_restarted_members() {
@@ -169,7 +169,7 @@ fn takeover_evicts_the_diverged_one_of_two_restarted_members() {
     comparison.expect("the diverged store is still a member");
 }
 
-/// See `journal/bug-diverged-target-joins.md`.
+/// See `journal/bugs/diverged-target-joins.md`.
 #[test]
 #[should_panic(expected = "the diverged store is still a member")]
 fn takeover_evicts_the_diverged_one_of_three_restarted_members() {
@@ -208,7 +208,7 @@ fn returning_intact_replica_keeps_a_block_outside_the_sample() -> CheckResult {
     return_to_diverged_member(200)
 }
 
-/// See `journal/bug-diverged-target-joins.md`.
+/// See `journal/bugs/diverged-target-joins.md`.
 #[test]
 #[should_panic(expected = "returned the data of write")]
 fn returning_intact_replica_keeps_a_block_in_the_sample() {

@@ -98,7 +98,7 @@ fn takeover_discards_a_damaged_unacknowledged_write() -> CheckResult {
     check_read_of_damaged_unacknowledged_write(false)
 }
 
-/// See `journal/bug-damaged-write-after-recovery.md`.
+/// See `journal/bugs/damaged-write-after-recovery.md`.
 #[test]
 #[should_panic(expected = "the read of block 0 returned Err(DataLost)")]
 fn takeover_after_a_recovery_discards_a_damaged_unacknowledged_write() {

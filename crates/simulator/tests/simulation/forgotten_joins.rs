@@ -217,7 +217,7 @@ fn export_fails_if_log_damage_hides_that_an_evicted_replica_has_joined_again() -
     check_export_fails_after_rejoin(false)
 }
 
-/// See `journal/bug-forgotten-join-loses-writes.md`.
+/// See `journal/bugs/forgotten-join-loses-writes.md`.
 #[test]
 #[should_panic(expected = "which is stale or foreign")]
 fn export_fails_if_an_image_of_an_earlier_eviction_returns_after_a_reboot() {

@@ -145,14 +145,14 @@ fn read_passes_a_write_that_waits_for_space() -> CheckResult {
     read_during_overwrite([0, 40, 40], Duration::ZERO)
 }
 
-/// Open: see journal/bug-trim-evicts-full-members.md. The idle store has an old figure of its free space.
+/// Open: see journal/bugs/trim-evicts-full-members.md. The idle store has an old figure of its free space.
 #[test]
 #[should_panic(expected = "the read waits for the blocked write")]
 fn read_passes_a_write_that_every_member_has_admitted() {
     read_during_overwrite([0, 40, 40], 15 * SECOND).unwrap();
 }
 
-/// Open: see journal/bug-trim-evicts-full-members.md.
+/// Open: see journal/bugs/trim-evicts-full-members.md.
 #[test]
 #[should_panic(expected = "the trim has evicted a member")]
 fn trim_behind_a_blocked_overwrite_evicts_no_member() {

@@ -254,7 +254,7 @@ fn volume_stays_healthy_while_its_pings_wait_behind_writes() -> CheckResult {
     Ok(())
 }
 
-/// Open: see journal/bug-saturated-network-evicts-members.md.
+/// Open: see journal/bugs/saturated-network-evicts-members.md.
 #[test]
 #[should_panic(expected = "no fault explains TimedOut")]
 fn read_succeeds_while_writes_congest_every_link() {
@@ -269,7 +269,7 @@ fn read_succeeds_while_writes_congest_every_link() {
     assert!(completion.result.is_ok(), "the read has timed out behind writes");
 }
 
-/// Open: see journal/bug-restarted-member-lags-on-congested-link.md.
+/// Open: see journal/bugs/restarted-member-lags-on-congested-link.md.
 #[test]
 #[should_panic(expected = "no fault explains TimedOut")]
 fn write_succeeds_while_a_reconnected_member_lags_behind_congested_ones() {

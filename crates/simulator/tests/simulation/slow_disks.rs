@@ -33,7 +33,7 @@ fn takeover_keeps_members_whose_disks_are_equally_slow() -> CheckResult {
     LATENCIES.into_iter().try_for_each(check_takeover)
 }
 
-/// See `journal/bug-slow-disks-in-takeover.md`.
+/// See `journal/bugs/slow-disks-in-takeover.md`.
 #[test]
 #[should_panic(expected = "the takeover has evicted a member")]
 fn takeover_keeps_members_whose_opens_time_out_repeatedly() {

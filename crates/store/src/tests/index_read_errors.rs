@@ -223,7 +223,7 @@ fn read_errors_just_after_a_repair_lose_no_block_outside_its_span() {
     );
 }
 
-/// See `journal/bug-index-read-error-becomes-loss.md`.
+/// See `journal/bugs/index-read-error-becomes-loss.md`.
 #[test]
 #[should_panic(expected = "block 9 stays lost")]
 fn read_errors_just_after_a_repair_lose_no_block_inside_its_span() {

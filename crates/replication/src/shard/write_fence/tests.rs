@@ -259,7 +259,7 @@ fn deep_queue_of_sectors_and_blocks_is_released_in_order_without_quadratic_work(
     assert!(!fixture.fence.has_waiting_change());
 }
 
-/// Open: see journal/bug-long-trim-slows-held-writes.md.
+/// Open: see journal/bugs/long-trim-slows-held-writes.md.
 #[test]
 #[should_panic(expected = "a long held trim slows the other writes")]
 fn long_held_trim_does_not_slow_writes_beside_it() {
