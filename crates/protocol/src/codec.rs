@@ -7,12 +7,10 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::{
-    BLOCK_SIZE, BlockData, BlockRun, Checksum, Epoch, MAX_FRAME_BLOCKS, Mutation, Request,
-    Response, StoreReply, StoreRequest, StoreResponse,
+    BLOCK_SIZE, BlockData, BlockRun, Checksum, Epoch, MAX_FRAME_BLOCKS, Mutation, ProtocolVersion,
+    Request, Response, StoreReply, StoreRequest, StoreResponse, Versioned,
 };
 
-/// The protocol versions that this release speaks. A link uses the highest common one.
-pub const PROTOCOL_VERSIONS: std::ops::RangeInclusive<u16> = 5..=5;
 pub const FRAME_HEADER_SIZE: usize = size_of::<FrameHeader>();
 const FRAME_MAGIC: [u8; 4] = *b"PVFR";
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -46,10 +44,12 @@ pub enum FrameError {
     Body(#[from] postcard::Error),
     #[error("frame length does not match its contents")]
     Length,
+    #[error("frame needs protocol {}, and its link has protocol {}", .required.0, .link.0)]
+    Version { required: ProtocolVersion, link: ProtocolVersion },
 }
 
 /// A message that can travel in a [`Frame`].
-pub trait Message: Serialize + DeserializeOwned {
+pub trait Message: Serialize + DeserializeOwned + Versioned + Send + 'static {
     /// Visits the message's block data in wire order.
     fn visit_data(&mut self, visitor: impl FnMut(&mut BlockData));
 }
@@ -99,10 +99,17 @@ pub fn parse_frame_length(input: &[u8]) -> Result<Option<usize>, FrameError> {
 
 impl<M: Message> Frame<M> {
     /// Appends the header and body to `head`, and the buffers that follow them to `payload`.
-    pub fn encode(mut self, head: &mut Vec<u8>, payload: &mut Vec<Bytes>) {
+    pub fn encode(
+        mut self,
+        version: ProtocolVersion,
+        head: &mut Vec<u8>,
+        payload: &mut Vec<Bytes>,
+    ) {
         let start = head.len();
         head.resize(start + FRAME_HEADER_SIZE, 0);
-        postcard::to_io(&self.message, &mut *head).expect("writing to a vector cannot fail");
+        version
+            .run_codec(|| postcard::to_io(&self.message, &mut *head))
+            .expect("writing to a vector cannot fail");
         let mut block_count = 0;
         self.message.visit_data(|data| {
             block_count += data.checksums.len() as u32;
@@ -122,7 +129,7 @@ impl<M: Message> Frame<M> {
     }
 
     /// Decodes exactly one frame. Its block data shares the buffer of `input`, and is not verified.
-    pub fn decode(mut input: Bytes) -> Result<Self, FrameError> {
+    pub fn decode(version: ProtocolVersion, mut input: Bytes) -> Result<Self, FrameError> {
         if parse_frame_length(&input)? != Some(input.len()) {
             return Err(FrameError::Length);
         }
@@ -131,7 +138,11 @@ impl<M: Message> Frame<M> {
         if Checksum::compute(&head[size_of::<U64>()..]).0 != header.checksum.get() {
             return Err(FrameError::Checksum);
         }
-        let mut message: M = postcard::from_bytes(&head[FRAME_HEADER_SIZE..])?;
+        let mut message: M =
+            version.run_codec(|| postcard::from_bytes(&head[FRAME_HEADER_SIZE..]))?;
+        if version < ProtocolVersion::LATEST && version < message.get_min_version() {
+            return Err(FrameError::Version { required: message.get_min_version(), link: version });
+        }
         let head_bytes = head.len();
         bytes::Buf::advance(&mut input, head_bytes);
         let mut is_truncated = false;
@@ -149,7 +160,7 @@ impl<M: Message> Frame<M> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Sequence;
+    use crate::{DiskId, OpenRequest, OwnerId, Sequence, ShardIndex, ShardKey, VolumeId};
 
     /// Returns a frame, its encoding, and the length of its header and body.
     fn encode_sample() -> (Frame<Request>, Vec<u8>, usize) {
@@ -161,7 +172,7 @@ mod tests {
         let request = StoreRequest::Mutate { first_sequence: Sequence(5), mutations };
         let frame = Frame { epoch: Epoch(4), message: Request::Store(request) };
         let (mut head, mut payload) = (Vec::new(), Vec::new());
-        frame.clone().encode(&mut head, &mut payload);
+        frame.clone().encode(ProtocolVersion::LATEST, &mut head, &mut payload);
         (frame, [head.clone(), payload.concat()].concat(), head.len())
     }
 
@@ -169,7 +180,49 @@ mod tests {
     fn frame_round_trips() {
         let (frame, encoded, _) = encode_sample();
         assert_eq!(parse_frame_length(&encoded[..FRAME_HEADER_SIZE - 1]), Ok(None));
-        assert_eq!(Frame::decode(encoded.into()), Ok(frame));
+        assert_eq!(Frame::decode(ProtocolVersion::LATEST, encoded.into()), Ok(frame));
+    }
+
+    fn transmit_message<M: Message>(version: ProtocolVersion, message: M) -> Result<M, FrameError> {
+        let mut head = Vec::new();
+        Frame { epoch: Epoch(1), message }.encode(version, &mut head, &mut Vec::new());
+        Ok(Frame::decode(version, head.into())?.message)
+    }
+
+    #[test]
+    fn open_request_tells_the_replica_the_version_of_its_link() {
+        let build_request = |version| {
+            Request::Open(OpenRequest {
+                disk: DiskId(1),
+                key: ShardKey { volume: VolumeId(2), shard: ShardIndex(3) },
+                owner: OwnerId(4),
+                link_number: 5,
+                discards_damaged: false,
+                accepts_loss: true,
+                version,
+            })
+        };
+        for version in [ProtocolVersion::V5, ProtocolVersion::V6] {
+            let received = transmit_message(version, build_request(ProtocolVersion::LATEST));
+            assert_eq!(received, Ok(build_request(version)));
+        }
+    }
+
+    #[test]
+    fn message_of_a_later_version_than_its_link_is_refused() {
+        #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+        struct NewMessage;
+        impl Versioned for NewMessage {
+            fn get_min_version(&self) -> ProtocolVersion {
+                ProtocolVersion::V6
+            }
+        }
+        impl Message for NewMessage {
+            fn visit_data(&mut self, _: impl FnMut(&mut BlockData)) {}
+        }
+        let (link, required) = (ProtocolVersion::V5, ProtocolVersion::V6);
+        assert_eq!(transmit_message(required, NewMessage), Ok(NewMessage));
+        assert_eq!(transmit_message(link, NewMessage), Err(FrameError::Version { required, link }));
     }
 
     #[test]
@@ -178,7 +231,10 @@ mod tests {
         for bit in 0..head_bytes * 8 {
             let mut damaged = encoded.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert!(Frame::<Request>::decode(damaged.into()).is_err(), "bit {bit}");
+            assert!(
+                Frame::<Request>::decode(ProtocolVersion::LATEST, damaged.into()).is_err(),
+                "bit {bit}"
+            );
         }
     }
 }

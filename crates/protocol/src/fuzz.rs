@@ -27,15 +27,16 @@ fn build_state() -> ShardState {
 }
 
 /// Returns the header and body, and the block data.
-fn encode_frame(frame: Frame<impl Message>) -> (Vec<u8>, Vec<u8>) {
+fn encode_frame(version: ProtocolVersion, frame: Frame<impl Message>) -> (Vec<u8>, Vec<u8>) {
     let (mut head, mut payload) = (Vec::new(), Vec::new());
-    frame.encode(&mut head, &mut payload);
+    frame.encode(version, &mut head, &mut payload);
     (head, payload.concat())
 }
 
 fn check_mutated_frame<M: Message + Clone + Debug + PartialEq>(case: &mut Case, messages: &[M]) {
     let message = messages.choose(&mut case.random).unwrap().clone();
-    let (mut head, payload) = encode_frame(Frame { epoch: Epoch(1), message });
+    let version = ProtocolVersion(case.random.random_range(PROTOCOL_VERSIONS));
+    let (mut head, payload) = encode_frame(version, Frame { epoch: Epoch(1), message });
     let mut body = head.split_off(FRAME_HEADER_SIZE);
     if case.random.random_bool(0.8) {
         case.mutate_bytes(&mut body);
@@ -50,15 +51,15 @@ fn check_mutated_frame<M: Message + Clone + Debug + PartialEq>(case: &mut Case, 
     if let Ok(Some(frame_bytes)) = parse_frame_length(&head) {
         assert!(frame_bytes < 16 << 20, "a receiver would allocate {frame_bytes} bytes");
     }
-    match Frame::<M>::decode([head, payload].concat().into()) {
+    match Frame::<M>::decode(version, [head, payload].concat().into()) {
         Ok(mut frame) => {
             case.record_outcome("Decoded");
             let check_length = |data: &mut BlockData| {
                 assert_eq!(data.bytes.len(), data.checksums.len() * BLOCK_SIZE);
             };
             frame.message.visit_data(check_length);
-            let (head, payload) = encode_frame(frame.clone());
-            assert_eq!(Frame::decode([head, payload].concat().into()), Ok(frame));
+            let (head, payload) = encode_frame(version, frame.clone());
+            assert_eq!(Frame::decode(version, [head, payload].concat().into()), Ok(frame));
         }
         Err(error) => case.record_outcome(error),
     }
@@ -73,6 +74,7 @@ fn mutated_request_frame_is_refused_or_round_trips() {
         link_number: 5,
         discards_damaged: false,
         accepts_loss: false,
+        version: ProtocolVersion::LATEST,
     };
     let mutations =
         vec![Mutation::Write { first_block: 1, data: build_data() }, Mutation::Trim(3..900)];
@@ -101,6 +103,7 @@ fn mutated_response_frame_is_refused_or_round_trips() {
         damage_count: 9,
         known_stamps: Default::default(),
         space: SpaceReport::default(),
+        version: ProtocolVersion::LATEST,
     };
     let entry = ScanEntry {
         key: KEY,

@@ -13,6 +13,7 @@ mod message;
 mod operation;
 mod stage;
 mod status;
+mod version;
 mod volume;
 
 pub use block::*;
@@ -26,4 +27,5 @@ pub use message::*;
 pub use operation::*;
 pub use stage::*;
 pub use status::*;
+pub use version::*;
 pub use volume::*;

@@ -1,14 +1,15 @@
 //! Messages between a controller and a replica. One link serves one shard of one replica.
 //!
 //! Requests take effect in the order that they were sent; responses come in any order.
+//! `version.rs` says how to add a variant or a field.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
     BlockData, BlockIndex, BlockRange, Catalog, CatalogChange, Checksum, DiskId, EncodedRecordCopy,
-    Epoch, Fence, Generation, Lineage, OwnerId, Position, RecordStamp, Sequence, ShardKey,
-    SnapshotId, Tag, View, VolumeId,
+    Epoch, Fence, Generation, Lineage, OwnerId, Position, ProtocolVersion, RecordStamp, Sequence,
+    ShardKey, SnapshotId, Tag, View, VolumeId,
 };
 
 /// The most data blocks in one write mutation or one read.
@@ -51,6 +52,9 @@ pub struct OpenRequest {
     pub discards_damaged: bool,
     /// Give up the flushed writes that only unreadable sectors of the journal have. `discards_damaged` implies it.
     pub accepts_loss: bool,
+    /// The highest version of the controller.
+    #[serde(default, with = "crate::since_v6")]
+    pub version: ProtocolVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +69,9 @@ pub struct OpenedShard {
     pub damage_count: u64,
     /// The commits that the store knew of before this request: its fence and its record copy.
     pub known_stamps: [RecordStamp; 2],
+    /// The version of the link: the highest that both sides speak.
+    #[serde(default, with = "crate::since_v6")]
+    pub version: ProtocolVersion,
 }
 
 /// The persistent state of a store, apart from its blocks.

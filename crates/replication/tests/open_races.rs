@@ -63,6 +63,7 @@ impl Replica {
             link_number: 1,
             discards_damaged: false,
             accepts_loss: false,
+            version: ProtocolVersion::LATEST,
         };
         self.send_request(Request::Open(request));
     }
@@ -160,6 +161,7 @@ fn delayed_open_does_not_displace_a_newer_link() {
         link_number: 0,
         discards_damaged: false,
         accepts_loss: false,
+        version: ProtocolVersion::LATEST,
     };
     let frame = Frame { epoch: Epoch(1), message: Request::Open(request) };
     replica.shard.handle_request(replica.now, LinkId(2), frame);

@@ -9,6 +9,7 @@ use rand::Rng;
 use crate::clock::{Clock, START_INSTANT};
 use crate::message::{Endpoint, Message, NodeId, Route};
 use crate::random::{Random, RandomExt};
+use crate::releases::OldNodes;
 
 /// True time since the start of the simulation. No simulated node can read it.
 pub type Time = Duration;
@@ -73,6 +74,7 @@ pub(crate) struct Environment {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// When the last message or disk request that a fault has delayed is due, which can be after the fault's end.
     pub delayed_until: Time,
+    pub old_nodes: OldNodes,
     network_latency: Duration,
     thread_latency: Duration,
     hosts: BTreeMap<NodeId, Host>,
@@ -91,6 +93,7 @@ impl Environment {
             random,
             cuts: BTreeSet::new(),
             delayed_until: Time::ZERO,
+            old_nodes: OldNodes::default(),
             network_latency,
             thread_latency,
             hosts: BTreeMap::new(),
@@ -174,6 +177,7 @@ impl Environment {
     }
 
     pub fn send_delayed_message(&mut self, route: Route, message: Message, delay: Duration) {
+        let message = self.old_nodes.transmit_message(route, message);
         let mut due_time = self.now + delay;
         if let Message::Request(Frame { message: Request::Store(_), .. }) = message {
             due_time += self.hosts[&route.to.node].network_faults.store_request_delay;

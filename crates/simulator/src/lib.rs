@@ -14,6 +14,7 @@ mod message;
 mod planner;
 mod random;
 mod recorder;
+mod releases;
 mod runner;
 mod simulation;
 mod swarm;
@@ -28,6 +29,7 @@ pub use cluster::{
 pub use environment::{NetworkFaults, Time};
 pub use message::NodeId;
 pub use recorder::{PathCounts, TraceSink, record_events};
+pub use releases::OldNodes;
 pub use runner::{PathStatistics, SeedReport, Summary, run_seed, run_seeds};
 pub use simulation::{Simulation, VolumeConfig};
 pub use workload::{Workload, WorkloadConfig};

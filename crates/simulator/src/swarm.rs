@@ -8,13 +8,14 @@ use std::time::Duration;
 use pipevol_api::ManagerPolicy;
 use pipevol_replication::{STRIPE_BYTES, ShardLimits};
 use pipevol_store::StoreTuning;
-use rand::Rng;
+use rand::{Rng, SeedableRng};
 
 use crate::cluster::{ClusterConfig, Transport};
 use crate::fault_injector::{FaultConfig, FaultKind};
 use crate::message::NodeId;
 use crate::planner::CommandKind;
 use crate::random::{Random, RandomExt};
+use crate::releases::OldNodes;
 use crate::simulation::VolumeConfig;
 use crate::workload::WorkloadConfig;
 
@@ -86,7 +87,7 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
     let has_staging_rings = random.random_ratio(7, 8);
     store_tuning.uses_journal = random.random_ratio(3, 4);
     store_tuning.spare_slots = random.choose_value(&[4, 16, 64]);
-    ClusterConfig {
+    let mut config = ClusterConfig {
         seed: random.random(),
         has_staging_rings,
         controller_node_count: random.random_range(2..=3),
@@ -115,7 +116,23 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
             max_rebuilds_per_node: random.choose_value(&[1, 4]),
             ..ManagerPolicy::default()
         },
-    }
+        old_nodes: OldNodes::default(),
+    };
+    config.old_nodes = generate_old_nodes(&config);
+    config
+}
+
+/// One run in four has mixed versions. The generator is separate, so that it shifts no other choice of the seed.
+fn generate_old_nodes(config: &ClusterConfig) -> OldNodes {
+    let mut random = Random::seed_from_u64(!config.seed);
+    let probability =
+        if random.random_ratio(1, 4) { random.choose_value(&[0.3, 0.7]) } else { 0.0 };
+    let controllers = (0..config.controller_node_count).map(NodeId::Controller);
+    let nodes = controllers.chain((0..config.replica_node_count).map(NodeId::Replica));
+    let choose_start_count = |node| {
+        random.random_bool(probability).then(|| (node, random.choose_value(&[1, 2, u32::MAX])))
+    };
+    OldNodes(nodes.filter_map(choose_start_count).collect())
 }
 
 fn generate_workload(random: &mut Random) -> WorkloadConfig {

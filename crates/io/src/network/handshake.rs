@@ -7,7 +7,7 @@
 //! lowest version (2) | highest version (2) | requires encryption (1) | grant length (1) | grant
 //! ```
 //!
-//! The frames that follow are plaintext if neither side requires encryption.
+//! The frames that follow have the highest common version, and are plaintext if neither side requires encryption.
 
 use std::io;
 use std::net::SocketAddr;
@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use pipevol_protocol::{
-    FRAME_HEADER_SIZE, Frame, FrameError, PROTOCOL_VERSIONS, Request, parse_frame_length,
+    FRAME_HEADER_SIZE, Frame, FrameError, PROTOCOL_VERSIONS, ProtocolVersion, Request,
+    parse_frame_length,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ServerConfig};
@@ -51,9 +52,15 @@ pub struct LinkTarget {
     pub grant: Vec<u8>,
 }
 
+/// A connection whose handshake is complete.
+pub struct LinkStream {
+    pub(super) stream: Stream,
+    pub(super) version: ProtocolVersion,
+}
+
 /// A link whose peer is authenticated. The receiver decides whether it is authorized.
 pub struct AcceptedLink {
-    pub stream: Stream,
+    pub stream: LinkStream,
     pub certificate: CertificateDer<'static>,
     pub grant: Vec<u8>,
     pub first_frame: Frame<Request>,
@@ -89,32 +96,33 @@ impl Hello {
         Ok(Self { versions, requires_encryption, grant })
     }
 
-    /// Returns whether the link stays encrypted.
-    fn negotiate_with(&self, other: &Self) -> Result<bool, HandshakeError> {
+    /// Returns the version of the link, and whether it stays encrypted.
+    fn negotiate_with(&self, other: &Self) -> Result<(ProtocolVersion, bool), HandshakeError> {
         let (local, peer) = (self.versions.clone(), other.versions.clone());
         let version = *local.end().min(peer.end());
         if version < *local.start().max(peer.start()) {
             return Err(HandshakeError::Version { local, peer });
         }
-        // The codec takes no version yet, so a second one must also be passed to the link.
-        const { assert!(*PROTOCOL_VERSIONS.start() == *PROTOCOL_VERSIONS.end()) };
-        Ok(self.requires_encryption || other.requires_encryption)
+        Ok((ProtocolVersion(version), self.requires_encryption || other.requires_encryption))
     }
 }
 
 pub(super) async fn connect_stream(
     LinkTarget { address, tls, grant }: LinkTarget,
     encrypts_loopback: bool,
-) -> Result<Stream, HandshakeError> {
+) -> Result<LinkStream, HandshakeError> {
     run_with_timeout(async {
         let socket = create_link_socket(address)?.connect(address).await?;
         let mut socket = TlsSocket::connect(socket, tls).await?;
         let hello = Hello::new(address, encrypts_loopback, grant);
         hello.write_to(&mut socket).await?;
-        Ok(match hello.negotiate_with(&Hello::read_from(&mut socket).await?)? {
+        let (version, is_encrypted) =
+            hello.negotiate_with(&Hello::read_from(&mut socket).await?)?;
+        let stream = match is_encrypted {
             true => socket.into_stream()?,
             false => Stream::from_tcp(socket.into_plaintext_socket())?,
-        })
+        };
+        Ok(LinkStream { stream, version })
     })
     .await
 }
@@ -129,12 +137,14 @@ pub(super) async fn accept_stream(
         let (mut socket, certificate) = TlsSocket::accept(socket, tls).await?;
         let peer_hello = Hello::read_from(&mut socket).await?;
         hello.write_to(&mut socket).await?;
-        let (first_frame, stream) = if hello.negotiate_with(&peer_hello)? {
-            (read_first_frame(&mut socket).await?, socket.into_stream()?)
+        let (version, is_encrypted) = hello.negotiate_with(&peer_hello)?;
+        let (first_frame, stream) = if is_encrypted {
+            (read_first_frame(&mut socket, version).await?, socket.into_stream()?)
         } else {
             let mut socket = socket.into_plaintext_socket();
-            (read_first_frame(&mut socket).await?, Stream::from_tcp(socket)?)
+            (read_first_frame(&mut socket, version).await?, Stream::from_tcp(socket)?)
         };
+        let stream = LinkStream { stream, version };
         Ok(AcceptedLink { stream, certificate, grant: peer_hello.grant, first_frame })
     })
     .await
@@ -149,13 +159,14 @@ async fn run_with_timeout<T>(
 /// Consumes no byte past the frame, because the rest of the stream belongs to an event loop.
 async fn read_first_frame(
     socket: &mut (impl AsyncRead + Unpin),
+    version: ProtocolVersion,
 ) -> Result<Frame<Request>, HandshakeError> {
     let mut frame = vec![0; FRAME_HEADER_SIZE];
     socket.read_exact(&mut frame).await?;
     let frame_bytes = parse_frame_length(&frame)?.filter(|length| *length <= MAX_FIRST_FRAME_BYTES);
     frame.resize(frame_bytes.ok_or(FrameError::Length)?, 0);
     socket.read_exact(&mut frame[FRAME_HEADER_SIZE..]).await?;
-    Ok(Frame::decode(frame.into())?)
+    Ok(Frame::decode(version, frame.into())?)
 }
 
 #[cfg(test)]
@@ -167,11 +178,15 @@ mod tests {
     }
 
     #[test]
-    fn version_ranges_must_overlap() {
+    fn link_has_the_highest_common_version() {
         let local = Hello { versions: 2..=3, ..build_hello("127.0.0.1:1", false) };
-        for (versions, overlaps) in [(1..=1, false), (1..=2, true), (3..=9, true), (4..=9, false)] {
+        for (versions, expected) in
+            [(1..=1, None), (1..=2, Some(2)), (2..=9, Some(3)), (4..=9, None)]
+        {
             let peer = Hello { versions, ..build_hello("127.0.0.1:1", false) };
-            assert_eq!(local.negotiate_with(&peer).is_ok(), overlaps);
+            for result in [local.negotiate_with(&peer), peer.negotiate_with(&local)] {
+                assert_eq!(result.ok().map(|(version, _)| version.0), expected);
+            }
         }
     }
 
@@ -185,8 +200,8 @@ mod tests {
             ("192.0.2.1:1", false, true),
         ] {
             let peer = build_hello(address, encrypts_loopback);
-            assert_eq!(local.negotiate_with(&peer).unwrap(), is_encrypted, "{address}");
-            assert_eq!(peer.negotiate_with(&local).unwrap(), is_encrypted, "{address}");
+            assert_eq!(local.negotiate_with(&peer).unwrap().1, is_encrypted, "{address}");
+            assert_eq!(peer.negotiate_with(&local).unwrap().1, is_encrypted, "{address}");
         }
     }
 }

@@ -4,11 +4,11 @@ use std::io;
 use std::task::Poll;
 
 use bytes::Bytes;
-use pipevol_protocol::{Frame, FrameError, Message, parse_frame_length};
+use pipevol_protocol::{Frame, FrameError, Message, ProtocolVersion, parse_frame_length};
 use tokio::task::JoinSet;
 
-use super::handshake::{self, HandshakeError, LinkTarget};
-use super::{Connection, SendQueue, Stream};
+use super::Connection;
+use super::handshake::{self, HandshakeError, LinkStream, LinkTarget};
 use crate::Context;
 
 #[derive(Debug, thiserror::Error)]
@@ -41,9 +41,8 @@ impl LinkConnector {
         handshake.spawn_on(connected, &self.runtime);
         // The next `receive` registers the task for the handshake's result.
         context.get_waker().wake_by_ref();
-        let state =
-            State::Connecting { context: context.clone(), handshake, output: SendQueue::default() };
-        Link { state, payload: Vec::new() }
+        let state = State::Connecting { context: context.clone(), handshake, frames: Vec::new() };
+        Link { state, version: ProtocolVersion::OLDEST, payload: Vec::new() }
     }
 }
 
@@ -52,30 +51,39 @@ impl LinkConnector {
 /// after any error.
 pub struct Link {
     state: State,
+    /// Valid once the link is connected.
+    version: ProtocolVersion,
     /// Reused by `queue_frame`.
     payload: Vec<Bytes>,
 }
+
+/// Queues one frame, whose encoding depends on the result of the handshake.
+type DeferredFrame = Box<dyn FnOnce(&mut Link) + Send>;
 
 enum State {
     Connecting {
         context: Context,
         /// Holds one task, and aborts it when the link is dropped.
-        handshake: JoinSet<Result<Stream, HandshakeError>>,
-        output: SendQueue,
+        handshake: JoinSet<Result<LinkStream, HandshakeError>>,
+        frames: Vec<DeferredFrame>,
     },
     Connected(Connection),
 }
 
 impl Link {
     /// Wraps a stream from a [`super::LinkListener`].
-    pub fn new(context: &Context, stream: Stream) -> io::Result<Self> {
-        Ok(Self { state: State::Connected(Connection::new(context, stream)?), payload: Vec::new() })
+    pub fn new(context: &Context, LinkStream { stream, version }: LinkStream) -> io::Result<Self> {
+        let state = State::Connected(Connection::new(context, stream)?);
+        Ok(Self { state, version, payload: Vec::new() })
     }
 
     /// Answers a stream from a [`super::LinkListener`] with one small frame, and closes it.
-    pub fn refuse_stream<M: Message>(mut stream: Stream, frame: Frame<M>) {
+    pub fn refuse_stream<M: Message>(
+        LinkStream { mut stream, version }: LinkStream,
+        frame: Frame<M>,
+    ) {
         let mut head = Vec::new();
-        frame.encode(&mut head, &mut Vec::new());
+        frame.encode(version, &mut head, &mut Vec::new());
         // The socket's buffer is empty, so only a peer that has gone causes an error.
         let _ = stream.send(&[io::IoSlice::new(&head)]);
     }
@@ -85,8 +93,7 @@ impl Link {
     }
 
     pub fn queued_bytes(&self) -> usize {
-        let (State::Connecting { output, .. } | State::Connected(Connection { output, .. })) =
-            &self.state;
+        let State::Connected(Connection { output, .. }) = &self.state else { return 0 };
         output.queued_bytes()
     }
 
@@ -94,13 +101,12 @@ impl Link {
     pub fn receive(&mut self) -> Result<(), LinkError> {
         match &mut self.state {
             State::Connected(connection) => drop(connection.receive()?),
-            State::Connecting { context, handshake, output } => {
+            State::Connecting { context, handshake, frames } => {
                 let mut task_context = std::task::Context::from_waker(context.get_waker());
                 if let Poll::Ready(Some(result)) = handshake.poll_join_next(&mut task_context) {
-                    let stream = result.map_err(io::Error::other)??;
-                    let mut connection = Connection::new(context, stream)?;
-                    connection.output = std::mem::take(output);
-                    self.state = State::Connected(connection);
+                    let frames = std::mem::take(frames);
+                    *self = Self::new(context, result.map_err(io::Error::other)??)?;
+                    frames.into_iter().for_each(|queue_frame| queue_frame(self));
                 }
             }
         }
@@ -115,13 +121,17 @@ impl Link {
             input.reserve_message(frame_bytes);
             return Ok(None);
         }
-        Ok(Some(Frame::decode(input.take_bytes(frame_bytes))?))
+        Ok(Some(Frame::decode(self.version, input.take_bytes(frame_bytes))?))
     }
 
     pub fn queue_frame<M: Message>(&mut self, frame: Frame<M>) {
-        let (State::Connecting { output, .. } | State::Connected(Connection { output, .. })) =
-            &mut self.state;
-        output.push_encoded(|head| frame.encode(head, &mut self.payload));
+        let output = match &mut self.state {
+            State::Connected(connection) => &mut connection.output,
+            State::Connecting { frames, .. } => {
+                return frames.push(Box::new(|link| link.queue_frame(frame)));
+            }
+        };
+        output.push_encoded(|head| frame.encode(self.version, head, &mut self.payload));
         self.payload.drain(..).for_each(|bytes| output.push_bytes(bytes));
     }
 

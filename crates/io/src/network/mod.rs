@@ -15,7 +15,7 @@ mod tls_socket;
 
 pub use acknowledgements::count_unacknowledged_bytes;
 pub use connection::Connection;
-pub use handshake::{AcceptedLink, HandshakeError, LinkTarget};
+pub use handshake::{AcceptedLink, HandshakeError, LinkStream, LinkTarget};
 pub use handshake_set::HandshakeSet;
 pub use link::{Link, LinkConnector, LinkError};
 pub use listener::LinkListener;

@@ -3,7 +3,7 @@
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use pipevol_fuzz::{Case, run_cases};
 use pipevol_io::{LinkListener, TlsSocket};
-use pipevol_protocol::{Epoch, Frame, Request};
+use pipevol_protocol::{Epoch, Frame, ProtocolVersion, Request};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustls::{ClientConnection, ConnectionTrafficSecrets};
@@ -176,7 +176,7 @@ fn mutated_link_hello_never_changes_the_first_frame() {
     let address = listener.get_address().unwrap();
     let expected = Frame { epoch: Epoch(1), message: Request::Confirm };
     let mut valid_bytes = b"\0\0\x09\0\x01\x05grant".to_vec();
-    expected.clone().encode(&mut valid_bytes, &mut Vec::new());
+    expected.clone().encode(ProtocolVersion::LATEST, &mut valid_bytes, &mut Vec::new());
     run_cases(80, "Some None", |case| {
         let mut bytes = valid_bytes.clone();
         case.mutate_bytes(&mut bytes);

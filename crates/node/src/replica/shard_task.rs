@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pipevol_io::{Context, DiskQueue, Link, LinkError, Stream, Task, Turn, lock_mutex};
+use pipevol_io::{Context, DiskQueue, Link, LinkError, LinkStream, Task, Turn, lock_mutex};
 use pipevol_protocol::{DiskId, Frame, Request, Response, ShardKey, StageScope, StoreSummary};
 use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
 use pipevol_store::disk::DiskOperation;
@@ -28,7 +28,7 @@ pub(super) type SummarySender = mpsc::UnboundedSender<(DiskId, ShardKey, Option<
 
 pub(super) enum ShardMessage {
     /// A new link with its `Open` frame.
-    AddLink(Stream, Box<Frame<Request>>),
+    AddLink(LinkStream, Box<Frame<Request>>),
     /// Read the disk's free space and injected faults again.
     Refresh,
     Inspect,
@@ -115,7 +115,7 @@ impl ShardTask {
         })
     }
 
-    fn add_link(&mut self, now: Instant, stream: Stream, frame: Frame<Request>) {
+    fn add_link(&mut self, now: Instant, stream: LinkStream, frame: Frame<Request>) {
         let link = match Link::new(&self.context, stream) {
             Ok(link) => link,
             Err(error) => return tracing::warn!(%error, "cannot register a link"),

@@ -46,6 +46,7 @@ async fn send_open_on_link(
         link_number: 1,
         discards_damaged: false,
         accepts_loss: false,
+        version: ProtocolVersion::LATEST,
     };
     link.send_request(Request::Open(request));
     let response = link.find_response(|_| true).await;

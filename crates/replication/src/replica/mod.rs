@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    Epoch, Fence, Frame, Message, Refusal, Request, Response, ShardKey, StoreError, StoreReply,
-    StoreRequest, StoreResponse, StoreSummary, Tag,
+    Epoch, Fence, Frame, Message, ProtocolVersion, Refusal, Request, Response, ShardKey,
+    StoreError, StoreReply, StoreRequest, StoreResponse, StoreSummary, Tag,
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
 use pipevol_store::staging::StagingRing;
@@ -64,6 +64,8 @@ struct Session {
     link: LinkId,
     fence: Fence,
     link_number: u64,
+    /// Send only what this version has.
+    version: ProtocolVersion,
     is_open: bool,
     sequencer: Sequencer,
 }

@@ -4,8 +4,8 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    Continuity, Epoch, Fence, OpenRequest, OpenedShard, RecordStamp, Refusal, Response, StoreError,
-    StoreRequest,
+    Continuity, Epoch, Fence, OpenRequest, OpenedShard, ProtocolVersion, RecordStamp, Refusal,
+    Response, StoreError, StoreRequest,
 };
 use pipevol_store::{Store, StoreOptions};
 
@@ -48,7 +48,9 @@ impl ReplicaShard {
             None => {}
         }
         let sequencer = Sequencer::default();
-        self.session = Some(Session { link, fence, link_number, is_open: false, sequencer });
+        let version = request.version.min(ProtocolVersion::LATEST);
+        self.session =
+            Some(Session { link, fence, link_number, version, is_open: false, sequencer });
         if self.is_recovered {
             self.persist_fence(now, link, fence);
         }
@@ -148,6 +150,7 @@ impl ReplicaShard {
                 RecordStamp::from(self.previous_epoch),
                 record_copy.membership.get_stamp(),
             ],
+            version: self.session.as_ref().map(|session| session.version).unwrap_or_default(),
         };
         self.send_response(Response::Opened(Box::new(opened)));
     }

@@ -47,6 +47,7 @@ impl ShardController {
             space,
             damage_count,
             known_stamps,
+            version,
         } = opened;
         let flushed = take_flushed_position(&mut state);
         let (position, rank) = (state.position, get_rank(&state));
@@ -60,7 +61,7 @@ impl ShardController {
         let is_complete = state.lineage.rebuild.is_none();
         let peer = &mut self.replicas.peers[index];
         let Some(link) = &mut peer.link else { return Ok(()) };
-        link.is_open = true;
+        (link.is_open, link.version) = (true, version);
         if peer.role == Role::Candidate {
             let unshared_write_count = count_unshared_mutations(&self.lineage, &state);
             peer.opened_state = Some(state);

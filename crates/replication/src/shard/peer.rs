@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, DiskId, Progress, ReplicaLatencies, Sequence, ShardState, SpaceShortage,
+    BlockIndex, DiskId, Progress, ProtocolVersion, ReplicaLatencies, Sequence, ShardState,
+    SpaceShortage,
 };
 
 use super::confirmation::Round;
@@ -74,6 +75,8 @@ pub(super) struct LinkState {
     pub id: LinkId,
     pub dialed_at: Instant,
     pub is_open: bool,
+    /// Send only what this version has. It is the oldest one until the link is open.
+    pub version: ProtocolVersion,
     pub sent: Sequence,
     pub sync_requested: Sequence,
     /// The last sequence and the block count of each frame that the replica does not hold yet.
@@ -116,6 +119,7 @@ impl LinkState {
             id,
             dialed_at: now,
             is_open: false,
+            version: ProtocolVersion::OLDEST,
             sent: Sequence(0),
             sync_requested: Sequence(0),
             unheld_frames: VecDeque::new(),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    DiskId, OpenRequest, ReplicaStatistics, Request, Sequence, ShardKey, StoreReply, StoreRequest,
-    Tag,
+    DiskId, OpenRequest, ProtocolVersion, ReplicaStatistics, Request, Sequence, ShardKey,
+    StoreReply, StoreRequest, Tag,
 };
 use slotmap::{Key, SlotMap};
 use smallvec::SmallVec;
@@ -187,6 +187,7 @@ impl ReplicaSet {
             link_number: link.0,
             discards_damaged,
             accepts_loss,
+            version: ProtocolVersion::LATEST,
         };
         self.outbox.send_request(link, Request::Open(request));
     }

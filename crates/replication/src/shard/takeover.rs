@@ -186,6 +186,7 @@ mod tests {
                     space,
                     damage_count,
                     known_stamps,
+                    version: ProtocolVersion::LATEST,
                 }
                 .into(),
             );
@@ -230,6 +231,7 @@ mod tests {
                 space,
                 damage_count,
                 known_stamps,
+                version: ProtocolVersion::LATEST,
             };
             assert_eq!(shard.handle_opened(now, 0, opened).err(), expected.map(Failure::Refused));
         }

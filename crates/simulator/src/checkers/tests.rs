@@ -8,9 +8,9 @@ use pipevol_checker::{Checker, OperationId, Request};
 use pipevol_manager::rules::VolumeAction;
 use pipevol_protocol::{
     BLOCK_SIZE, BlockData, BlockRun, Checksum, Continuity, DiskId, LostRange, OpenRequest,
-    OpenedShard, Operation, OperationError, Output, OwnerId, Position, Request as LinkRequest,
-    Response, ScanEntry, Sequence, ShardIndex, ShardKey, ShardState, StoreReply, StoreResponse,
-    Tag, View, VolumeId,
+    OpenedShard, Operation, OperationError, Output, OwnerId, Position, ProtocolVersion,
+    Request as LinkRequest, Response, ScanEntry, Sequence, ShardIndex, ShardKey, ShardState,
+    StoreReply, StoreResponse, Tag, View, VolumeId,
 };
 use pipevol_store::StoreTuning;
 use pipevol_store::disk::{FileId, FileKind};
@@ -344,6 +344,7 @@ fn lost_flush_is_not_excused_by_damage_and_a_power_loss() -> CheckResult {
             space,
             damage_count,
             known_stamps,
+            version: ProtocolVersion::LATEST,
         };
         checkers.observe_sent_response(link, &Response::Opened(opened.into()));
         assert_eq!(checkers.losses.get_loss(disk, KEY), Loss::Unflushed);
@@ -457,6 +458,7 @@ fn awaited_replicas_excuse_a_possible_loss_only_if_some_member_is_unproven() -> 
                 space,
                 damage_count,
                 known_stamps,
+                version: ProtocolVersion::LATEST,
             };
             let link = LinkKey { disk, key: KEY, epoch: membership.epoch, connection: 0 };
             checkers.observe_sent_response(link, &Response::Opened(opened.into()));
@@ -500,6 +502,7 @@ fn awaited_non_member_excuses_a_possible_loss_only_if_it_is_complete_and_unprove
                 space,
                 damage_count,
                 known_stamps,
+                version: ProtocolVersion::LATEST,
             };
             let link = LinkKey { disk, key: KEY, epoch: membership.epoch, connection: 0 };
             checkers.observe_sent_response(link, &Response::Opened(opened.into()));
@@ -536,6 +539,7 @@ fn replaced_disk_excuses_a_possible_loss_only_if_an_earlier_open_was_unproven() 
                 space,
                 damage_count,
                 known_stamps,
+                version: ProtocolVersion::LATEST,
             };
             let link = LinkKey { disk, key: KEY, epoch: membership.epoch, connection: 0 };
             checkers.observe_sent_response(link, &Response::Opened(opened.into()));
@@ -654,6 +658,7 @@ fn power_loss_excuses_a_timeout_only_while_the_volume_needs_a_silent_member() ->
         link_number: 0,
         discards_damaged: false,
         accepts_loss: false,
+        version: ProtocolVersion::LATEST,
     }));
     let ping = Some(LinkRequest::Ping);
     // The last value is the last of the seconds 4, 7, 9, 12 and 14 after the power loss that is excused.

@@ -56,6 +56,10 @@ impl Cluster {
         if self.context.environment.get_host(node).clock.rate_percent() == 0 {
             self.set_clock_rate(node, None);
         }
+        let environment = &mut self.context.environment;
+        if !matches!(environment.get_host(node).state, HostState::Running | HostState::Paused) {
+            environment.old_nodes.record_start(node);
+        }
         let now = self.context.environment.read_clock(node);
         let host = self.context.environment.get_host(node);
         let previous_state = std::mem::replace(&mut host.state, HostState::Running);

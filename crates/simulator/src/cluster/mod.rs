@@ -45,6 +45,7 @@ use crate::environment::{Environment, HostState, Step, Time, Turn};
 use crate::message::{Endpoint, Message, NodeId};
 use crate::random::{Random, RandomExt};
 use crate::recorder::set_trace_time;
+use crate::releases::OldNodes;
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -66,6 +67,7 @@ pub struct ClusterConfig {
     pub store_tuning: StoreTuning,
     pub has_staging_rings: bool,
     pub manager_policy: ManagerPolicy,
+    pub old_nodes: OldNodes,
 }
 
 impl Default for ClusterConfig {
@@ -85,6 +87,7 @@ impl Default for ClusterConfig {
             store_tuning: StoreTuning::default(),
             has_staging_rings: true,
             manager_policy: ManagerPolicy::default(),
+            old_nodes: OldNodes::default(),
         }
     }
 }
@@ -132,6 +135,7 @@ impl Cluster {
         let checkers = Checkers::new(random.fork_generator(), config.inspection_probability);
         let mut environment =
             Environment::new(random, config.network_latency, config.thread_latency);
+        environment.old_nodes = config.old_nodes.clone();
         let mut replicas = BTreeMap::new();
         for index in 0..config.replica_node_count {
             let node = NodeId::Replica(index);

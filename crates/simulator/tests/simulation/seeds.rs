@@ -24,6 +24,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "member resumed after a reconnect",
     "member returned unproven or without acknowledged writes",
     "mutations arrived before their predecessors",
+    "node of the previous release is upgraded",
     "old metadata starts a second history without evidence",
     "read hedged",
     "repair changes a lost range",
