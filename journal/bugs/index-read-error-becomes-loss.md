@@ -32,6 +32,28 @@ The original case now loses 0 of 40 samples, with and without the drain (one run
 **Cost.** Store format 6. Each query in the range repeats the failing read. The space of the retained runs returns only when the store's last
 retention ends, and the whole index is then read once. `data_lost` is still raised while the errors last, as it is for data blocks.
 
-**What remains (open).** A repair, a restoration or a rebuild that changes snapshot versions drops the trims that hide nothing it can see. If the next checkpoint then cannot read a page
-there for 11 s, and no cache has it, the blocks between the first and the last changed one stay lost on that replica: restoring them could bring trimmed data back. The first version gave
-up the whole page. Waiting for the page instead has the cost of the second option above. `read_errors_just_after_a_repair_lose_no_block_inside_its_span` is expected to fail.
+## The span of a repair
+
+A repair, a restoration or a rebuild that changes snapshot versions first *prunes* its blocks: it drops the versions that no view needs, because
+a removal or a new ancestor could expose them. If the next checkpoint then cannot read a page there, the pruned blocks cannot be retained. The prune
+has dropped the trims that hid only unread versions, so restoring those could bring trimmed data back.
+
+The first version gave up the whole page. The second gave up every block between the first and the last repaired one, which for a rebuild's
+scattered blocks is nearly the whole page again.
+
+**Cause.** The prune covered that span only to make one entry in the memtable's list of range changes, which is searched linearly.
+
+**Fix.** The entry now carries the sorted ranges of the repaired blocks, and leaves the blocks between them alone. The log format is unchanged.
+`read_errors_just_after_a_repair_lose_no_block_inside_its_span` was an expected failure, and passes. It costs 8 bytes of memory for each repaired run.
+
+## What remains
+
+The repaired blocks themselves are still lost on that replica, and are copied again from the replica that they came from. A sole copy loses them for good
+if they came from its own retained runs: that takes two periods of read errors on the same range, and an eviction of the page from the cache between the
+restoration and the checkpoint that it starts. `read_errors_just_after_a_repair_lose_no_repaired_block` is expected to fail.
+
+| Option, none built | Why not |
+|---|---|
+| Let the checkpoint wait for the page | The cost of the second option above. |
+| Look the blocks up at the repair, and log all of their versions | Every later mutation would wait for those index reads, and the log needs an operation that hides the older layers. |
+| Retain the prune with the runs | The manifest would have to store its catalog and the repaired versions, and a restoration would replay them. It is the most promising, and needs a new format. |

@@ -2,6 +2,7 @@
 //! both go through [`StoreContents::apply_operation`].
 
 use std::cell::RefCell;
+use std::iter::once;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -12,8 +13,9 @@ use crate::cache::{CacheClient, Reservation};
 use crate::index::entry::Entry;
 use crate::index::lost::DamageRecord;
 use crate::index::memtable::{Memtable, SweepScope};
+use crate::index::overlay::Prune;
 use crate::index::visibility::Visibility;
-use crate::index::{BLOCK_LIMIT, Block, Index};
+use crate::index::{BLOCK_LIMIT, Block, Index, get_span};
 use crate::log::record::LogOperation;
 use crate::manifest::{Manifest, StoreMetadata};
 use crate::slot::Slot;
@@ -151,14 +153,12 @@ impl StoreContents {
                 // Whether a version is collected yet must not be observable. Any that the new
                 // catalog could expose, now or when its head advances, is dropped at this point.
                 if !only_hides_versions(&previous.catalog, &self.visibility.catalog) {
-                    memtable.prune_range(
-                        0..BLOCK_LIMIT,
-                        previous,
-                        &damage.lost_ranges,
-                        replaced.position.sequence,
-                    );
+                    let (ranges, lost_ranges) =
+                        (Vec::from_iter(once(0..BLOCK_LIMIT)), damage.lost_ranges.clone());
+                    let prune = Prune { ranges, visibility: previous, lost_ranges };
+                    memtable.add_prune(prune, replaced.position.sequence);
                     Rc::make_mut(&mut self.damage).retained.clear();
-                    self.prune_range(memtable, 0..BLOCK_LIMIT);
+                    self.prune_ranges(memtable, once(0..BLOCK_LIMIT));
                 }
                 cost_ns = CATALOG_COST_NS;
             }
@@ -167,7 +167,7 @@ impl StoreContents {
             }
             LogOperation::SetFence(fence) => self.metadata.fence = (**fence).into(),
             LogOperation::SetRecordCopy(bytes) => self.metadata.record_copy.0 = bytes.clone(),
-            LogOperation::Prune(range) => self.prune_range(memtable, range.clone()),
+            LogOperation::Prune(range) => self.prune_ranges(memtable, once(range.clone())),
             LogOperation::ReplaceLostRanges { range, lost_ranges: replacement } => {
                 self.update_lost_ranges(range, |damage, _| {
                     damage.lost_ranges.replace_range(range, replacement);
@@ -213,9 +213,11 @@ impl StoreContents {
         let blocks = (entries.iter())
             .filter(|entry| entry.generation != head || entry.location.slot == Slot::ABSENT)
             .map(|entry| entry.block);
-        if let (Some(first), Some(last)) = (blocks.clone().min(), blocks.max()) {
-            self.prune_range(memtable, first..last + 1);
-        }
+        let mut blocks = Vec::from_iter(blocks);
+        blocks.sort_unstable();
+        // A pruned block cannot be restored from an unread index page, so no other block is pruned.
+        let runs = blocks.chunk_by(|block, next| next - block <= 1);
+        self.prune_ranges(memtable, runs.map(|run| run[0]..run[run.len() - 1] + 1));
         for entry in entries {
             memtable.trimmed_blocks += u64::from(!entry.location.slot.has_data());
             memtable.insert_entry(*entry, stamp);
@@ -229,11 +231,14 @@ impl StoreContents {
         ranges.iter().for_each(|range| memtable.stamp_range(range.clone(), stamp));
     }
 
-    fn prune_range(&self, memtable: &mut Memtable, range: Range<Block>) {
-        let stamp = self.metadata.state.position.sequence;
-        let mut lost_ranges = self.damage.lost_ranges.clip_to(&range);
-        self.damage.protect_zero_versions(&mut lost_ranges, &range);
-        memtable.prune_range(range, self.visibility.clone(), &lost_ranges, stamp);
+    /// `ranges` are ascending and disjoint.
+    fn prune_ranges(&self, memtable: &mut Memtable, ranges: impl Iterator<Item = Range<Block>>) {
+        let ranges = Vec::from_iter(ranges);
+        let Some(span) = get_span(&ranges) else { return };
+        let mut lost_ranges = self.damage.lost_ranges.clip_to(&span);
+        self.damage.protect_zero_versions(&mut lost_ranges, &span);
+        let prune = Prune { ranges, visibility: self.visibility.clone(), lost_ranges };
+        memtable.add_prune(prune, self.metadata.state.position.sequence);
     }
 
     fn update_lost_ranges(

@@ -92,10 +92,12 @@ impl Checkpoint<'_> {
         }
         let changes = memtables.iter().flat_map(|memtable| memtable.list_range_changes(&range));
         for change in changes.filter(|change| !change.is_trim()) {
-            scope.remove_range(&change.range);
-            let pruned =
-                unread.unread_ranges.iter().filter_map(|damaged| damaged.clip_to(&change.range));
-            self.damaged_ranges.borrow_mut().extend(pruned);
+            for StampedRange { range, stamp } in unread.unread_ranges.iter().cloned() {
+                for blocks in change.iter_affected_ranges(&range) {
+                    scope.remove_range(&blocks);
+                    self.damaged_ranges.borrow_mut().push(StampedRange { range: blocks, stamp });
+                }
+            }
         }
         let block_count: usize = scope.iter().map(|extent| extent.blocks.len()).sum();
         let (volume, shard) = (self.context.key.volume, self.context.key.shard);

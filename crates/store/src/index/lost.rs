@@ -169,13 +169,14 @@ impl LostRanges {
         self.update_range(range, |loss| Some(loss.unwrap_or_default().extend_to(*stamp)));
         for memtable in memtables {
             for change in memtable.list_range_changes(range) {
-                let blocks = intersect_ranges(&change.range, range);
-                match change.action {
-                    RangeAction::Trim(generation) => self.trim_range(&blocks, generation),
-                    RangeAction::MarkLost(_) => {}
-                    // It drops each `Zero` version that hid only missing versions.
-                    RangeAction::Prune(..) => {
-                        self.update_range(&blocks, |loss| Some(loss?.extend_to(change.stamp)))
+                for blocks in change.iter_affected_ranges(range) {
+                    match change.action {
+                        RangeAction::Trim(generation) => self.trim_range(&blocks, generation),
+                        RangeAction::MarkLost(_) => {}
+                        // It drops each `Zero` version that hid only missing versions.
+                        RangeAction::Prune(..) => {
+                            self.update_range(&blocks, |loss| Some(loss?.extend_to(change.stamp)))
+                        }
                     }
                 }
             }

@@ -12,10 +12,8 @@ use pipevol_protocol::{Checksum, Generation, Sequence};
 use super::arena::Arena;
 use super::block_map::{BlockMap, Item};
 use super::entry::{Entry, Garbage, Location};
-use super::lost::LostRanges;
-use super::overlay::{Change, Overlay, RangeAction, RangeChange};
-use super::visibility::Visibility;
-use super::{Block, StampedRange, intersect_ranges};
+use super::overlay::{Change, Overlay, Prune, RangeAction, RangeChange};
+use super::{Block, StampedRange, get_span, intersect_ranges};
 use crate::cache::Reservation;
 use crate::slot::Slot;
 
@@ -61,6 +59,7 @@ pub struct Memtable {
     pub backdated_keys: BTreeSet<(Block, Generation)>,
     /// The record count at the latest prune, which must see the records before it.
     prune_order: u32,
+    pruned_range_count: usize,
     reservation: Reservation,
     /// The slots that were both written and replaced in this memtable.
     pub garbage: Garbage,
@@ -77,6 +76,7 @@ impl Memtable {
             stamped_ranges: Vec::new(),
             backdated_keys: BTreeSet::new(),
             prune_order: 0,
+            pruned_range_count: 0,
             reservation,
             garbage: Garbage::default(),
             trimmed_blocks: 0,
@@ -98,6 +98,7 @@ impl Memtable {
             + self.latest.get_memory_bytes()
             + size_of_val(&*self.range_changes)
             + size_of_val(&*self.stamped_ranges)
+            + self.pruned_range_count * size_of::<Range<Block>>()
             + self.backdated_keys.len() * 2 * size_of::<(Block, Generation)>()
             + size_of_val(&*self.garbage.slots)) as u64
     }
@@ -133,16 +134,12 @@ impl Memtable {
         self.range_changes.push(RangeChange { range, order, stamp, action });
     }
 
-    /// Drops the versions in `range` that are not canonical now, whenever they are merged.
-    pub fn prune_range(
-        &mut self,
-        range: Range<Block>,
-        visibility: Rc<Visibility>,
-        lost_ranges: &LostRanges,
-        stamp: Sequence,
-    ) {
+    /// Drops the versions in `prune.ranges` that are not canonical now, whenever they are merged.
+    pub fn add_prune(&mut self, prune: Prune, stamp: Sequence) {
+        let Some(range) = get_span(&prune.ranges) else { return };
         self.prune_order = self.records.len();
-        let action = RangeAction::Prune(visibility, Rc::new(lost_ranges.clip_to(&range)));
+        self.pruned_range_count += prune.ranges.len();
+        let action = RangeAction::Prune(Rc::new(prune));
         self.range_changes.push(RangeChange { range, order: self.prune_order, stamp, action });
     }
 

@@ -35,6 +35,11 @@ use crate::stored::StoredSequence;
 pub type Block = u32;
 pub const BLOCK_LIMIT: Block = pipevol_protocol::BLOCK_LIMIT as Block;
 
+/// The smallest range that contains the ascending `ranges`.
+pub fn get_span(ranges: &[Range<Block>]) -> Option<Range<Block>> {
+    Some(ranges.first()?.start..ranges.last()?.end)
+}
+
 pub fn intersect_ranges(first: &Range<Block>, second: &Range<Block>) -> Range<Block> {
     first.start.max(second.start)..first.end.min(second.end)
 }

@@ -6,11 +6,11 @@ use std::rc::Rc;
 
 use pipevol_protocol::{Generation, Sequence};
 
-use super::Block;
 use super::covering_changes::CoveringChanges;
 use super::entry::{Entry, Garbage, Location};
 use super::lost::LostRanges;
 use super::visibility::Visibility;
+use super::{Block, intersect_ranges};
 use crate::slot::Slot;
 
 #[derive(Clone, Copy)]
@@ -22,9 +22,24 @@ pub struct Change {
 #[derive(Clone)]
 pub enum RangeAction {
     Trim(Generation),
-    Prune(Rc<Visibility>, Rc<LostRanges>),
+    Prune(Rc<Prune>),
     /// Replaces those of these versions that exist.
     MarkLost(Rc<BTreeSet<(Block, Generation)>>),
+}
+
+/// Drops the versions that are not canonical under `visibility` and `lost_ranges`.
+pub struct Prune {
+    /// Ascending and disjoint. The blocks between them stay as they are.
+    pub ranges: Vec<Range<Block>>,
+    pub visibility: Rc<Visibility>,
+    pub lost_ranges: LostRanges,
+}
+
+impl Prune {
+    fn find_ranges(&self, range: &Range<Block>) -> &[Range<Block>] {
+        let later = &self.ranges[self.ranges.partition_point(|own| own.end <= range.start)..];
+        &later[..later.partition_point(|own| own.start < range.end)]
+    }
 }
 
 #[derive(Clone)]
@@ -39,6 +54,15 @@ pub struct RangeChange {
 impl RangeChange {
     pub fn is_trim(&self) -> bool {
         matches!(self.action, RangeAction::Trim(_))
+    }
+
+    /// The parts of `range` that it can change.
+    pub fn iter_affected_ranges(&self, range: &Range<Block>) -> impl Iterator<Item = Range<Block>> {
+        let ranges = match &self.action {
+            RangeAction::Prune(prune) => prune.find_ranges(range),
+            _ => std::slice::from_ref(&self.range),
+        };
+        ranges.iter().map(|own| intersect_ranges(own, range)).filter(|part| !part.is_empty())
     }
 }
 
@@ -139,7 +163,9 @@ impl Versions<'_> {
                     entry.location = Location::without_data(Slot::LOST);
                 }
             }
-            RangeAction::Prune(visibility, lost_ranges) => {
+            RangeAction::Prune(prune) if prune.find_ranges(&(block..block + 1)).is_empty() => {}
+            RangeAction::Prune(prune) => {
+                let Prune { visibility, lost_ranges, .. } = &**prune;
                 visibility.retain_canonical(self.entries, self.start, lost_ranges, self.garbage);
             }
         }

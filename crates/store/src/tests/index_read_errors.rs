@@ -223,13 +223,18 @@ fn read_errors_just_after_a_repair_lose_no_block_outside_its_span() {
     );
 }
 
+#[test]
+fn read_errors_just_after_a_repair_lose_no_block_inside_its_span() {
+    assert_eq!(fail_reads_after_a_repair().read_blocks(9..10), [get_content(9)]);
+}
+
 /// See `journal/bugs/index-read-error-becomes-loss.md`.
 #[test]
-#[should_panic(expected = "block 9 stays lost")]
-fn read_errors_just_after_a_repair_lose_no_block_inside_its_span() {
+#[should_panic(expected = "block 8 stays lost")]
+fn read_errors_just_after_a_repair_lose_no_repaired_block() {
     assert_eq!(
-        fail_reads_after_a_repair().read_blocks(9..10),
-        [get_content(9)],
-        "block 9 stays lost"
+        fail_reads_after_a_repair().read_blocks(8..9),
+        [get_content(8)],
+        "block 8 stays lost"
     );
 }
