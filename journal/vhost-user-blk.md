@@ -74,6 +74,12 @@ flag, and `poll` before `write` is a race. We submit an empty Linux AIO read wit
 whose completion adds to the counter without waiting. It is still one system call per interrupt, plus
 one per 64 to discard the completion events.
 
+**Other descriptors for interrupts.** The specification also allows a pipe, and User-mode Linux passes one end of a socket pair. We refused both,
+so its `virtio_blk` failed to probe. A Unix stream socket is now accepted: `MSG_DONTWAIT` applies to one call, so the client cannot undo it. Its receive
+side is shut down and must be empty, because closing a socket closes the descriptors that are queued in it, and that can block. A pipe stays refused.
+Its writer takes a lock that a client can hold during a splice, and QEMU uses pipes only on hosts without eventfd. With Debian's User-mode Linux 6.1,
+a direct write and read of 800 KiB then matched (one run).
+
 **A chain with no status byte** stops the queue. Returning it as used looks more tolerant, but
 libblkio's driver initializes the status to success, so the request would appear to have succeeded.
 

@@ -16,7 +16,7 @@ use vm_memory::ByteValued;
 
 use super::inflight::InflightRegion;
 use super::memory::{GuestMemory, MAX_REGION_COUNT};
-use super::notifier::check_eventfd;
+use super::notifier::{Notifier, check_eventfd};
 use super::queue::{Queue, QueueConfig, QueueSettings};
 use super::ring::RingLayout;
 use super::worker::{QueueHandle, QueueWorker, share_queue};
@@ -249,19 +249,19 @@ impl Device {
         let queue = self.get_queue((payload & QUEUE_INDEX_MASK) as u32)?;
         // The kernel drops a passed descriptor if this process has too many. The guest would then
         // wait for interrupts forever, so only the flag can say that there is no eventfd.
-        let eventfd = (payload & NO_EVENTFD_FLAG == 0).then(|| message.take_file()).transpose()?;
-        eventfd.iter().try_for_each(check_eventfd)?;
-        match request {
+        let file = (payload & NO_EVENTFD_FLAG == 0).then(|| message.take_file()).transpose()?;
+        if request == FrontendReq::SET_VRING_KICK {
             // Without a kick eventfd, an idle queue would have to be polled.
-            FrontendReq::SET_VRING_KICK => {
-                let eventfd = eventfd.ok_or(ProtocolError::MissingFile)?;
-                queue.stop_queue().await?.kick_eventfd = Some(eventfd);
-            }
-            FrontendReq::SET_VRING_CALL => {
-                queue.update_settings(|settings| settings.call_eventfd = eventfd.map(Arc::new));
-            }
-            _ => queue.update_settings(|settings| settings.error_eventfd = eventfd.map(Arc::new)),
+            let eventfd = file.ok_or(ProtocolError::MissingFile)?;
+            check_eventfd(&eventfd)?;
+            queue.stop_queue().await?.kick_eventfd = Some(eventfd);
+            return Ok(());
         }
+        let notifier = file.map(Notifier::new).transpose()?.map(Arc::new);
+        queue.update_settings(|settings| match request {
+            FrontendReq::SET_VRING_CALL => settings.call_notifier = notifier,
+            _ => settings.error_notifier = notifier,
+        });
         Ok(())
     }
 

@@ -56,7 +56,7 @@ pub enum QueueError {
     MissingStatus,
     #[error("a shared memory file was truncated, or its file system is full")]
     MemoryFault,
-    #[error("cannot signal the queue's eventfd with Linux AIO: {0}")]
+    #[error("cannot signal the client, for which an eventfd needs Linux AIO: {0}")]
     Notification(#[from] io::Error),
 }
 

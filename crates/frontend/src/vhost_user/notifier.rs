@@ -1,6 +1,6 @@
-//! Signals a client's eventfd without ever blocking.
+//! Signals a client without ever blocking.
 //!
-//! `write` blocks while the counter is at its maximum, and the client controls both the counter and
+//! On an eventfd, `write` blocks while the counter is at its maximum, and the client controls both the counter and
 //! `O_NONBLOCK`. The completion of a Linux AIO request adds to the counter without waiting, so this
 //! module submits an empty read. The kernel also refuses any descriptor that is not an eventfd.
 
@@ -11,12 +11,57 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 
+use rustix::io::{Errno, ioctl_fionread};
+use rustix::net::sockopt::{socket_acceptconn, socket_domain, socket_type};
+use rustix::net::{AddressFamily, SendFlags, Shutdown, SocketType, send, shutdown};
+
 const IOCB_FLAG_RESFD: u32 = 1;
 /// Completion events are discarded in batches of this size.
 const EVENT_COUNT: usize = 64;
 
 thread_local! {
     static CONTEXT: RefCell<Option<AioContext>> = const { RefCell::new(None) };
+}
+
+/// The descriptor through which a queue sends interrupts, or reports its failure.
+pub(super) enum Notifier {
+    Eventfd(File),
+    /// User-mode Linux passes one end of a socket pair.
+    UnixStream(File),
+}
+
+impl Notifier {
+    /// Refuses a pipe, because its writer waits for a lock that the client can hold during a splice.
+    pub fn new(file: File) -> io::Result<Self> {
+        let is_unix_stream = socket_domain(&file) == Ok(AddressFamily::UNIX)
+            && socket_type(&file)? == SocketType::STREAM
+            && !socket_acceptconn(&file)?;
+        if !is_unix_stream {
+            return check_eventfd(&file).map(|()| Self::Eventfd(file));
+        }
+        // Closing the socket would close each descriptor in its receive queue, which can block.
+        shutdown(&file, Shutdown::Read)?;
+        match ioctl_fionread(&file)? {
+            0 => Ok(Self::UnixStream(file)),
+            byte_count => Err(io::Error::other(format!(
+                "a queue's notification socket must be empty, but has byte_count={byte_count}"
+            ))),
+        }
+    }
+
+    pub fn send_signal(&self) -> io::Result<()> {
+        match self {
+            Self::Eventfd(eventfd) => signal_eventfd(eventfd),
+            Self::UnixStream(socket) => {
+                match send(socket, &1_u64.to_ne_bytes(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
+                {
+                    // The client has signals to read, or has closed its end.
+                    Ok(_) | Err(Errno::AGAIN | Errno::PIPE) => Ok(()),
+                    Err(error) => Err(error.into()),
+                }
+            }
+        }
+    }
 }
 
 /// The thread of a queue polls and closes `file`, and either could block on another kind of file. So
@@ -29,7 +74,7 @@ pub(super) fn check_eventfd(file: &File) -> io::Result<()> {
     }
 }
 
-pub(super) fn signal_eventfd(eventfd: &File) -> io::Result<()> {
+fn signal_eventfd(eventfd: &File) -> io::Result<()> {
     CONTEXT.with_borrow_mut(|context| match context {
         Some(context) => context.submit_empty_read(eventfd),
         None => context.insert(AioContext::new()?).submit_empty_read(eventfd),

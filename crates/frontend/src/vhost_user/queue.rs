@@ -1,6 +1,5 @@
 //! One running request queue: descriptor chains become operations, and results become used entries.
 
-use std::fs::File;
 use std::sync::Arc;
 
 use pipevol_protocol::{Operation, OperationResult, Output};
@@ -11,7 +10,7 @@ use super::block::{BlockRequest, PayloadAllocator, Serial, Status, decode_reques
 use super::chain::{Chain, DescriptorTable};
 use super::inflight::InflightLog;
 use super::memory::{GuestMemory, GuestRange, ScatterList};
-use super::notifier::signal_eventfd;
+use super::notifier::Notifier;
 use super::ring::{RingLayout, Rings};
 use super::{ProtocolError, QueueError};
 
@@ -35,8 +34,8 @@ pub(super) struct QueueSettings {
     pub is_enabled: bool,
     /// See [`super::Device::is_memory_changing`].
     pub is_memory_changing: bool,
-    pub call_eventfd: Option<Arc<File>>,
-    pub error_eventfd: Option<Arc<File>>,
+    pub call_notifier: Option<Arc<Notifier>>,
+    pub error_notifier: Option<Arc<Notifier>>,
 }
 
 pub(super) struct QueueConfig {
@@ -208,8 +207,8 @@ impl Queue {
                 log.remove_published(self.rings.get_published_used());
             }
         }
-        match (std::mem::take(&mut self.needs_interrupt), &self.settings.call_eventfd) {
-            (true, Some(eventfd)) => Ok(signal_eventfd(eventfd)?),
+        match (std::mem::take(&mut self.needs_interrupt), &self.settings.call_notifier) {
+            (true, Some(notifier)) => Ok(notifier.send_signal()?),
             _ => Ok(()),
         }
     }
@@ -249,9 +248,9 @@ impl Queue {
     /// As `close_queue`, but tells the client. Zeros from a truncated file look like a malformed
     /// ring, so it also returns the actual cause of `error`.
     pub(super) fn fail_queue(self, error: QueueError) -> (u16, QueueError) {
-        if let Some(eventfd) = &self.settings.error_eventfd {
+        if let Some(notifier) = &self.settings.error_notifier {
             // The caller reports `error`, whether or not the client learns of it.
-            let _ = signal_eventfd(eventfd);
+            let _ = notifier.send_signal();
         }
         (self.rings.get_next_available(), self.memory.fault.check_accesses().err().unwrap_or(error))
     }

@@ -33,7 +33,14 @@ fn reader_waits_for_a_whole_message_and_keeps_its_files_with_it() {
 #[test]
 fn invalid_message_is_refused_with_its_cause() {
     let guest = Guest::new(0);
-    let cases: [(_, &[u64], &[&File], _); 10] = [
+    let (mut client_end, used_socket) = UnixStream::pair().unwrap();
+    client_end.write_all(&[0]).unwrap();
+    let [used_socket, pipe] =
+        [OwnedFd::from(used_socket), std::io::pipe().unwrap().1.into()].map(File::from);
+    let cases: [(_, &[u64], &[&File], _); 13] = [
+        (SET_VRING_CALL, &[0], &[&used_socket], "must be empty"),
+        (SET_VRING_CALL, &[0], &[&pipe], "needs an eventfd"),
+        (SET_VRING_KICK, &[0], &[&used_socket], "needs an eventfd"),
         (SET_LOG_BASE, &[0, 0], &[], "unsupported request 6"),
         (SET_FEATURES, &[], &[], "payload length"),
         (SET_VRING_NUM, &[3 << 32], &[], "queue size: 3"),

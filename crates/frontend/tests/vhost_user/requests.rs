@@ -1,6 +1,8 @@
 //! Requests, their errors, and notifications.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 
 use pipevol_frontend::vhost_user::QueueError;
 use pipevol_protocol::{Operation, OperationError, Output};
@@ -202,4 +204,22 @@ fn interrupt_does_not_block_on_a_full_eventfd() {
     let (_device, worker) = guest.connect();
     assert!(worker.complete_requests([], Ok(Output::Done)));
     assert_eq!(take_signal_count(&guest.call_eventfd), u64::MAX);
+}
+
+#[test]
+fn interrupt_reaches_a_socket_pair_and_does_not_block_when_it_is_full() {
+    let mut guest = Guest::new(0);
+    let (mut client_end, queue_end) = UnixStream::pair().unwrap();
+    rustix::net::sockopt::set_socket_send_buffer_size(&queue_end, 1).unwrap();
+    guest.call_eventfd = OwnedFd::from(queue_end).into();
+    let (_device, worker) = guest.connect();
+    let request_count = 200;
+    for _ in 0..request_count {
+        guest.submit_request(0, FLUSH, 0, &[], 0);
+        let (context, _) = worker.take_only_request();
+        assert!(worker.complete_requests([context], Ok(Output::Done)));
+    }
+    let size_bytes = client_end.read(&mut [0; 4096]).unwrap();
+    assert!((1..request_count).contains(&(size_bytes / 8)), "size_bytes={size_bytes}");
+    assert!(client_end.write(&[0]).is_err(), "the client could pass descriptors to the queue");
 }
