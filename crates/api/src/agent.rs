@@ -300,6 +300,12 @@ impl Shared {
     ) -> Result<Duration, Box<dyn std::error::Error + Send + Sync>> {
         let renewal: Renewal = self.post_json("agent/renew", &(), RESPONSE_TIMEOUT).await?;
         let pem = renewal.credential.format_pem();
+        if credential.is_backdated_renewal(&TlsCredential::from_pem(&pem)?) {
+            tracing::warn!(
+                "keeping the certificate, because its renewal would expire sooner; check the manager's clock"
+            );
+            return Ok(renewal.get_delay());
+        }
         credential.replace_certificate(&pem)?;
         tokio::task::spawn_blocking(move || replace_private_file(&path, pem)).await??;
         // Reported only once it is stored, because a restart loads the stored one.

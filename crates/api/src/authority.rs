@@ -13,7 +13,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::tls::compute_fingerprint;
-use crate::{ApiError, ErrorCode, NodeIdentity, RecordKey, Secret};
+use crate::{ApiError, ErrorCode, NodeIdentity, RecordKey, Secret, get_unix_time_ms};
 
 /// Where libnbd and QEMU expect the CA's certificate, the client's certificate and its key.
 pub const NBD_CREDENTIAL_FILE_NAMES: [&str; 3] =
@@ -24,6 +24,8 @@ const NODE_URI_PREFIX: &str = "pipevol:node:";
 const EXPORT_URI_PREFIX: &str = "pipevol:export:";
 const OPERATOR_URI: &str = "pipevol:operator";
 const TLS_NAME_URI_PREFIX: &str = "pipevol:name:";
+/// The Unix time of issue, in milliseconds. `not_before` is far earlier, so that a slow clock accepts it.
+const ISSUE_TIME_URI_PREFIX: &str = "pipevol:issued:";
 
 /// The holder of a certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +94,12 @@ impl Claims {
             parsed.valid_uri_names().filter_map(|uri| uri.strip_prefix(TLS_NAME_URI_PREFIX));
         Some(Self { subject, tls_names: names.map(String::from).collect() })
     }
+}
+
+/// Absent in a certificate from before release 0.6.0. Does not verify the certificate.
+pub(crate) fn parse_issue_time_ms(certificate: &CertificateDer<'_>) -> Option<u64> {
+    let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
+    parsed.valid_uri_names().find_map(|uri| uri.strip_prefix(ISSUE_TIME_URI_PREFIX)?.parse().ok())
 }
 
 /// The permission of one controller node to open the replicas of a volume in one epoch. It needs
@@ -208,7 +216,8 @@ fn build_leaf_parameters(
     let mut parameters = build_parameters("pipevol");
     parameters.subject_alt_names = CertificateParams::new(&claims.tls_names[..])?.subject_alt_names;
     let name_uris = claims.tls_names.iter().map(|name| format!("{TLS_NAME_URI_PREFIX}{name}"));
-    for uri in name_uris.chain([claims.subject.format_uri()]) {
+    let issue_time_uri = format!("{ISSUE_TIME_URI_PREFIX}{}", get_unix_time_ms());
+    for uri in name_uris.chain([claims.subject.format_uri(), issue_time_uri]) {
         parameters.subject_alt_names.push(SanType::URI(uri.try_into()?));
     }
     parameters.is_ca = IsCa::ExplicitNoCa;

@@ -22,6 +22,7 @@ use rustls::{
 };
 use webpki::{EndEntityCert, KeyUsage};
 
+use crate::authority::parse_issue_time_ms;
 use crate::credentials::encode_hex;
 use crate::{ApiError, Claims, ErrorCode, EtcdConfig, Grant, NodeRole, Subject};
 
@@ -72,6 +73,15 @@ impl TlsCredential {
         renewed.verify_certificate()?;
         *self.current.write().expect("no panic occurs under this lock") = renewed.get_key();
         Ok(())
+    }
+
+    /// Whether `renewed` expires sooner, and not because the lifetime was lowered. One of the two was
+    /// then issued under a wrong date, and `renewed` may have expired once the clocks are right.
+    pub(crate) fn is_backdated_renewal(&self, renewed: &Self) -> bool {
+        let [issued_at_ms, renewed_at_ms] =
+            [self, renewed].map(|credential| parse_issue_time_ms(&credential.get_key().cert[0]));
+        renewed.get_expiry_time_ms() < self.get_expiry_time_ms()
+            && (issued_at_ms.is_none() || renewed_at_ms < issued_at_ms)
     }
 
     pub(crate) fn format_subject(&self) -> String {

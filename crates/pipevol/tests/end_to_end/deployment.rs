@@ -4,7 +4,10 @@ use std::fs;
 use std::process::{Command, Stdio};
 
 use pipevol::cluster::{PortReservation, reserve_ports};
-use pipevol_api::{CertificateAuthority, Claims, NodeIdentity, NodeRole, Subject};
+use pipevol_api::{
+    CertificateAuthority, Claims, ControllerConfig, NodeIdentity, NodeRole, Subject, TlsCredential,
+    load_config,
+};
 use tempfile::TempDir;
 
 use crate::harness::*;
@@ -13,12 +16,30 @@ struct Deployment {
     daemons: Vec<ChildProcess>,
     ports: Vec<PortReservation>,
     directory: TempDir,
+    /// The `LD_PRELOAD` of the daemons that start.
+    preloaded_library: &'static str,
 }
+
+/// Sets the date of a process one year back.
+const OLD_DATE_SOURCE: &str = r"
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec -= 365 * 86400;
+    return result;
+}";
 
 impl Deployment {
     fn new() -> Self {
         let directory = TempDir::new_in("/tmp").unwrap();
-        Self { daemons: Vec::new(), ports: reserve_ports(8).unwrap(), directory }
+        Self {
+            daemons: Vec::new(),
+            ports: reserve_ports(8).unwrap(),
+            directory,
+            preloaded_library: "",
+        }
     }
 
     fn build_command(&self, arguments: &str) -> Command {
@@ -63,16 +84,27 @@ impl Deployment {
         self.write_file(path, &self.read_file(path).replace(old_text, new_text));
     }
 
-    fn start_daemon(&mut self, index: usize, role: &str) {
+    /// Returns the process id.
+    fn spawn_daemon(&mut self, index: usize, role: &str) -> u32 {
+        let path = self.directory.path().join(format!("host-{index}/{role}.log"));
+        let log = fs::File::create(path).unwrap();
         let mut command = Command::new(EXECUTABLE);
-        command.args([role, "--log-level=error", &format!("--config=host-{index}/{role}.toml")]);
-        let daemon = ChildProcess::spawn(command.current_dir(&self.directory));
+        command.args([role, &format!("--config=host-{index}/{role}.toml")]);
+        command
+            .env("LD_PRELOAD", self.preloaded_library)
+            .stdout(log.try_clone().unwrap())
+            .stderr(log);
+        self.daemons.push(ChildProcess::spawn(command.current_dir(&self.directory)));
+        self.daemons[self.daemons.len() - 1].0.id()
+    }
+
+    fn start_daemon(&mut self, index: usize, role: &str) {
+        let pid = self.spawn_daemon(index, role);
         let mut show = self.build_command(&format!("node show host-{index}-{role} --json"));
         wait_until(
             || serde_json::from_slice(&show.output().unwrap().stdout).unwrap_or_default(),
-            |node: &serde_json::Value| node["state"] == "up" && node["pid"] == daemon.0.id(),
+            |node: &serde_json::Value| node["state"] == "up" && node["pid"] == pid,
         );
-        self.daemons.push(daemon);
     }
 }
 
@@ -175,6 +207,42 @@ fn node_restarts_after_its_first_certificate_and_that_of_the_manager_have_expire
     std::thread::sleep(std::time::Duration::from_secs(12));
     deployment.daemons.pop();
     deployment.start_daemon(1, "controller");
+}
+
+#[test]
+fn node_that_started_with_an_old_date_returns_and_accepts_a_lower_certificate_lifetime() {
+    let mut deployment = Deployment::new();
+    deployment.write_file("old_date.c", OLD_DATE_SOURCE);
+    deployment.build_tool_command("cc", "-shared -fPIC -o old_date.so old_date.c").expect_success();
+    deployment.run_command(&format!("cluster init {}", deployment.format_host_flags(0)));
+    deployment.start_daemon(0, "manager");
+    let token = deployment.run_command("cluster token");
+    deployment.build_join_command(1, "controller", &token).expect_success();
+    let config: ControllerConfig =
+        load_config(&deployment.directory.path().join("host-1/controller.toml")).unwrap();
+    let path = deployment.directory.path().join("host-1").join(config.cluster.credential_file);
+    let get_expiry_time_ms = || TlsCredential::load(&path).unwrap().get_expiry_time_ms().unwrap();
+    let initial_expiry_time_ms = get_expiry_time_ms();
+
+    deployment.daemons.clear();
+    deployment.preloaded_library = "./old_date.so";
+    // The command-line tool has the right date, and so refuses this manager's certificate.
+    deployment.spawn_daemon(0, "manager");
+    deployment.spawn_daemon(1, "controller");
+    let is_refused =
+        || deployment.read_file("host-1/controller.log").contains("would expire sooner");
+    wait_until(
+        || is_refused() || get_expiry_time_ms() != initial_expiry_time_ms,
+        |is_done| *is_done,
+    );
+    assert_eq!(get_expiry_time_ms(), initial_expiry_time_ms);
+
+    deployment.daemons.clear();
+    deployment.preloaded_library = "";
+    deployment.replace_text("host-0/manager.toml", "_ms = 7776000000", "_ms = 86400000");
+    deployment.start_daemon(0, "manager");
+    deployment.start_daemon(1, "controller");
+    wait_until(get_expiry_time_ms, |time_ms| *time_ms < initial_expiry_time_ms);
 }
 
 #[test]
