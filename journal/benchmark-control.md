@@ -1,5 +1,7 @@
 # A control for the main job
 
+> **Superseded.** The model now saturates before pipevol does. The counted limit and a disk probe are the controls instead.
+
 ## Problem
 
 The main job's p99 was 3.9, 22 and 9.3 ms in three trials of commit 962f96b on one VM. Two VMs of one kind differ by a factor of

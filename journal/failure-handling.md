@@ -1,5 +1,7 @@
 # Eviction and takeover: where the first design changed
 
+> **Superseded.** [Confirmation rounds](read-confirmation.md) replaced the lease, and [a later entry](eviction-decision.md) has the present timers.
+
 Each item is a counterexample to the first design, or a simplification of it, found on paper. The
 entries on the simulator and the model check record what running them found.
 

@@ -1,5 +1,7 @@
 # Finding free space
 
+> **Superseded.** Only hole filling is left in the product, and `free_space_strategy` is gone.
+
 ## Problem
 
 Redirect-on-write frees single slots all over a full volume. Within 1.25 times the data plus a fixed

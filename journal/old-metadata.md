@@ -1,5 +1,7 @@
 # Exact evidence of old metadata
 
+> **Superseded.** [Recovery mode](recovery-mode.md) replaced the counter, and the takeover no longer judges old metadata.
+
 ## Problem
 
 The metadata decides which replicas are current and which requests are pending. An old copy of it can

@@ -1,5 +1,7 @@
 # Narrowing the documented limits of recovery
 
+> **Superseded.** [Recovery mode](recovery-mode.md) replaced the signs of old metadata, and [confirmation rounds](read-confirmation.md) replaced the lease.
+
 ## Problem
 
 Reviews had left a list of suspected gaps, most of them documented as limits. I wrote eleven simulator

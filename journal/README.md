@@ -1,0 +1,110 @@
+# The journal
+
+Each entry records one design decision: the problem, every option that was tried with its figures, and the wrong guesses. An entry
+describes the code at the time of its decision, and the [manual](../README.md#documentation) describes it now. An entry that a later decision
+has replaced, in whole or in part, is marked **superseded**, and begins with what has changed.
+
+The [bug reports](bugs/README.md) have their own index.
+
+## Speed of the main job
+
+| Entry | What it found |
+|---|---|
+| [Where the time of one write goes](speed.md) | The first roofline and profile. A 64-byte TCP message costs as much as ten batched blocks, and no single function is the bottleneck. |
+| [The tail of the write path](write-path-tail.md) | The controller's sends dominate the CPU time, and the p99 follows the time that the VM's host withholds. |
+| [Batching and polling by the kind of client](pacing.md) | Polling helps only a client that keeps its queue full. Ending it saved no CPU time until writes were also batched. |
+| [Fifteen light volumes on one server](shared-server.md) | The tail of 15 light volumes came from scrubs that started together, not from the scheduler. |
+| [Which event loop runs a task](task-migration.md) | Tasks move between event loops by measured load, because waking an idle virtual CPU costs about 50 µs. |
+| [Event loop, buffers and links](event-loop.md) | Why the data path uses epoll and one state machine for each task, and neither Tokio nor io_uring for sockets. |
+| [The controller daemon: what runs where](controller-daemon.md) | Connections and shards are separate tasks with mailboxes, whose cost is for each batch. |
+| [Latency by stage](stage-latency.md) | Each node summarizes its own latency samples, which shows where a stall was without a change to the protocol. |
+
+## The store and its disk
+
+| Entry | What it found |
+|---|---|
+| [The store's index](store-index.md) | A base run and two deltas need about 17 merged entries for each write, and two filters for each read. |
+| [The store's CPU time per request](store-cpu.md) | A two-level B-tree and prefetching made the memtable cheaper, and the targets were still missed. |
+| [The store's log and recovery](store-recovery.md) | The durable marker lives outside the log, so that recovery can tell a torn tail from damage. |
+| [Finding free space](free-space.md) | **Superseded.** Filling holes beat compaction, which wrote each block 2.3 to 2.6 times. |
+| [The staging ring and the one-round commit](staging-ring.md) | A replica acknowledges from a ring in shared memory, so a write waits for no device. |
+| [One journal for each disk](disk-journal.md) | One journal for each disk holds the tail of every store's log, so that small flushes share a sync. |
+| [Disk backend](disk-backend.md) | When a disk uses inline calls, io_uring or worker threads, and why syncs never use io_uring's pool. |
+| [Local index damage](index-damage.md) | A bad index page loses only the range that it maps. Queries derive the loss, and only a checkpoint records it. |
+| [Disks that another program fills](full-disks.md) | A store retries below its own logic and preallocates its log, so a disk that another program fills stays readable. |
+
+## Replication
+
+| Entry | What it found |
+|---|---|
+| [Three state machines in the controller](controller-structure.md) | A router, a machine for each shard and one for the volume exchange messages, so that the simulator runs all three. |
+| [Reads without a clock](read-confirmation.md) | A lease fails on a frozen host, so every member answers a ping that was sent after the read arrived. |
+| [Keeping unflushed writes in the controller](retained-writes.md) | The controller keeps each write until two members have synced it, instead of marking lost writes as unreadable. |
+| [Writes that may be lost with their controller](possible-loss.md) | The membership names the export that writes, so that a new controller can fail it if writes may be lost. |
+| [Fencing abandoned writes](abandoned-writes.md) | A write that overlaps another connection's waits for proof that its own connection is open. |
+| [Eviction and takeover: where the first design changed](failure-handling.md) | **Superseded.** Counterexamples that changed the first rules for eviction and takeover. |
+| [Which delays evict a member](eviction-decision.md) | A timer runs only while the other members are prompt, so a delay that they share evicts nobody. |
+| [One compare-and-copy loop for rebuild, reconciliation, verification and scrub](rebuild.md) | Change stamps find the candidate ranges, and one loop compares and copies for rebuild, takeover, verification and scrub. |
+| [What a salvage selects](salvage.md) | A salvage waits for replicas that open slowly, and never repeats a snapshot that every shard has. |
+| [A host that is restored with its memory](restored-memory.md) | Which restores of a host with its memory leave evidence, and which cannot. |
+| [A node's memory and descriptors](memory-budget.md) | A volume may use as much memory as stays free, which bounds a node without fixed shares. |
+| [Failing a backlog within one timeout](backlog-timeouts.md) | A circuit breaker on each connection fails a backlog within one I/O timeout. |
+
+## The manager and operations
+
+| Entry | What it found |
+|---|---|
+| [One leading manager, fenced by one record](manager-leadership.md) | One leader record, which every transaction compares and replaces, fences a deposed leader on both metadata stores. |
+| [Placement and repair as one rule](placement-and-repair.md) | The manager derives each replica's directive and stores no plans, so overlapping moves need no special cases. |
+| [Capacity accounting](capacity.md) | A replica needs the least space that a member uses, and reservations are derived each second. |
+| [Disks as objects with a state](disk-states.md) | Five failed test writes in a row mark a disk as faulty. Only an operator declares it lost. |
+| [Maintenance periods](maintenance.md) | A maintenance period has an end time, so that a reboot starts no copies and a forgotten one does no harm. |
+| [Damage in the metadata](metadata-checksums.md) | Each record has a checksum, and each transaction is followed by an empty one, so damage cannot select an older commit. |
+| [Recovery mode](recovery-mode.md) | The manager, not the takeover, rebuilds old metadata from what the stores report. |
+| [Names in a metadata recovery](recovered-names.md) | After a recovery, the order of creation decides which volume keeps a reused name. |
+| [Exact evidence of old metadata](old-metadata.md) | **Superseded.** Replicas stored a counter of changes to the healthy set, as proof of old metadata. |
+| [Narrowing the documented limits of recovery](recovery-limits.md) | **Superseded.** Ten of eleven suspected gaps in recovery were real, and four gave a stale read. |
+| [Advice for an unavailable volume](safe-advice.md) | The controller reports the kind of outage and the manager chooses the advice, so a salvage is advised only where it loses least. |
+| [Identity, grants and TLS](security.md) | Certificates, grants, and a TLS record layer of our own that saves rustls's copies. |
+| [Monitoring, the package and the runbook](operations.md) | What a real Prometheus, the Debian package and drills of the runbook found. |
+| [A fleet of real processes on one machine](fleet.md) | Real daemons held at 400 servers on one machine, and failed at 1,000. |
+| [Command times at ten times the size](command-times.md) | Of 43 commands at ten times the usual size, only a drain grew faster than its input. |
+
+## Clients
+
+| Entry | What it found |
+|---|---|
+| [The vhost-user-blk frontend](vhost-user-blk.md) | Why the virtqueue is our own, and how a misbehaving client is kept from blocking other tenants. |
+| [Protocol conformance and fuzzing](conformance.md) | Where the frontends deviated from the NBD, vhost-user and virtio specifications, and what fuzzing found. |
+| [Tenant workloads](tenant-workloads.md) | How ext4, xfs and PostgreSQL run on a volume through faults, on a kernel without the NBD driver. |
+
+## Verification
+
+| Entry | What it found |
+|---|---|
+| [The deterministic simulator](simulator.md) | When the deterministic simulator allows a loss, and the bugs that its seeds found. |
+| [Failing seeds](failing-seeds.md) | Each long run of fresh seeds, and the cause of each violation. |
+| [Model check of the membership protocol](model-check.md) | An exhaustive check of the membership protocol, which reproduces each bug in its rules as a named weakness. |
+| [The history checker is online and compares pairs of versions](history-checker.md) | An online zone test checks linearizability exactly, in bounded memory. |
+| [An independent check of the guarantees](promise-check.md) | A checker that shares no code with pipevol, and the losses that each of its runs found. |
+| [Showing that the checkers can fail](deliberate-bugs.md) | Bugs that are inserted on purpose show that each checker can fail. |
+| [A test device below the file system](test-device.md) | A device below ext4 and xfs drops unsynced sectors, and loses no flushed write. |
+| [Power loss and separate kernels](separate-machines.md) | No flushed write was lost in power losses on four VMs. |
+| [The local cluster and the end-to-end tests](local-cluster.md) | How a local cluster tracks its processes and ports without a supervisor or root. |
+| [The first runs of the whole test suite](test-suite.md) | What the suite costs, and the bugs that its first runs found. |
+| [The faults of release 0.2.0, before and after](fault-rows.md) | The faults of release 0.2.0, each run before and after its fix. |
+| [Second reading of changed tests](test-replacements.md) | A second reading of changed tests, and the allowances that it tightened. |
+| [Second reading of the last test changes](late-test-changes.md) | The continuation of that reading. |
+| [Three rules without a test](missing-tests.md) | Three rules that had no test. None hid a bug. |
+| [A rebuild test timed out on an overloaded host](slow-rebuild-test.md) | A test that timed out on an overloaded host was slow, not stuck. |
+| [Untried leads](untried-leads.md) | Suspicions that nobody has confirmed. |
+
+## Measuring
+
+| Entry | What it found |
+|---|---|
+| [The load generator checks every read without regenerating data](load-generator.md) | The load generator checks every read at the cost of one comparison. |
+| [Benchmarking in the reference layout](reference-benchmark.md) | Why one replica has the real disk and two use tmpfs, and three regressions that this layout showed. |
+| [A control for the main job](benchmark-control.md) | **Superseded.** A model of the write path served as the control for noisy VMs. |
+| [The baseline for all later timings](baseline.md) | The figures of the first complete data path. |
+| [The published figures of earlier releases](earlier-figures.md) | The published figures of earlier releases, with the only measurements of a peer and of two cores. |
