@@ -23,15 +23,24 @@ impl TemporaryCluster {
         executable: impl AsRef<Path>,
         options: ClusterOptions,
     ) -> Result<Self> {
+        let temporary = Self::configure(parent_directory, executable, options)?;
+        temporary.cluster.start()?;
+        Ok(temporary)
+    }
+
+    /// As [`Self::start`], but starts no node.
+    pub fn configure(
+        parent_directory: impl AsRef<Path>,
+        executable: impl AsRef<Path>,
+        options: ClusterOptions,
+    ) -> Result<Self> {
         let directory = TempDir::with_prefix_in("pipevol-", parent_directory)
             .context("cannot create a directory for the temporary cluster")?;
         let mut cluster = LocalCluster::configure(&directory, executable, |_| options)?;
         cluster.is_temporary = true;
         let has_proxies = cluster.get_options().has_proxies;
         let network = has_proxies.then(|| Network::start(&cluster)).transpose()?;
-        let temporary = Self { cluster, network, _directory: directory };
-        temporary.cluster.start()?;
-        Ok(temporary)
+        Ok(Self { cluster, network, _directory: directory })
     }
 
     /// Panics unless [`ClusterOptions::has_proxies`] was set.

@@ -43,5 +43,6 @@ mod space;
 mod stage_latency;
 mod takeover;
 mod timeouts;
+mod upgrade;
 mod verification;
 mod vhost_user;

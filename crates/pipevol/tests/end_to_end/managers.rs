@@ -1,15 +1,12 @@
 //! Managers fail, and apply settings.
 
-use std::fs::File;
 use std::io::Write;
 use std::net::TcpStream;
 use std::ops::Range;
-use std::path::Path;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use pipevol::block_on;
-use pipevol::cluster::{PortReservation, reserve_ports};
+use pipevol::cluster::reserve_ports;
 use pipevol_api::{EventKind, EventQuery};
 use pipevol_bench::BlockClient;
 use rustix::io::Errno;
@@ -135,33 +132,6 @@ fn unknown_parameter_and_reused_idempotency_key_are_refused() {
     }
     let volumes = block_on(cluster.client.list_volumes()).unwrap();
     assert_eq!(Vec::from_iter(volumes.iter().map(|volume| &volume.name)), ["db"]);
-}
-
-fn format_url(port: &PortReservation) -> String {
-    format!("http://{}", port.address)
-}
-
-fn start_etcd_members(
-    directory: &Path,
-    client_ports: &[PortReservation],
-    peer_ports: &[PortReservation],
-) -> Vec<ChildProcess> {
-    let peers = peer_ports.iter().enumerate();
-    let peers: Vec<_> =
-        peers.map(|(index, port)| format!("etcd-{index}={}", format_url(port))).collect();
-    let start_member = |index: usize| {
-        let (client_url, peer_url) =
-            (format_url(&client_ports[index]), format_url(&peer_ports[index]));
-        let mut command = Command::new("etcd");
-        command.args(["--name", &format!("etcd-{index}"), "--initial-cluster", &peers.join(",")]);
-        command.args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url]);
-        command.args(["--listen-peer-urls", &peer_url, "--initial-advertise-peer-urls", &peer_url]);
-        let log = File::create(directory.join(format!("{index}.log"))).unwrap();
-        ChildProcess::spawn(
-            command.current_dir(directory).stdout(log.try_clone().unwrap()).stderr(log),
-        )
-    };
-    (0..peer_ports.len()).map(start_member).collect()
 }
 
 /// Starts two managers and their etcd, with proxies.

@@ -1,26 +1,10 @@
 //! Snapshots, clones and growth.
 
 use pipevol_bench::BlockClient;
-use pipevol_protocol::{SnapshotId, View, VolumeId};
+use pipevol_protocol::{SnapshotId, VolumeId};
 use rustix::io::Errno;
 
 use crate::harness::*;
-
-/// Creates `db@sNUMBER`, and records it in the volume's history.
-fn create_checked_snapshot(cluster: &TestCluster, volume: &TestVolume, number: u64) {
-    let recorder = &volume.recorder;
-    let creation = recorder.lock_checker().begin_snapshot(recorder.get_volume());
-    cluster.run_command(&format!("snapshot create db@s{number}"));
-    recorder.lock_checker().end_snapshot(recorder.get_volume(), creation, Some(SnapshotId(number)));
-}
-
-#[track_caller]
-fn assert_snapshot_content(cluster: &TestCluster, volume: &TestVolume, number: u64) {
-    let uri = cluster.run_command(&format!("snapshot attach db@s{number}"));
-    volume.recorder.check_content(&uri, View::Snapshot(SnapshotId(number)), LOAD_BYTES).unwrap();
-    cluster.run_command(&format!("snapshot detach db@s{number}"));
-    assert!(BlockClient::connect(&uri).is_err());
-}
 
 #[test]
 fn snapshots_taken_under_load_never_change() {
@@ -28,9 +12,9 @@ fn snapshots_taken_under_load_never_change() {
     let volume = cluster.create_volume();
     let load = volume.start_load();
     for number in 1..=5 {
-        create_checked_snapshot(&cluster, &volume, number);
+        volume.create_checked_snapshot(number);
         load.wait_for_progress();
-        assert_snapshot_content(&cluster, &volume, number);
+        volume.assert_snapshot_content(number);
     }
     for number in [3, 1, 5] {
         cluster.run_command(&format!("snapshot delete db@s{number} --yes"));
@@ -40,7 +24,7 @@ fn snapshots_taken_under_load_never_change() {
     cluster.start_stopped_nodes();
     load.stop_after_disconnects();
     for number in [2, 4] {
-        assert_snapshot_content(&cluster, &volume, number);
+        volume.assert_snapshot_content(number);
     }
     volume.assert_converged();
 }
@@ -113,8 +97,8 @@ fn clone_is_independent_of_its_source() {
     let source = cluster.create_volume();
     write_pattern(&source.uri, LOAD_BYTES..12 * MIB, Pattern(1));
     let source_load = source.start_load();
-    create_checked_snapshot(&cluster, &source, 1);
-    assert_snapshot_content(&cluster, &source, 1);
+    source.create_checked_snapshot(1);
+    source.assert_snapshot_content(1);
     cluster.run_command("volume clone db@s1 copy");
     let mut clone = cluster.attach_volume("copy");
     clone.recorder = source.recorder.select_volume(VolumeId(1));

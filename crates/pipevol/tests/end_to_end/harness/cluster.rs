@@ -35,7 +35,13 @@ impl TestCluster {
     }
 
     pub fn start_in_directory(parent_directory: &Path, options: &str) -> Self {
-        let mut options: ClusterOptions = toml::from_str(options).unwrap();
+        let cluster = Self::configure(parent_directory, toml::from_str(options).unwrap());
+        cluster.start_stopped_nodes();
+        cluster
+    }
+
+    /// Starts no node.
+    pub(super) fn configure(parent_directory: &Path, mut options: ClusterOptions) -> Self {
         options.has_fault_injection = true;
         let witness_directory = TempDir::with_prefix_in("pipevol-test-", "/dev/shm").unwrap();
         let witness_root = witness_directory.path().join("root").display().to_string();
@@ -51,7 +57,7 @@ impl TestCluster {
             let overrides = options.overrides.entry(role.into()).or_default();
             overrides.entry("event_loop_count").or_insert(2.into());
         }
-        let cluster = TemporaryCluster::start(parent_directory, EXECUTABLE, options).unwrap();
+        let cluster = TemporaryCluster::configure(parent_directory, EXECUTABLE, options).unwrap();
         Self { client: cluster.create_client().unwrap(), cluster, witness_directory }
     }
 

@@ -3,8 +3,10 @@
 mod cluster;
 mod command;
 mod data;
+mod etcd;
 mod export;
 mod guest;
+mod release;
 mod volume;
 
 use std::fmt::Debug;
@@ -13,8 +15,10 @@ use std::time::{Duration, Instant};
 pub use self::cluster::*;
 pub use self::command::*;
 pub use self::data::*;
+pub use self::etcd::*;
 pub use self::export::*;
 pub use self::guest::*;
+pub use self::release::*;
 pub use self::volume::*;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_pipevol");

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 
 use pipevol::block_on;
 use pipevol_api::VolumeInfo;
-use pipevol_bench::{ClientGroup, Recorder, WorkloadOptions};
+use pipevol_bench::{BlockClient, ClientGroup, Recorder, WorkloadOptions};
 use pipevol_protocol::{
-    ReplicaState, ReplicaStatistics, VerifyReport, View, VolumeId, VolumeState,
+    ReplicaState, ReplicaStatistics, SnapshotId, VerifyReport, View, VolumeId, VolumeState,
 };
 use rustix::io::Errno;
 
@@ -79,6 +79,23 @@ impl TestVolume<'_> {
     #[track_caller]
     pub fn assert_content(&self) {
         self.recorder.check_content(&self.uri, View::Head, LOAD_BYTES).unwrap();
+    }
+
+    /// Creates the snapshot `sNUMBER`, and records it in the volume's history.
+    #[track_caller]
+    pub fn create_checked_snapshot(&self, number: u64) {
+        let (recorder, snapshot) = (&self.recorder, SnapshotId(number));
+        let creation = recorder.lock_checker().begin_snapshot(recorder.get_volume());
+        self.cluster.run_command(&format!("snapshot create {}@s{number}", self.name));
+        recorder.lock_checker().end_snapshot(recorder.get_volume(), creation, Some(snapshot));
+    }
+
+    #[track_caller]
+    pub fn assert_snapshot_content(&self, number: u64) {
+        let uri = self.cluster.run_command(&format!("snapshot attach {}@s{number}", self.name));
+        self.recorder.check_content(&uri, View::Snapshot(SnapshotId(number)), LOAD_BYTES).unwrap();
+        self.cluster.run_command(&format!("snapshot detach {}@s{number}", self.name));
+        assert!(BlockClient::connect(&uri).is_err());
     }
 
     /// Waits until every replica is healthy, and checks that they are correct and identical.
