@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pipevol_api::{
     AcceptLossRequest, ApiError, AttachRequest, Attachment, CreateVolumeRequest, DiskInfo,
@@ -13,12 +13,11 @@ use pipevol_protocol::VolumeId;
 use serde::Serialize;
 use serde_json::Value;
 
-use super::Manager;
-use super::state::Volume;
-
-/// A request waits for an unavailable volume for its I/O timeout, within these bounds.
-const MIN_AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(30);
+use super::command_results;
+use super::manager::Manager;
+use super::nodes::{self};
+use super::recovery::{self};
+use super::volumes::{self};
 
 #[derive(Clone, Debug)]
 pub struct Command {
@@ -157,18 +156,20 @@ impl Manager {
     /// Accepts a command, or changes nothing. After [`ErrorCode::Pending`], try again later.
     pub fn handle_command(&mut self, now: Instant, command: &Command) -> Result<(), ApiError> {
         let message = command.operation.to_string();
-        match self.find_audit_event(command).map(|event| &event.message) {
+        match command_results::find_audit_event(&self.cluster.event_log, command)
+            .map(|event| &event.message)
+        {
             Some(executed) if *executed == message => return Ok(()),
             Some(executed) => {
                 return Err(ErrorCode::InvalidArgument.with_message(format!("the {REQUEST_ID_HEADER} was used for another request ({executed}); use a new one")));
             }
             None => {}
         }
-        self.require_warmed_up()?;
-        self.write_queue.start_group();
+        self.cluster.require_warmed_up()?;
+        self.cluster.write_queue.start_group();
         self.execute_operation(now, &command.operation).map_err(|error| match error.code {
             // The nodes of a new cluster may be about to register.
-            ErrorCode::PlacementRefused if !self.warm_up.has_timed_out() => {
+            ErrorCode::PlacementRefused if !self.cluster.warm_up.has_timed_out() => {
                 ErrorCode::Pending.with_message(error.message)
             }
             _ => error,
@@ -188,71 +189,73 @@ impl Manager {
             node,
             actor: Some(command.actor.clone()),
             request_id: command.request_id.clone(),
-            result_id: self.find_result_id(&command.operation),
-            ..self.build_event(now, EventKind::Audit, None, None, message)
+            result_id: command_results::find_result_id(
+                &self.cluster.volumes,
+                &self.cluster.recovery,
+                &command.operation,
+            ),
+            ..self.cluster.build_event(now, EventKind::Audit, None, None, message)
         };
-        self.event_log.append_event(event, &mut self.write_queue);
+        self.cluster.event_log.append_event(event, &mut self.cluster.write_queue);
         Ok(())
     }
 
     /// The result of an accepted operation, or [`ErrorCode::Pending`] until its effect is complete.
     pub fn get_outcome(&self, now: Instant, operation: &Operation) -> Result<Outcome, ApiError> {
-        self.require_warmed_up()?;
+        self.cluster.require_warmed_up()?;
         match operation {
             Operation::CreateVolume { request, .. } => {
-                self.get_creation_outcome(now, &request.name)
+                volumes::get_creation_outcome(&self.cluster, now, &request.name)
             }
-            Operation::Volume { volume, action } => self.get_volume_outcome(now, volume, action),
+            Operation::Volume { volume, action } => {
+                volumes::get_volume_outcome(&self.cluster, now, volume, action)
+            }
             Operation::Snapshot { volume, snapshot, action } => {
-                self.get_snapshot_outcome(now, volume, snapshot, action)
+                volumes::get_snapshot_outcome(&self.cluster, now, volume, snapshot, action)
             }
-            Operation::Node { node, action } => self.get_node_outcome(now, node, action),
-            Operation::Disk { node, path, action } => self.get_disk_outcome(node, path, *action),
+            Operation::Node { node, action } => {
+                nodes::get_node_outcome(&self.cluster, now, node, action)
+            }
+            Operation::Disk { node, path, action } => {
+                nodes::get_disk_outcome(&self.cluster, node, path, *action)
+            }
             Operation::RecoverMetadata(_) => {
-                self.get_recovery_plan(now, None).map(Outcome::Recovery)
+                recovery::get_recovery_plan(&self.cluster, now, None).map(Outcome::Recovery)
             }
         }
     }
 
     fn execute_operation(&mut self, now: Instant, operation: &Operation) -> Result<(), ApiError> {
         match operation {
-            Operation::CreateVolume { id, request } => self.create_volume(now, *id, request),
+            Operation::CreateVolume { id, request } => {
+                volumes::create_volume(&mut self.cluster, now, *id, request)
+            }
             Operation::Volume { volume, action } => {
-                let id = self.find_volume(volume)?.record.id;
-                self.require_recovered(now, id, matches!(action, VolumeAction::Delete))?;
-                self.execute_volume_action(now, id, action)
+                let id =
+                    self.cluster.volumes.find_volume(&self.cluster.recovery, volume)?.record.id;
+                recovery::require_recovered(
+                    &self.cluster,
+                    now,
+                    id,
+                    matches!(action, VolumeAction::Delete),
+                )?;
+                volumes::execute_volume_action(&mut self.cluster, now, id, action)
             }
             Operation::Snapshot { volume, snapshot, action } => {
-                let id = self.find_volume(volume)?.record.id;
-                self.require_recovered(now, id, false)?;
-                self.execute_snapshot_action(now, id, snapshot, action)
+                let id =
+                    self.cluster.volumes.find_volume(&self.cluster.recovery, volume)?.record.id;
+                recovery::require_recovered(&self.cluster, now, id, false)?;
+                volumes::execute_snapshot_action(&mut self.cluster, now, id, snapshot, action)
             }
-            Operation::Node { node, action } => self.execute_node_action(now, node, action),
+            Operation::Node { node, action } => {
+                nodes::execute_node_action(&mut self.cluster, now, node, action)
+            }
             Operation::Disk { node, path, action } => {
-                self.execute_disk_action(now, node, path, *action)
+                nodes::execute_disk_action(&mut self.cluster, now, node, path, *action)
             }
-            Operation::RecoverMetadata(request) => self.recover_metadata(now, request),
+            Operation::RecoverMetadata(request) => {
+                recovery::recover_metadata(&mut self.cluster, now, request)
+            }
         }
-    }
-
-    /// Gives [`ErrorCode::Pending`] while running nodes may appear to be down.
-    pub fn require_warmed_up(&self) -> Result<(), ApiError> {
-        match self.is_warming_up() {
-            true => Err(ErrorCode::Pending.with_message("the manager is waiting for nodes")),
-            false => Ok(()),
-        }
-    }
-
-    /// Gives [`ErrorCode::Pending`] while the volume may only be in a takeover.
-    pub(super) fn require_available(&self, now: Instant, volume: &Volume) -> Result<(), ApiError> {
-        if volume.is_available() {
-            return Ok(());
-        }
-        let timeout = Duration::from_millis(volume.record.io_timeout_ms)
-            .clamp(MIN_AVAILABILITY_TIMEOUT, MAX_AVAILABILITY_TIMEOUT);
-        let is_recent = now - volume.last_available_at < timeout;
-        let code = if is_recent { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
-        let reason = self.explain_volume_state(volume);
-        Err(code.with_message(format!("volume {} is unavailable: {reason}", volume.record.name)))
     }
 }

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
+use std::time::Instant;
 
 use pipevol_api::{Event, EventKind, EventQuery, MAX_PAGE_LENGTH, get_variant_name};
 
+use super::cluster::Cluster;
 use super::write_queue::WriteQueue;
 
 /// Audit events and other events are each kept up to this count, so that the events of a large
@@ -12,7 +14,7 @@ use super::write_queue::WriteQueue;
 const MAX_RETAINED_EVENTS: usize = 10_000;
 
 #[derive(Default)]
-pub(super) struct EventLog {
+pub struct EventLog {
     events: BTreeMap<u64, Event>,
     audit_ids: VecDeque<u64>,
     other_ids: VecDeque<u64>,
@@ -96,4 +98,10 @@ impl EventLog {
     fn get_ids_mut(&mut self, kind: EventKind) -> &mut VecDeque<u64> {
         if kind == EventKind::Audit { &mut self.audit_ids } else { &mut self.other_ids }
     }
+}
+
+pub fn record_audit_event(cluster: &mut Cluster, now: Instant, actor: String, message: String) {
+    cluster.write_queue.start_group();
+    let event = cluster.build_event(now, EventKind::Audit, None, None, message);
+    cluster.event_log.append_event(Event { actor: Some(actor), ..event }, &mut cluster.write_queue);
 }

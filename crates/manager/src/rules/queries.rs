@@ -1,13 +1,15 @@
 //! Requests that a volume's controller answers: verify and snapshot usage. They are not stored,
 //! and last only while a client polls them.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{ApiError, ErrorCode, Query, QueryKind, QueryResult, SnapshotInfo};
 use pipevol_protocol::{CatalogChange, IntentAction, IntentId, VerifyReport, VolumeId};
 
-use super::Manager;
-use super::state::Node;
+use super::cluster::Cluster;
+use super::{recovery, volumes};
 
 const MAX_QUERIES_PER_VOLUME: usize = 8;
 /// A query that no client has polled for this long is cancelled.
@@ -15,7 +17,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this long, snapshots are listed without their space, and without those that are being created.
 const USAGE_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub(super) struct ActiveQuery {
+struct ActiveQuery {
     kind: QueryKind,
     started_at: Instant,
     polled_at: Instant,
@@ -23,26 +25,36 @@ pub(super) struct ActiveQuery {
     awaited_intent: Option<IntentId>,
 }
 
-impl Node {
-    pub fn list_queries(&self, volume: VolumeId) -> Vec<Query> {
-        let queries = self.queries.range((volume, 0)..=(volume, u64::MAX));
-        queries.map(|((_, id), query)| Query { id: *id, kind: query.kind }).collect()
-    }
+#[derive(Default)]
+pub struct Queries {
+    /// By controller node, and then by volume and query id.
+    by_node: BTreeMap<String, BTreeMap<(VolumeId, u64), ActiveQuery>>,
 }
 
-impl Manager {
+impl Queries {
+    pub fn list_queries(&self, node: &str, volume: VolumeId) -> Vec<Query> {
+        let queries = self
+            .by_node
+            .get(node)
+            .into_iter()
+            .flat_map(|queries| queries.range(get_volume_range(volume)));
+        queries.map(|((_, id), query)| Query { id: *id, kind: query.kind }).collect()
+    }
+
     /// Starts a comparison of the replicas. Repeat the call with the same random `query_id` while
     /// it gives [`ErrorCode::Pending`].
     pub fn poll_verify(
         &mut self,
+        cluster: &mut Cluster,
         now: Instant,
         name: &str,
         query_id: u64,
     ) -> Result<VerifyReport, ApiError> {
-        let volume = self.find_volume(name)?;
-        self.require_recovered(now, volume.record.id, false)?;
-        self.require_available(now, volume)?;
+        let volume = cluster.volumes.find_volume(&cluster.recovery, name)?;
+        recovery::require_recovered(cluster, now, volume.record.id, false)?;
+        volumes::require_available(cluster, now, volume)?;
         let reason = match self.poll_query(
+            cluster,
             now,
             volume.record.id,
             Query { id: query_id, kind: QueryKind::Verify },
@@ -59,22 +71,23 @@ impl Manager {
     /// creations that were recorded earlier, so that the list settles an interrupted `snapshot create`.
     pub fn poll_snapshot_list(
         &mut self,
+        cluster: &mut Cluster,
         now: Instant,
         name: &str,
         query_id: u64,
     ) -> Result<Vec<SnapshotInfo>, ApiError> {
-        let volume = self.find_volume(name)?;
+        let volume = cluster.volumes.find_volume(&cluster.recovery, name)?;
         let id = volume.record.id;
         let mut usage = None;
         if volume.is_available()
-            && !self.recovery.is_recovering(id)
+            && !cluster.recovery.is_recovering(id)
             && !volume.record.snapshots.is_empty()
             && let QueryResult::Usage(entries) =
-                self.poll_query(now, id, Query { id: query_id, kind: QueryKind::Usage })?
+                self.poll_query(cluster, now, id, Query { id: query_id, kind: QueryKind::Usage })?
         {
             usage = Some(std::collections::BTreeMap::from_iter(entries));
         }
-        let record = &self.volumes[&id].record;
+        let record = &cluster.volumes[&id].record;
         let snapshots = record.iter_ready_snapshots().map(|snapshot| SnapshotInfo {
             used_bytes: usage.as_ref().and_then(|usage| usage.get(&snapshot.id).copied()),
             ..record.describe_snapshot(snapshot)
@@ -82,25 +95,25 @@ impl Manager {
         Ok(snapshots.collect())
     }
 
-    pub(super) fn expire_queries(&mut self, now: Instant) {
+    pub fn expire_queries(&mut self, cluster: &mut Cluster, now: Instant) {
         let mut changed_nodes = Vec::new();
-        for (name, node) in &mut self.nodes {
-            let expired =
-                node.queries.extract_if(.., |_, query| now - query.polled_at >= IDLE_TIMEOUT);
+        for (name, queries) in &mut self.by_node {
+            let expired = queries.extract_if(.., |_, query| now - query.polled_at >= IDLE_TIMEOUT);
             changed_nodes.extend((expired.count() > 0).then(|| name.clone()));
         }
         for name in changed_nodes {
-            self.notify_node(&name);
+            cluster.nodes.notify_node(&name);
         }
     }
 
     fn poll_query(
         &mut self,
+        cluster: &mut Cluster,
         now: Instant,
         id: VolumeId,
         query: Query,
     ) -> Result<QueryResult, ApiError> {
-        let volume = &self.volumes[&id];
+        let volume = &cluster.volumes[&id];
         let controller = volume.record.controller.clone();
         let mut results = volume.get_report().into_iter().flat_map(|report| &report.query_results);
         let mut result = results.find(|(id, _)| *id == query.id).map(|(_, result)| result.clone());
@@ -110,9 +123,9 @@ impl Manager {
         });
         let awaited_intent =
             last_creation.map(|intent| intent.id).filter(|_| query.kind == QueryKind::Usage);
-        let node = self.get_node_mut(&controller);
+        let queries = self.by_node.entry(controller.clone()).or_default();
         let key = (id, query.id);
-        if let Some(active) = node.queries.get_mut(&key) {
+        if let Some(active) = queries.get_mut(&key) {
             active.polled_at = now;
             if active.kind == QueryKind::Usage && now - active.started_at >= USAGE_TIMEOUT {
                 result.get_or_insert(QueryResult::Usage(Vec::new()));
@@ -120,18 +133,24 @@ impl Manager {
                 result = None;
             }
             if result.is_some() {
-                node.queries.remove(&key);
-                self.notify_node(&controller);
+                queries.remove(&key);
+                cluster.nodes.notify_node(&controller);
             }
-        } else if result.is_none() && node.list_queries(id).len() < MAX_QUERIES_PER_VOLUME {
-            node.queries.insert(
+        } else if result.is_none()
+            && queries.range(get_volume_range(id)).count() < MAX_QUERIES_PER_VOLUME
+        {
+            queries.insert(
                 key,
                 ActiveQuery { kind: query.kind, started_at: now, polled_at: now, awaited_intent },
             );
-            self.notify_node(&controller);
+            cluster.nodes.notify_node(&controller);
         }
         result.ok_or_else(|| {
             ErrorCode::Pending.with_message(format!("node {controller} has not answered yet"))
         })
     }
+}
+
+fn get_volume_range(volume: VolumeId) -> RangeInclusive<(VolumeId, u64)> {
+    (volume, 0)..=(volume, u64::MAX)
 }

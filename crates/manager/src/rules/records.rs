@@ -15,8 +15,8 @@ use pipevol_protocol::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::export_ports::ExportPortRecord;
 use super::migration::migrate_records;
+use super::volumes::ExportPortRecord;
 use super::write_queue::{WriteQueue, Writes};
 
 /// The keys and values of the metadata store.

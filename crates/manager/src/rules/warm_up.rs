@@ -1,19 +1,34 @@
 //! The start of a term, in which the records may be old and running nodes appear to be down.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use pipevol_api::NodeRole;
+
+use super::cluster::Cluster;
+use super::{recovery, repair, volumes};
 
 /// Covers a node's request to the previous leader that times out, its backoff and its registration.
 /// It counts sweeps, so that a pause of the manager does not use it up.
 const SWEEP_COUNT: u32 = 4;
 
 #[derive(Default)]
-pub(super) struct WarmUp {
+pub struct WarmUp {
     /// The stored controller and replica nodes that have sent no complete report in this term.
     unreported_nodes: BTreeMap<String, NodeRole>,
     sweep_count: u32,
     is_active: bool,
+}
+
+pub fn end_warm_up_if_due(cluster: &mut Cluster, now: Instant) {
+    if cluster.warm_up.poll_end() {
+        repair::update_reservations(cluster);
+        recovery::advance_recovery(cluster, now, true);
+        Vec::from_iter(cluster.volumes.keys().copied())
+            .into_iter()
+            .for_each(|id| volumes::notify_controller(cluster, id));
+        cluster.nodes.notify_all_nodes();
+    }
 }
 
 impl WarmUp {

@@ -92,7 +92,7 @@ fn removed_replica_that_a_salvage_may_have_selected_is_missing_until_it_is_delet
     }
 }
 
-/// See `journal/bug-recovery-misses-salvaged-replica.md`.
+/// See `journal/bugs/recovery-misses-salvaged-replica.md`.
 #[test]
 #[should_panic(expected = "the store of the removed node is no missing member")]
 fn removed_replica_on_a_lost_disk_is_missing() {
@@ -180,7 +180,7 @@ fn replica_without_a_store_is_missing_only_once_its_rebuild_was_admitted() {
     assert_eq!(losses, [("first", true), ("second", false)]);
 }
 
-/// See `journal/bug-queued-rebuild-counts-as-loss.md`.
+/// See `journal/bugs/queued-rebuild-counts-as-loss.md`.
 #[test]
 #[should_panic(expected = "the unopened target is a loss")]
 fn admitted_target_that_was_never_opened_is_no_loss() {
@@ -654,7 +654,7 @@ fn possible_old_copy_stays_a_loss_after_a_second_restore() {
     assert_loss_survives_second_restore(false);
 }
 
-/// See `journal/bug-second-restore-serves-old-copy.md`.
+/// See `journal/bugs/second-restore-serves-old-copy.md`.
 #[test]
 #[should_panic(expected = "the second restore lists no loss")]
 fn possible_old_copy_with_a_volume_in_service_stays_a_loss_after_a_second_restore() {
@@ -681,7 +681,7 @@ fn restore_first_release_backup_without_permission(fleet: &mut Fleet, later_volu
     fleet.run_seconds(5);
 }
 
-/// See `journal/bug-backup-keeps-unverified-stores.md`.
+/// See `journal/bugs/backup-keeps-unverified-stores.md`.
 #[test]
 #[should_panic(expected = "the immediate backup lists a loss")]
 fn backup_just_after_the_recovery_of_a_first_release_backup_lists_no_loss() {

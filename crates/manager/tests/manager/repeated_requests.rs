@@ -69,7 +69,7 @@ fn repeated_request_does_not_succeed_on_a_later_volume_of_that_name() {
     }
 }
 
-/// An open bug: journal/bug-applied-revert-reports-refusal.md.
+/// An open bug: journal/bugs/applied-revert-reports-refusal.md.
 #[test]
 #[should_panic(expected = "the applied revert reports a refusal")]
 fn applied_revert_keeps_its_result_after_a_later_revert_is_refused() {

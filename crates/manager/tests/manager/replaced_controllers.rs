@@ -175,7 +175,7 @@ fn replaced_host_that_a_takeover_has_fenced_blocks_no_recovery() {
     fleet.recover_metadata();
 }
 
-/// An open bug: journal/bug-copied-controller-host-still-serves.md.
+/// An open bug: journal/bugs/copied-controller-host-still-serves.md.
 #[test]
 #[should_panic(expected = "the salvage ignores the earlier host")]
 fn salvage_is_refused_while_a_copied_host_with_the_same_address_may_serve() {
@@ -186,7 +186,7 @@ fn salvage_is_refused_while_a_copied_host_with_the_same_address_may_serve() {
     assert!(submit_salvage(&mut fleet).is_err(), "the salvage ignores the earlier host");
 }
 
-/// An open bug: journal/bug-recovery-misses-replaced-controller-host.md.
+/// An open bug: journal/bugs/recovery-misses-replaced-controller-host.md.
 #[test]
 #[should_panic(expected = "the recovery ignores the earlier host")]
 fn recovery_is_refused_if_the_metadata_is_lost_after_a_replacement() {

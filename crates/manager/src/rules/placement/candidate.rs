@@ -3,7 +3,9 @@
 use pipevol_api::{StoreLimit, get_variant_name};
 use pipevol_protocol::{Checksum, DiskId, DomainHashes};
 
-use super::{ReplicaRequest, SpaceLimits, StoreUsage, Urgency, VolumeRecord};
+use super::space_limits::SpaceLimits;
+use super::{ReplicaRequest, StoreUsage, Urgency};
+use crate::rules::records::VolumeRecord;
 
 /// The load of a disk that is full, or fully provisioned, or holds `FULL_REPLICA_COUNT` replicas.
 /// A disk's load is the sum of these three parts.
@@ -20,7 +22,7 @@ pub struct DiskRank {
 
 /// Why a disk cannot take a replica.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::rules) enum Exclusion {
+pub enum Exclusion {
     SharedDomain,
     Down,
     Faulty,
@@ -67,7 +69,7 @@ impl Exclusion {
     }
 }
 
-pub(in crate::rules) struct Candidate {
+pub struct Candidate {
     pub domains: DomainHashes,
     pub is_lost: bool,
     /// Present if the disk takes no replica of any volume.

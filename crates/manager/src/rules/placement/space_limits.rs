@@ -9,7 +9,7 @@ const FULL_MARGIN_DIVISOR: u64 = 8;
 
 /// All but the last are amounts of free space.
 #[derive(Clone, Copy)]
-pub(in crate::rules) struct SpaceLimits {
+pub struct SpaceLimits {
     pub warning_bytes: u64,
     pub move_bytes: u64,
     min_free_bytes: u64,

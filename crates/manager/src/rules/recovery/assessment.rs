@@ -10,13 +10,13 @@ use std::collections::BTreeSet;
 use pipevol_api::{EvidenceKind, RecoveryAction};
 use pipevol_protocol::{DiskId, Epoch, Membership, RecordStamp, Revision, VolumeId};
 
-use super::ClusterView;
 use super::evidence::Claim;
 use super::trust::SortedClaims;
+use crate::rules::cluster::Cluster;
 use crate::rules::records::{RecoveryRecord, VolumeRecord};
 
 pub(super) struct Assessment<'a> {
-    pub view: ClusterView<'a>,
+    pub cluster: &'a Cluster,
     pub id: VolumeId,
     pub record: Option<&'a VolumeRecord>,
     stored: Option<&'a RecoveryRecord>,
@@ -39,20 +39,20 @@ fn covers_writes(membership: &Membership, other: &Membership) -> bool {
 }
 
 /// Whether release 0.1.0 was the last to serve under `membership`.
-pub(in crate::rules) fn is_from_first_release(membership: &Membership) -> bool {
+pub fn is_from_first_release(membership: &Membership) -> bool {
     (Epoch(1)..Epoch::new(1, 0)).contains(&membership.get_served_stamp().epoch)
 }
 
 impl<'a> Assessment<'a> {
     pub fn new(
-        view: ClusterView<'a>,
+        cluster: &'a Cluster,
         id: VolumeId,
         claims: Vec<&'a Claim>,
         stored: Option<&'a RecoveryRecord>,
         preferred_node: Option<&str>,
     ) -> Self {
-        let record = view.find_record(id);
-        let claims = SortedClaims::new(view, record, claims, preferred_node);
+        let record = cluster.volumes.find_record(id);
+        let claims = SortedClaims::new(cluster, record, claims, preferred_node);
         let recorded =
             record.filter(|record| record.clone_source.is_none()).map(|record| &record.membership);
         let adopted = stored.and_then(|stored| stored.adopted_membership.as_ref());
@@ -93,7 +93,7 @@ impl<'a> Assessment<'a> {
         let (membership, has_preferred_store) =
             (newest.cloned().unwrap_or_default(), preferred.is_some());
         let mut assessment = Self {
-            view,
+            cluster,
             id,
             record,
             stored,
@@ -217,7 +217,7 @@ impl<'a> Assessment<'a> {
         let is_unreported = |id: &DiskId| !self.is_inspected(id);
         let placed =
             self.record.filter(|_| self.lacks_record_copies()).into_iter().flat_map(|record| {
-                record.iter_disks().chain(self.view.disks.keys().copied().filter(is_unreported))
+                record.iter_disks().chain(self.cluster.disks.keys().copied().filter(is_unreported))
             });
         let members = branches.flat_map(|branch| branch.healthy_set.iter().copied()).chain(placed);
         // The member that a join and an eviction have replaced may know of neither. A disk without a
@@ -229,8 +229,8 @@ impl<'a> Assessment<'a> {
         };
         // A salvage fences no member, so only its own controller node would know of it.
         let excludes_salvage =
-            is_last_commit_known && self.view.warm_up.have_controllers_reported();
-        let is_lost = |id| self.view.disks.get(id).is_some_and(|disk| disk.record.is_lost);
+            is_last_commit_known && self.cluster.warm_up.have_controllers_reported();
+        let is_lost = |id| self.cluster.disks.get(id).is_some_and(|disk| disk.record.is_lost);
         let former_disks = (self.description.into_iter())
             .flat_map(|description| &description.former_disks)
             .filter(|disk| !excludes_salvage && !self.is_inspected(disk) && !is_lost(disk));
@@ -249,7 +249,7 @@ impl<'a> Assessment<'a> {
     /// the metadata is from release 0.1.0. Each may be the old copy of a disk that has moved.
     pub fn iter_unpermitted_stores(&self) -> impl Iterator<Item = &'a Claim> {
         self.iter_stores().filter(|claim| {
-            let disk = claim.get_store_disk().and_then(|disk| self.view.disks.get(&disk));
+            let disk = claim.get_store_disk().and_then(|disk| self.cluster.disks.get(&disk));
             claim.has_record_copy()
                 && !self.lacks_record_copies()
                 && disk.is_some_and(|disk| disk.record.unverified_stores.contains(&self.id))
@@ -297,7 +297,7 @@ impl<'a> Assessment<'a> {
                 && claim.evidence.version.stamp.epoch.random_id()
                     == self.membership.epoch.random_id()
                 && descriptions.clone().any(|description| description.controller == claim.node)
-                && self.view.nodes[&claim.node].is_up()
+                && self.cluster.nodes[&claim.node].is_up()
         });
         claim.filter(|_| !has_successor && !self.is_deleted()).map(|claim| claim.node.as_str())
     }
@@ -349,7 +349,7 @@ impl<'a> Assessment<'a> {
 
     /// Whether the record can be rewritten with proof that nothing is given up.
     pub fn is_conclusive(&self) -> bool {
-        if self.needs_operator() || self.view.warm_up.is_active() {
+        if self.needs_operator() || self.cluster.warm_up.is_active() {
             return false;
         }
         if self.is_deleted() {
@@ -372,8 +372,8 @@ impl<'a> Assessment<'a> {
     }
 
     fn is_inspected(&self, disk: &DiskId) -> bool {
-        let disk = self.view.disks.get(disk).filter(|disk| disk.is_reachable());
-        disk.is_some_and(|disk| self.view.nodes[&disk.record.node].has_inspected_stores())
+        let disk = self.cluster.disks.get(disk).filter(|disk| disk.is_reachable());
+        disk.is_some_and(|disk| self.cluster.nodes[&disk.record.node].has_inspected_stores())
     }
 
     fn iter_deletion_claims(&self) -> impl Iterator<Item = &'a Claim> {

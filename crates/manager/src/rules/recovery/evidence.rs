@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use pipevol_api::{Evidence, EvidenceKind, MAX_MARKER_COUNT, RecordKey};
 use pipevol_protocol::{DiskId, Membership, RecordStamp, RecordVersion, VolumeId};
 
-use super::ClusterView;
+use crate::rules::cluster::Cluster;
 use crate::rules::records::VolumeRecord;
-use crate::rules::state::Volume;
 use crate::rules::validation::{MAX_COUNTER, is_plausible_stamp};
+use crate::rules::volumes::Volumes;
 
 /// Bounds the memory that one node's report can take.
 const MAX_DESCRIPTION_BYTES_PER_NODE: usize = 64 << 20;
@@ -76,9 +76,10 @@ impl Claim {
         self.get_store_disk() == Some(disk) && self.has_record_copy()
     }
 
-    fn is_from_duplicate(&self, view: ClusterView) -> bool {
-        let is_foreign = |id| view.disks.get(&id).is_none_or(|disk| disk.record.node != self.node);
-        let unused_disks = &view.nodes[&self.node].unused_disks;
+    fn is_from_duplicate(&self, cluster: &Cluster) -> bool {
+        let is_foreign =
+            |id| cluster.disks.get(&id).is_none_or(|disk| disk.record.node != self.node);
+        let unused_disks = &cluster.nodes[&self.node].unused_disks;
         self.evidence.disk.is_some_and(|id| is_foreign(id) || unused_disks.contains(&id))
     }
 
@@ -127,7 +128,6 @@ impl Claim {
     }
 }
 
-type Volumes = BTreeMap<VolumeId, Box<Volume>>;
 type Claims = BTreeMap<(VolumeId, Option<DiskId>), Claim>;
 
 #[derive(Default)]
@@ -189,20 +189,20 @@ impl EvidenceTable {
     /// Omits the claims from a copy of another node's disk.
     pub fn iter_claims<'a>(
         &'a self,
-        view: ClusterView<'a>,
+        cluster: &'a Cluster,
         id: VolumeId,
     ) -> impl Iterator<Item = &'a Claim> {
-        self.iter_all_claims(id).filter(move |claim| !claim.is_from_duplicate(view))
+        self.iter_all_claims(id).filter(move |claim| !claim.is_from_duplicate(cluster))
     }
 
     /// The claims of stores that [`Self::iter_claims`] omits.
     pub fn iter_duplicate_claims<'a>(
         &'a self,
-        view: ClusterView<'a>,
+        cluster: &'a Cluster,
         id: VolumeId,
     ) -> impl Iterator<Item = &'a Claim> {
         let stores = self.iter_all_claims(id).filter(|claim| claim.get_store_disk().is_some());
-        stores.filter(move |claim| claim.is_from_duplicate(view))
+        stores.filter(move |claim| claim.is_from_duplicate(cluster))
     }
 
     fn iter_all_claims(&self, id: VolumeId) -> impl Iterator<Item = &Claim> {

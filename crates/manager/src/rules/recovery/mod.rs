@@ -19,55 +19,31 @@ mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pipevol_api::{DuplicateDisk, EvidenceKind};
+use pipevol_api::EvidenceKind;
 use pipevol_protocol::{CommitOutcome, CommitRequest, DiskId, Membership, RecordStamp, VolumeId};
 
 use self::assessment::Assessment;
 pub(super) use self::assessment::is_from_first_release;
+pub use self::controllers::is_unlisted_controller;
+pub use self::driver::{
+    advance_recovery, apply_evidence, cancel_recovery, commit_during_recovery, get_recovery_plan,
+    recover_metadata,
+};
 use self::evidence::{Claim, EvidenceTable};
-use super::records::{RecoveryRecord, VolumeRecord};
-use super::state::{Disk, Node, Volume};
+pub use self::guards::{require_known_names, require_recovered, validate_backup};
+pub use self::names::Renaming;
+pub use self::usage::{
+    explain_recovery_obstacle, find_recovering_export, find_recovering_replica,
+    list_recovering_volumes,
+};
+use super::cluster::Cluster;
+use super::records::RecoveryRecord;
 use super::tombstones::Tombstone;
 use super::validation::validate_proposal;
-use super::warm_up::WarmUp;
 use super::write_queue::WriteQueue;
 
-/// The part of the manager's state that recovery reads.
-#[derive(Clone, Copy)]
-pub(super) struct ClusterView<'a> {
-    nodes: &'a BTreeMap<String, Node>,
-    disks: &'a BTreeMap<DiskId, Disk>,
-    volumes: &'a BTreeMap<VolumeId, Box<Volume>>,
-    tombstones: &'a BTreeMap<(DiskId, VolumeId), Tombstone>,
-    warm_up: &'a WarmUp,
-}
-
-impl<'a> ClusterView<'a> {
-    fn find_record(self, id: VolumeId) -> Option<&'a VolumeRecord> {
-        Some(&self.volumes.get(&id)?.record)
-    }
-
-    pub fn lacks_original(self, duplicate: &DuplicateDisk) -> bool {
-        duplicate.owner.is_none() || !self.disks.contains_key(&duplicate.id)
-    }
-
-    /// Describes each unused disk of which the metadata lists no original.
-    fn describe_unused_disks(self) -> impl Iterator<Item = String> {
-        self.nodes.iter().flat_map(move |(name, node)| {
-            let duplicates = node.list_duplicate_disks().iter();
-            duplicates
-                .filter(move |duplicate| self.lacks_original(duplicate))
-                .map(move |duplicate| format!("node {name}: {duplicate}"))
-        })
-    }
-
-    fn iter_unrecorded_nodes(self) -> impl Iterator<Item = &'a String> {
-        self.nodes.iter().filter(|(_, node)| node.record.proves_metadata_loss).map(|(name, _)| name)
-    }
-}
-
 #[derive(Default)]
-pub(super) struct Recovery {
+pub struct Recovery {
     evidence: EvidenceTable,
     /// The volumes in recovery mode. That of a volume without a record is stored only once it has a commit.
     records: BTreeMap<VolumeId, RecoveryRecord>,
@@ -98,27 +74,27 @@ impl Recovery {
     }
 
     /// Whether the store may hold writes that the record lacks, so that nothing may replace it.
-    pub fn keeps_store(&self, view: ClusterView, disk: DiskId, id: VolumeId) -> bool {
+    pub fn keeps_store(&self, cluster: &Cluster, disk: DiskId, id: VolumeId) -> bool {
         let is_disputing = |claim: &Claim| {
-            claim.evidence.disk == Some(disk) && claim.contradicts(view.find_record(id))
+            claim.evidence.disk == Some(disk) && claim.contradicts(cluster.volumes.find_record(id))
         };
         self.is_recovering(id)
             || (self.disputed_volumes.contains(&id)
-                && self.evidence.iter_claims(view, id).any(is_disputing))
+                && self.evidence.iter_claims(cluster, id).any(is_disputing))
     }
 
     /// Whether controller node `name` keeps the volume as it has it.
-    pub fn is_frozen(&self, view: ClusterView, name: &str, id: VolumeId) -> bool {
+    pub fn is_frozen(&self, cluster: &Cluster, name: &str, id: VolumeId) -> bool {
         self.is_recovering(id)
-            || (self.disputed_volumes.contains(&id) && !view.nodes[name].volumes.contains(&id))
+            || (self.disputed_volumes.contains(&id) && !cluster.nodes[name].volumes.contains(&id))
     }
 
-    pub fn list_frozen_volumes(&self, view: ClusterView, name: &str) -> BTreeSet<VolumeId> {
+    pub fn list_frozen_volumes(&self, cluster: &Cluster, name: &str) -> BTreeSet<VolumeId> {
         let volumes = self
             .evidence
             .iter_controlled_volumes(name)
-            .chain(view.nodes[name].volumes.iter().copied());
-        volumes.filter(|id| self.is_frozen(view, name, *id)).collect()
+            .chain(cluster.nodes[name].volumes.iter().copied());
+        volumes.filter(|id| self.is_frozen(cluster, name, *id)).collect()
     }
 
     pub fn list_requested_copies(&self, name: &str) -> BTreeSet<VolumeId> {
@@ -136,11 +112,12 @@ impl Recovery {
 
     /// Whether the volume's controller node and the store of each of its replicas have reported. One
     /// of them would know of a later history.
-    pub fn is_confirmed(&self, view: ClusterView, id: VolumeId) -> bool {
-        let has_reported_store =
-            |disk| self.evidence.iter_claims(view, id).any(|claim| claim.is_readable_store(disk));
-        view.find_record(id).is_some_and(|record| {
-            view.warm_up.has_reported(&record.controller)
+    pub fn is_confirmed(&self, cluster: &Cluster, id: VolumeId) -> bool {
+        let has_reported_store = |disk| {
+            self.evidence.iter_claims(cluster, id).any(|claim| claim.is_readable_store(disk))
+        };
+        cluster.volumes.find_record(id).is_some_and(|record| {
+            cluster.warm_up.has_reported(&record.controller)
                 && record.iter_disks().all(has_reported_store)
         })
     }
@@ -150,7 +127,7 @@ impl Recovery {
     /// recovery mode that node may have no record, so only an evicted member's own report counts.
     pub fn excludes_successor(
         &self,
-        view: ClusterView,
+        cluster: &Cluster,
         id: VolumeId,
         current: &Membership,
         proposal: &Membership,
@@ -161,23 +138,26 @@ impl Recovery {
         let mut members =
             current.healthy_set.iter().filter(|disk| !is_eviction || is_removed(disk));
         let are_controllers_known = !(is_eviction && self.is_recovering(id))
-            && (view.find_record(id).is_some() || view.warm_up.has_timed_out());
+            && (cluster.volumes.find_record(id).is_some() || cluster.warm_up.has_timed_out());
         members.all(|disk| {
             let stamps = self.store_stamps.get(&id).and_then(|stores| stores.get(disk));
             stamps.is_some_and(|stamps| stamps.iter().all(|stamp| current.supersedes(*stamp)))
-                || self.evidence.iter_claims(view, id).any(|claim| claim.is_readable_store(*disk))
-        }) || (are_controllers_known && view.warm_up.have_controllers_reported())
+                || self
+                    .evidence
+                    .iter_claims(cluster, id)
+                    .any(|claim| claim.is_readable_store(*disk))
+        }) || (are_controllers_known && cluster.warm_up.have_controllers_reported())
     }
 
     /// A serving controller's membership is adopted, and it commits to that until the record is rewritten.
-    fn plan_commit(&self, view: ClusterView, name: &str, request: &CommitRequest) -> CommitOutcome {
+    fn plan_commit(&self, cluster: &Cluster, name: &str, request: &CommitRequest) -> CommitOutcome {
         let CommitRequest { volume: id, expected, membership: proposal, .. } = request;
-        let assessment = self.assess_volume(view, *id, None);
+        let assessment = self.assess_volume(cluster, *id, None);
         let current = &assessment.membership;
         let Some(description) = assessment.description.filter(|_| {
             assessment.is_serving_owner(name)
                 && current.supersedes(*expected)
-                && self.excludes_successor(view, *id, current, proposal)
+                && self.excludes_successor(cluster, *id, current, proposal)
         }) else {
             return CommitOutcome::Recovering;
         };
@@ -186,7 +166,7 @@ impl Recovery {
         let is_swapped = current.get_stamp() == *expected
             && validate_proposal(current, proposal, description.shard_count).is_ok()
             && proposal.healthy_set.iter().all(is_placed);
-        let is_lost = |disk| view.disks.get(disk).is_some_and(|disk| disk.record.is_lost);
+        let is_lost = |disk| cluster.disks.get(disk).is_some_and(|disk| disk.record.is_lost);
         let leaves_only_lost_members =
             proposal.healthy_set != current.healthy_set && proposal.healthy_set.iter().all(is_lost);
         match is_swapped {
@@ -212,10 +192,10 @@ impl Recovery {
 
     fn list_store_stamps(
         &self,
-        view: ClusterView,
+        cluster: &Cluster,
         id: VolumeId,
     ) -> Vec<(DiskId, Vec<RecordStamp>)> {
-        let claims = self.evidence.iter_claims(view, id).filter(|claim| claim.has_record_copy());
+        let claims = self.evidence.iter_claims(cluster, id).filter(|claim| claim.has_record_copy());
         claims
             .filter_map(|claim| Some((claim.get_store_disk()?, claim.iter_stamps().collect())))
             .collect()
@@ -227,38 +207,39 @@ impl Recovery {
 
     fn assess_volume<'a>(
         &'a self,
-        view: ClusterView<'a>,
+        cluster: &'a Cluster,
         id: VolumeId,
         preferred_node: Option<&str>,
     ) -> Assessment<'a> {
-        let claims = self.evidence.iter_claims(view, id).collect();
+        let claims = self.evidence.iter_claims(cluster, id).collect();
         let mut assessment =
-            Assessment::new(view, id, claims, self.records.get(&id), preferred_node);
-        assessment.duplicate_claims = self.evidence.iter_duplicate_claims(view, id).collect();
+            Assessment::new(cluster, id, claims, self.records.get(&id), preferred_node);
+        assessment.duplicate_claims = self.evidence.iter_duplicate_claims(cluster, id).collect();
         assessment
     }
 
     /// The claims of unused disks that are newer than the volume's record. The disk in use may be their old copy.
     fn iter_newer_duplicates<'a>(
         &'a self,
-        view: ClusterView<'a>,
+        cluster: &'a Cluster,
         id: VolumeId,
     ) -> impl Iterator<Item = &'a Claim> {
-        let claims = self.evidence.iter_duplicate_claims(view, id);
-        claims
-            .filter(move |claim| view.find_record(id).is_some_and(|record| claim.is_newer(record)))
+        let claims = self.evidence.iter_duplicate_claims(cluster, id);
+        claims.filter(move |claim| {
+            cluster.volumes.find_record(id).is_some_and(|record| claim.is_newer(record))
+        })
     }
 
-    fn diagnose_volume(&self, view: ClusterView, id: VolumeId) -> Diagnosis {
-        let record = view.find_record(id);
-        let is_contradicted = self.evidence.iter_claims(view, id).any(|claim| {
+    fn diagnose_volume(&self, cluster: &Cluster, id: VolumeId) -> Diagnosis {
+        let record = cluster.volumes.find_record(id);
+        let is_contradicted = self.evidence.iter_claims(cluster, id).any(|claim| {
             claim.contradicts(record)
                 && (record.is_some()
-                    || !view.nodes[&claim.node].record.former_volumes.contains(&id))
+                    || !cluster.nodes[&claim.node].record.former_volumes.contains(&id))
                 && (claim.evidence.kind == EvidenceKind::Store
                     || !self.abandoned_volumes.contains(&id))
         });
-        let has_newer_duplicate = self.iter_newer_duplicates(view, id).next().is_some();
+        let has_newer_duplicate = self.iter_newer_duplicates(cluster, id).next().is_some();
         let is_stored = self
             .records
             .get(&id)
@@ -266,11 +247,11 @@ impl Recovery {
         if !is_contradicted && !has_newer_duplicate && !is_stored {
             return Diagnosis::Current;
         }
-        let assessment = self.assess_volume(view, id, None);
+        let assessment = self.assess_volume(cluster, id, None);
         let proves_deletion =
             |(key, tombstone): (&(_, _), &Tombstone)| key.1 == id && tombstone.had_record();
         match record {
-            None if assessment.is_deleted() || view.tombstones.iter().any(proves_deletion) => {
+            None if assessment.is_deleted() || cluster.tombstones.iter().any(proves_deletion) => {
                 Diagnosis::Current
             }
             Some(_) if !is_stored && !assessment.is_record_old() => Diagnosis::Disputed,
@@ -318,4 +299,14 @@ enum Diagnosis {
     Old {
         newest_stamp: RecordStamp,
     },
+}
+
+/// Describes each unused disk of which the metadata lists no original.
+fn describe_unused_disks(cluster: &Cluster) -> impl Iterator<Item = String> {
+    cluster.nodes.iter().flat_map(move |(name, node)| {
+        let duplicates = node.list_duplicate_disks().iter();
+        duplicates
+            .filter(move |duplicate| cluster.disks.lacks_original(duplicate))
+            .map(move |duplicate| format!("node {name}: {duplicate}"))
+    })
 }

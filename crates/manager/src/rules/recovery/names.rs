@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use pipevol_api::MAX_NAME_LENGTH;
 use pipevol_protocol::VolumeId;
 
-use super::{ClusterView, Recovery};
+use super::Recovery;
+use crate::rules::cluster::Cluster;
 use crate::rules::records::{CreationOrder, VolumeRecord};
 
 /// The fields after the first decide between volumes that have no creation order.
@@ -20,7 +21,7 @@ struct NameRank {
 }
 
 /// The loss of its name by one volume.
-pub(super) struct Renaming {
+pub struct Renaming {
     pub new_name: String,
     /// The volume is not in recovery mode.
     pub is_in_service: bool,
@@ -43,12 +44,12 @@ impl Recovery {
     /// Has an entry for the name of each volume in the plan.
     pub(super) fn resolve_names(
         &self,
-        view: ClusterView,
+        cluster: &Cluster,
         preferred_node: Option<&str>,
     ) -> BTreeMap<String, Renamings> {
         let mut ranks: BTreeMap<String, BTreeMap<VolumeId, NameRank>> = BTreeMap::new();
         for id in self.iter_volumes() {
-            let assessment = self.assess_volume(view, id, preferred_node);
+            let assessment = self.assess_volume(cluster, id, preferred_node);
             let rank = NameRank {
                 creation_order: assessment
                     .description
@@ -59,7 +60,7 @@ impl Recovery {
             };
             ranks.entry(assessment.get_name()).or_default().insert(id, rank);
         }
-        for record in view.volumes.values().map(|volume| &volume.record) {
+        for record in cluster.volumes.values().map(|volume| &volume.record) {
             for name in record.ambiguous_name.iter().chain([&record.name]) {
                 let Some(ranks) = ranks.get_mut(name) else { continue };
                 let creation_order = record.creation_order;
@@ -72,13 +73,13 @@ impl Recovery {
         }
         ranks
             .iter()
-            .map(|(name, ranks)| (name.clone(), self.list_renamings(view, name, ranks)))
+            .map(|(name, ranks)| (name.clone(), self.list_renamings(cluster, name, ranks)))
             .collect()
     }
 
     fn list_renamings(
         &self,
-        view: ClusterView,
+        cluster: &Cluster,
         name: &str,
         ranks: &BTreeMap<VolumeId, NameRank>,
     ) -> Renamings {
@@ -86,7 +87,7 @@ impl Recovery {
         let is_ambiguous = ranks.values().filter(|rank| Some(*rank) == highest).count() > 1;
         let loses_name = |(id, rank): &(&VolumeId, &NameRank)| {
             (is_ambiguous || Some(*rank) != highest)
-                && view.find_record(**id).is_none_or(|record| record.name == name)
+                && cluster.volumes.find_record(**id).is_none_or(|record| record.name == name)
         };
         let build_renaming = |(id, _): (&VolumeId, &NameRank)| {
             let suffix = format!("-{id}");

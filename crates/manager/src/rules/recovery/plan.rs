@@ -5,19 +5,20 @@ use pipevol_protocol::{Checksum, DiskId, VolumeId};
 
 use super::assessment::Assessment;
 use super::names::{Renaming, Renamings};
-use super::{ClusterView, Recovery};
+use super::{Recovery, describe_unused_disks};
+use crate::rules::cluster::Cluster;
 use crate::rules::records::VolumeRecord;
 
 impl Recovery {
     /// Lists the volumes in the order of their recovery, in which a removal frees its name first.
     pub(super) fn build_plan(
         &self,
-        view: ClusterView,
+        cluster: &Cluster,
         preferred_node: Option<&str>,
     ) -> RecoveryPlan {
-        let names = self.resolve_names(view, preferred_node);
+        let names = self.resolve_names(cluster, preferred_node);
         let describe = |id| {
-            let assessment = self.assess_volume(view, id, preferred_node);
+            let assessment = self.assess_volume(cluster, id, preferred_node);
             assessment.describe_recovery(&names[&assessment.get_name()])
         };
         let mut volumes = Vec::from_iter(self.iter_volumes().map(describe));
@@ -28,20 +29,21 @@ impl Recovery {
             .iter()
             .filter_map(|volume| Some(format!("{} {}\n", volume.id, volume.loss.as_ref()?)));
 
-        let records = view.nodes.values().map(|node| &node.record);
+        let records = cluster.nodes.values().map(|node| &node.record);
         let records = records
             .filter(|node| node.role != pipevol_api::NodeRole::Manager && !node.is_removed());
-        let (reported_nodes, unreported_nodes): (_, Vec<_>) =
-            records.map(|node| node.name.clone()).partition(|name| view.warm_up.has_reported(name));
+        let (reported_nodes, unreported_nodes): (_, Vec<_>) = records
+            .map(|node| node.name.clone())
+            .partition(|name| cluster.warm_up.has_reported(name));
         // After a salvage, even a node outside the newest known healthy set can have later writes.
         let losses = String::from_iter(
             losses.chain(unreported_nodes.iter().map(|name| format!("{name}\n"))),
         );
         let loss_digest = (!losses.is_empty())
             .then(|| format!("{:016x}", Checksum::compute(losses.as_bytes()).0));
-        let unrecorded_nodes = view.iter_unrecorded_nodes().cloned().collect();
+        let unrecorded_nodes = cluster.nodes.iter_unrecorded_nodes().cloned().collect();
         let unused_disks =
-            view.describe_unused_disks().chain(self.describe_unused_originals(view)).collect();
+            describe_unused_disks(cluster).chain(self.describe_unused_originals(cluster)).collect();
         RecoveryPlan {
             reported_nodes,
             unreported_nodes,
@@ -52,19 +54,19 @@ impl Recovery {
         }
     }
 
-    pub fn is_serving(&self, view: ClusterView, id: VolumeId) -> bool {
-        let node = self.assess_volume(view, id, None).find_serving_node();
-        let volume = &view.volumes[&id];
+    pub fn is_serving(&self, cluster: &Cluster, id: VolumeId) -> bool {
+        let node = self.assess_volume(cluster, id, None).find_serving_node();
+        let volume = &cluster.volumes[&id];
         // The manager has a status only from the node in the record.
         node.is_some_and(|node| node != volume.record.controller || volume.is_available())
     }
 
     /// Why the volume waits for a recovery, and what to do.
-    pub fn explain_state(&self, view: ClusterView, id: VolumeId) -> Option<String> {
+    pub fn explain_state(&self, cluster: &Cluster, id: VolumeId) -> Option<String> {
         if !self.is_recovering(id) && !self.disputed_volumes.contains(&id) {
             return None;
         }
-        let assessment = self.assess_volume(view, id, None);
+        let assessment = self.assess_volume(cluster, id, None);
         let mut reasons = vec![String::from(match assessment.record {
             None => "it has no record in the metadata, so it is in recovery mode",
             _ if assessment.is_restored() => "it is in recovery mode after a metadata restore",
@@ -191,7 +193,7 @@ impl Assessment<'_> {
 
     fn list_node_names(&self, disks: impl IntoIterator<Item = DiskId>) -> Vec<String> {
         let get_name = |id| {
-            self.view
+            self.cluster
                 .disks
                 .get(&id)
                 .map_or_else(|| format!("unknown disk {id}"), |disk| disk.record.node.clone())

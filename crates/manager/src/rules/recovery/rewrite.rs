@@ -30,15 +30,15 @@ impl Assessment<'_> {
     /// Whether the serving controller is known to be current, so that its epoch continues.
     pub fn keeps_controller(&self) -> bool {
         let has_disk_records =
-            self.membership.healthy_set.iter().all(|disk| self.view.disks.contains_key(disk));
+            self.membership.healthy_set.iter().all(|disk| self.cluster.disks.contains_key(disk));
         self.find_serving_node().is_some()
             && self.iter_other_stamps().next().is_none()
             && (self.list_missing_members().is_empty()
-                || (has_disk_records && self.view.warm_up.have_controllers_reported()))
+                || (has_disk_records && self.cluster.warm_up.have_controllers_reported()))
     }
 
     pub fn is_controller_node(&self, name: &str) -> bool {
-        let node = self.view.nodes.get(name).map(|node| &node.record);
+        let node = self.cluster.nodes.get(name).map(|node| &node.record);
         node.is_some_and(|node| node.role == NodeRole::Controller && !node.is_removed())
     }
 
@@ -91,16 +91,16 @@ impl Assessment<'_> {
         if needs_salvage || (is_new_epoch && options.accepts_losses && self.may_give_up_writes()) {
             self.fail_exports(&mut record);
         }
-        record.replicas.retain(|replica| self.view.disks.contains_key(&replica.disk));
+        record.replicas.retain(|replica| self.cluster.disks.contains_key(&replica.disk));
         // A store without a tombstone is an orphan, and no deletion would end its entry.
-        record.former_disks.retain(|disk| self.view.tombstones.contains_key(&(*disk, self.id)));
+        record.former_disks.retain(|disk| self.cluster.tombstones.contains_key(&(*disk, self.id)));
         for disk in record.membership.healthy_set.clone() {
             record.replicas.extend((!record.is_placed(disk)).then(|| ReplicaRecord::new(disk)));
         }
         // A clone that is complete or unknown is recovered from its own stores.
         record.intents.retain(|intent| match intent.action {
             IntentAction::Clone { volume, .. } => {
-                let clone = self.view.find_record(volume);
+                let clone = self.cluster.volumes.find_record(volume);
                 intent.id > record.membership.completed_intent
                     && clone.is_some_and(|clone| clone.clone_source == Some(self.id))
             }
@@ -171,7 +171,7 @@ impl Assessment<'_> {
         membership.awaited_replicas = holders.filter(may_be_member).collect();
 
         let has_unreported_node =
-            self.view.nodes.keys().any(|name| !self.view.warm_up.has_reported(name));
+            self.cluster.nodes.keys().any(|name| !self.cluster.warm_up.has_reported(name));
         let abandons_others = options.accepts_losses
             && (has_conflict || has_unreported_node || !missing_members.is_empty());
         membership.may_lack_writes |= self.has_possible_loss();

@@ -3,8 +3,8 @@
 
 use pipevol_protocol::Membership;
 
-use super::ClusterView;
 use super::evidence::Claim;
+use crate::rules::cluster::Cluster;
 use crate::rules::records::VolumeRecord;
 
 pub(super) struct SortedClaims<'a> {
@@ -15,7 +15,7 @@ pub(super) struct SortedClaims<'a> {
 impl<'a> SortedClaims<'a> {
     /// Without a record, every claim is trusted.
     pub fn new(
-        view: ClusterView,
+        cluster: &Cluster,
         record: Option<&VolumeRecord>,
         mut untrusted: Vec<&'a Claim>,
         preferred_node: Option<&str>,
@@ -23,7 +23,7 @@ impl<'a> SortedClaims<'a> {
         let Some(record) = record else {
             return Self { trusted: untrusted, untrusted: Vec::new() };
         };
-        let source = record.clone_source.and_then(|id| view.find_record(id));
+        let source = record.clone_source.and_then(|id| cluster.volumes.find_record(id));
         let proofs = Vec::from_iter(
             untrusted.iter().copied().filter(|claim| claim.proves_newer_record(record)),
         );

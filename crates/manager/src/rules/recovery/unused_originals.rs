@@ -5,20 +5,22 @@
 
 use pipevol_protocol::{DiskId, VolumeId};
 
-use super::{ClusterView, Recovery};
+use super::Recovery;
+use crate::rules::cluster::Cluster;
 
 impl Recovery {
     /// Describes each such disk, and how to put it into service.
-    pub(super) fn describe_unused_originals(&self, view: ClusterView) -> Vec<String> {
+    pub(super) fn describe_unused_originals(&self, cluster: &Cluster) -> Vec<String> {
         let mut descriptions = Vec::new();
-        for (name, node) in view.nodes {
+        for (name, node) in cluster.nodes.iter() {
             let duplicates = node.list_duplicate_disks().iter();
-            for duplicate in duplicates.filter(|duplicate| !view.lacks_original(duplicate)) {
-                let owner = &view.disks[&duplicate.id].record.node;
-                if view.warm_up.has_reported(owner)
+            for duplicate in duplicates.filter(|duplicate| !cluster.disks.lacks_original(duplicate))
+            {
+                let owner = &cluster.disks[&duplicate.id].record.node;
+                if cluster.warm_up.has_reported(owner)
                     && !self.evidence.may_have_dropped_markers(owner, duplicate.id)
                     && let Some(id) = (self.evidence.iter_volumes(name))
-                        .find(|id| self.is_only_on_duplicate(view, name, duplicate.id, *id))
+                        .find(|id| self.is_only_on_duplicate(cluster, name, duplicate.id, *id))
                 {
                     descriptions.push(format!(
                         "node {name}: {:?} is not used, and has volume {id}, of which neither the metadata \
@@ -36,19 +38,22 @@ impl Recovery {
     /// Whether the unused `disk` of node `name` has the volume `id`, and nothing shows that the volume has left it.
     fn is_only_on_duplicate(
         &self,
-        view: ClusterView,
+        cluster: &Cluster,
         name: &str,
         disk: DiskId,
         id: VolumeId,
     ) -> bool {
         let has_store = || {
-            (self.evidence.iter_duplicate_claims(view, id))
+            (self.evidence.iter_duplicate_claims(cluster, id))
                 .any(|claim| claim.node == name && claim.is_readable_store(disk))
         };
-        view.find_record(id).is_none()
+        cluster.volumes.find_record(id).is_none()
             && has_store()
-            && self.evidence.iter_claims(view, id).all(|claim| claim.evidence.disk != Some(disk))
-            && !self.assess_volume(view, id, None).is_deleted()
-            && !view.tombstones.iter().any(|(key, tombstone)| key.1 == id && tombstone.had_record())
+            && self.evidence.iter_claims(cluster, id).all(|claim| claim.evidence.disk != Some(disk))
+            && !self.assess_volume(cluster, id, None).is_deleted()
+            && !cluster
+                .tombstones
+                .iter()
+                .any(|(key, tombstone)| key.1 == id && tombstone.had_record())
     }
 }

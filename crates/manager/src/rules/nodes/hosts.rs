@@ -1,0 +1,246 @@
+//! Tracks the hosts of controller nodes. After a node has registered from another host, its reports say
+//! nothing about the earlier one, which may still serve clients.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Instant;
+
+use pipevol_api::{FaultSettings, NodeIdentity, NodeRole, Registration};
+use pipevol_protocol::VolumeId;
+
+use super::Nodes;
+use super::node::Node;
+use crate::rules::cluster::Cluster;
+use crate::rules::records::{NodeMode, NodeRecord};
+use crate::rules::recovery::Recovery;
+use crate::rules::term::Term;
+use crate::rules::volumes::{self, Volumes};
+use crate::rules::warm_up::WarmUp;
+use crate::rules::write_queue::WriteQueue;
+
+impl Nodes {
+    pub fn iter_controllers(&self) -> impl Iterator<Item = &NodeRecord> {
+        let records = self.by_name.values().map(|node| &node.record);
+        records.filter(|record| record.role == NodeRole::Controller && !record.is_removed())
+    }
+
+    /// See [`pipevol_api::Permissions::controller_serials`].
+    pub(super) fn list_controller_serials(&self, node: &Node) -> BTreeMap<String, u64> {
+        match node.record.role {
+            NodeRole::Replica => {
+                self.iter_controllers().map(|record| (record.name.clone(), record.serial)).collect()
+            }
+            _ => BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn announce_controllers(&mut self) {
+        let replicas =
+            self.by_name.iter().filter(|(_, node)| node.record.role == NodeRole::Replica);
+        for name in Vec::from_iter(replicas.map(|(name, _)| name.clone())) {
+            self.notify_node(&name);
+        }
+    }
+
+    /// `serials` is empty if it has not changed.
+    pub(super) fn track_unlisted_controllers(
+        &mut self,
+        write_queue: &mut WriteQueue,
+        name: &str,
+        mut serials: BTreeMap<String, u64>,
+    ) {
+        if !serials.is_empty() {
+            for (controller, serial) in &serials {
+                if self.by_name.get(controller).is_some_and(|Node { record, .. }| {
+                    record.role == NodeRole::Controller
+                        && !record.has_untracked_host
+                        && self.is_earlier_credential(controller, *serial, record.serial)
+                }) {
+                    write_queue.start_group();
+                    self.update_node(write_queue, controller, |record| {
+                        record.has_untracked_host = true
+                    });
+                }
+            }
+            serials.retain(|controller, serial| {
+                self.by_name.get(controller).is_none_or(|node| node.record.serial < *serial)
+            });
+            self.get_node_mut(name).unlisted_controllers = serials;
+        }
+    }
+
+    /// Whether `registration` may come from another host than the controller node's recorded one. A copy
+    /// of that host has the same credential.
+    fn is_replacing_host(&self, identity: &NodeIdentity, registration: &Registration) -> bool {
+        self.by_name.get(&identity.name).is_some_and(|Node { record, .. }| {
+            let has_moved = registration.incarnation != record.registration.incarnation
+                && registration.address != record.registration.address;
+            record.role == NodeRole::Controller
+                && !record.is_removed()
+                && (identity.serial > record.serial || has_moved)
+        })
+    }
+
+    /// The [`NodeRecord::has_untracked_host`] of the node's record after `registration`.
+    pub(super) fn has_untracked_host(
+        &self,
+        identity: &NodeIdentity,
+        registration: &Registration,
+    ) -> bool {
+        if identity.role != NodeRole::Controller {
+            return false;
+        }
+        let name = &identity.name;
+        let record = self.by_name.get(name).map(|node| &node.record);
+        if let Some(record) = record.filter(|record| !record.is_removed()) {
+            return record.has_untracked_host || self.is_replacing_host(identity, registration);
+        }
+        let mut serials =
+            self.by_name.values().filter_map(|node| node.unlisted_controllers.get(name));
+        serials.any(|serial| self.is_earlier_credential(name, *serial, identity.serial))
+    }
+
+    /// Whether `serial` precedes `current_serial`, and no recorded replacement or removal has revoked it.
+    fn is_earlier_credential(&self, name: &str, serial: u64, current_serial: u64) -> bool {
+        (self.get_min_serial(name)..current_serial).contains(&serial)
+    }
+
+    /// The metadata is current once every replica node has reported, and none contradicts it.
+    pub(super) fn clear_untracked_hosts(
+        &mut self,
+        warm_up: &WarmUp,
+        recovery: &Recovery,
+        write_queue: &mut WriteQueue,
+    ) {
+        let untracked = self.iter_controllers().filter(|record| record.has_untracked_host);
+        let names = Vec::from_iter(untracked.map(|record| record.name.clone()));
+        let is_unreported = |Node { record, .. }: &Node| {
+            record.role == NodeRole::Replica
+                && !record.is_removed()
+                && !warm_up.has_reported(&record.name)
+        };
+        if names.is_empty()
+            || warm_up.is_active()
+            || recovery.count_volumes() > 0
+            || self.by_name.values().any(is_unreported)
+        {
+            return;
+        }
+        for name in names {
+            write_queue.start_group();
+            self.update_node(write_queue, &name, |record| record.has_untracked_host = false);
+        }
+    }
+
+    /// A controller node whose earlier host may still serve an export of volume `id`.
+    pub fn find_replaced_node(&self, id: VolumeId) -> Option<&String> {
+        let mut records = self.by_name.values().map(|node| &node.record);
+        records.find(|record| record.unfenced_volumes.contains(&id)).map(|record| &record.name)
+    }
+
+    /// The `unfenced_volumes` of the node's record after `registration`.
+    pub(super) fn list_unfenced_volumes(
+        &self,
+        volumes: &Volumes,
+        identity: &NodeIdentity,
+        registration: &Registration,
+    ) -> BTreeSet<VolumeId> {
+        let Some(node) = self.by_name.get(&identity.name).filter(|node| !node.record.is_removed())
+        else {
+            return BTreeSet::new();
+        };
+        let mut unfenced = node.record.unfenced_volumes.clone();
+        if self.is_replacing_host(identity, registration) {
+            let attached = node.volumes.iter().filter(|id| !volumes[id].record.exports.is_empty());
+            unfenced.extend(attached.copied().chain(volumes.iter_closing_exports(&identity.name)));
+        }
+        unfenced
+    }
+
+    /// Call this before the volume `id` leaves its controller node. See [`NodeRecord::former_volumes`].
+    pub fn record_former_volume(
+        &mut self,
+        volumes: &Volumes,
+        write_queue: &mut WriteQueue,
+        id: VolumeId,
+    ) {
+        let node = &self.by_name[&volumes[&id].record.controller];
+        if !node.is_up() && !node.record.former_volumes.contains(&id) {
+            // One write then covers the moves of all its volumes.
+            let (name, volumes) = (node.record.name.clone(), node.volumes.clone());
+            self.update_node(write_queue, &name, |record| record.former_volumes.extend(volumes));
+        }
+    }
+
+    pub(super) fn forget_former_volumes(
+        &mut self,
+        warm_up: &WarmUp,
+        write_queue: &mut WriteQueue,
+        name: &str,
+    ) {
+        let node = &self.by_name[name];
+        // During the warm-up, a node keeps the volumes that its assignments omit.
+        if !node.record.former_volumes.is_empty() && node.has_applied_all() && !warm_up.is_active()
+        {
+            write_queue.start_group();
+            self.update_node(write_queue, name, |record| record.former_volumes.clear());
+        }
+    }
+
+    /// Gives such a node a record, so that it can be removed.
+    pub(super) fn record_unlisted_controller(&mut self, term: &Term, now: Instant, name: &str) {
+        // A serial is the time of its join. A reported one could lock the name out for good.
+        let serial = term.get_unix_time_ms(now);
+        if let Some(node) = self.by_name.get_mut(name) {
+            node.record.serial = node.record.serial.max(serial);
+            return;
+        }
+        let record = NodeRecord {
+            name: name.into(),
+            role: NodeRole::Controller,
+            mode: NodeMode::Active,
+            serial,
+            replacement_serial: None,
+            registration: Registration {
+                cluster_id: term.get_options().cluster_id,
+                incarnation: 0,
+                host: name.into(),
+                rack: None,
+                address: SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), 0),
+                pid: 0,
+                data_dir: Default::default(),
+                core_count: 0,
+                is_returning: false,
+            },
+            faults: FaultSettings::default(),
+            proves_metadata_loss: false,
+            maintenance_ends_at_ms: None,
+            former_volumes: BTreeSet::new(),
+            unfenced_volumes: BTreeSet::new(),
+            has_untracked_host: false,
+        };
+        self.by_name.insert(name.into(), Node::new(record, now));
+    }
+}
+
+/// Ends the tracking of the volumes that serve again or are deleted, or of all if node `name` is
+/// removed. This covers a takeover in recovery mode, whose commits do not change the record.
+pub(super) fn confirm_fenced_host(cluster: &mut Cluster, name: &str) {
+    let record = &cluster.nodes[name].record;
+    let fenced = record.unfenced_volumes.iter().copied().filter(|id| {
+        record.is_removed() || cluster.volumes.get(id).is_none_or(|volume| volume.is_available())
+    });
+    for id in Vec::from_iter(fenced) {
+        cluster.write_queue.start_group();
+        forget_unfenced_volume(cluster, id, name);
+    }
+}
+
+pub fn forget_unfenced_volume(cluster: &mut Cluster, id: VolumeId, name: &str) {
+    cluster.nodes.update_node(&mut cluster.write_queue, name, |record| {
+        _ = record.unfenced_volumes.remove(&id)
+    });
+    if cluster.volumes.contains_key(&id) {
+        volumes::notify_controller(cluster, id);
+    }
+}

@@ -1,0 +1,172 @@
+//! Keeps [`Placement`] current, and builds its requests.
+
+use pipevol_api::{ApiError, ErrorCode, NodeRole};
+use pipevol_protocol::{DiskId, DomainHashes};
+
+use super::candidate::{Candidate, Exclusion};
+use super::space_limits::SpaceLimits;
+use super::{Placement, ReplicaRequest, StoreUsage, Urgency};
+use crate::rules::cluster::Cluster;
+use crate::rules::nodes::{self, Disk, Disks, Node};
+use crate::rules::records::VolumeRecord;
+use crate::rules::repair::Repair;
+use crate::rules::term::Term;
+use crate::rules::tombstones;
+use crate::rules::volumes::Volumes;
+
+const CORES_PER_SHARD: usize = 4;
+/// Each further shard adds messages to a batch and syncs to a flush. See `journal/pacing.md`.
+const MAX_DEFAULT_SHARD_COUNT: usize = 2;
+/// A clone shares the blocks of its source, and needs about this fraction of their size for its index.
+const CLONE_INDEX_DIVISOR: u64 = 128;
+
+impl Placement {
+    /// A clone starts on the members of its source, because it shares their files.
+    pub fn require_clone_capacity(
+        &self,
+        disks: &Disks,
+        volumes: &Volumes,
+        source: &VolumeRecord,
+        clone: &VolumeRecord,
+    ) -> Result<(), ApiError> {
+        let data_bytes = volumes[&source.id].data_bytes / CLONE_INDEX_DIVISOR;
+        let request =
+            ReplicaRequest { record: clone, peers: &[], data_bytes, urgency: Urgency::Requested };
+        for id in source.membership.healthy_set.iter().filter(|id| disks[id].is_reachable()) {
+            if let Some(shortage) = self.get_disk(*id).find_shortage(request) {
+                let disk = &disks[id].record;
+                return Err(ErrorCode::PlacementRefused.with_message(format!(
+                    "cannot clone volume {}: its replica at {:?} on node {} has a disk {}",
+                    source.name,
+                    disk.path,
+                    disk.node,
+                    shortage.describe_cause(clone)
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn require_resize_capacity(
+        &self,
+        disks: &Disks,
+        record: &VolumeRecord,
+        added_bytes: u64,
+    ) -> Result<(), ApiError> {
+        let is_exceeded = |id: &DiskId| {
+            added_bytes > 0
+                && disks[id].is_reachable()
+                && !self.get_disk(*id).allows_growth(added_bytes)
+        };
+        let Some(id) = record.iter_disks().find(is_exceeded) else { return Ok(()) };
+        let disk = &disks[&id].record;
+        Err(ErrorCode::PlacementRefused.with_message(format!(
+            "cannot resize volume {}: disk {:?} on node {} would exceed policy.max_provisioned_percent",
+            record.name, disk.path, disk.node
+        )))
+    }
+}
+
+/// Also updates the other disks of the node, which share its store limit.
+pub fn rank_disk(cluster: &mut Cluster, id: DiskId) {
+    let node = &cluster.nodes[&cluster.disks[&id].record.node];
+    let stores = StoreUsage {
+        store_count: node.disks.iter().map(|id| cluster.disks[id].store_count).sum(),
+        limit: node.session.as_ref().and_then(|session| session.store_limit),
+    };
+    let mut has_new_candidate = false;
+    for id in &node.disks {
+        let candidate =
+            build_candidate(&cluster.term, &cluster.repair, node, &cluster.disks[id], stores);
+        has_new_candidate |= cluster.placement.update_disk(*id, candidate);
+    }
+    if has_new_candidate {
+        cluster.repair.retry_blocked_volumes(&cluster.volumes);
+    }
+}
+
+fn build_candidate(
+    term: &Term,
+    repair: &Repair,
+    node: &Node,
+    disk: &Disk,
+    node_stores: StoreUsage,
+) -> Candidate {
+    let (labels, report) = (&node.record.registration, disk.report.as_ref());
+    let available_bytes = report.map_or(0, |report| report.available_bytes);
+    let limits = SpaceLimits::new(term.get_policy(), report);
+    let required_bytes = limits.full_bytes;
+    let exclusion = if disk.fault.is_some() {
+        Some(Exclusion::Faulty)
+    } else if !disk.is_reachable() {
+        Some(Exclusion::Down)
+    } else if !node.accepts_volumes() || disk.record.is_draining() {
+        Some(Exclusion::Cordoned)
+    } else {
+        (available_bytes < required_bytes).then_some(Exclusion::LowSpace { required_bytes })
+    };
+    Candidate {
+        domains: DomainHashes::new(&labels.host, labels.rack.as_deref()),
+        is_lost: disk.record.is_lost,
+        exclusion,
+        capacity_bytes: report.map_or(0, |report| report.capacity_bytes),
+        available_bytes: available_bytes.saturating_sub(repair.get_reserved_bytes(disk.record.id)),
+        limits,
+        replica_count: disk.replica_count,
+        provisioned_bytes: disk.provisioned_bytes,
+        node_stores,
+    }
+}
+
+/// The least loaded disks that bring `retained` up to `replica_count` failure domains.
+pub fn choose_disks(
+    cluster: &Cluster,
+    record: &VolumeRecord,
+    retained: &[DiskId],
+    replica_count: u8,
+) -> Result<Vec<DiskId>, ApiError> {
+    let mut disks = retained.to_vec();
+    while disks.len() < replica_count.into() {
+        disks.push(choose_disk(cluster, record, &disks, Urgency::Requested)?);
+    }
+    Ok(disks.split_off(retained.len()))
+}
+
+pub fn choose_disk(
+    cluster: &Cluster,
+    record: &VolumeRecord,
+    peers: &[DiskId],
+    urgency: Urgency,
+) -> Result<DiskId, ApiError> {
+    let data_bytes = cluster.volumes.get(&record.id).map_or(0, |volume| volume.data_bytes);
+    let request = ReplicaRequest { record, peers, data_bytes, urgency };
+    cluster
+        .placement
+        .choose_disk(request, |disk| tombstones::is_reuse_blocked(cluster, record, disk))
+}
+
+pub fn choose_shard_count(cluster: &Cluster, controller: &str, disks: &[DiskId]) -> u16 {
+    let nodes =
+        disks.iter().map(|disk| cluster.get_disk_node(*disk)).chain([&cluster.nodes[controller]]);
+    let core_count = nodes.map(|node| node.record.registration.core_count).min().unwrap_or(1);
+    (core_count / CORES_PER_SHARD).clamp(1, MAX_DEFAULT_SHARD_COUNT) as u16
+}
+
+pub fn rank_controller(cluster: &mut Cluster, name: &str) {
+    let node = &cluster.nodes[name];
+    let is_eligible = node.record.role == NodeRole::Controller
+        && node.accepts_volumes()
+        && !node.is_at_link_limit();
+    if cluster.placement.update_controller(name, is_eligible.then_some(node.volumes.len())) {
+        cluster.repair.retry_blocked_volumes(&cluster.volumes);
+    }
+}
+
+/// Reacts to a change in whether the node accepts or keeps volumes.
+pub fn update_node_eligibility(cluster: &mut Cluster, name: &str) {
+    rank_controller(cluster, name);
+    cluster.nodes[name].disks.clone().into_iter().for_each(|disk| rank_disk(cluster, disk));
+    nodes::list_node_volumes(&cluster.disks, &cluster.nodes[name])
+        .into_iter()
+        .for_each(|id| cluster.repair.queue_repair(&cluster.volumes, id));
+}

@@ -1,0 +1,82 @@
+//! Reserves the space that unfinished rebuilds need. Reservations are derived from reports, and not
+//! stored. See journal/capacity.md.
+
+use std::collections::BTreeMap;
+
+use pipevol_protocol::{DiskId, VolumeId};
+
+use super::Repair;
+use crate::rules::cluster::Cluster;
+use crate::rules::nodes::{Disk, Disks};
+use crate::rules::placement::{self, SpaceLimits};
+use crate::rules::term::Term;
+use crate::rules::volumes::{Volume, Volumes};
+
+impl Repair {
+    /// Whether the disk of a new replica has filled, or its volume has grown, too far for the rebuild to finish.
+    pub fn lacks_rebuild_space(
+        &self,
+        term: &Term,
+        disks: &Disks,
+        volumes: &Volumes,
+        id: VolumeId,
+        disk: DiskId,
+    ) -> bool {
+        disks[&disk].report.as_ref().is_some_and(|report| {
+            let full_bytes = SpaceLimits::new(term.get_policy(), Some(report)).full_bytes;
+            let copied_bytes = match report.volumes.contains(&id) {
+                true => self.rebuilds.get(&(id, disk)).and_then(|rebuild| rebuild.copied_bytes),
+                false => Some(0),
+            };
+            let data_bytes = volumes[&id].data_bytes;
+            let missing_bytes = copied_bytes.map_or(0, |bytes| data_bytes.saturating_sub(bytes));
+            report.available_bytes.saturating_sub(full_bytes) < missing_bytes
+        })
+    }
+
+    /// What a rebuild on `disk` has yet to copy. A returning replica counts as complete until it reports its usage.
+    fn estimate_missing_bytes(&self, volume: &Volume, disk: &Disk) -> u64 {
+        let (id, status) = (volume.record.id, volume.get_replica_status(disk.record.id));
+        let reservations = self.reservations.get(&disk.record.id);
+        match status.map_or(0, |status| status.statistics.used_bytes) {
+            0 if disk.reports_store(id) => {
+                reservations.and_then(|bytes| bytes.get(&id)).copied().unwrap_or(0)
+            }
+            used_bytes => volume.data_bytes.saturating_sub(used_bytes),
+        }
+    }
+}
+
+/// For a new replica, so that the following placements of the same pass see it.
+pub(super) fn reserve_space(cluster: &mut Cluster, id: VolumeId, disk: DiskId) {
+    let data_bytes = cluster.volumes[&id].data_bytes;
+    cluster.repair.reservations.entry(disk).or_default().insert(id, data_bytes);
+    if let Some(rebuild) = cluster.repair.rebuilds.get_mut(&(id, disk)) {
+        rebuild.copied_bytes = (!cluster.disks[&disk].reports_store(id)).then_some(0);
+    }
+    placement::rank_disk(cluster, disk);
+}
+
+pub fn update_reservations(cluster: &mut Cluster) {
+    let mut reservations = BTreeMap::<DiskId, BTreeMap<VolumeId, u64>>::new();
+    for ((id, disk), rebuild) in &mut cluster.repair.rebuilds {
+        let status = cluster.volumes[id].get_replica_status(*disk);
+        let used_bytes = status.map_or(0, |status| status.statistics.used_bytes);
+        rebuild.copied_bytes = rebuild.copied_bytes.map(|bytes| bytes.max(used_bytes));
+    }
+    for (id, disk) in cluster.repair.rebuilds.keys() {
+        let missing_bytes =
+            cluster.repair.estimate_missing_bytes(&cluster.volumes[id], &cluster.disks[disk]);
+        reservations.entry(*disk).or_default().insert(*id, missing_bytes);
+    }
+    let previous = std::mem::replace(&mut cluster.repair.reservations, reservations);
+    let has_changed = |id: &DiskId| previous.get(id) != cluster.repair.reservations.get(id);
+    let changed_disks = Vec::from_iter(cluster.disks.keys().copied().filter(has_changed));
+    changed_disks.into_iter().for_each(|id| placement::rank_disk(cluster, id));
+}
+
+pub(super) fn is_disk_full(term: &Term, disks: &Disks, disk: DiskId) -> bool {
+    disks[&disk].report.as_ref().is_some_and(|report| {
+        report.available_bytes < SpaceLimits::new(term.get_policy(), Some(report)).resume_bytes
+    })
+}

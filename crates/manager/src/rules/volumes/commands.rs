@@ -1,0 +1,275 @@
+//! Creates, changes and deletes volumes.
+
+use std::ops::RangeInclusive;
+use std::time::Instant;
+
+use pipevol_api::{
+    ApiError, CreateVolumeRequest, DEFAULT_IO_TIMEOUT_MS, DEFAULT_REPLICA_COUNT, ErrorCode,
+    UpdateVolumeRequest, validate_name,
+};
+use pipevol_protocol::{
+    BLOCK_SIZE, DiskId, MAX_REPLICA_COUNT, MAX_SHARD_COUNT, MAX_VOLUME_BYTES, Membership, View,
+    VolumeId,
+};
+
+use super::attachment::{attach_view, detach_view, get_attach_outcome};
+use super::enforcement::{
+    require_available, require_closed_exports, require_enforced, require_stored_size,
+};
+use super::retention::accept_loss;
+use super::salvage::salvage_volume;
+use super::{add_volume, notify_controller, reconfigure_volume, remove_volume};
+use crate::rules::cluster::Cluster;
+use crate::rules::commands::{Outcome, VolumeAction};
+use crate::rules::records::{CreationOrder, DeletionCause, ReplicaRecord, VolumeRecord};
+use crate::rules::term::Term;
+use crate::rules::write_queue::WriteQueue;
+use crate::rules::{descriptions, placement, recovery, repair, tombstones};
+
+const IO_TIMEOUT_RANGE_MS: RangeInclusive<u64> = 100..=86_400_000;
+
+pub fn create_volume(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    request: &CreateVolumeRequest,
+) -> Result<(), ApiError> {
+    validate_new_volume(cluster, now, id, &request.name)?;
+    validate_settings(Some(request.size_bytes), request.replica_count, request.io_timeout_ms)?;
+    validate_range("shard count", request.shard_count, 1..=MAX_SHARD_COUNT.into())?;
+    let replica_count = request.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT);
+    let min_replica_count = request.min_replica_count.unwrap_or(1);
+    validate_min_replica_count(min_replica_count, replica_count)?;
+    let mut record = VolumeRecord {
+        id,
+        creation_order: get_creation_order(&cluster.term, &cluster.write_queue),
+        name: request.name.clone(),
+        size_bytes: round_size(request.size_bytes),
+        replica_count,
+        min_replica_count,
+        io_timeout_ms: request.io_timeout_ms.unwrap_or(DEFAULT_IO_TIMEOUT_MS),
+        failure_domain: request.failure_domain.unwrap_or_default(),
+        controller: cluster.placement.choose_controller()?,
+        ..VolumeRecord::default()
+    };
+    let choose_shard_count = |disks: &[DiskId]| {
+        request
+            .shard_count
+            .unwrap_or_else(|| placement::choose_shard_count(cluster, &record.controller, disks))
+    };
+    // Placement needs an upper bound, which the chosen disks can lower.
+    record.shard_count = choose_shard_count(&[]);
+    let disks = placement::choose_disks(cluster, &record, &[], record.replica_count)?;
+    record.shard_count = choose_shard_count(&disks);
+    record.replicas = disks.iter().copied().map(ReplicaRecord::new).collect();
+    record.membership = Membership::for_new_volume(disks);
+    add_volume(cluster, now, record);
+    Ok(())
+}
+
+pub(super) fn validate_new_volume(
+    cluster: &Cluster,
+    now: Instant,
+    id: VolumeId,
+    name: &str,
+) -> Result<(), ApiError> {
+    validate_name("volume", name)?;
+    if cluster.volumes.volume_ids.contains_key(name) || cluster.volumes.contains_key(&id) {
+        return Err(ErrorCode::AlreadyExists
+            .with_message(format!("volume {name} already exists; choose another name")));
+    }
+    recovery::require_known_names(cluster, now, name)
+}
+
+pub(super) fn get_creation_order(term: &Term, write_queue: &WriteQueue) -> CreationOrder {
+    CreationOrder { term: term.get_options().term, write_count: write_queue.get_write_count() }
+}
+
+/// Waits for the first takeover. If that does not end, the volume's `reason` says why.
+pub fn get_creation_outcome(
+    cluster: &Cluster,
+    now: Instant,
+    name: &str,
+) -> Result<Outcome, ApiError> {
+    let volume = cluster.volumes.find_volume(&cluster.recovery, name)?;
+    match require_available(cluster, now, volume) {
+        Err(error) if error.code == ErrorCode::Pending || volume.record.clone_source.is_some() => {
+            Err(ErrorCode::Pending.with_message(error.message))
+        }
+        _ => Ok(Outcome::Volume(descriptions::describe_volume(cluster, volume).into())),
+    }
+}
+
+pub fn execute_volume_action(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    action: &VolumeAction,
+) -> Result<(), ApiError> {
+    let volume = &cluster.volumes[&id];
+    if volume.record.clone_source.is_some() && !matches!(action, VolumeAction::Delete) {
+        require_available(cluster, now, volume)?;
+    }
+    match action {
+        VolumeAction::Update(request) => change_settings(cluster, now, id, request)?,
+        VolumeAction::Attach(request) => attach_view(cluster, now, id, View::Head, request)?,
+        VolumeAction::Detach => detach_view(cluster, id, View::Head),
+        VolumeAction::Salvage => salvage_volume(cluster, now, id)?,
+        VolumeAction::AcceptLoss(request) => accept_loss(cluster, id, request.block_count)?,
+        VolumeAction::Delete => delete_volume(cluster, now, id)?,
+    }
+    Ok(())
+}
+
+pub fn get_volume_outcome(
+    cluster: &Cluster,
+    now: Instant,
+    name: &str,
+    action: &VolumeAction,
+) -> Result<Outcome, ApiError> {
+    let find_updated_volume = || {
+        let volume = cluster.volumes.find_volume(&cluster.recovery, name)?;
+        require_enforced(cluster, now, volume)?;
+        Ok(volume)
+    };
+    Ok(match action {
+        VolumeAction::Update(request) => {
+            let volume = find_updated_volume()?;
+            if request.size_bytes.is_some() {
+                require_stored_size(&cluster.nodes, volume)?;
+            }
+            Outcome::Volume(descriptions::describe_volume(cluster, volume).into())
+        }
+        VolumeAction::Attach(_) => get_attach_outcome(
+            cluster,
+            now,
+            cluster.volumes.find_volume(&cluster.recovery, name)?,
+            View::Head,
+        )?,
+        VolumeAction::Detach => find_updated_volume().map(|_| Outcome::Done)?,
+        VolumeAction::Salvage => {
+            let volume = cluster.volumes.find_volume(&cluster.recovery, name)?;
+            require_available(cluster, now, volume).map_err(|error| match volume.salvage_count {
+                0 => error,
+                _ => error.code.with_message(format!(
+                    "{error}. The salvage continues until the volume serves or the leading manager changes"
+                )),
+            })?;
+            Outcome::Volume(descriptions::describe_volume(cluster, volume).into())
+        }
+        VolumeAction::AcceptLoss(_) | VolumeAction::Delete => Outcome::Done,
+    })
+}
+
+fn change_settings(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    request: &UpdateVolumeRequest,
+) -> Result<(), ApiError> {
+    validate_settings(request.size_bytes, request.replica_count, request.io_timeout_ms)?;
+    let record = &cluster.volumes[&id].record;
+    let size_bytes = request.size_bytes.map_or(record.size_bytes, round_size);
+    if size_bytes < record.size_bytes {
+        return Err(ErrorCode::InvalidArgument.with_message(format!(
+            "cannot shrink volume {} from {} to {size_bytes} bytes; create a smaller volume \
+             and copy the data",
+            record.name, record.size_bytes
+        )));
+    }
+    let replica_count = request.replica_count.unwrap_or(record.replica_count);
+    let min_replica_count = request.min_replica_count.unwrap_or(record.min_replica_count);
+    validate_min_replica_count(min_replica_count, replica_count)?;
+    cluster.placement.require_resize_capacity(
+        &cluster.disks,
+        record,
+        size_bytes - record.size_bytes,
+    )?;
+    if replica_count > record.replica_count {
+        let proposed = VolumeRecord { replica_count, ..record.clone() };
+        placement::choose_disks(
+            cluster,
+            &proposed,
+            &repair::select_retained_disks(cluster, &proposed),
+            replica_count,
+        )?;
+    }
+    reconfigure_volume(cluster, now, id, |record| {
+        (record.size_bytes, record.replica_count) = (size_bytes, replica_count);
+        record.min_replica_count = min_replica_count;
+        record.io_timeout_ms = request.io_timeout_ms.unwrap_or(record.io_timeout_ms);
+        update_limit(&mut record.limits.max_iops, request.max_iops);
+        update_limit(&mut record.limits.max_bandwidth_bytes, request.max_bandwidth_bytes);
+        update_limit(&mut record.limits.max_inflight, request.max_inflight);
+    });
+    repair::repair_volume(cluster, now, id);
+    Ok(())
+}
+
+fn delete_volume(cluster: &mut Cluster, now: Instant, id: VolumeId) -> Result<(), ApiError> {
+    let record = &cluster.volumes[&id].record;
+    let name = &record.name;
+    // A volume in recovery mode cannot be detached, since its stores may have a newer record.
+    if !cluster.recovery.is_recovering(id) {
+        if let Some(export) = record.exports.first() {
+            return Err(export.create_attached_error(&format!("delete volume {name}")));
+        }
+        require_closed_exports(cluster, now, &cluster.volumes[&id], None)?;
+    }
+    if let Some(clone) = record.iter_pending_clones().find_map(|id| cluster.volumes.get(&id)) {
+        return Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "volume {name} is being cloned to {}; wait for the clone, or delete it first",
+            clone.record.name
+        )));
+    }
+    // An unfinished clone may have stores on any disk of its source.
+    let disks: Vec<DiskId> =
+        cluster.volumes[&record.clone_source.unwrap_or(id)].record.iter_disks().collect();
+    let cause = DeletionCause::DeletedVolume(record.membership.get_stamp());
+    record.clone_source.into_iter().for_each(|source| notify_controller(cluster, source));
+    cluster.nodes.record_former_volume(&cluster.volumes, &mut cluster.write_queue, id);
+    remove_volume(cluster, id);
+    recovery::cancel_recovery(cluster, now, id);
+    disks.into_iter().for_each(|disk| tombstones::create_tombstone(cluster, now, disk, id, cause));
+    Ok(())
+}
+
+fn round_size(size_bytes: u64) -> u64 {
+    size_bytes.next_multiple_of(BLOCK_SIZE as u64)
+}
+
+fn update_limit<T: Copy + Into<u64>>(limit: &mut Option<T>, requested: Option<T>) {
+    *limit = requested.or(*limit).filter(|value| (*value).into() != 0);
+}
+
+fn validate_settings(
+    size_bytes: Option<u64>,
+    replica_count: Option<u8>,
+    io_timeout_ms: Option<u64>,
+) -> Result<(), ApiError> {
+    validate_range("size in bytes", size_bytes, 1..=MAX_VOLUME_BYTES)?;
+    validate_range("replica count", replica_count, 1..=MAX_REPLICA_COUNT.into())?;
+    validate_range("I/O timeout in milliseconds", io_timeout_ms, IO_TIMEOUT_RANGE_MS)
+}
+
+fn validate_min_replica_count(min_replica_count: u8, replica_count: u8) -> Result<(), ApiError> {
+    let parameter = "minimum replica count (--min-replicas), which the replica count limits,";
+    validate_range(parameter, Some(min_replica_count), 1..=replica_count.into())
+}
+
+fn validate_range(
+    parameter: &str,
+    value: Option<impl Into<u64>>,
+    range: RangeInclusive<u64>,
+) -> Result<(), ApiError> {
+    match value.map(Into::into) {
+        Some(value) if !range.contains(&value) => {
+            Err(ErrorCode::InvalidArgument.with_message(format!(
+                "the {parameter} must be from {} to {}, not {value}",
+                range.start(),
+                range.end()
+            )))
+        }
+        _ => Ok(()),
+    }
+}

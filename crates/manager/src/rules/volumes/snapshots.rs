@@ -1,0 +1,438 @@
+//! Snapshots and clones. Each change is stored as an intent, which the volume's controller
+//! executes and then reports complete in a membership commit.
+
+use std::time::Instant;
+
+use pipevol_api::{ApiError, ErrorCode, SnapshotInfo, validate_name};
+use pipevol_protocol::CatalogChange::{CreateSnapshot, DeleteSnapshot, Revert};
+use pipevol_protocol::{
+    CatalogChange, Epoch, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, Membership,
+    SnapshotId, View, VolumeId,
+};
+
+use super::attachment::{attach_view, detach_view, get_attach_outcome};
+use super::commands::{
+    get_creation_order, get_creation_outcome, get_volume_outcome, validate_new_volume,
+};
+use super::enforcement::require_available;
+use super::{add_volume, notify_controller, reconfigure_volume, remove_volume, update_volume};
+use crate::rules::cluster::Cluster;
+use crate::rules::commands::{Outcome, SnapshotAction, VolumeAction};
+use crate::rules::records::{DeletionCause, ReplicaRecord, SnapshotRecord, VolumeRecord};
+use crate::rules::tombstones;
+
+const MAX_PENDING_INTENTS: usize = 64;
+/// Bounds [`VolumeRecord::refused_reverts`]. Every pending intent can be one.
+const MAX_REFUSED_REVERTS: usize = MAX_PENDING_INTENTS;
+
+impl VolumeRecord {
+    /// The snapshots that are neither being created nor being deleted.
+    pub fn iter_ready_snapshots(&self) -> impl Iterator<Item = &SnapshotRecord> {
+        self.snapshots.iter().filter(|snapshot| {
+            !self.is_pending(CreateSnapshot(snapshot.id))
+                && !self.is_pending(DeleteSnapshot(snapshot.id))
+        })
+    }
+
+    pub fn get_snapshot_size(&self, snapshot: &SnapshotRecord) -> u64 {
+        snapshot.size_bytes.unwrap_or(self.size_bytes)
+    }
+
+    pub fn describe_snapshot(&self, snapshot: &SnapshotRecord) -> SnapshotInfo {
+        SnapshotInfo {
+            name: snapshot.name.clone(),
+            created_at_ms: snapshot.created_at_ms,
+            used_bytes: None,
+            size_bytes: self.get_snapshot_size(snapshot),
+            uri: self
+                .find_export(View::Snapshot(snapshot.id))
+                .and_then(|export| export.uri.clone()),
+        }
+    }
+
+    fn find_ready_snapshot(&self, name: &str) -> Result<&SnapshotRecord, ApiError> {
+        self.iter_ready_snapshots().find(|snapshot| snapshot.name == name).ok_or_else(|| {
+            ErrorCode::NotFound.with_message(format!(
+                "snapshot {name:?} of volume {0} does not exist; see `pipevol snapshot list {0}`",
+                self.name
+            ))
+        })
+    }
+
+    pub fn require_not_lost(&self, name: &str) -> Result<(), ApiError> {
+        if !self.lost_snapshot_names.contains(name) {
+            return Ok(());
+        }
+        Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "the replicas do not hold snapshot {0}@{name}, so nothing was changed; it was lost in \
+             a salvage or a recovery, so run `pipevol snapshot delete {0}@{name}`",
+            self.name
+        )))
+    }
+
+    /// Why `intent`, a clone of a snapshot that the replicas have, has failed.
+    fn describe_clone_refusal(&self, intent: IntentId) -> Option<String> {
+        let name = &self.name;
+        if self.membership.no_space_intent == Some(intent) {
+            return Some(format!(
+                "a disk of volume {name} has no free space; free some and clone again; \
+                 `pipevol node delete-orphans` deletes what the attempt has left"
+            ));
+        }
+        if self.membership.io_error_intent == Some(intent) {
+            return Some(format!(
+                "a disk of volume {name} returned errors; `pipevol events` shows them; repair that disk and \
+                 clone again; `pipevol node delete-orphans` deletes what the attempt has left"
+            ));
+        }
+        (self.membership.lost_block_intent == Some(intent)).then(|| {
+            format!(
+                "volume {name} has unreadable blocks that its stale replica may restore, but not in a \
+                 clone; start that replica's node or remove it, and clone again once \
+                 `pipevol volume show {name}` lists no stale replica"
+            )
+        })
+    }
+
+    fn set_snapshot_lost(&mut self, id: SnapshotId, is_lost: bool) {
+        let Some(snapshot) = self.snapshots.iter().find(|snapshot| snapshot.id == id) else {
+            return;
+        };
+        self.lost_snapshot_names.remove(&snapshot.name);
+        self.lost_snapshot_names.extend(is_lost.then(|| snapshot.name.clone()));
+    }
+
+    /// Gives [`ErrorCode::Pending`] while `change` is queued for the snapshot called `name`.
+    fn require_complete(
+        &self,
+        name: &str,
+        change: fn(SnapshotId) -> CatalogChange,
+    ) -> Result<(), ApiError> {
+        if !self
+            .snapshots
+            .iter()
+            .any(|snapshot| snapshot.name == name && self.is_pending(change(snapshot.id)))
+        {
+            return Ok(());
+        }
+        Err(ErrorCode::Pending.with_message(format!(
+            "the request for {0}@{name} is recorded, and continues in the background; see \
+             `pipevol volume show {0}`",
+            self.name
+        )))
+    }
+}
+
+pub fn execute_snapshot_action(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    name: &str,
+    action: &SnapshotAction,
+) -> Result<(), ApiError> {
+    let record = &cluster.volumes[&id].record;
+    let snapshot = record.find_ready_snapshot(name).map(|snapshot| snapshot.id);
+    let require_detached = |view: View, refused_action: &str| {
+        record
+            .find_export(view)
+            .map_or(Ok(()), |export| Err(export.create_attached_error(refused_action)))
+    };
+    match action {
+        SnapshotAction::Create => create_snapshot(cluster, now, id, name),
+        SnapshotAction::Attach(request) => {
+            attach_view(cluster, now, id, View::Snapshot(snapshot?), request)
+        }
+        SnapshotAction::Detach => {
+            snapshot.map(|snapshot| detach_view(cluster, id, View::Snapshot(snapshot)))
+        }
+        SnapshotAction::Revert => {
+            let change = Revert(snapshot?);
+            require_detached(View::Head, "revert")?;
+            queue_intent(cluster, now, id, IntentAction::ChangeCatalog(change))
+        }
+        SnapshotAction::Clone { id: clone, name: clone_name } => {
+            start_clone(cluster, now, id, name, *clone, clone_name)
+        }
+        SnapshotAction::Delete => {
+            let snapshot = snapshot?;
+            require_detached(View::Snapshot(snapshot), "delete the snapshot")?;
+            queue_intent(cluster, now, id, IntentAction::ChangeCatalog(DeleteSnapshot(snapshot)))
+        }
+    }
+}
+
+pub fn get_snapshot_outcome(
+    cluster: &Cluster,
+    now: Instant,
+    volume_name: &str,
+    name: &str,
+    action: &SnapshotAction,
+) -> Result<Outcome, ApiError> {
+    let volume = cluster.volumes.find_volume(&cluster.recovery, volume_name);
+    match action {
+        SnapshotAction::Create => {
+            let record = &volume?.record;
+            record.require_complete(name, CreateSnapshot)?;
+            Ok(Outcome::Snapshot(record.describe_snapshot(record.find_ready_snapshot(name)?)))
+        }
+        SnapshotAction::Attach(_) => {
+            let volume = volume?;
+            get_attach_outcome(
+                cluster,
+                now,
+                volume,
+                View::Snapshot(volume.record.find_ready_snapshot(name)?.id),
+            )
+        }
+        SnapshotAction::Detach => {
+            get_volume_outcome(cluster, now, volume_name, &VolumeAction::Detach)
+        }
+        SnapshotAction::Revert => {
+            let record = &volume?.record;
+            record.require_complete(name, Revert)?;
+            record.require_not_lost(name).map(|()| Outcome::Done)
+        }
+        SnapshotAction::Clone { name: clone_name, .. } => {
+            if !cluster.volumes.volume_ids.contains_key(clone_name) {
+                let record = &volume?.record;
+                record.require_not_lost(name)?;
+                if let Some(cause) = record.describe_clone_refusal(record.membership.failed_intent)
+                {
+                    let message = format!("volume {clone_name} was not created, because {cause}");
+                    return Err(ErrorCode::FailedPrecondition.with_message(message));
+                }
+            }
+            get_creation_outcome(cluster, now, clone_name)
+        }
+        SnapshotAction::Delete => {
+            volume?.record.require_complete(name, DeleteSnapshot).map(|()| Outcome::Done)
+        }
+    }
+}
+
+/// Applies the intents that the stored membership completes. After a recovery there can be
+/// several, because a store's description lags behind its membership. `epoch` is the last one that had
+/// served before this commit. A higher fence on a clone's store thus proves that the record is old.
+pub fn complete_intents(cluster: &mut Cluster, now: Instant, id: VolumeId, epoch: Epoch) {
+    let completed_id = cluster.volumes[&id].record.membership.completed_intent;
+    let is_complete = |intent: &mut Intent| intent.id <= completed_id;
+    while let Some(intent) =
+        cluster.volumes.get_volume_mut(id).record.intents.pop_front_if(is_complete)
+    {
+        apply_intent(cluster, now, id, intent, epoch);
+    }
+}
+
+fn apply_intent(cluster: &mut Cluster, now: Instant, id: VolumeId, intent: Intent, epoch: Epoch) {
+    let time_ms = cluster.term.get_unix_time_ms(now);
+    let has_failed = cluster.volumes[&id].record.membership.failed_intent == intent.id;
+    let is_refused_clone = cluster.volumes[&id].record.describe_clone_refusal(intent.id).is_some();
+    update_volume(cluster, id, |record| match intent.action {
+        _ if is_refused_clone => {}
+        IntentAction::ChangeCatalog(CreateSnapshot(refused)) if has_failed => {
+            record.snapshots.retain(|snapshot| snapshot.id != refused);
+        }
+        IntentAction::ChangeCatalog(CreateSnapshot(created)) => {
+            for snapshot in record.snapshots.iter_mut().filter(|snapshot| snapshot.id == created) {
+                (snapshot.created_at_ms, snapshot.size_bytes) = (time_ms, Some(record.size_bytes));
+            }
+        }
+        IntentAction::ChangeCatalog(DeleteSnapshot(deleted)) => {
+            record.set_snapshot_lost(deleted, false);
+            record.snapshots.retain(|snapshot| snapshot.id != deleted);
+        }
+        IntentAction::ChangeCatalog(Revert(snapshot)) => {
+            record.set_snapshot_lost(snapshot, has_failed);
+            record.refused_reverts.extend(has_failed.then_some(intent.id));
+            if record.refused_reverts.len() > MAX_REFUSED_REVERTS {
+                record.refused_reverts.pop_front();
+            }
+        }
+        IntentAction::Clone { snapshot, .. } => record.set_snapshot_lost(snapshot, has_failed),
+        IntentAction::ChangeCatalog(_) => {}
+    });
+    notify_controller(cluster, id);
+    if let IntentAction::Clone { volume: clone, .. } = intent.action {
+        let record = cluster.volumes.get(&clone).map(|volume| &volume.record);
+        // A clone that was recovered before its source is complete, and needs neither space nor blocks.
+        if has_failed
+            && record.is_some_and(|record| !is_refused_clone || record.clone_source.is_some())
+        {
+            // If this record is old, the clone exists and has data, so its stores stay.
+            remove_volume(cluster, clone);
+        } else {
+            complete_clone(cluster, now, id, clone, epoch);
+        }
+    }
+}
+
+/// Names the snapshots that only the replicas know, so that an operator can use or delete them. A
+/// salvage can bring back a deleted one, and the stores of release 0.1.0 know no names.
+pub(super) fn name_unlisted_snapshots(cluster: &mut Cluster, now: Instant, id: VolumeId) {
+    let volume = &cluster.volumes[&id];
+    let record = &volume.record;
+    let status = volume.get_status().filter(|status| status.revision >= record.membership.revision);
+    let is_unknown = |id: &&SnapshotId| {
+        record.snapshots.binary_search_by_key(*id, |snapshot| snapshot.id).is_err()
+    };
+    let unknown = status.into_iter().flat_map(|status| &status.snapshots).filter(is_unknown);
+    let adopted: Vec<_> = unknown
+        .map(|&id| SnapshotRecord {
+            id,
+            name: format!("recovered-{id}"),
+            created_at_ms: cluster.term.get_unix_time_ms(now),
+            size_bytes: None,
+        })
+        .filter(|new| record.snapshots.iter().all(|snapshot| snapshot.name != new.name))
+        .take(MAX_SNAPSHOT_COUNT.saturating_sub(record.snapshots.len()))
+        .collect();
+    if let Some(last_id) = adopted.iter().map(|snapshot| snapshot.id.0).max() {
+        update_volume(cluster, id, |record| {
+            record.last_id = record.last_id.max(last_id);
+            record.snapshots.extend(adopted);
+            record.snapshots.sort_by_key(|snapshot| snapshot.id);
+        });
+    }
+}
+
+fn queue_intent(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    action: IntentAction,
+) -> Result<(), ApiError> {
+    let volume = &cluster.volumes[&id];
+    require_available(cluster, now, volume)?;
+    if volume.record.intents.len() >= MAX_PENDING_INTENTS {
+        return Err(ErrorCode::Pending.with_message(format!(
+            "volume {} has {MAX_PENDING_INTENTS} unfinished snapshot requests; try again later",
+            volume.record.name
+        )));
+    }
+    update_volume(cluster, id, |record| {
+        let intent = Intent { id: IntentId(record.allocate_id()), action };
+        record.intents.push_back(intent);
+    });
+    notify_controller(cluster, id);
+    Ok(())
+}
+
+fn create_snapshot(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    name: &str,
+) -> Result<(), ApiError> {
+    validate_name("snapshot", name)?;
+    let record = &cluster.volumes[&id].record;
+    if record.snapshots.iter().any(|snapshot| snapshot.name == name) {
+        return Err(ErrorCode::AlreadyExists.with_message(format!(
+            "snapshot {}@{name} already exists; choose another name",
+            record.name
+        )));
+    }
+    if record.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+        return Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "volume {} has the maximum of {MAX_SNAPSHOT_COUNT} snapshots; delete one first",
+            record.name
+        )));
+    }
+    // A snapshot has the id of the intent that creates it.
+    let snapshot = SnapshotId(record.get_next_id());
+    queue_intent(cluster, now, id, IntentAction::ChangeCatalog(CreateSnapshot(snapshot)))?;
+    let snapshot =
+        SnapshotRecord { id: snapshot, name: name.into(), created_at_ms: 0, size_bytes: None };
+    update_volume(cluster, id, |record| record.snapshots.push(snapshot));
+    Ok(())
+}
+
+fn start_clone(
+    cluster: &mut Cluster,
+    now: Instant,
+    source_id: VolumeId,
+    snapshot_name: &str,
+    id: VolumeId,
+    name: &str,
+) -> Result<(), ApiError> {
+    let source = &cluster.volumes[&source_id].record;
+    let snapshot = source.find_ready_snapshot(snapshot_name)?;
+    validate_new_volume(cluster, now, id, name)?;
+    require_available(cluster, now, &cluster.volumes[&source_id])?;
+    let record = VolumeRecord {
+        id,
+        creation_order: get_creation_order(&cluster.term, &cluster.write_queue),
+        name: name.into(),
+        size_bytes: source.get_snapshot_size(snapshot),
+        shard_count: source.shard_count,
+        replica_count: source.replica_count,
+        min_replica_count: source.min_replica_count,
+        io_timeout_ms: source.io_timeout_ms,
+        failure_domain: source.failure_domain,
+        limits: source.limits,
+        controller: cluster.placement.choose_controller()?,
+        clone_source: Some(source_id),
+        ..VolumeRecord::default()
+    };
+    cluster.placement.require_clone_capacity(&cluster.disks, &cluster.volumes, source, &record)?;
+    queue_intent(
+        cluster,
+        now,
+        source_id,
+        IntentAction::Clone { snapshot: snapshot.id, volume: id },
+    )?;
+    add_volume(cluster, now, record);
+    Ok(())
+}
+
+/// The clone is placed on every disk of its source. Those outside the healthy set may hold a store
+/// from an interrupted attempt or, if this record is old, the clone's latest writes.
+pub(super) fn complete_clone(
+    cluster: &mut Cluster,
+    now: Instant,
+    source_id: VolumeId,
+    id: VolumeId,
+    epoch: Epoch,
+) {
+    let source = &cluster.volumes[&source_id].record;
+    let disks = Vec::from_iter(source.iter_disks());
+    if !cluster.volumes.contains_key(&id) {
+        for disk in disks {
+            if !cluster.tombstones.contains_key(&(disk, id)) {
+                tombstones::create_tombstone(
+                    cluster,
+                    now,
+                    disk,
+                    id,
+                    DeletionCause::UnfinishedClone,
+                );
+            }
+        }
+        return;
+    }
+    // A clone that was recovered before its source has its own membership.
+    if cluster.volumes[&id].record.clone_source != Some(source_id) {
+        return;
+    }
+    let healthy_set = source.membership.healthy_set.clone();
+    // Under a record that may be old, the clone may have completed earlier and rebuilt any replica.
+    let is_new = !cluster.is_record_suspect(source_id) && !cluster.recovery.is_recovering(id);
+    let replicas = Vec::from_iter(disks.into_iter().map(|disk| ReplicaRecord {
+        is_queued: is_new
+            && !healthy_set.contains(&disk)
+            && !cluster.disks[&disk].reports_store(id),
+        ..ReplicaRecord::new(disk)
+    }));
+    let shard_count = cluster.volumes[&id].record.shard_count;
+    cluster.volumes.store_membership(
+        &cluster.term,
+        &mut cluster.write_queue,
+        id,
+        Membership::for_clone(healthy_set, shard_count, epoch),
+    );
+    cluster.volumes.get_volume_mut(id).last_available_at = now;
+    reconfigure_volume(cluster, now, id, |record| {
+        record.clone_source = None;
+        record.replicas = replicas;
+    });
+    cluster.repair.queue_repair(&cluster.volumes, id);
+}
