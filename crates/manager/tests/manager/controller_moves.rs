@@ -1,9 +1,9 @@
 //! Moves of an attached volume away from a controller node that is down.
 
 use pipevol_api::{AttachRequest, ErrorCode, StoreLimit};
-use pipevol_manager::rules::{SnapshotAction, VolumeAction};
+use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
 
-use crate::fleet::assert_refused;
+use crate::fleet::{Fleet, assert_refused};
 use crate::volume_commands::{attach_volume, create_fleet};
 
 #[test]
@@ -38,4 +38,21 @@ fn move_that_only_the_descriptor_limit_prevents_names_it() {
     fleet.run_seconds(10);
     let result = attach_volume(&mut fleet, None, true);
     assert_refused(result, ErrorCode::PlacementRefused, "RLIMIT_NOFILE");
+}
+
+/// The deletion makes the controller node eligible again, which retries every blocked volume.
+#[test]
+fn blocked_volume_is_deleted_from_a_controller_node_at_its_descriptor_limit() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    fleet.create_volume("db", 3).unwrap();
+    fleet.get_node_mut("c0").report.store_limit =
+        Some(StoreLimit { max_store_count: 1, max_descriptor_count: 32 });
+    fleet.stop_node("r0");
+    fleet.run_seconds(20);
+    fleet.change_node("c0", NodeAction::Uncordon).unwrap();
+    fleet.run_seconds(1);
+    assert_refused(fleet.create_volume("other", 1), ErrorCode::PlacementRefused, "RLIMIT_NOFILE");
+
+    fleet.change_volume("db", VolumeAction::Delete).unwrap();
+    fleet.create_volume("other", 1).unwrap();
 }
