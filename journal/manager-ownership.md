@@ -36,8 +36,9 @@ take `&mut Cluster`. The compiler limits what they can change, but not whom they
 
 ## How it was checked
 
-- `pipevol-simulator replay` prints every message, disk request, event and commit. For seeds 0 to 2,999 the traces before and after are
-  identical, once the values of `Instant` are removed.
+- `pipevol-simulator replay` prints every message, disk request, event and commit. For seeds 0 to 999 the traces before and after are
+  identical, once the values of `Instant` are removed. The first comparison differed in every seed, and so did two runs of one binary: the
+  trace cuts long lines, and the length of an `Instant` moves that cut. So the payload of a partial write is removed from such a line too.
 - The simulator has one disk on each node and few commands, so the manager's own tests were compared too, with a temporary line that logged each
   write batch. 181 of the 194 tests that write have identical batches, apart from the process id. The other 13 run real daemons on the wall clock.
 
