@@ -31,7 +31,7 @@ pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<
             .borrow()
             .writeback
             .find_block(first)
-            .map(|block| Bytes::copy_from_slice(block));
+            .map(|block| Bytes::copy_from_slice(&block));
         let read = (first.has_data() && unwritten.is_none()).then(|| {
             read_extent(directory, FileKind::Segment, first, extent.len(), ReadSource::PageCache)
         });
@@ -97,7 +97,7 @@ pub async fn verify_blocks(
     for chunk in locations.chunks(CHUNK_BLOCKS) {
         let slots: Vec<_> = chunk.iter().map(|location| location.slot).collect();
         let unwritten = Vec::from_iter(
-            slots.iter().map(|slot| context.log.borrow().writeback.find_block(*slot).cloned()),
+            slots.iter().map(|slot| context.log.borrow().writeback.find_block(*slot)),
         );
         let blocks = read_slots(context.directory(), FileKind::Segment, &slots, source).await;
         results.extend(std::iter::zip(chunk, blocks).zip(unwritten).map(

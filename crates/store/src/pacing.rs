@@ -18,6 +18,8 @@ const STORE_SLICE_INTERVAL: Duration = Duration::from_millis(1);
 const DISK_SLICE_INTERVAL: Duration = Duration::from_micros(250);
 /// Maintenance runs at full speed on a disk that has had no client request for this long.
 const IDLE_DELAY: Duration = Duration::from_millis(1);
+/// A device counts as backlogged for this long after a store last had a backlog on it.
+const BACKLOG_PERIOD: Duration = Duration::from_secs(1);
 
 /// Shared by the stores of one disk.
 #[derive(Clone, Debug, Default)]
@@ -27,11 +29,21 @@ pub struct MaintenanceBudget(Arc<Mutex<BudgetState>>);
 struct BudgetState {
     idle_at: Option<Instant>,
     next_slice_at: Option<Instant>,
+    backlog_ends_at: Option<Instant>,
 }
 
 impl MaintenanceBudget {
     pub(crate) fn record_client_request(&self, now: Instant) {
         self.0.lock().idle_at = Some(now + IDLE_DELAY);
+    }
+
+    pub(crate) fn record_backlog(&self, now: Instant) {
+        self.0.lock().backlog_ends_at = Some(now + BACKLOG_PERIOD);
+    }
+
+    /// Whether acknowledged writes wait for the disk's device. Background I/O should then run at its floor.
+    pub fn has_backlog(&self, now: Instant) -> bool {
+        self.0.lock().backlog_ends_at > Some(now)
     }
 
     /// Returns the time of the next slice of a store that runs one now.

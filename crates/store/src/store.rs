@@ -226,7 +226,7 @@ impl Store {
             self.advance(now);
             return self.poll_disk_request(now);
         }
-        self.context.log.borrow_mut().writeback.record_submission(now);
+        self.context.log.borrow_mut().writeback.time_groups(now);
         let retries = &mut *self.context.space_retries.borrow_mut();
         retries.poll_request().or_else(|| {
             let mut request = self.context.scheduler.pop_request()?;
@@ -332,6 +332,9 @@ impl Store {
     /// Runs everything that the latest input has made possible.
     fn advance(&mut self, now: Instant) {
         self.last_input_at = now;
+        if self.context.log.borrow().writeback.has_backlog(now) {
+            self.pacer.budget.record_backlog(now);
+        }
         loop {
             while self.phase != Phase::Failed
                 && let Some(result) = self.tasks.poll_outcome(&self.context)
@@ -378,12 +381,14 @@ impl Store {
 
     fn find_commit_target(&self) -> Option<BatchEnd> {
         let is_ready = !self.context.is_running(Job::Commit);
-        is_ready.then(|| self.context.log.borrow().find_commit_target())?
+        is_ready.then(|| self.context.log.borrow().find_commit_target(&self.context.tuning))?
     }
 
     fn start_jobs(&mut self) {
         let context = &*self.context.clone();
-        if !context.is_running(Job::FileSync) && context.log.borrow().needs_file_sync() {
+        if !context.is_running(Job::FileSync)
+            && context.log.borrow().needs_file_sync(&context.tuning)
+        {
             self.spawn_job(Job::FileSync, sync_written_batches);
         }
         if let Some(target) = self.find_commit_target() {

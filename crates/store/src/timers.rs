@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use crate::context::{Context, Job};
+use crate::context::Context;
 use crate::log::sync::request_file_sync;
 use crate::log::writeback::WritebackScope;
 
@@ -24,16 +24,6 @@ impl Timers {
         // The next space check sets the deadline, which keeps clock arithmetic out of each write.
         self.idle_deadline = None;
         context.maintenance.borrow_mut().end_idle_period();
-
-        // This bounds the data that recovery verifies.
-        let unsynced_blocks = context.log.borrow().appended.block_count
-            - context.log.borrow().file_synced.block_count;
-        if unsynced_blocks >= tuning.sync_blocks
-            && !context.is_running(Job::FileSync)
-            && context.log.borrow().count_pending_file_syncs() == 0
-        {
-            request_file_sync(context);
-        }
     }
 
     pub fn schedule_retry(&mut self, now: Instant, context: &Context) {
@@ -66,11 +56,7 @@ impl Timers {
         }
         if self.writeback_deadline.take_if(|deadline| *deadline <= now).is_some() {
             context.log.borrow_mut().seal_batch(context);
-            context
-                .log
-                .borrow_mut()
-                .writeback
-                .start_group(context.directory(), WritebackScope::All);
+            context.log.borrow_mut().writeback.start_group(context, WritebackScope::All);
         }
         if context.space.borrow_mut().loan.handle_timeout(now, tuning) {
             context.maintenance.borrow_mut().needs_space_check = true;

@@ -30,6 +30,8 @@ pub struct StoreTuning {
     /// Their records follow after this many blocks, or after the delay, which frees the staging ring.
     pub(crate) record_writeback_blocks: u64,
     pub(crate) writeback_delay: Duration,
+    /// A group is submitted only while fewer of the store's writes than this are in flight.
+    pub(crate) writeback_window: u64,
     /// The capacity of the first segments. It doubles after every 16 segments.
     pub(crate) min_segment_slots: u32,
     pub(crate) index_file_pages: u32,
@@ -81,6 +83,7 @@ impl Default for StoreTuning {
             writeback_blocks: 16,
             record_writeback_blocks: 512,
             writeback_delay: Duration::from_millis(25),
+            writeback_window: 128,
             min_segment_slots: 8192,
             index_file_pages: 16_384,
             min_memtable_entries: 4096,
@@ -122,6 +125,7 @@ impl StoreTuning {
             writeback_blocks: 8,
             record_writeback_blocks: 24,
             writeback_delay: Duration::from_millis(50),
+            writeback_window: 8,
             min_segment_slots: 16,
             index_file_pages: 32,
             min_memtable_entries: 16,

@@ -45,7 +45,7 @@ async fn try_commit(context: &Context, target: BatchEnd, location: DataLocation)
     let marker = files.is_empty().then_some(target.log);
     let commit = start_journal_request(context, JournalOperation::Commit { entries, marker });
     if location == DataLocation::Segments {
-        context.log.borrow_mut().writeback.start_group(context.directory(), WritebackScope::Data);
+        context.log.borrow_mut().writeback.start_group(context, WritebackScope::Data);
         let count_written = || context.log.borrow().writeback.count_written_blocks();
         context.scheduler.wait_until(|| count_written() >= target.block_count).await;
     }

@@ -27,6 +27,7 @@ use smallvec::SmallVec;
 use self::open_batch::OpenBatch;
 use self::record::{LogOperation, LogPosition, get_log_files};
 use self::writeback::{Writeback, WritebackScope};
+use crate::StoreTuning;
 use crate::context::Context;
 use crate::disk::{DiskRequestId, FileId, FileKind};
 use crate::journal::format::{EntryHeader, StoreId};
@@ -159,7 +160,7 @@ impl Log {
         let is_staged = data.is_some();
         if !is_staged {
             // This batch may wait for space, and the acknowledged ones must not wait with it.
-            self.writeback.start_group(context.directory(), WritebackScope::All);
+            self.writeback.start_group(context, WritebackScope::All);
         }
         let mut segments = SmallVec::new();
         let is_urgent = !is_staged || self.open.is_urgent;
@@ -183,7 +184,7 @@ impl Log {
             .then_some(WritebackScope::All)
             .or(self.writeback.find_due_scope(&context.tuning))
         {
-            self.writeback.start_group(context.directory(), scope);
+            self.writeback.start_group(context, scope);
         }
         self.advance_held(context);
     }
@@ -216,7 +217,7 @@ impl Log {
         id: DiskRequestId,
     ) -> bool {
         let previous = self.writeback.written.batch;
-        if !self.writeback.complete_request(now, id) {
+        if !self.writeback.complete_request(now, context, id) {
             return false;
         }
         let written = self.writeback.written;
@@ -243,7 +244,7 @@ impl Log {
         let share_blocks = self.staging.as_ref().map_or(0, |(ring, _)| ring.get_share_blocks());
         if self.writeback.queued_block_count > share_blocks {
             // The share can be smaller than a group, which would leave the batch waiting for the timer.
-            self.writeback.start_group(context.directory(), WritebackScope::Data);
+            self.writeback.start_group(context, WritebackScope::Data);
         }
         let max_block_count = self.writeback.count_written_blocks() + share_blocks;
         for Batch { end, is_staged, .. } in
@@ -290,18 +291,24 @@ impl Log {
         }
     }
 
-    /// The last held batch that waits for a commit.
-    pub fn find_commit_target(&self) -> Option<BatchEnd> {
-        let target = *self.commit_targets.range(..=self.held.batch).next_back()?;
-        Some(self.batches[self.count_batches_through(target) - 1].end)
+    /// The last held batch that waits for a commit and is within the writeback's horizon, or else the first.
+    pub fn find_commit_target(&self, tuning: &StoreTuning) -> Option<BatchEnd> {
+        let targets = self.commit_targets.range(..=self.held.batch);
+        let mut ends =
+            targets.map(|batch| self.batches[self.count_batches_through(*batch) - 1].end);
+        let (first, horizon) = (ends.next()?, self.writeback.get_commit_horizon(tuning));
+        ends.take_while(|end| end.block_count <= horizon).last().or(Some(first))
     }
 
     pub fn count_pending_file_syncs(&self) -> usize {
         self.file_sync_targets.len()
     }
 
-    pub fn needs_file_sync(&self) -> bool {
-        self.file_sync_targets.first().is_some_and(|target| *target <= self.writeback.written.batch)
+    /// The limit in blocks bounds the data that recovery verifies, and makes a backlog durable as it is written.
+    pub fn needs_file_sync(&self, tuning: &StoreTuning) -> bool {
+        let written = self.writeback.written;
+        written.block_count >= self.file_synced.block_count + tuning.sync_blocks
+            || self.file_sync_targets.first().is_some_and(|target| *target <= written.batch)
     }
 
     fn mark_durable(&mut self, covered: BatchEnd) {

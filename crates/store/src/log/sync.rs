@@ -30,7 +30,7 @@ pub async fn sync_written_batches(context: &Context) -> Result<()> {
 /// Asks at once for a sync up to `batch`, which must be sealed. The future is ready when it has finished.
 pub fn sync_batches(context: &Context, batch: BatchNumber) -> impl Future<Output = ()> {
     let log = &mut *context.log.borrow_mut();
-    log.writeback.start_group(context.directory(), WritebackScope::All);
+    log.writeback.start_group(context, WritebackScope::All);
     log.file_sync_targets.extend((batch > log.file_synced.batch).then_some(batch));
     wait_until_synced(context, batch)
 }

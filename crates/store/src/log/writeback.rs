@@ -1,19 +1,19 @@
 //! Writes sealed batches to the store's own files, in groups.
 //!
-//! The staging ring holds a batch meanwhile, so its blocks can wait for those of adjacent slots.
+//! The staging ring holds a batch meanwhile, so its blocks can wait for those of adjacent slots. A backlog waits
+//! here and not in the device's queue, where every sync and read would wait behind it. See `journal/slow-disk.md`.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use foldhash::fast::FixedState;
 use pipevol_protocol::BLOCK_SIZE;
 use smallvec::{SmallVec, smallvec};
 
 use super::BatchEnd;
 use super::record::{LogPosition, get_log_files};
 use crate::StoreTuning;
-use crate::directory::Directory;
+use crate::context::Context;
 use crate::disk::{DiskOperation, DiskRequestId, FileId, FileKind};
 use crate::slot::{Slot, WriteBatch};
 
@@ -21,6 +21,10 @@ use crate::slot::{Slot, WriteBatch};
 const SLOW_GROUP_LATENCY: Duration = Duration::from_millis(100);
 /// How long a slow group is reported. Under saturation, groups can be seconds apart.
 const SLOW_GROUP_REPORT_PERIOD: Duration = Duration::from_secs(2);
+/// A device whose writes take this long gets less background work.
+const BACKLOG_LATENCY: Duration = Duration::from_millis(50);
+/// A flush waits for the backlog and at most this fraction of it more. Each further commit costs device flushes.
+const COMMITS_PER_BACKLOG: u64 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WritebackScope {
@@ -33,13 +37,18 @@ struct Group {
     /// Absent if the log records stay queued.
     end: Option<BatchEnd>,
     block_count: u64,
+    /// When it stopped taking blocks.
+    closed_at: Option<Instant>,
+    files: SmallVec<[FileId; 3]>,
+    cached_slots: Vec<Slot>,
+}
+
+struct SubmittedGroup {
+    group: Group,
     /// The group's requests have consecutive ids up to this one.
     last_request: DiskRequestId,
     request_count: u64,
     completed_count: u64,
-    submitted_at: Option<Instant>,
-    files: SmallVec<[FileId; 3]>,
-    cached_slots: Vec<Slot>,
 }
 
 #[derive(Default)]
@@ -53,10 +62,16 @@ pub struct Writeback {
     pub queued_block_count: u64,
     /// The blocks that are queued or in flight.
     unwritten_block_count: u64,
-    /// The staged blocks among them, for reads.
-    cached_blocks: HashMap<Slot, Bytes, FixedState>,
+    /// The staged runs among them by their first slot, for reads.
+    cached_runs: BTreeMap<u32, Bytes>,
     queued_cached_slots: Vec<Slot>,
-    in_flight: VecDeque<Group>,
+    /// The queued blocks form a group as soon as one could be submitted. Until then their runs can grow.
+    is_data_due: bool,
+    /// The groups that wait for the window, with their writes.
+    waiting: VecDeque<(Group, Vec<DiskOperation>)>,
+    in_flight: VecDeque<SubmittedGroup>,
+    /// The unfinished requests of `in_flight`.
+    request_count: u64,
     /// When a group last ended after [`SLOW_GROUP_LATENCY`] or more.
     slow_group_at: Option<Instant>,
     /// Every batch up to here is in the store's files.
@@ -85,10 +100,8 @@ impl Writeback {
     pub fn add_data(&mut self, first: Slot, bytes: Bytes, is_cached: bool) {
         let block_count = bytes.len() / BLOCK_SIZE;
         if is_cached {
-            for (slot, block) in (first.0..).map(Slot).zip(bytes.chunks(BLOCK_SIZE)) {
-                self.cached_blocks.insert(slot, bytes.slice_ref(block));
-                self.queued_cached_slots.push(slot);
-            }
+            self.cached_runs.insert(first.0, bytes.clone());
+            self.queued_cached_slots.push(first);
         }
         self.queued_block_count += block_count as u64;
         self.unwritten_block_count += block_count as u64;
@@ -105,11 +118,23 @@ impl Writeback {
     }
 
     /// The contents of `slot`, if they may not be in its file yet.
-    pub fn find_block(&self, slot: Slot) -> Option<&Bytes> {
-        self.cached_blocks.get(&slot)
+    pub fn find_block(&self, slot: Slot) -> Option<Bytes> {
+        let (first, run) = self.cached_runs.range(..=slot.0).next_back()?;
+        let offset = (slot.0 - first) as usize * BLOCK_SIZE;
+        (offset < run.len()).then(|| run.slice(offset..offset + BLOCK_SIZE))
     }
 
-    pub fn start_group(&mut self, directory: Directory, scope: WritebackScope) {
+    /// Writes everything of `scope` that is queued, after the earlier groups.
+    pub fn start_group(&mut self, context: &Context, scope: WritebackScope) {
+        match scope {
+            WritebackScope::Data => self.is_data_due = true,
+            WritebackScope::All => self.close_group(scope),
+        }
+        self.submit_groups(context);
+    }
+
+    fn close_group(&mut self, scope: WritebackScope) {
+        self.is_data_due = false;
         let log_count = if scope == WritebackScope::All { self.records.len() } else { 0 };
         let end = (log_count > 0).then_some(self.queued_end);
         self.submitted_block_count = end.map_or(self.submitted_block_count, |end| end.block_count);
@@ -124,24 +149,35 @@ impl Writeback {
                 })
             },
         );
-        let (mut files, mut request_count, mut last_request) = (SmallVec::new(), 0, None);
-        for (file, write) in self.data.drain_writes(FileKind::Segment).chain(log_writes) {
-            last_request = Some(directory.scheduler.submit_request(directory.volume, write));
-            request_count += 1;
-            if files.last() != Some(&file) {
-                files.push(file);
-            }
-        }
-        self.in_flight.extend(last_request.map(|last_request| Group {
-            end,
-            block_count: std::mem::take(&mut self.queued_block_count),
-            last_request,
-            request_count,
-            completed_count: 0,
-            submitted_at: None,
-            files,
-            cached_slots: std::mem::take(&mut self.queued_cached_slots),
+        let mut files = SmallVec::new();
+        let writes = self.data.drain_writes(FileKind::Segment).chain(log_writes);
+        let writes = Vec::from_iter(writes.map(|(file, write)| {
+            files.extend((files.last() != Some(&file)).then_some(file));
+            write
         }));
+        if !writes.is_empty() {
+            let block_count = std::mem::take(&mut self.queued_block_count);
+            let cached_slots = std::mem::take(&mut self.queued_cached_slots);
+            let group = Group { end, block_count, closed_at: None, files, cached_slots };
+            self.waiting.push_back((group, writes));
+        }
+    }
+
+    fn submit_groups(&mut self, context: &Context) {
+        while self.request_count < context.tuning.writeback_window {
+            if self.is_data_due && self.waiting.is_empty() {
+                self.close_group(WritebackScope::Data);
+            }
+            let Some((group, writes)) = self.waiting.pop_front() else { return };
+            let (request_count, mut last_request) = (writes.len() as u64, DiskRequestId::default());
+            for write in writes {
+                last_request = context.scheduler.submit_request(context.key.volume, write);
+            }
+            self.request_count += request_count;
+            let completed_count = 0;
+            let submitted = SubmittedGroup { group, last_request, request_count, completed_count };
+            self.in_flight.push_back(submitted);
+        }
     }
 
     /// The index of the group in flight that request `id` belongs to.
@@ -151,12 +187,27 @@ impl Writeback {
         (group.last_request.0 - id.0 < group.request_count).then_some(index)
     }
 
-    /// Starts the timing of the groups that were started since the last call.
-    pub fn record_submission(&mut self, now: Instant) {
-        let groups = self.in_flight.iter_mut().rev();
-        for group in groups.take_while(|group| group.submitted_at.is_none()) {
-            group.submitted_at = Some(now);
+    /// Starts the timing of the groups that were closed since the last call.
+    pub fn time_groups(&mut self, now: Instant) {
+        let in_flight = self.in_flight.iter_mut().map(|submitted| &mut submitted.group);
+        let groups = in_flight.chain(self.waiting.iter_mut().map(|(group, _)| group));
+        for group in groups.rev().take_while(|group| group.closed_at.is_none()) {
+            group.closed_at = Some(now);
         }
+    }
+
+    /// Whether the oldest unfinished group has waited for [`BACKLOG_LATENCY`].
+    pub fn has_backlog(&self, now: Instant) -> bool {
+        let closed_at = self.in_flight.front().and_then(|submitted| submitted.group.closed_at);
+        closed_at.is_some_and(|closed_at| closed_at + BACKLOG_LATENCY <= now)
+    }
+
+    /// The store's block count beyond which a commit should not wait for data, if it has an earlier target. With
+    /// the latest target, a flush would wait for the backlog twice: in the running commit, and in its own.
+    pub fn get_commit_horizon(&self, tuning: &StoreTuning) -> u64 {
+        let step_blocks = self.unwritten_block_count / COMMITS_PER_BACKLOG;
+        self.count_written_blocks()
+            + step_blocks.min(tuning.sync_blocks).max(tuning.record_writeback_blocks)
     }
 
     /// See [`pipevol_protocol::Progress::has_slow_writeback`].
@@ -165,21 +216,24 @@ impl Writeback {
     }
 
     /// Records the success of request `id`. Returns whether a group has ended.
-    pub fn complete_request(&mut self, now: Instant, id: DiskRequestId) -> bool {
+    pub fn complete_request(&mut self, now: Instant, context: &Context, id: DiskRequestId) -> bool {
         let Some(index) = self.find_group(id) else { return false };
         self.in_flight[index].completed_count += 1;
-        let group_count = self.in_flight.len();
-        while let Some(group) =
+        self.request_count -= 1;
+        let mut has_ended_group = false;
+        while let Some(SubmittedGroup { group, .. }) =
             self.in_flight.pop_front_if(|group| group.completed_count == group.request_count)
         {
-            if group.submitted_at.is_some_and(|start| start + SLOW_GROUP_LATENCY <= now) {
+            if group.closed_at.is_some_and(|start| start + SLOW_GROUP_LATENCY <= now) {
                 self.slow_group_at = Some(now);
             }
             self.written = group.end.unwrap_or(self.written);
             self.unwritten_block_count -= group.block_count;
             self.dirty_files.extend(group.files);
-            group.cached_slots.iter().for_each(|slot| _ = self.cached_blocks.remove(slot));
+            group.cached_slots.iter().for_each(|first| _ = self.cached_runs.remove(&first.0));
+            has_ended_group = true;
         }
-        self.in_flight.len() < group_count
+        self.submit_groups(context);
+        has_ended_group
     }
 }
