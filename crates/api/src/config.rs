@@ -118,7 +118,7 @@ pub struct ControllerConfig {
     /// The default depends on the core count.
     pub event_loop_count: Option<usize>,
     /// Bounds the unsynced writes, outstanding requests and unsent replies of all volumes. The default
-    /// is 1 GiB.
+    /// is a sixteenth of the memory, and at least 1 GiB.
     pub memory_budget_bytes: Option<u64>,
     /// Time between two steps of a volume's background scrub. A step reads about 1 MiB.
     pub scrub_interval_ms: Option<u64>,
@@ -168,9 +168,11 @@ pub struct ReplicaConfig {
     /// Whether flushes commit to the disk's journal. By default they do, except on tmpfs, where a sync
     /// is free. See `journal/disk-journal.md`.
     pub journal: Option<bool>,
-    /// The size of each disk's staging ring in `witness_dir`. Less than 8 MiB counts as 8 MiB.
+    /// The size of each disk's staging ring in `witness_dir` while it is idle. Less than 8 MiB counts as 8 MiB.
     #[serde(default = "get_default_staging_bytes")]
     pub staging_bytes: u64,
+    /// What the staging rings of all disks may grow to under load. The default is a sixteenth of the memory.
+    pub staging_budget_bytes: Option<u64>,
     /// A private directory on tmpfs for the staging rings, and the evidence that the host has not rebooted. The default is
     /// `/dev/shm/pipevol-witness-<user id>`.
     pub witness_dir: Option<PathBuf>,
@@ -211,6 +213,7 @@ impl ReplicaConfig {
             direct_io: None,
             journal: None,
             staging_bytes: get_default_staging_bytes(),
+            staging_budget_bytes: None,
             witness_dir: None,
             fault_injection: false,
             health_listen: None,

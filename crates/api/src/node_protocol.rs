@@ -139,6 +139,9 @@ pub struct DiskReport {
     /// `available_bytes` is then 0.
     #[serde(default)]
     pub lacks_inodes: bool,
+    /// A store has no witness, so a crash of the node would count as a power loss.
+    #[serde(default)]
+    pub lacks_witness: bool,
     /// While this is present, the other fields may be from before the fault.
     pub fault: Option<DiskFault>,
 }

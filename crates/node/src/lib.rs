@@ -4,6 +4,7 @@ mod controller;
 mod directory;
 mod health;
 mod link_timer;
+mod memory_size;
 mod replica;
 mod stage_reporter;
 

@@ -87,9 +87,11 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
     let has_staging_rings = random.random_ratio(7, 8);
     store_tuning.uses_journal = random.random_ratio(3, 4);
     store_tuning.spare_slots = random.choose_value(&[4, 16, 64]);
+    let seed: u64 = random.random();
     let mut config = ClusterConfig {
-        seed: random.random(),
+        seed,
         has_staging_rings,
+        resizes_staging_rings: seed.is_multiple_of(2),
         controller_node_count: random.random_range(2..=3),
         replica_node_count: replica_count + random.choose_value(&[0, 0, 1, 2]),
         network_latency: Duration::from_micros(random.choose_value(&[20, 100, 1000])),

@@ -32,6 +32,8 @@ pub struct StoreTuning {
     pub(crate) writeback_delay: Duration,
     /// A group is submitted only while fewer of the store's writes than this are in flight.
     pub(crate) writeback_window: u64,
+    /// The acknowledged blocks that wait for a device which cannot keep up. Each flush waits for them.
+    pub(crate) short_backlog_blocks: u64,
     /// The capacity of the first segments. It doubles after every 16 segments.
     pub(crate) min_segment_slots: u32,
     pub(crate) index_file_pages: u32,
@@ -84,6 +86,7 @@ impl Default for StoreTuning {
             record_writeback_blocks: 512,
             writeback_delay: Duration::from_millis(25),
             writeback_window: 128,
+            short_backlog_blocks: 8192,
             min_segment_slots: 8192,
             index_file_pages: 16_384,
             min_memtable_entries: 4096,
@@ -126,6 +129,7 @@ impl StoreTuning {
             record_writeback_blocks: 24,
             writeback_delay: Duration::from_millis(50),
             writeback_window: 8,
+            short_backlog_blocks: 48,
             min_segment_slots: 16,
             index_file_pages: 32,
             min_memtable_entries: 16,

@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use pipevol_io::lock_mutex;
 
-pub const DEFAULT_BUDGET_BYTES: u64 = 1 << 30;
+use crate::memory_size::compute_buffer_share_bytes;
+
+const MIN_DEFAULT_BUDGET_BYTES: u64 = 1 << 30;
 /// Each account may use this much outside the budget, so no volume stops another's ordinary requests.
 const MIN_ACCOUNT_BYTES: u64 = 2 << 20;
 /// The limit while another account of the volume waits. One more unreserved request adds no charge.
@@ -24,6 +26,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A burst has ended after this many low samples. The event loops have freed their unused buffers by then.
 const SAMPLE_COUNT: usize = 5;
 const MIN_RELEASE_BYTES: u64 = 32 << 20;
+
+pub fn compute_default_budget_bytes() -> u64 {
+    compute_buffer_share_bytes().max(MIN_DEFAULT_BUDGET_BYTES)
+}
 
 /// Has two pools of equal size, so that stalled syncs block no read, and unread replies no write.
 pub struct MemoryBudget {

@@ -42,7 +42,7 @@ use tokio::net::TcpListener;
 
 use self::assignment_cache::AssignmentCache;
 use self::listener::SocketDirectory;
-use self::memory_budget::{DEFAULT_BUDGET_BYTES, MemoryBudget};
+use self::memory_budget::{MemoryBudget, compute_default_budget_bytes};
 use self::supervisor::Supervisor;
 use crate::directory::lock_directory;
 use crate::health::{HealthListenError, start_health_server};
@@ -98,8 +98,9 @@ pub async fn run_controller(
         markers: Some(cache.get_markers().list_evidence(None)),
         ..NodeReport::default()
     };
-    let memory_budget =
-        Arc::new(MemoryBudget::new(config.memory_budget_bytes.unwrap_or(DEFAULT_BUDGET_BYTES)));
+    let memory_budget = Arc::new(MemoryBudget::new(
+        config.memory_budget_bytes.unwrap_or_else(compute_default_budget_bytes),
+    ));
     let context = NodeContext {
         agent: NodeAgent::start(node, cluster, &credential, data_dir, report)?,
         event_loops: event_loops.into(),

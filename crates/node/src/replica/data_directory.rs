@@ -32,7 +32,6 @@ const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
 const IDENTITY_MAGIC: [u8; 8] = *b"PVOLDISK";
 const IDENTITY_VERSION: u32 = 1;
 const VOLUMES_DIRECTORY_NAME: &str = "volumes";
-const MIN_STAGING_BYTES: u64 = 8 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DataDirectoryError {
@@ -100,9 +99,8 @@ impl DataDirectory {
         tracing::info!(disk = %id, ?path, ?engine, direct_io, "opened a disk");
         let markers = MarkerFile::load(handle.clone(), id);
         // The previous process's writes from the ring have ended, because the disk is open.
-        let staging_bytes = config.staging_bytes.max(MIN_STAGING_BYTES);
         let witnesses =
-            WitnessDirectory::open(witness_root.clone(), witness_handle, id, staging_bytes);
+            WitnessDirectory::open(witness_root.clone(), witness_handle, id, config.staging_bytes);
         Ok(Self { id, cluster: config.cluster.id, path, handle, disk, witnesses, markers })
     }
 

@@ -5,6 +5,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use pipevol_api::{DiskFault, NodeAgent};
@@ -52,21 +53,33 @@ pub(super) async fn run_health_checks(monitor: Arc<DiskMonitor>, agent: NodeAgen
     }
 }
 
-/// Restores the disk's files in `witness_dir` if another program deletes them. This is apart from the health
-/// checks, which a hung disk blocks.
-pub(super) async fn run_witness_checks(monitor: Arc<DiskMonitor>, staging_changed: Arc<Notify>) {
-    let mut has_failed = false;
+/// Restores the disk's files in `witness_dir` if another program deletes them, and resizes its staging ring up to
+/// `max_ring_bytes`. This is apart from the health checks, which a hung disk blocks.
+pub(super) async fn run_witness_checks(
+    monitor: Arc<DiskMonitor>,
+    staging_changed: Arc<Notify>,
+    max_ring_bytes: Arc<AtomicU64>,
+) {
+    let (mut has_failed, mut is_resizing, mut lacked_ring) = (false, false, None);
     loop {
-        tokio::time::sleep(if has_failed { CHECK_INTERVAL } else { WITNESS_CHECK_INTERVAL }).await;
-        let disk = monitor.clone();
-        let result =
-            run_blocking(move || disk.directory.witnesses.restore_files(&disk.directory.path))
+        if !is_resizing {
+            tokio::time::sleep(if has_failed { CHECK_INTERVAL } else { WITNESS_CHECK_INTERVAL })
                 .await;
-        if std::mem::replace(&mut has_failed, result.is_err()) != has_failed {
+        }
+        let (disk, max_bytes) = (monitor.clone(), max_ring_bytes.load(Ordering::Relaxed));
+        let check_files = move || {
+            let DataDirectory { witnesses, path, .. } = &disk.directory;
+            Ok((witnesses.restore_files(path), witnesses.resize_ring(max_bytes)))
+        };
+        let result;
+        (result, is_resizing) =
+            run_blocking(check_files).await.unwrap_or_else(|error| (Err(error), false));
+        let lacks_ring = monitor.directory.witnesses.lacks_staging_ring();
+        if lacked_ring.replace(lacks_ring) != Some(lacks_ring) {
             staging_changed.notify_one();
-            if let Err(error) = result {
-                tracing::error!(disk = %monitor.directory.id, %error, "cannot restore the deleted files in witness_dir");
-            }
+        }
+        if let (false, Err(error)) = (std::mem::replace(&mut has_failed, result.is_err()), result) {
+            tracing::error!(disk = %monitor.directory.id, %error, "cannot restore the missing files in witness_dir");
         }
     }
 }

@@ -181,6 +181,7 @@ fn measure_disk(directory: &DataDirectory, limit_bytes: Option<u64>) -> io::Resu
         volumes: directory.disk.list_volumes()?,
         full_reserve_bytes: StoreTuning::default().full_reserve_bytes,
         lacks_inodes,
+        lacks_witness: directory.witnesses.lacks_witness(),
         fault: None,
     })
 }

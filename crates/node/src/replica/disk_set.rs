@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use pipevol_api::{DiskAddition, NodeAgent, NodeReport};
@@ -24,6 +25,9 @@ pub(super) struct DiskSet {
     pub space_measured: Arc<Notify>,
     /// Notified when a disk has lost or regained its staging ring.
     pub staging_changed: Arc<Notify>,
+    /// What the staging rings may grow to together, and each disk's equal part of that.
+    staging_budget_bytes: u64,
+    max_ring_bytes: Arc<AtomicU64>,
     opener: Arc<DiskOpener>,
     agent: NodeAgent,
     disks: BTreeMap<DiskId, ServedDisk>,
@@ -48,8 +52,10 @@ pub(super) enum DiskChange {
 }
 
 impl DiskSet {
-    pub fn new(opener: DiskOpener, agent: NodeAgent) -> Self {
+    pub fn new(opener: DiskOpener, agent: NodeAgent, staging_budget_bytes: u64) -> Self {
         Self {
+            staging_budget_bytes,
+            max_ring_bytes: Arc::default(),
             space_measured: Arc::default(),
             staging_changed: Arc::default(),
             opener: opener.into(),
@@ -81,8 +87,14 @@ impl DiskSet {
             monitor.clone().run_measurements(self.agent.clone(), self.space_measured.clone()),
         );
         tasks.spawn(run_health_checks(monitor.clone(), self.agent.clone()));
-        tasks.spawn(run_witness_checks(monitor.clone(), self.staging_changed.clone()));
+        tasks.spawn(run_witness_checks(
+            monitor.clone(),
+            self.staging_changed.clone(),
+            self.max_ring_bytes.clone(),
+        ));
         self.disks.insert(monitor.directory.id, ServedDisk { monitor, tasks });
+        self.max_ring_bytes
+            .store(self.staging_budget_bytes / self.disks.len() as u64, Ordering::Relaxed);
         let file_count = get_cached_file_limit(self.disks.len());
         self.iter_disks().for_each(|monitor| monitor.directory.disk.set_max_open_files(file_count));
     }

@@ -133,10 +133,7 @@ impl ReplicaHost {
         }
         let monitor = self.disks.find_disk(disk).ok_or(io::ErrorKind::NotFound)?.clone();
         let witness = monitor.directory.witnesses.open_witness(key)?;
-        if let Some(witness) = &witness {
-            let mount_instance = find_mount_instance(&monitor.directory.handle);
-            lock_mutex(witness).set_mount_instance(mount_instance);
-        }
+        lock_mutex(&witness).set_mount_instance(find_mount_instance(&monitor.directory.handle));
         let config = ReplicaShardConfig {
             key,
             tuning: monitor.store_tuning.clone(),
@@ -146,10 +143,7 @@ impl ReplicaHost {
             space_budget: monitor.space_budget.clone(),
             directory_locks: monitor.directory_locks.clone(),
             random_seed: rand::random(),
-            witness: witness
-                .as_ref()
-                .map(|witness| lock_mutex(witness).load_witness())
-                .unwrap_or_default(),
+            witness: lock_mutex(&witness).load_witness(),
         };
         let (activity, guard) = oneshot::channel();
         let mailbox = self.event_loops.spawn_task(key.volume, |context, _| {

@@ -39,6 +39,7 @@ use self::disk_opener::{DiskOpener, InitialDisks};
 use self::disk_set::DiskSet;
 use self::host::ReplicaHost;
 use crate::health::{HealthListenError, start_health_server};
+use crate::memory_size::compute_buffer_share_bytes;
 
 const DELETION_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -94,7 +95,9 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
     let _health_server = start_health_server(config.health_listen, &agent).await?;
     tracing::info!(%address, "replica node is listening");
 
-    let disk_set = DiskSet::new(opener, agent.clone());
+    let staging_budget_bytes =
+        config.staging_budget_bytes.unwrap_or_else(compute_buffer_share_bytes);
+    let disk_set = DiskSet::new(opener, agent.clone(), staging_budget_bytes);
     let space_measured = disk_set.space_measured.clone();
     let staging_changed = disk_set.staging_changed.clone();
     let mut assignments = agent.subscribe_assignments();

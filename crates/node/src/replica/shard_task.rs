@@ -41,7 +41,7 @@ pub(super) struct ShardTask {
     shard: ReplicaShard,
     links: BTreeMap<LinkId, LinkEntry>,
     last_link_id: LinkId,
-    witness: Option<SharedWitness>,
+    witness: SharedWitness,
     disk_queue: DiskQueue,
     monitor: Arc<DiskMonitor>,
     summaries: SummarySender,
@@ -98,7 +98,7 @@ impl ShardTask {
         context: &Context,
         config: ReplicaShardConfig,
         monitor: Arc<DiskMonitor>,
-        witness: Option<SharedWitness>,
+        witness: SharedWitness,
         summaries: SummarySender,
         guard: impl Send + Sync + 'static,
     ) -> io::Result<Self> {
@@ -153,9 +153,7 @@ impl ShardTask {
                     self.disk_queue.submit_request(now, request);
                 }
                 ReplicaAction::RecordWitness(position) => {
-                    if let Some(witness) = &self.witness {
-                        lock_mutex(witness).store_witness(position);
-                    }
+                    lock_mutex(&self.witness).store_witness(position);
                 }
                 ReplicaAction::PublishSummary(summary) => {
                     let _ =

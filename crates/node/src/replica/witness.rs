@@ -16,7 +16,7 @@ use pipevol_protocol::{Checksum, Epoch, Position, Sequence};
 use pipevol_replication::Witness;
 use pipevol_store::WitnessId;
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 
 const MAGIC_AND_VERSION: [u8; 8] = *b"PVWIT003";
 const REBUILD_MARKER: u64 = u64::from_le_bytes(*b"REBUILD1");
@@ -48,7 +48,8 @@ type Words = [u64; 4];
 
 pub(super) struct WitnessFile {
     record: *mut Record,
-    pub inode: InodeId,
+    /// Absent if the mapping is anonymous.
+    pub inode: Option<InodeId>,
 }
 
 // SAFETY: the witness owns its mapping, which any thread may use and unmap.
@@ -57,7 +58,7 @@ unsafe impl Send for WitnessFile {}
 impl WitnessFile {
     pub fn open(directory: &DirectoryHandle, name: impl AsRef<Path>) -> io::Result<Self> {
         let file = directory.open_file(name, OFlags::RDWR | OFlags::CREATE)?;
-        let inode = file.metadata()?.into();
+        let inode = Some(file.metadata()?.into());
         // A store to an unallocated page of a full tmpfs would raise SIGBUS.
         fallocate(&file, FallocateFlags::empty(), 0, size_of::<Record>() as u64)?;
         let (address, protection) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
@@ -65,6 +66,15 @@ impl WitnessFile {
         let mapping =
             unsafe { mmap(address, size_of::<Record>(), protection, MapFlags::SHARED, &file, 0) }?;
         Ok(Self { record: mapping.cast(), inode })
+    }
+
+    /// A witness that no later process finds, until it is copied to a file.
+    pub fn create_anonymous() -> io::Result<Self> {
+        let (address, protection) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: as in `open`.
+        let mapping =
+            unsafe { mmap_anonymous(address, size_of::<Record>(), protection, MapFlags::PRIVATE) }?;
+        Ok(Self { record: mapping.cast(), inode: None })
     }
 
     fn get_record(&self) -> &Record {
@@ -129,7 +139,7 @@ impl WitnessFile {
 
 impl Drop for WitnessFile {
     fn drop(&mut self) {
-        // SAFETY: this is the mapping from `open`, and no reference to it outlives `self`.
+        // SAFETY: this is the mapping from the constructor, and no reference to it outlives `self`.
         let _ = unsafe { munmap(self.record.cast(), size_of::<Record>()) };
     }
 }

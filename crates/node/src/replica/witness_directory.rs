@@ -2,19 +2,24 @@
 //!
 //! A mapping keeps working after another program has deleted its file, as logind does at a logout, but no
 //! later process would find it. [`WitnessDirectory::restore_files`] moves the contents to new files.
+//!
+//! The ring only saves time, while a store without its witness loses unflushed writes in a crash. So on a
+//! full tmpfs the ring gives its space to the witnesses.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Instant;
 
 use pipevol_files::{DirectoryHandle, InodeId};
 use pipevol_io::lock_mutex;
 use pipevol_protocol::{DiskId, ShardKey, VolumeId};
 use pipevol_replication::Witness;
-use pipevol_store::staging::StagingRing;
+use pipevol_store::staging::{RingSizer, StagingRing};
 
-use super::staging_file::{STAGING_FILE_NAME, StagingFile};
+use super::staging_file::{MIN_STAGING_BYTES, STAGING_FILE_NAME, StagingFile, get_size_bytes};
 use super::witness::WitnessFile;
 use super::witness_root::WitnessRoot;
 
@@ -27,6 +32,9 @@ pub(super) struct WitnessDirectory {
     pub staging_ring: Option<StagingRing>,
     root: WitnessRoot,
     disk: DiskId,
+    min_staging_bytes: u64,
+    /// A store's witness has no file that a later process would find.
+    lacks_witness: AtomicBool,
     files: Mutex<MappedFiles>,
 }
 
@@ -34,6 +42,7 @@ struct MappedFiles {
     /// It is locked.
     directory: DirectoryHandle,
     staging: Option<StagingFile>,
+    sizer: RingSizer,
     witnesses: BTreeMap<ShardKey, Weak<Mutex<WitnessFile>>>,
 }
 
@@ -45,33 +54,57 @@ impl WitnessDirectory {
         disk: DiskId,
         staging_bytes: u64,
     ) -> Self {
-        let staging = StagingFile::open(&directory, disk, staging_bytes).inspect_err(|error| {
-            tracing::warn!(path = ?directory.get_path(), %error, "cannot create the staging ring")
+        let staging = StagingFile::open(&directory, disk).inspect_err(|error| {
+            tracing::warn!(path = ?directory.get_path(), %error, "cannot open the staging ring")
         });
-        let files = MappedFiles { directory, staging: staging.ok(), witnesses: BTreeMap::new() };
-        let staging_ring = files.staging.as_ref().map(|staging| staging.ring.clone());
-        Self { staging_ring, root, disk, files: files.into() }
+        let (staging, sizer) = (staging.ok(), RingSizer::new(Instant::now()));
+        let witnesses = Self {
+            staging_ring: staging.as_ref().map(|staging| staging.ring.clone()),
+            root,
+            disk,
+            min_staging_bytes: staging_bytes.max(MIN_STAGING_BYTES),
+            lacks_witness: false.into(),
+            files: MappedFiles { directory, staging, sizer, witnesses: BTreeMap::new() }.into(),
+        };
+        while witnesses.resize_ring(0) {}
+        witnesses
     }
 
     pub fn lacks_staging_ring(&self) -> bool {
-        self.staging_ring.as_ref().is_none_or(StagingRing::is_suspended)
+        (self.staging_ring.as_ref())
+            .is_none_or(|ring| ring.is_suspended() || get_size_bytes(ring) < MIN_STAGING_BYTES)
     }
 
-    /// Returns `None` if the store has to run without a witness, as when tmpfs is full.
-    pub fn open_witness(&self, key: ShardKey) -> io::Result<Option<SharedWitness>> {
+    pub fn lacks_witness(&self) -> bool {
+        self.lacks_witness.load(Relaxed)
+    }
+
+    /// Moves the ring's size toward that for its load, up to `max_bytes`. Returns whether another call would continue.
+    pub fn resize_ring(&self, max_bytes: u64) -> bool {
+        let MappedFiles { staging, sizer, .. } = &mut *lock_mutex(&self.files);
+        let Some(staging) = staging.as_mut().filter(|staging| !staging.ring.is_suspended()) else {
+            return false;
+        };
+        let load_bytes = sizer.compute_size_bytes(Instant::now(), staging.ring.get_staged_bytes());
+        let result = staging.resize_file(load_bytes.min(max_bytes).max(self.min_staging_bytes));
+        result
+            .inspect_err(|error| tracing::debug!(%error, "cannot resize the staging ring"))
+            .is_ok_and(|continues| continues)
+    }
+
+    /// Without space for its file, the witness is anonymous until [`Self::restore_files`] finds some.
+    pub fn open_witness(&self, key: ShardKey) -> io::Result<SharedWitness> {
         let mut files = lock_mutex(&self.files);
-        match open_witness_file(&files.directory, key) {
-            Ok(witness) => {
-                let witness = Arc::new(Mutex::new(witness));
-                files.witnesses.insert(key, Arc::downgrade(&witness));
-                Ok(Some(witness))
-            }
-            Err(error) => {
-                let path = files.directory.get_path().join(format_witness_name(key));
-                tracing::warn!(?path, %error, "no witness: a crash will count as a power loss");
-                files.directory.remove_file(format_witness_name(key)).map(|()| None)
-            }
-        }
+        let witness = files.open_witness_file(key).or_else(|error| {
+            let path = files.directory.get_path().join(format_witness_name(key));
+            tracing::warn!(?path, %error, "no witness: a crash will count as a power loss");
+            files.directory.remove_file(format_witness_name(key))?;
+            self.lacks_witness.store(true, Relaxed);
+            WitnessFile::create_anonymous()
+        })?;
+        let witness = Arc::new(Mutex::new(witness));
+        files.witnesses.insert(key, Arc::downgrade(&witness));
+        Ok(witness)
     }
 
     /// The stores of `volume` must be closed.
@@ -86,9 +119,11 @@ impl WitnessDirectory {
     /// Replaces each mapped file that a later process would not find. The ring takes no entry while its file
     /// cannot be replaced.
     pub fn restore_files(&self, data_directory: &Path) -> io::Result<()> {
-        let MappedFiles { directory, staging, witnesses } = &mut *lock_mutex(&self.files);
+        let files = &mut *lock_mutex(&self.files);
+        let MappedFiles { directory, staging, .. } = files;
         if directory.check_presence().is_err() {
             self.staging_ring.iter().for_each(StagingRing::suspend_staging);
+            self.lacks_witness.store(true, Relaxed);
             *directory = (self.root.lock_directory(self.disk, data_directory)?)
                 .ok_or_else(|| io::Error::other("a copy of the disk is in use on this host"))?;
         }
@@ -103,12 +138,41 @@ impl WitnessDirectory {
             }
             _ => Ok(()),
         };
-        for (key, witness) in witnesses {
-            witness
-                .upgrade()
-                .map_or(Ok(()), |witness| restore_witness(directory, *key, &witness))?;
+        let witness_result = files.witnesses.clone().into_iter().try_for_each(|(key, witness)| {
+            witness.upgrade().map_or(Ok(()), |witness| files.restore_witness(key, &witness))
+        });
+        self.lacks_witness.store(witness_result.is_err(), Relaxed);
+        witness_result.and(staging_result)
+    }
+}
+
+impl MappedFiles {
+    fn open_witness_file(&mut self, key: ShardKey) -> io::Result<WitnessFile> {
+        self.directory.create_directory(key.volume.to_string())?;
+        loop {
+            match (WitnessFile::open(&self.directory, format_witness_name(key)), &mut self.staging)
+            {
+                (Err(error), Some(staging)) if error.kind() == io::ErrorKind::StorageFull => {
+                    staging.release_chunk()?.then_some(()).ok_or(error)?;
+                }
+                (result, _) => return result,
+            }
         }
-        staging_result
+    }
+
+    fn restore_witness(&mut self, key: ShardKey, witness: &SharedWitness) -> io::Result<()> {
+        let (name, inode) = (format_witness_name(key), lock_mutex(witness).inode);
+        if inode.is_some_and(|inode| has_inode(&self.directory, &name, inode)) {
+            return Ok(());
+        }
+        self.directory.remove_file(&name)?;
+        let mut replacement = self.open_witness_file(key)?;
+        tracing::warn!(path = ?self.directory.get_path().join(name), "restoring a missing witness");
+        let mut current = lock_mutex(witness);
+        replacement.copy_record(&current);
+        // The previous file may only have been moved, and must not return with an outdated position.
+        std::mem::replace(&mut *current, replacement).store_witness(Witness::default());
+        Ok(())
     }
 }
 
@@ -126,30 +190,6 @@ fn format_witness_name(key: ShardKey) -> String {
 
 fn has_inode(directory: &DirectoryHandle, name: &str, expected: InodeId) -> bool {
     directory.stat_file(name).is_ok_and(|status| InodeId::from(status) == expected)
-}
-
-fn open_witness_file(directory: &DirectoryHandle, key: ShardKey) -> io::Result<WitnessFile> {
-    directory.create_directory(key.volume.to_string())?;
-    WitnessFile::open(directory, format_witness_name(key))
-}
-
-fn restore_witness(
-    directory: &DirectoryHandle,
-    key: ShardKey,
-    witness: &SharedWitness,
-) -> io::Result<()> {
-    let (name, inode) = (format_witness_name(key), lock_mutex(witness).inode);
-    if has_inode(directory, &name, inode) {
-        return Ok(());
-    }
-    directory.remove_file(&name)?;
-    let mut replacement = open_witness_file(directory, key)?;
-    tracing::warn!(path = ?directory.get_path().join(name), "restoring a deleted witness");
-    let mut current = lock_mutex(witness);
-    replacement.copy_record(&current);
-    // The previous file may only have been moved, and must not return with an outdated position.
-    std::mem::replace(&mut *current, replacement).store_witness(Witness::default());
-    Ok(())
 }
 
 #[cfg(test)]
@@ -176,12 +216,11 @@ mod tests {
     }
 
     fn load_witness(parent: &Path) -> Witness {
-        lock_mutex(&open_directory(parent, parent).open_witness(KEY).unwrap().unwrap())
-            .load_witness()
+        lock_mutex(&open_directory(parent, parent).open_witness(KEY).unwrap()).load_witness()
     }
 
     fn store_witness(directory: &WitnessDirectory, witness: Witness) {
-        lock_mutex(&directory.open_witness(KEY).unwrap().unwrap()).store_witness(witness);
+        lock_mutex(&directory.open_witness(KEY).unwrap()).store_witness(witness);
     }
 
     #[test]
@@ -202,14 +241,14 @@ mod tests {
         for (mount_instance, expected) in [(1, WITNESS), (2, Witness { held: None, ..WITNESS })] {
             let parent = tempfile::tempdir_in("/dev/shm").unwrap();
             let directory = open_directory(parent.path(), parent.path());
-            let witness = directory.open_witness(KEY).unwrap().unwrap();
+            let witness = directory.open_witness(KEY).unwrap();
             lock_mutex(&witness).set_mount_instance(NonZeroU64::new(1));
             lock_mutex(&witness).store_witness(WITNESS);
             std::fs::remove_dir_all(parent.path().join("root")).unwrap();
             directory.restore_files(parent.path()).unwrap();
             drop(witness);
 
-            let reopened = directory.open_witness(KEY).unwrap().unwrap();
+            let reopened = directory.open_witness(KEY).unwrap();
             lock_mutex(&reopened).set_mount_instance(NonZeroU64::new(mount_instance));
             assert_eq!(lock_mutex(&reopened).load_witness(), expected);
         }

@@ -118,3 +118,56 @@ fn status_names_a_staging_ring_that_cannot_be_restored() {
     wait_until(|| cluster.run_command("status"), |status| !lacks_ring(status));
     assert_pattern(&volume.uri, 0..MIB, Pattern(1));
 }
+
+/// Runs `run_test` with one replica node, whose `witness_dir` is on a tmpfs of a container's default size.
+fn run_with_small_witness_tmpfs(run_test: impl FnOnce(&TestCluster, &Path)) {
+    run_in_mount_namespace(|| {
+        let cluster = TestCluster::start_with_options("replica_count = 1");
+        let root = get_witness_root(&cluster);
+        cluster.kill_node("replica-1").unwrap();
+        build_command("mount", "-t tmpfs -o size=64m,mode=700 tmpfs").arg(&root).expect_success();
+        cluster.start_stopped_nodes();
+        run_test(&cluster, &root);
+        cluster.kill_all_nodes().unwrap();
+        build_command("umount", "--lazy").arg(root).expect_success();
+    });
+}
+
+/// Takes all the space that is free, or that becomes free while it runs.
+fn fill_tmpfs(path: &Path) {
+    let mut filler = fs::File::options().create(true).append(true).open(path).unwrap();
+    let error = std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+}
+
+fn assert_unflushed_write_survives_a_crash(cluster: &TestCluster, volume: &TestVolume) {
+    let mut client = BlockClient::connect(&volume.uri).unwrap();
+    client.write_at(0, &Pattern(1).generate_bytes(0..BLOCK_BYTES)).unwrap();
+    cluster.kill_all_nodes().unwrap();
+    cluster.start_stopped_nodes();
+    volume.wait_for_state(VolumeState::Healthy);
+    assert_pattern(&volume.uri, 0..BLOCK_BYTES, Pattern(1));
+}
+
+#[test]
+fn staging_ring_leaves_space_for_witnesses_on_a_small_tmpfs() {
+    run_with_small_witness_tmpfs(|cluster, _| {
+        let volume = cluster.create_named_volume("db", "--size 1G --replicas 1");
+        assert_unflushed_write_survives_a_crash(cluster, &volume);
+    });
+}
+
+#[test]
+fn staging_ring_gives_its_space_to_witnesses_on_a_full_tmpfs() {
+    run_with_small_witness_tmpfs(|cluster, root| {
+        let files = list_files(root);
+        let measure_ring = || {
+            fill_tmpfs(&root.join("filler"));
+            files[0].metadata().unwrap().len()
+        };
+        wait_until(measure_ring, |ring_bytes| *ring_bytes == 8 * MIB);
+        fill_tmpfs(&root.join("filler"));
+        let volume = cluster.create_named_volume("db", "--size 1G --replicas 1");
+        assert_unflushed_write_survives_a_crash(cluster, &volume);
+    });
+}

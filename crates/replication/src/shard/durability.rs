@@ -13,8 +13,10 @@ use super::log::count_data_blocks;
 use super::outbox::{Outbox, RequestKind};
 use crate::exchange::Requester;
 
-/// A sync is requested once this fraction of the limit is retained.
+/// A sync is requested once this fraction of the limit is retained, or `MAX_SYNC_THRESHOLD_BLOCKS`. The rest of the
+/// limit is for the time in which the members' disks are slow.
 const SYNC_THRESHOLD_DIVISOR: u64 = 4;
+const MAX_SYNC_THRESHOLD_BLOCKS: u64 = 4096;
 
 struct Waiter {
     through: Sequence,
@@ -119,7 +121,8 @@ impl Durability {
         self.retained.push_back(mutation);
         self.acknowledged = sequence;
         let limit = self.max_retained_block_count.min(self.memory_block_count);
-        if self.retained_block_count >= limit / SYNC_THRESHOLD_DIVISOR
+        if self.retained_block_count
+            >= (limit / SYNC_THRESHOLD_DIVISOR).min(MAX_SYNC_THRESHOLD_BLOCKS)
             && self.sync_target <= self.released.sequence
         {
             self.require_sync(sequence);

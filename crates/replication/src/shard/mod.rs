@@ -80,7 +80,8 @@ impl Default for ShardLimits {
         Self {
             max_mutation_count: 4096,
             max_block_count: 8192,
-            max_retained_block_count: 16384,
+            // 2 s at 262,144 writes/s. The node's memory budget may allow less.
+            max_retained_block_count: 1 << 19,
             frame_block_count: 32,
             max_target_lag_block_count: 16384,
             scan_entry_count: 2048,

@@ -66,6 +66,8 @@ pub struct ClusterConfig {
     pub shard_limits: ShardLimits,
     pub store_tuning: StoreTuning,
     pub has_staging_rings: bool,
+    /// The rings grow and shrink at random, down to no chunk.
+    pub resizes_staging_rings: bool,
     pub manager_policy: ManagerPolicy,
     pub old_nodes: OldNodes,
 }
@@ -86,6 +88,7 @@ impl Default for ClusterConfig {
             shard_limits: ShardLimits::default(),
             store_tuning: StoreTuning::default(),
             has_staging_rings: true,
+            resizes_staging_rings: false,
             manager_policy: ManagerPolicy::default(),
             old_nodes: OldNodes::default(),
         }

@@ -20,6 +20,8 @@ use crate::checkers::LinkKey;
 use crate::environment::Turn;
 use crate::message::{Endpoint, Machine, Message, NodeId, Route};
 
+const MAX_RING_CHUNK_COUNT: usize = 16;
+
 pub(super) struct ReplicaNode {
     pub node: NodeId,
     pub address: SocketAddr,
@@ -46,6 +48,7 @@ pub(super) struct ReplicaProcess {
     assignments: Assignments,
     pending_deletions: Vec<ReplicaDeletion>,
     inventory: StoreInventory,
+    target_chunk_count: usize,
     is_stopping: bool,
 }
 
@@ -77,6 +80,7 @@ impl ReplicaNode {
             },
             pending_deletions: Vec::new(),
             inventory,
+            target_chunk_count: MAX_RING_CHUNK_COUNT / 2,
             is_stopping: false,
         });
         let now = context.environment.read_clock(self.node);
@@ -111,6 +115,7 @@ impl ReplicaNode {
             return self.run_control_turn(context, turn);
         };
         let key = ShardKey { volume, shard };
+        self.resize_staging_ring(context);
         let link = self.find_or_accept_link(context, key, &turn);
         if link.is_none() {
             context.refuse_connection(&turn);
@@ -134,6 +139,20 @@ impl ReplicaNode {
             }
         }
         self.execute_actions(context, key);
+    }
+
+    /// The target is the same for many turns, so that the ring reaches every size under load.
+    fn resize_staging_ring(&mut self, context: &mut Context) {
+        let ring = self.staging_rings.get(&self.disk.image.id);
+        if let Some((ring, process)) = ring.zip(self.process.as_mut())
+            && context.config.resizes_staging_rings
+        {
+            let random = &mut context.environment.random;
+            if random.random_ratio(1, 64) {
+                process.target_chunk_count = random.random_range(0..=MAX_RING_CHUNK_COUNT);
+            }
+            ring.resize_tiny(process.target_chunk_count);
+        }
     }
 
     fn find_or_accept_link(

@@ -33,6 +33,7 @@ use crate::disk::{DiskRequestId, FileId, FileKind};
 use crate::journal::format::{EntryHeader, StoreId};
 use crate::slot::{SLOT_BYTES, Slot, build_file_id};
 use crate::staging::StagingRing;
+use crate::staging::backlog_limit::{BacklogLimit, BlockCounts};
 
 /// A batch is sealed once it has this many blocks.
 pub const MAX_BATCH_BLOCKS: u64 = 128;
@@ -71,6 +72,7 @@ pub struct Log {
     /// Absent during recovery, and on a disk without a ring.
     pub staging: Option<(StagingRing, StoreId)>,
     pub writeback: Writeback,
+    backlog_limit: BacklogLimit,
     /// The checksum of the last sealed record.
     pub checksum: Checksum,
     /// Includes the open batch, except in its log position.
@@ -235,18 +237,25 @@ impl Log {
         true
     }
 
-    /// A staged batch beyond the store's share of the ring is not reported yet, which slows the controller
+    /// A staged batch beyond the store's [`BacklogLimit`] is not reported yet, which slows the controller
     /// to the rate of the writeback.
     fn advance_held(&mut self, context: &Context) {
         if self.held.batch == self.appended.batch {
             return;
         }
-        let share_blocks = self.staging.as_ref().map_or(0, |(ring, _)| ring.get_share_blocks());
-        if self.writeback.queued_block_count > share_blocks {
+        let share = self.staging.as_ref().map(|(ring, _)| ring.get_share()).unwrap_or_default();
+        let short_blocks = share.equal_blocks.min(context.tuning.short_backlog_blocks);
+        if self.writeback.queued_block_count > short_blocks {
             // The share can be smaller than a group, which would leave the batch waiting for the timer.
             self.writeback.start_group(context, WritebackScope::Data);
         }
-        let max_block_count = self.writeback.count_written_blocks() + share_blocks;
+        let counts = BlockCounts {
+            written: self.writeback.count_written_blocks(),
+            held: self.held.block_count,
+            appended: self.appended.block_count,
+        };
+        let max_block_count =
+            self.backlog_limit.compute_max_held_count(counts, short_blocks, share.has_spare_chunks);
         for Batch { end, is_staged, .. } in
             self.batches.range(self.count_batches_through(self.held.batch)..)
         {

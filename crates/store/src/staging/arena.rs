@@ -2,14 +2,21 @@
 
 #![allow(unsafe_code)]
 
+use std::collections::BTreeSet;
 use std::ops::{DerefMut, Range};
 use std::ptr::NonNull;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use pipevol_protocol::BLOCK_SIZE;
 
-/// Free when only the arena refers to it.
-struct Chunk {
+/// The memory of one chunk.
+pub trait ChunkMemory: DerefMut<Target = [u8]> + Send + Sync + 'static {}
+
+impl<M: DerefMut<Target = [u8]> + Send + Sync + 'static> ChunkMemory for M {}
+
+#[derive(Clone)]
+pub struct Chunk {
     start: NonNull<u8>,
     _memory: Arc<dyn Send + Sync>,
 }
@@ -19,26 +26,42 @@ unsafe impl Send for Chunk {}
 // SAFETY: as above.
 unsafe impl Sync for Chunk {}
 
+/// One use of a chunk, which is free again when the last of its regions is dropped.
+struct Lease {
+    chunk: Chunk,
+    chunk_index: usize,
+    free_indexes: Arc<Mutex<BTreeSet<usize>>>,
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.free_indexes.lock().insert(self.chunk_index);
+    }
+}
+
 /// Owns a range of one chunk.
 pub struct Region {
-    chunk: Arc<Chunk>,
-    pub chunk_index: usize,
+    lease: Arc<Lease>,
     range: Range<usize>,
 }
 
 impl Region {
+    pub fn get_chunk_index(&self) -> usize {
+        self.lease.chunk_index
+    }
+
     /// Returns the first `block_count` blocks, if the region has that many, and keeps the others.
     pub fn take_blocks(&mut self, block_count: usize) -> Option<Self> {
         let range = self.range.start..self.range.start + block_count * BLOCK_SIZE;
         (range.end <= self.range.end).then(|| {
             self.range.start = range.end;
-            Self { chunk: self.chunk.clone(), chunk_index: self.chunk_index, range }
+            Self { lease: self.lease.clone(), range }
         })
     }
 
     fn get_slice(&self) -> NonNull<[u8]> {
         // SAFETY: `range` is within the chunk.
-        let start = unsafe { self.chunk.start.add(self.range.start) };
+        let start = unsafe { self.lease.chunk.start.add(self.range.start) };
         NonNull::slice_from_raw_parts(start, self.range.len())
     }
 }
@@ -58,29 +81,44 @@ impl AsMut<[u8]> for Region {
 }
 
 pub struct Arena {
-    chunks: Vec<Arc<Chunk>>,
+    chunks: Vec<Chunk>,
+    free_indexes: Arc<Mutex<BTreeSet<usize>>>,
     pub chunk_bytes: usize,
     /// The unallocated end of the chunk that is being filled.
     remainder: Option<Region>,
 }
 
 impl Arena {
-    pub fn new<M>(memory: M, chunk_bytes: usize) -> Self
-    where
-        M: DerefMut<Target = [u8]> + Send + Sync + 'static,
-    {
-        // The pointers are taken after the last move of `memory`, which is then only dropped.
+    pub fn new(chunks: Vec<impl ChunkMemory>, chunk_bytes: usize) -> Self {
+        let (free_indexes, remainder) = Default::default();
+        let mut arena = Self { chunks: Vec::new(), free_indexes, chunk_bytes, remainder };
+        chunks.into_iter().for_each(|memory| arena.push_chunk(memory));
+        arena
+    }
+
+    pub fn push_chunk(&mut self, memory: impl ChunkMemory) {
+        // The pointer is taken after the last move of `memory`, which is then only dropped.
         let mut memory = Arc::new(memory);
         let bytes = Arc::get_mut(&mut memory).expect("the memory is not shared yet");
-        let starts = Vec::from_iter(bytes.chunks_exact_mut(chunk_bytes).map(NonNull::from));
-        let build_chunk =
-            |start: NonNull<[u8]>| Chunk { start: start.cast(), _memory: memory.clone() };
-        let chunks = starts.into_iter().map(build_chunk).map(Arc::new).collect();
-        Self { chunks, chunk_bytes, remainder: None }
+        let start = NonNull::from(&mut bytes[..self.chunk_bytes]).cast();
+        self.free_indexes.lock().insert(self.chunks.len());
+        self.chunks.push(Chunk { start, _memory: memory });
+    }
+
+    /// Removes the last chunk, unless a region refers to it.
+    pub fn pop_chunk(&mut self) -> Option<Chunk> {
+        let last_index = self.chunks.len().checked_sub(1)?;
+        self.remainder.take_if(|region| region.get_chunk_index() == last_index);
+        let is_free = self.free_indexes.lock().remove(&last_index);
+        self.chunks.pop_if(|_| is_free)
     }
 
     pub fn count_chunks(&self) -> usize {
         self.chunks.len()
+    }
+
+    pub fn count_free_chunks(&self) -> usize {
+        self.free_indexes.lock().len()
     }
 
     pub fn count_blocks(&self) -> usize {
@@ -95,10 +133,11 @@ impl Arena {
         })
     }
 
-    /// The lowest one, which is the likeliest to be in the CPU's cache.
+    /// The lowest one, which is the likeliest to be in the CPU's cache, and leaves the last ones free for removal.
     pub fn take_free_chunk(&mut self) -> Option<Region> {
-        let chunk_index = self.chunks.iter_mut().position(|chunk| Arc::get_mut(chunk).is_some())?;
-        let chunk = self.chunks[chunk_index].clone();
-        Some(Region { chunk, chunk_index, range: 0..self.chunk_bytes })
+        let chunk_index = self.free_indexes.lock().pop_first()?;
+        let (chunk, free_indexes) = (self.chunks[chunk_index].clone(), self.free_indexes.clone());
+        let lease = Arc::new(Lease { chunk, chunk_index, free_indexes });
+        Some(Region { lease, range: 0..self.chunk_bytes })
     }
 }

@@ -5,22 +5,31 @@
 //! predecessor, so it can extend only the log that it was staged for.
 
 mod arena;
+pub(crate) mod backlog_limit;
+mod sizing;
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::DerefMut;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use parking_lot::Mutex;
 use pipevol_protocol::{BLOCK_SIZE, DiskId, VolumeId};
 
+pub use self::arena::ChunkMemory;
 use self::arena::{Arena, Region};
+use self::backlog_limit::RingShare;
+pub use self::sizing::RingSizer;
 use crate::envelope::HEADER_BYTES;
 use crate::journal::format::{EntryHeader, FrameHeader, StoreId};
 use crate::log::record::LogPosition;
 
 /// It fits a batch of [`crate::log::MAX_BATCH_BLOCKS`] and one further write of the largest size.
 pub const CHUNK_BYTES: usize = 2 << 20;
+/// A ring's headroom is this many chunks and an eighth of the ring, and at most half of it. This part fits
+/// the writes that a controller has in flight for one store.
+const MIN_HEADROOM_CHUNKS: usize = 16;
+const TINY_CHUNK_BYTES: usize = 20 * BLOCK_SIZE;
 
 /// A batch that recovery finds in the ring.
 pub(crate) struct StagedEntry {
@@ -56,11 +65,14 @@ struct State {
     is_suspended: bool,
     /// How often the memory was replaced.
     generation: u64,
+    /// The total size of the entries that were ever staged.
+    staged_bytes: u64,
 }
 
 impl State {
     fn recover_entries(arena: Arena, nonce: u64) -> Self {
-        let mut state = Self { arena, stores: BTreeMap::new(), is_suspended: false, generation: 0 };
+        let (stores, is_suspended, generation, staged_bytes) = Default::default();
+        let mut state = Self { arena, stores, is_suspended, generation, staged_bytes };
         for mut chunk in Vec::from_iter(std::iter::from_fn(|| state.arena.take_free_chunk())) {
             loop {
                 let frame = FrameHeader::decode(nonce, chunk.as_ref());
@@ -77,18 +89,14 @@ impl State {
         state
     }
 
-    /// Copies the entries to `memory`, which is zeroed and has the size of the arena. Returns its state.
-    fn copy_entries<M>(&self, mut memory: M, nonce: u64) -> Self
-    where
-        M: DerefMut<Target = [u8]> + Send + Sync + 'static,
-    {
-        let chunk_bytes = self.arena.chunk_bytes;
-        let mut chunks = Vec::from_iter(memory.chunks_mut(chunk_bytes));
+    /// Copies the entries to `chunks`, which are zeroed and as many as those of the arena. Returns their state.
+    fn copy_entries(&self, mut chunks: Vec<impl ChunkMemory>, nonce: u64) -> Self {
+        let mut unused = Vec::from_iter(chunks.iter_mut().map(|memory| &mut memory[..]));
         for Entry { header, data, .. } in self.stores.values().flatten() {
-            chunks[header.chunk_index].put_slice(header.as_ref());
-            chunks[header.chunk_index].put_slice(data);
+            unused[header.get_chunk_index()].put_slice(header.as_ref());
+            unused[header.get_chunk_index()].put_slice(data);
         }
-        Self::recover_entries(Arena::new(memory, chunk_bytes), nonce)
+        Self::recover_entries(Arena::new(chunks, self.arena.chunk_bytes), nonce)
     }
 
     fn add_entry(
@@ -100,7 +108,8 @@ impl State {
     ) -> Bytes {
         let entries = self.stores.entry(listed.get_store()).or_default();
         let chunk_change_count = entries.back().map_or(0, |last| {
-            last.chunk_change_count + usize::from(last.header.chunk_index != header.chunk_index)
+            last.chunk_change_count
+                + usize::from(last.header.get_chunk_index() != header.get_chunk_index())
         });
         let (EntryHeader { position, record, .. }, data) = (listed, Bytes::from_owner(data));
         let entry = Entry {
@@ -115,12 +124,18 @@ impl State {
         data
     }
 
-    /// A store whose writes are stuck leaves a quarter of the ring to the others.
+    /// The free chunks that no store's backlog may take.
+    fn count_headroom_chunks(&self) -> usize {
+        let chunk_count = self.arena.count_chunks();
+        (MIN_HEADROOM_CHUNKS + chunk_count / 8).min(chunk_count / 2)
+    }
+
+    /// A store whose writes are stuck leaves half of the headroom to the others.
     fn has_quota(&self, store: StoreId) -> bool {
         self.stores.get(&store).is_none_or(|entries| {
             let change_count =
                 entries[entries.len() - 1].chunk_change_count - entries[0].chunk_change_count;
-            change_count + 1 < self.arena.count_chunks() * 3 / 4
+            change_count + 1 + self.count_headroom_chunks().div_ceil(2) < self.arena.count_chunks()
         })
     }
 
@@ -139,26 +154,54 @@ pub struct StagingRing {
 }
 
 impl StagingRing {
-    /// Recovers the entries that an earlier process has left in `memory`.
-    pub fn open<M>(memory: M, chunk_bytes: usize, disk: DiskId) -> Self
-    where
-        M: DerefMut<Target = [u8]> + Send + Sync + 'static,
-    {
+    /// Recovers the entries that an earlier process has left in `chunks`.
+    pub fn open(chunks: Vec<impl ChunkMemory>, chunk_bytes: usize, disk: DiskId) -> Self {
         let nonce = disk.0 as u64;
-        let state = State::recover_entries(Arena::new(memory, chunk_bytes), nonce);
+        let state = State::recover_entries(Arena::new(chunks, chunk_bytes), nonce);
         Self { state: Arc::new(Mutex::new(state)), nonce }
     }
 
     /// A ring that fills up within tens of writes, for tests and the simulator.
     pub fn create_tiny(disk: DiskId) -> Self {
-        Self::open(vec![0; 6 * 20 * BLOCK_SIZE], 20 * BLOCK_SIZE, disk)
+        Self::open(vec![vec![0; TINY_CHUNK_BYTES]; 6], TINY_CHUNK_BYTES, disk)
+    }
+
+    /// Moves the size of a ring from [`Self::create_tiny`] by one chunk toward `chunk_count`.
+    pub fn resize_tiny(&self, chunk_count: usize) {
+        match self.count_chunks().cmp(&chunk_count) {
+            Ordering::Less => self.push_chunk(vec![0; TINY_CHUNK_BYTES]),
+            Ordering::Equal => {}
+            Ordering::Greater => _ = self.pop_chunk(),
+        }
+    }
+
+    /// `memory` is zeroed, and a later process finds it after the other chunks.
+    pub fn push_chunk(&self, memory: impl ChunkMemory) {
+        self.state.lock().arena.push_chunk(memory);
+    }
+
+    /// Removes the last chunk and returns true, unless an entry, a disk request or a read still uses it.
+    pub fn pop_chunk(&self) -> bool {
+        // Its memory is unmapped outside the lock.
+        let chunk = self.state.lock().arena.pop_chunk();
+        chunk.is_some()
+    }
+
+    pub fn count_chunks(&self) -> usize {
+        self.state.lock().arena.count_chunks()
+    }
+
+    /// The total size of the entries that this process has staged.
+    pub fn get_staged_bytes(&self) -> u64 {
+        self.state.lock().staged_bytes
     }
 
     /// A separate ring with the entries that a process would recover after a crash, for the same uses.
     #[must_use]
     pub fn reopen_copy(&self) -> Self {
         let state = self.state.lock();
-        let copy = state.copy_entries(vec![0; state.arena.count_blocks() * BLOCK_SIZE], self.nonce);
+        let chunks = vec![vec![0; state.arena.chunk_bytes]; state.arena.count_chunks()];
+        let copy = state.copy_entries(chunks, self.nonce);
         Self { state: Arc::new(Mutex::new(copy)), nonce: self.nonce }
     }
 
@@ -171,14 +214,11 @@ impl StagingRing {
         self.state.lock().is_suspended
     }
 
-    /// Moves the entries to `memory`, which is zeroed and as large as the previous one.
-    pub fn replace_memory<M>(&self, memory: M)
-    where
-        M: DerefMut<Target = [u8]> + Send + Sync + 'static,
-    {
+    /// Moves the entries to `chunks`, which are zeroed and as many as the previous ones.
+    pub fn replace_memory(&self, chunks: Vec<impl ChunkMemory>) {
         let mut state = self.state.lock();
-        let moved =
-            State { generation: state.generation + 1, ..state.copy_entries(memory, self.nonce) };
+        let (generation, staged_bytes) = (state.generation + 1, state.staged_bytes);
+        let moved = State { generation, staged_bytes, ..state.copy_entries(chunks, self.nonce) };
         let mut previous = std::mem::replace(&mut *state, moved);
         drop(state);
         previous.remove_stores(|_| true);
@@ -221,7 +261,9 @@ impl StagingRing {
                 return None;
             }
             let block_count = header_blocks + usize::from(listed.block_count);
-            (state.arena.allocate_blocks(block_count)?, state.generation)
+            let region = state.arena.allocate_blocks(block_count)?;
+            state.staged_bytes += (block_count * BLOCK_SIZE) as u64;
+            (region, state.generation)
         };
         let mut header = region.take_blocks(header_blocks)?;
         let mut destination = region.as_mut();
@@ -244,11 +286,12 @@ impl StagingRing {
         }
     }
 
-    /// The unwritten blocks that a store may acknowledge: an equal share of half the ring. The other half
-    /// is for headers, and for the writes whose acknowledgement waits.
-    pub(crate) fn get_share_blocks(&self) -> u64 {
+    pub(crate) fn get_share(&self) -> RingShare {
         let state = self.state.lock();
-        (state.arena.count_blocks() / 2 / state.stores.len().max(1)) as u64
+        RingShare {
+            equal_blocks: (state.arena.count_blocks() / 2 / state.stores.len().max(1)) as u64,
+            has_spare_chunks: state.arena.count_free_chunks() > state.count_headroom_chunks(),
+        }
     }
 }
 

@@ -16,6 +16,9 @@ use crate::memory_disk::MemoryDisk;
 use crate::staging::StagingRing;
 use crate::{StoreEvent, StoreOptions, StoreTuning};
 
+/// The staging ring moves through these sizes, so that faults meet its growth and its release.
+const RING_CHUNK_COUNTS: [usize; 5] = [6, 14, 3, 8, 0];
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     ProcessCrash,
@@ -187,6 +190,8 @@ impl Scenario {
 
     fn finish_disk_request(&mut self, fault: Option<Fault>) {
         self.step_count += 1;
+        let chunk_count = RING_CHUNK_COUNTS[self.step_count / 32 % RING_CHUNK_COUNTS.len()];
+        self.driver.options.staging_ring.iter().for_each(|ring| ring.resize_tiny(chunk_count));
         if let Some(fault @ (Fault::ProcessCrash | Fault::PowerLoss)) = fault {
             return self.restart_store(fault == Fault::PowerLoss);
         }

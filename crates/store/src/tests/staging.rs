@@ -1,5 +1,7 @@
 //! A store whose recent batches are only in the staging ring.
 
+use std::time::Duration;
+
 use pipevol_protocol::{Position, Sequence, StoreRequest};
 
 use super::driver::*;
@@ -40,6 +42,52 @@ fn stuck_writeback_is_backpressure() {
     driver.wait_until_idle();
     assert_eq!(driver.read_blocks(0..100), Vec::from_iter((0..100).map(get_content)));
     assert!(driver.options.staging_ring.unwrap().is_empty());
+}
+
+/// Its segments have host space for 256 writes, and its ring has `chunk_count` chunks.
+fn open_reserved_store(chunk_count: usize) -> Driver {
+    let mut options = Driver::open_staging_store().options;
+    let tuning = &mut options.tuning;
+    (tuning.min_reserve_slots, tuning.max_reserve_slots, tuning.min_segment_slots) =
+        (256, 256, 1024);
+    (tuning.min_memtable_entries, tuning.log_reserve_bytes) = (256, 64 << 10);
+    let mut driver = Driver::open(Default::default(), options).unwrap();
+    driver.apply_mutations([build_write(0, 0)]);
+    driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
+    let ring = driver.options.staging_ring.as_ref().unwrap();
+    (0..chunk_count).for_each(|_| ring.resize_tiny(chunk_count));
+    driver
+}
+
+#[test]
+fn grown_ring_holds_a_long_backlog_through_a_crash_and_shrinks_only_once_it_is_written() {
+    let mut driver = open_reserved_store(64);
+    driver.is_stalled = is_write;
+    assert!((0..200).all(|block| write_block(&mut driver, block, block)));
+    let ring = driver.options.staging_ring.clone().unwrap();
+    while ring.pop_chunk() {}
+    assert!((20..=22).contains(&ring.count_chunks()), "{} chunks", ring.count_chunks());
+    let mut driver = Driver::open(driver.disk, driver.options).unwrap();
+    assert_eq!(driver.read_blocks(0..200), Vec::from_iter((0..200).map(get_content)));
+    let ring = driver.options.staging_ring.unwrap();
+    while ring.pop_chunk() {}
+    assert_eq!(ring.count_chunks(), 0);
+}
+
+#[test]
+fn backlog_waits_in_the_store_and_is_reported_to_the_disk() {
+    let mut driver = open_reserved_store(64);
+    driver.is_stalled = is_write;
+    (0..200).for_each(|block| _ = write_block(&mut driver, block, block));
+    assert!(driver.pending.len() as u64 <= driver.options.tuning.writeback_window + 3);
+    assert_eq!(driver.read_blocks(0..200), Vec::from_iter((0..200).map(get_content)));
+    let budget = driver.options.maintenance_budget.clone();
+    assert!(!budget.has_backlog(driver.now));
+    driver.run_for(driver.options.tuning.sync_delay);
+    assert!(budget.has_backlog(driver.now));
+    driver.is_stalled = |_| false;
+    driver.complete_requests();
+    assert!(!budget.has_backlog(driver.now + Duration::from_secs(1)));
 }
 
 #[test]

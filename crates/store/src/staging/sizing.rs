@@ -1,0 +1,56 @@
+//! Chooses the size of a staging ring from its recent load. See `journal/slow-disk.md`.
+//!
+//! The ring grows before a slow period and not during it, because fresh memory can arrive more slowly than writes.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// The ring fits the entries of this time. Without its headroom, that is a backlog of about 2 s.
+const LOAD_WINDOW: Duration = Duration::from_millis(2500);
+/// The ring keeps the size for its highest load for one to two of these.
+const PEAK_PERIOD: Duration = Duration::from_secs(15);
+
+pub struct RingSizer {
+    /// The times and totals of the calls in the last [`LOAD_WINDOW`], and of the one before them.
+    samples: VecDeque<(Instant, u64)>,
+    /// Of the previous and the current period.
+    peak_bytes: [u64; 2],
+    period_end: Instant,
+}
+
+impl RingSizer {
+    pub fn new(now: Instant) -> Self {
+        Self { samples: [(now, 0)].into(), peak_bytes: [0; 2], period_end: now }
+    }
+
+    /// Returns the size for the load. `staged_bytes` is [`super::StagingRing::get_staged_bytes`].
+    pub fn compute_size_bytes(&mut self, now: Instant, staged_bytes: u64) -> u64 {
+        self.samples.push_back((now, staged_bytes));
+        while self.samples[1].0 + LOAD_WINDOW <= now {
+            self.samples.pop_front();
+        }
+        if self.period_end <= now {
+            (self.peak_bytes, self.period_end) = ([self.peak_bytes[1], 0], now + PEAK_PERIOD);
+        }
+        self.peak_bytes[1] = self.peak_bytes[1].max(staged_bytes - self.samples[0].1);
+        self.peak_bytes[0].max(self.peak_bytes[1])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn size_follows_the_load_outlasts_a_stall_and_returns_to_zero() {
+        let (start, interval) = (Instant::now(), Duration::from_millis(250));
+        let mut sizer = RingSizer::new(start);
+        // 100 bytes/s for 20 s, then nothing.
+        let sizes = Vec::from_iter((1..=220).map(|index| {
+            sizer.compute_size_bytes(start + interval * index, 25 * u64::from(index.min(80)))
+        }));
+        assert_eq!(sizes[..3], [25, 50, 75]);
+        assert!(sizes[9..140].iter().all(|size| *size == 250), "{sizes:?}");
+        assert_eq!(sizes.last(), Some(&0));
+    }
+}
