@@ -7,6 +7,7 @@ mod handshake_set;
 mod link;
 mod listener;
 mod receive_buffer;
+mod record_cipher;
 mod send_queue;
 mod stream;
 mod tls_record_key;

@@ -1,17 +1,16 @@
 //! Protects one TLS record with AES-128-GCM, in the format of TLS 1.3 (RFC 8446, section 5) or of
-//! TLS 1.2 (RFC 5288). AWS-LC's cipher uses AVX-512, and then takes half the time of ring's.
+//! TLS 1.2 (RFC 5288).
 
 use std::io;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::ConnectionTrafficSecrets;
 
+use super::record_cipher::{CipherLibrary, NONCE_BYTES, RecordCipher, TAG_BYTES};
 use super::tls_records::{APPLICATION_DATA, HEADER_BYTES, create_tls_error};
 
-const TAG_BYTES: usize = 16;
 /// The start of a nonce is fixed. TLS 1.2 sends its end before the ciphertext.
 const SALT_BYTES: usize = 4;
-const EXPLICIT_NONCE_BYTES: usize = NONCE_LEN - SALT_BYTES;
+const EXPLICIT_NONCE_BYTES: usize = NONCE_BYTES - SALT_BYTES;
 
 /// The sequence number of the next record, and the key.
 pub(super) type TrafficSecrets = (u64, ConnectionTrafficSecrets);
@@ -25,8 +24,8 @@ pub(super) enum RecordFormat {
 pub(super) struct RecordKey {
     pub format: RecordFormat,
     pub sequence: u64,
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
+    cipher: RecordCipher,
+    iv: [u8; NONCE_BYTES],
 }
 
 impl RecordKey {
@@ -34,9 +33,10 @@ impl RecordKey {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             return Err(create_tls_error("the TLS cipher suite is not AES-128-GCM"));
         };
-        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("the key has 128 bits");
+        let cipher = RecordCipher::new(CipherLibrary::select_fastest(), key.as_ref())
+            .expect("the key has 128 bits");
         let iv = iv.as_ref().try_into().expect("the IV has the length of a nonce");
-        Ok(Self { format, sequence, key: LessSafeKey::new(key), iv })
+        Ok(Self { format, sequence, cipher, iv })
     }
 
     pub fn seal_record(
@@ -61,11 +61,11 @@ impl RecordKey {
         };
         let header = build_header(outer_type, output.len() - start - HEADER_BYTES + TAG_BYTES);
         output[start..][..HEADER_BYTES].copy_from_slice(&header);
-        let (nonce, payload) = (Nonce::assume_unique_for_key(nonce), &mut output[content_start..]);
-        let tag = self.use_additional_data(header, payload.len(), |key, additional_data| {
-            key.seal_in_place_separate_tag(nonce, additional_data, payload)
+        let payload = &mut output[content_start..];
+        let tag = self.use_additional_data(header, payload.len(), |cipher, additional_data| {
+            cipher.seal_payload(nonce, additional_data, payload)
         });
-        output.extend_from_slice(tag.expect("a record is within AES-GCM's limit").as_ref());
+        output.extend_from_slice(&tag);
     }
 
     /// The record without its header is `window[body_start..]`. Returns the content type, and the
@@ -84,10 +84,10 @@ impl RecordKey {
                 .copy_from_slice(window.get(body_start..start).ok_or_else(create_error)?);
         }
         let payload_bytes = window.len().saturating_sub(start + TAG_BYTES);
-        let payload = self.use_additional_data(header, payload_bytes, |key, additional_data| {
-            key.open_within(Nonce::assume_unique_for_key(nonce), additional_data, window, start..)
+        let payload = self.use_additional_data(header, payload_bytes, |cipher, additional_data| {
+            cipher.open_payload(nonce, additional_data, window, start)
         });
-        let payload = payload.map_err(|_| create_error())?;
+        let payload = payload.ok_or_else(create_error)?;
         if self.format == RecordFormat::Tls12 {
             return Ok((header[0], payload));
         }
@@ -95,7 +95,7 @@ impl RecordKey {
         Ok((payload[type_index], &payload[..type_index]))
     }
 
-    fn compute_nonce(&self) -> [u8; NONCE_LEN] {
+    fn compute_nonce(&self) -> [u8; NONCE_BYTES] {
         let (mut nonce, masks) = (self.iv, self.sequence.to_be_bytes());
         nonce[SALT_BYTES..].iter_mut().zip(masks).for_each(|(byte, mask)| *byte ^= mask);
         nonce
@@ -106,15 +106,15 @@ impl RecordKey {
         &mut self,
         header: [u8; HEADER_BYTES],
         payload_bytes: usize,
-        run_cipher: impl FnOnce(&LessSafeKey, Aad<&[u8]>) -> T,
+        run_cipher: impl FnOnce(&RecordCipher, &[u8]) -> T,
     ) -> T {
         let sequence = self.sequence.to_be_bytes();
         self.sequence += 1;
         if self.format == RecordFormat::Tls13 {
-            return run_cipher(&self.key, Aad::from(&header[..]));
+            return run_cipher(&self.cipher, &header);
         }
         let data = [&sequence[..], &header[..3], &(payload_bytes as u16).to_be_bytes()].concat();
-        run_cipher(&self.key, Aad::from(&data[..]))
+        run_cipher(&self.cipher, &data)
     }
 }
 
