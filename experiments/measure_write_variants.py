@@ -1,0 +1,123 @@
+#!/usr/bin/env python3
+"""Compares variants of the write path on aged three-copy volumes in tmpfs, with TLS and checked data.
+
+A variant is `NAME:SHARD_COUNT[:VARIABLE=VALUE,...]`. The variable `BINARY` replaces the daemons' executable.
+A load is a rate in thousands of writes/s or `max`, followed by `z` for zipf addresses. Each has 500 flushes/s,
+1,024 requests in flight at most, 100 us of disk latency and a flush stall of 50 ms each second.
+"""
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("variants", nargs="+")
+parser.add_argument("--binary", default="target/release/pipevol")
+parser.add_argument("--loads", default="max,256,80,2", help="the variable LOADS overrides it, with + as separator")
+parser.add_argument("--size-gib", type=int, default=2)
+parser.add_argument("--duration", type=int, default=3, help="seconds for each load")
+parser.add_argument("--connections", type=int, default=1)
+parser.add_argument("--costs", default="", help="the loads for which to print each task's microseconds per write")
+parser.add_argument("--command", help="a shell command to run during each load; {pids} is replaced")
+options = parser.parse_args()
+directory = Path(tempfile.mkdtemp(prefix="variants", dir="/dev/shm"))
+environment = {**os.environ, "PIPEVOL_CONFIG": str(directory / "client.toml")}
+costs_directory = Path(tempfile.mkdtemp(prefix="costs", dir="/dev/shm"))
+
+
+def run_command(arguments: str, variables: dict[str, str] | None = None) -> str:
+    binary = (variables or {}).get("BINARY", options.binary)
+    result = subprocess.run([binary, *arguments.split()], env={**environment, **(variables or {})},
+                            text=True, capture_output=True, check=False)
+    if result.returncode != 0:
+        raise RuntimeError(f"{arguments}: {result.stderr[-400:]}")
+    return result.stdout.strip()
+
+
+def read_cpu_seconds(pid: int) -> float:
+    return time.clock_gettime(~pid << 3 | 2)
+
+
+def read_task_costs(pids: dict[str, int]) -> dict[tuple[str, int, str], tuple[float, int]]:
+    """Maps a node, a task's index and its type to a time and the task's nanoseconds in turns until then."""
+    costs = {}
+    for node, pid in pids.items():
+        path = costs_directory / str(pid)
+        written_at, *lines = path.read_text().splitlines() if path.exists() else ["0"]
+        for index, line in enumerate(lines):
+            costs[node, index, line.split()[0]] = (float(written_at), int(line.split()[1]))
+    return costs
+
+
+def format_task_costs(before: dict[Any, tuple[float, int]], after: dict[Any, tuple[float, int]], rate: float) -> str:
+    """Averages the busy tasks of each role and type."""
+    groups = defaultdict(list)
+    for key in before.keys() & after.keys():
+        microseconds = (after[key][1] - before[key][1]) / (after[key][0] - before[key][0]) / rate / 1e3
+        if microseconds > 0.15:
+            groups[key[0][0] + key[2][0]].append(microseconds)
+    return " [" + " ".join(f"{name}{sum(values) / len(values):.1f}" for name, values in sorted(groups.items())) + "]"
+
+
+def measure_load(bench: str, load: str, pids: dict[str, int]) -> str:
+    rate = load.removesuffix("z")
+    flags = f"--no-prefill --warmup 1s --duration {options.duration}s --flush-rate 500 --queue-depth 1024"
+    flags += "" if rate == "max" else f" --rate {rate}000"
+    flags += " --distribution zipf" if load.endswith("z") else ""
+    process = subprocess.Popen([options.binary, *f"{bench} {flags} --connections {options.connections}".split()],
+                               stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=environment)
+    time.sleep(1.15)
+    start, cpu_seconds, costs = time.monotonic(), sum(map(read_cpu_seconds, pids.values())), read_task_costs(pids)
+    if options.command:
+        subprocess.run(options.command.replace("{pids}", ",".join(map(str, pids.values()))), shell=True, check=False)
+    time.sleep(max(0, options.duration - 0.2 - (time.monotonic() - start)))
+    cores = (sum(map(read_cpu_seconds, pids.values())) - cpu_seconds) / (time.monotonic() - start)
+    final_costs = read_task_costs(pids)
+    output, errors = process.communicate()
+    if process.returncode != 0:
+        raise RuntimeError(errors.decode()[-400:])
+    report = json.loads(output)
+    result = f"{report['iops'] / 1e3:.0f}k {report['write']['p99_ms']:.3g}ms {cores:.1f}c"
+    return result + (format_task_costs(costs, final_costs, report["iops"]) if load in options.costs.split(",") else "")
+
+
+def start_cluster(variables: dict[str, str]) -> None:
+    run_command(f"up --data-dir {directory} --detach --fault-injection --encrypt-loopback",
+                {**variables, "PV_COSTS": str(costs_directory)})
+
+
+def measure_variant(variant: str) -> str:
+    name, shard_count, assignments = [*variant.split(":"), ""][:3]
+    variables = dict(assignment.split("=") for assignment in assignments.split(",") if assignment)
+    start_cluster(variables)
+    run_command(f"volume create main --size {options.size_gib}G --shards {shard_count}")
+    bench = f"bench {run_command('volume attach main')} --yes --json --size {options.size_gib}G --data-seed 7"
+    written_blocks, prefill = 0, ""
+    while written_blocks < options.size_gib * 2**18:
+        aging = json.loads(run_command(f"{bench} {prefill} --warmup 0s --duration 1s --queue-depth 1024"))
+        written_blocks, prefill = written_blocks + aging["write"]["count"], "--no-prefill"
+    for node, flags in (("replica-1", "--flush-stall 50ms"), ("replica-2", ""), ("replica-3", "")):
+        run_command(f"fault set {node} --latency 100us {flags}")
+    nodes = json.loads(run_command("node list --json"))
+    pids = {node["name"]: node["pid"] for node in nodes if node["role"] != "manager"}
+    loads = variables.get("LOADS", options.loads).replace("+", ",").split(",")
+    results = [measure_load(bench, load, pids) for load in loads]
+    eviction_count = json.loads(run_command("volume show main --json"))["eviction_count"]
+    return f"{name}: " + "|".join(results) + (f" {eviction_count} evictions" if eviction_count else "")
+
+
+try:
+    for variant in options.variants:
+        try:
+            print(measure_variant(variant), flush=True)
+        finally:
+            run_command(f"down --data-dir {directory}")
+            shutil.rmtree(directory)
+finally:
+    shutil.rmtree(costs_directory)
