@@ -184,8 +184,12 @@ pub(crate) enum Command {
     ReleaseCut,
     /// Record that this intent is durable on every shard. Answered by `IntentDurable`.
     CompleteIntent(IntentId),
-    /// Answered by `Checked`.
-    StartCheck(Check),
+    /// Answered by `Checked`. With `read_members`, the other members only compare their indexes, except
+    /// in the ranges where any member shows damage.
+    StartCheck {
+        check: Check,
+        read_members: Option<BTreeSet<DiskId>>,
+    },
     CancelCheck(Check),
     QueryUsage(u64),
     /// Sync, then suspend. Answered by `Stopped`.

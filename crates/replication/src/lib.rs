@@ -7,6 +7,7 @@
 //! `poll_action`. A driver passes a batch of inputs, drains `poll_action`, and calls
 //! `handle_timeout` at the instant that `poll_timeout` returns.
 
+pub mod copy_budget;
 mod directory_locks;
 mod exchange;
 mod lineage;
@@ -18,6 +19,7 @@ mod striping;
 pub mod timing;
 mod volume;
 
+pub use copy_budget::CopyBudget;
 pub use directory_locks::DirectoryLocks;
 pub use exchange::{ClientId, LinkId, ShardCommand, ShardReply, ShardReport, ShardRequest};
 pub use replica::{ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness};

@@ -31,6 +31,8 @@ pub(crate) const ACTIVE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) const ACTIVE_PING_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica that waits for its rebuild gets a ping at each check, since no request would show its pauses.
 pub(crate) const CANDIDATE_PING_INTERVAL: Duration = Duration::from_millis(10);
+/// During a copy, pings measure the queues of its links for the budget.
+pub(crate) const COPY_PING_INTERVAL: Duration = Duration::from_millis(2);
 pub(crate) const IDLE_PING_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(20);

@@ -91,6 +91,7 @@ impl DataPath {
             let config = ShardConfig {
                 key: ShardKey { volume: assignment.spec.id, shard: ShardIndex(index) },
                 limits: context.shard_limits,
+                copy_budget: context.copy_budget.clone(),
                 memory: MemoryAccount::new(&shard_memory),
                 connector: context.connector.clone(),
                 authorization: data_path.authorization.clone(),

@@ -37,7 +37,7 @@ use std::time::Duration;
 use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport, TlsCredential};
 use pipevol_io::{EventLoopPool, LinkConnector};
 use pipevol_protocol::{BootId, Checksum};
-use pipevol_replication::ShardLimits;
+use pipevol_replication::{CopyBudget, ShardLimits};
 use tokio::net::TcpListener;
 
 use self::assignment_cache::AssignmentCache;
@@ -71,6 +71,7 @@ struct NodeContext {
     credential: TlsCredential,
     connector: LinkConnector,
     memory_budget: Arc<MemoryBudget>,
+    copy_budget: CopyBudget,
     shard_limits: ShardLimits,
     socket_dir: SocketDirectory,
 }
@@ -110,6 +111,7 @@ pub async fn run_controller(
         ),
         credential,
         memory_budget: memory_budget.clone(),
+        copy_budget: CopyBudget::default(),
         shard_limits,
         socket_dir,
     };

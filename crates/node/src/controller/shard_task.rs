@@ -5,8 +5,8 @@ use std::time::Instant;
 use pipevol_io::{Context, Link, LinkConnector, LinkError, Mailbox, Task, Turn};
 use pipevol_protocol::{Epoch, Frame, Request, ShardIndex, ShardKey, StageScope};
 use pipevol_replication::{
-    ClientId, LinkId, ShardAction, ShardCommand, ShardController, ShardLimits, ShardReport,
-    ShardRequest,
+    ClientId, CopyBudget, LinkId, ShardAction, ShardCommand, ShardController, ShardLimits,
+    ShardReport, ShardRequest,
 };
 use tokio::sync::mpsc;
 
@@ -28,6 +28,7 @@ pub enum ShardInput {
 pub struct ShardConfig {
     pub key: ShardKey,
     pub limits: ShardLimits,
+    pub copy_budget: CopyBudget,
     pub memory: MemoryAccount,
     pub connector: LinkConnector,
     pub authorization: LinkAuthorization,
@@ -129,7 +130,7 @@ impl ShardTask {
     pub fn new(context: &Context, config: ShardConfig) -> Self {
         Self {
             context: context.clone(),
-            controller: ShardController::new(config.key, config.limits),
+            controller: ShardController::new(config.key, config.limits, config.copy_budget.clone()),
             config,
             links: Vec::new(),
             clients: Vec::new(),

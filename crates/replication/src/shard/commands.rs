@@ -82,7 +82,9 @@ impl ShardController {
             Command::CompleteIntent(id) => {
                 self.unsynced_cut = Some(self.change_catalog(CatalogChange::CompleteIntent(id)));
             }
-            Command::StartCheck(check) => self.jobs.start_check(now, check),
+            Command::StartCheck { check, read_members } => {
+                self.jobs.start_check(now, check, read_members)
+            }
             Command::CancelCheck(check) => self.cancel_check(check),
             Command::QueryUsage(id) => self.jobs.start_broadcast(Broadcast::Usage(id)),
             Command::Stop => {

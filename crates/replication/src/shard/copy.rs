@@ -1,42 +1,60 @@
 //! Copies the versions that one scan found to differ to one target, each from any source that has it
 //! intact.
+//!
+//! A batch is read, waits for the target's share of the budget, and is written. Each source and the
+//! target have their own shares, so reads from all members overlap the writes.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, RangeInclusive};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Bound, Range, RangeInclusive};
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, BlockIndex, BlockRange, BlockRun, Content, Generation, RepairToken,
+    BLOCK_SIZE, BlockData, BlockIndex, BlockRun, Checksum, Content, Generation, RepairToken,
     StoreReply, StoreRequest, VersionKey, append_range,
 };
+use smallvec::SmallVec;
 
 use super::chunk::Context;
-use super::comparison::Differences;
+use super::job_budget::{DataPath, PIPELINE_DEPTH};
 use super::loss_guard::{LossGuard, Restoration};
-use super::reads::split_runs;
-use super::replica_set::{QueryKey, QueryOutcome, QueryOwner};
+use super::replica_set::{QueryKey, QueryOutcome};
+use super::scan::Differences;
 use crate::exchange::LinkId;
 
 /// The differences that one repair request carries.
 struct Batch {
     keys: RangeInclusive<VersionKey>,
-    intact_data: BTreeMap<VersionKey, BlockData>,
-    /// The sources that have been asked.
-    source_count: usize,
+    /// As the sources have sent them.
+    runs: Vec<BlockData>,
+    /// For each version that was read intact, the index of its run and its offset in blocks.
+    intact_blocks: BTreeMap<VersionKey, (usize, usize)>,
+    /// The sources that have not been asked. The last one is next.
+    sources: SmallVec<[LinkId; 4]>,
 }
 
-enum Transfer {
-    Reading { query: QueryKey, keys: Vec<VersionKey>, batch: Batch },
-    Writing { query: QueryKey },
+struct Read {
+    query: QueryKey,
+    /// Each with the checksum that its scan listed.
+    versions: Vec<(VersionKey, Checksum)>,
+    batch: Batch,
+}
+
+/// Consecutive blocks of a repair request.
+enum Piece {
+    Data { run_index: usize, offsets: Range<usize> },
+    Marker(BlockRun),
 }
 
 pub(super) struct Copying {
-    pub sources: Vec<LinkId>,
+    sources: Vec<LinkId>,
     target: LinkId,
     token: RepairToken,
     pub differences: Differences,
-    /// The differences after this bound are in no transfer yet.
-    cursor: Bound<VersionKey>,
-    transfers: Vec<Transfer>,
+    /// The differences after this bound are in no batch yet. It is absent once no batch will follow.
+    cursor: Option<Bound<VersionKey>>,
+    reads: Vec<Read>,
+    /// They wait for the target's share.
+    unsent_batches: VecDeque<Batch>,
+    writes: Vec<QueryKey>,
     /// Every source has answered without an intact copy of these.
     pub unreadable_keys: BTreeSet<VersionKey>,
     /// The unreadable versions that have been marked as lost.
@@ -46,6 +64,39 @@ pub(super) struct Copying {
     pub protected_blocks: BTreeSet<BlockIndex>,
 }
 
+impl Batch {
+    fn add_reply(&mut self, versions: &[(VersionKey, Checksum)], runs: SmallVec<[BlockRun; 1]>) {
+        let mut versions = versions.iter();
+        for run in runs {
+            let run_versions = versions.by_ref().take(run.block_count() as usize);
+            let BlockRun::Data(data) = run else {
+                run_versions.for_each(drop);
+                continue;
+            };
+            for (offset, ((key, checksum), bytes)) in
+                run_versions.zip(data.bytes.chunks(BLOCK_SIZE)).enumerate()
+            {
+                if data.checksums[offset] == *checksum && Checksum::compute(bytes) == *checksum {
+                    self.intact_blocks.insert(*key, (self.runs.len(), offset));
+                }
+            }
+            self.runs.push(data);
+        }
+    }
+
+    /// The versions whose data no source has returned, and that no live mutation has superseded.
+    fn list_missing_versions(&self, differences: &Differences) -> Vec<(VersionKey, Checksum)> {
+        let missing =
+            differences.range(self.keys.clone()).filter_map(|(key, content)| match content {
+                Some(Content::Data(checksum)) if !self.intact_blocks.contains_key(key) => {
+                    Some((*key, *checksum))
+                }
+                _ => None,
+            });
+        missing.collect()
+    }
+}
+
 impl Copying {
     pub fn new(
         sources: Vec<LinkId>,
@@ -53,24 +104,28 @@ impl Copying {
         token: RepairToken,
         differences: Differences,
     ) -> Self {
-        let (transfers, unreadable_keys, marked_versions, has_refused_mark) = Default::default();
         Self {
             sources,
             target,
             token,
             differences,
-            cursor: Bound::Unbounded,
-            transfers,
-            unreadable_keys,
-            marked_versions,
-            has_refused_mark,
+            cursor: Some(Bound::Unbounded),
+            reads: Vec::new(),
+            unsent_batches: VecDeque::new(),
+            writes: Vec::new(),
+            unreadable_keys: BTreeSet::new(),
+            marked_versions: Differences::new(),
+            has_refused_mark: false,
             protected_blocks: BTreeSet::new(),
         }
     }
 
     /// Valid after [`Self::advance_transfers`].
     pub fn is_finished(&self) -> bool {
-        self.transfers.is_empty()
+        self.cursor.is_none()
+            && self.reads.is_empty()
+            && self.unsent_batches.is_empty()
+            && self.writes.is_empty()
     }
 
     /// With `marks_lost`, an unreadable version is marked as lost. Otherwise its block is skipped.
@@ -80,143 +135,189 @@ impl Copying {
         guard: &LossGuard,
         marks_lost: bool,
     ) {
-        for transfer in std::mem::take(&mut self.transfers) {
-            let (Transfer::Reading { query, .. } | Transfer::Writing { query }) = transfer;
-            match (context.replicas.poll_queries(&[query]), transfer) {
-                (QueryOutcome::Pending, transfer) => self.transfers.push(transfer),
-                (QueryOutcome::Answered(replies), Transfer::Reading { keys, mut batch, .. }) => {
-                    let [StoreReply::Blocks(runs)] = &replies[..] else { continue };
-                    for (key, run) in keys.into_iter().zip(split_runs(runs)) {
-                        if let BlockRun::Data(data) = run
-                            && self.differences.get(&key)
-                                == Some(&Some(Content::Data(data.checksums[0])))
-                            && data.is_intact()
-                        {
-                            batch.intact_data.insert(key, data);
-                        }
-                    }
-                    self.advance_batch(context, batch, guard, marks_lost);
+        self.writes.retain(|query| {
+            matches!(context.replicas.poll_queries(&[*query]), QueryOutcome::Pending)
+        });
+        for mut read in std::mem::take(&mut self.reads) {
+            match context.replicas.poll_queries(&[read.query]) {
+                QueryOutcome::Pending => self.reads.push(read),
+                QueryOutcome::Answered(mut replies) => {
+                    let Some(StoreReply::Blocks(runs)) = replies.pop() else { continue };
+                    read.batch.add_reply(&read.versions, runs);
+                    self.read_batch(context, read.batch);
                 }
                 // The next scan finds what an interrupted transfer has left.
-                _ => {}
+                QueryOutcome::Interrupted => {}
             }
         }
-        while self.transfers.len() < context.concurrency
-            && let Some(batch) = self.take_batch(context)
-        {
-            self.advance_batch(context, batch, guard, marks_lost);
+        loop {
+            while !self.unsent_batches.is_empty()
+                && context.request_share(self.target, DataPath::DiskAndLink).free_block_count > 0
+                && let Some(batch) = self.unsent_batches.pop_front()
+            {
+                self.write_batch(context, batch, guard, marks_lost);
+            }
+            let Some(batch) = self.take_batch(context) else { break };
+            self.read_batch(context, batch);
         }
+        context.budget.buffered_block_count += self.count_buffered_blocks();
     }
 
-    fn take_batch(&mut self, context: &Context) -> Option<Batch> {
-        for link in self.sources.iter().chain([&self.target]) {
-            context.replicas.find_by_link(*link)?;
-        }
+    fn count_buffered_blocks(&self) -> u64 {
+        self.unsent_batches.iter().map(|batch| batch.intact_blocks.len().max(1) as u64).sum()
+    }
+
+    /// Returns the next differences, with the least loaded source first, if the budget permits their read.
+    fn take_batch(&mut self, context: &mut Context) -> Option<Batch> {
         let mut remaining =
-            self.differences.range((self.cursor, Bound::Unbounded)).map(|(key, _)| *key);
-        let first = remaining.next()?;
-        let last = remaining.take(context.copy_version_count - 1).last().unwrap_or(first);
+            self.differences.range((self.cursor?, Bound::Unbounded)).map(|(key, _)| *key);
+        let mut links = self.sources.iter().chain([&self.target]);
+        let is_connected = links.all(|link| context.replicas.find_by_link(*link).is_some());
+        let Some(first) = remaining.next().filter(|_| is_connected) else {
+            self.cursor = None;
+            return None;
+        };
+        let target_share = context.request_share(self.target, DataPath::DiskAndLink);
+        let buffered_count = context.budget.buffered_block_count + self.count_buffered_blocks();
+        if buffered_count >= target_share.limit_block_count {
+            return None;
+        }
+        let mut sources = SmallVec::<[_; 4]>::from_iter(
+            self.sources
+                .iter()
+                .rev()
+                .map(|link| (*link, context.request_share(*link, DataPath::DiskAndLink))),
+        );
+        sources.sort_by_key(|(_, share)| share.free_block_count);
+        let source_share = sources.last().map_or(target_share, |(_, share)| *share);
+        if source_share.free_block_count == 0 {
+            return None;
+        }
+        let version_count = (source_share.get_transfer_block_count(PIPELINE_DEPTH))
+            .min(target_share.get_transfer_block_count(PIPELINE_DEPTH))
+            .min(context.copy_version_count as u64);
+        let last = remaining.take(version_count as usize - 1).last().unwrap_or(first);
         // The versions of a block change in one repair, so a crash leaves the block whole.
         // That includes a `Zero` that a live trim adds during the read.
         let last = VersionKey { generation: Generation(u32::MAX), ..last };
-        self.cursor = Bound::Excluded(last);
-        Some(Batch { keys: first..=last, intact_data: BTreeMap::new(), source_count: 0 })
+        self.cursor = Some(Bound::Excluded(last));
+        let sources = sources.into_iter().map(|(link, _)| link).collect();
+        Some(Batch {
+            keys: first..=last,
+            runs: Vec::new(),
+            intact_blocks: BTreeMap::new(),
+            sources,
+        })
     }
 
-    /// Asks the next source for the data that `batch` still lacks, or else sends it to the target.
-    fn advance_batch(
+    /// Asks the next source for the data that `batch` still lacks, or else queues it for the target.
+    fn read_batch(&mut self, context: &mut Context, mut batch: Batch) {
+        let versions = batch.list_missing_versions(&self.differences);
+        let Some(source) = batch.sources.pop().filter(|_| !versions.is_empty()) else {
+            return self.unsent_batches.push_back(batch);
+        };
+        let keys = versions.iter().map(|(key, _)| *key).collect();
+        let query = context.send_query(source, |tag| StoreRequest::ReadVersions { tag, keys });
+        if context.replicas.queries.contains_key(query) {
+            context.charge_query(query, DataPath::DiskAndLink, versions.len() as u64);
+            self.reads.push(Read { query, versions, batch });
+        }
+    }
+
+    /// The blocks of `batch` that would get a lost mark which is not permitted.
+    fn list_skipped_blocks(
         &mut self,
-        context: &mut Context,
-        mut batch: Batch,
+        context: &Context,
+        batch: &Batch,
         guard: &LossGuard,
         marks_lost: bool,
-    ) {
-        let missing = self.differences.range(batch.keys.clone()).filter(|(key, content)| {
-            matches!(content, Some(Content::Data(_))) && !batch.intact_data.contains_key(key)
-        });
-        let keys = Vec::from_iter(missing.map(|(key, _)| *key));
-        let transfer = match self.sources.get(batch.source_count) {
-            Some(&source) if !keys.is_empty() => {
-                batch.source_count += 1;
-                let owner = QueryOwner::Job(context.job);
-                let query = context.replicas.send_query(context.now, source, owner, |tag| {
-                    StoreRequest::ReadVersions { tag, keys: keys.clone() }
-                });
-                Transfer::Reading { query, keys, batch }
-            }
-            _ => {
-                self.unreadable_keys.extend(&keys);
-                let differences = self.differences.range(batch.keys.clone());
-                let lost = differences.filter(|(_, content)| content.is_some_and(Content::is_lost));
-                let mut skipped_blocks =
-                    BTreeSet::from_iter(lost.map(|(key, _)| key).chain(&keys).map(|key| key.block));
-                skipped_blocks
-                    .retain(|&block| !guard.permits_mark(context.replicas, &(block..block + 1)));
-                self.has_refused_mark |= !skipped_blocks.is_empty();
-                let is_skipped =
-                    |block: &BlockIndex| !marks_lost || self.protected_blocks.contains(block);
-                skipped_blocks.extend(keys.iter().map(|key| key.block).filter(is_skipped));
-                Transfer::Writing { query: self.write_batch(context, batch, &skipped_blocks) }
-            }
-        };
-        let (Transfer::Reading { query, .. } | Transfer::Writing { query }) = transfer;
-        if context.replicas.queries.contains_key(query) {
-            self.transfers.push(transfer);
-        }
+    ) -> BTreeSet<BlockIndex> {
+        let missing = batch.list_missing_versions(&self.differences);
+        let missing = missing.iter().map(|(key, _)| key);
+        self.unreadable_keys.extend(missing.clone());
+        let differences = self.differences.range(batch.keys.clone());
+        let lost = differences.filter(|(_, content)| content.is_some_and(Content::is_lost));
+        let mut skipped_blocks = BTreeSet::from_iter(
+            lost.map(|(key, _)| key).chain(missing.clone()).map(|key| key.block),
+        );
+        skipped_blocks.retain(|&block| !guard.permits_mark(context.replicas, &(block..block + 1)));
+        self.has_refused_mark |= !skipped_blocks.is_empty();
+        let is_skipped = |block: &BlockIndex| !marks_lost || self.protected_blocks.contains(block);
+        skipped_blocks.extend(missing.map(|key| key.block).filter(is_skipped));
+        skipped_blocks
     }
 
     fn write_batch(
         &mut self,
         context: &mut Context,
-        mut batch: Batch,
-        skipped_blocks: &BTreeSet<BlockIndex>,
-    ) -> QueryKey {
-        let copied_bytes = (batch.intact_data.len() * BLOCK_SIZE) as u64;
-        context
-            .replicas
-            .update_statistics(self.target, |statistics| statistics.copied_bytes += copied_bytes);
-        let is_sent = |key: &VersionKey| !skipped_blocks.contains(&key.block);
-        let differences = self.differences.range(batch.keys).filter(|(key, _)| is_sent(key));
-        let (mut restored_ranges, mut has_new_mark) = (Vec::new(), false);
-        let versions = differences.map(|(key, content)| {
-            let run = match (content, batch.intact_data.remove(key)) {
-                (_, Some(data)) => BlockRun::Data(data),
-                (None, _) => BlockRun::Absent(1),
-                (Some(Content::Zero), _) => BlockRun::Zero(1),
+        batch: Batch,
+        guard: &LossGuard,
+        marks_lost: bool,
+    ) {
+        let skipped_blocks = self.list_skipped_blocks(context, &batch, guard, marks_lost);
+        let (mut pieces, mut restored_ranges) = (Vec::new(), Vec::new());
+        let (mut data_block_count, mut has_new_mark) = (0, false);
+        let differences = self.differences.range(batch.keys);
+        for (key, content) in differences.filter(|(key, _)| !skipped_blocks.contains(&key.block)) {
+            let piece = match (content, batch.intact_blocks.get(key)) {
+                (None, _) => Piece::Marker(BlockRun::Absent(1)),
+                // A live trim can have replaced the version since its read.
+                (Some(Content::Zero), _) => Piece::Marker(BlockRun::Zero(1)),
+                (Some(Content::Data(_)), Some(&(run_index, offset))) => {
+                    data_block_count += 1;
+                    Piece::Data { run_index, offsets: offset..offset + 1 }
+                }
                 (Some(unreadable), _) => {
                     if !unreadable.is_lost() {
                         self.marked_versions.insert(*key, *content);
                         has_new_mark = true;
                     }
-                    match unreadable.to_lost() {
+                    Piece::Marker(match unreadable.to_lost() {
                         Content::LostData(checksum) => BlockRun::LostData(checksum),
                         _ => BlockRun::Lost(1),
-                    }
+                    })
                 }
             };
-            if !matches!(run, BlockRun::Lost(_) | BlockRun::LostData(_)) {
+            if !matches!(piece, Piece::Marker(BlockRun::Lost(_) | BlockRun::LostData(_))) {
                 append_range(&mut restored_ranges, key.block..key.block + 1);
             }
-            (*key, run)
-        });
-        let (versions, link) = (versions.collect(), self.target);
+            append_piece(&mut pieces, *key, piece);
+        }
+        let link = self.target;
         context
             .restorations
             .extend(restored_ranges.into_iter().map(|blocks| Restoration { link, blocks }));
+        context.replicas.update_statistics(link, |statistics| {
+            statistics.copied_bytes += data_block_count * BLOCK_SIZE as u64;
+        });
         if has_new_mark {
             context.replicas.record_damage(link);
         }
-        send_repair(context, link, self.token, Vec::new(), versions)
+        let versions = pieces.into_iter().map(|(key, piece)| match piece {
+            Piece::Data { run_index, offsets } => {
+                (key, BlockRun::Data(batch.runs[run_index].slice_blocks(offsets)))
+            }
+            Piece::Marker(run) => (key, run),
+        });
+        let (token, ranges, versions) = (self.token, Vec::new(), versions.collect());
+        let query =
+            context.send_query(link, |tag| StoreRequest::Repair { tag, token, ranges, versions });
+        if context.replicas.queries.contains_key(query) {
+            context.charge_query(query, DataPath::DiskAndLink, data_block_count);
+            self.writes.push(query);
+        }
     }
 }
 
-pub(super) fn send_repair(
-    context: &mut Context,
-    target: LinkId,
-    token: RepairToken,
-    ranges: Vec<BlockRange>,
-    versions: Vec<(VersionKey, BlockRun)>,
-) -> QueryKey {
-    let build_request = |tag| StoreRequest::Repair { tag, token, ranges, versions };
-    context.replicas.send_query(context.now, target, QueryOwner::Job(context.job), build_request)
+/// Extends the last piece if `piece` continues it, so that one buffer is sent and stored for both.
+fn append_piece(pieces: &mut Vec<(VersionKey, Piece)>, key: VersionKey, piece: Piece) {
+    if let Some((first, Piece::Data { run_index, offsets })) = pieces.last_mut()
+        && let Piece::Data { run_index: next_index, offsets: next_offsets } = &piece
+        && (*run_index, offsets.end) == (*next_index, next_offsets.start)
+        && key == (VersionKey { block: first.block + offsets.len() as u64, ..*first })
+    {
+        offsets.end = next_offsets.end;
+    } else {
+        pieces.push((key, piece));
+    }
 }

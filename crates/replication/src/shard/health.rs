@@ -22,11 +22,13 @@ use crate::exchange::{
 use crate::lineage::{
     count_omitted_mutations, count_unshared_mutations, get_rank, take_flushed_position,
 };
+use crate::striping::BLOCK_BYTES;
 use crate::timing::{
     ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, BLOCKED_CHANGE_TIMEOUT, CANDIDATE_PING_INTERVAL,
-    CONGESTION_ALLOWANCE, DEAD_TIMEOUT, DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY,
-    IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL, SHARED_DELAY_TIMEOUT,
-    SLOW_TIMEOUT, STATUS_INTERVAL, SURVIVOR_PROGRESS_DELAY, TAKEOVER_MEMBER_TIMEOUT,
+    CONGESTION_ALLOWANCE, COPY_PING_INTERVAL, DEAD_TIMEOUT, DISK_PROBE_INTERVAL,
+    IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL,
+    SHARED_DELAY_TIMEOUT, SLOW_TIMEOUT, STATUS_INTERVAL, SURVIVOR_PROGRESS_DELAY,
+    TAKEOVER_MEMBER_TIMEOUT,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -122,8 +124,11 @@ impl ShardController {
         let ping = link.pending_ping.take().ok_or(Failure::InvalidResponse)?;
         let previous_ping_at = std::mem::replace(&mut link.answered_ping_at, ping.sent_at);
         let round_trip = now - ping.sent_at;
-        link.min_round_trip =
-            Some(link.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
+        let min_round_trip = link.min_round_trip.map_or(round_trip, |min| min.min(round_trip));
+        link.min_round_trip = Some(min_round_trip);
+        if self.jobs.has_link_transfer() {
+            self.copy_budget.record_ping(peer.address, round_trip, min_round_trip);
+        }
         peer.confirmed_round = ping.round;
         self.repeat_reports(Some(previous_ping_at));
         Ok(())
@@ -205,6 +210,7 @@ impl ShardController {
     pub(super) fn check_peers(&mut self, now: Instant, elapsed: Duration) {
         self.sample_waits(now, elapsed);
         self.throttle_reads();
+        self.record_tenant_bytes(now);
         for index in (0..self.replicas.peers.len()).rev() {
             let peer = &self.replicas.peers[index];
             let Some(link) = &peer.link else {
@@ -234,6 +240,18 @@ impl ShardController {
         }
         if self.phase == Phase::Serving {
             self.send_probes(now);
+        }
+    }
+
+    fn record_tenant_bytes(&mut self, now: Instant) {
+        for peer in &mut self.replicas.peers {
+            let Some(link) = &mut peer.link else { continue };
+            let block_count = std::mem::take(&mut link.written_block_count)
+                + std::mem::take(&mut link.read_window.read_block_count);
+            if block_count > 0 {
+                let bytes = block_count * BLOCK_BYTES;
+                self.copy_budget.record_tenant_bytes(now, &peer.list_resources(), bytes);
+            }
         }
     }
 
@@ -446,7 +464,9 @@ impl ShardController {
             .iter_required()
             .filter_map(Peer::get_open_link)
             .all(|link| link.pending_ping.is_none());
+        let is_copying = self.jobs.has_link_transfer();
         for peer in &mut self.replicas.peers {
+            let measures_queue = is_copying && (may_start_round || !peer.is_required());
             let needs_confirmation =
                 peer.is_required() && peer.confirmed_round < latest_round && may_start_round;
             let link = peer.link.as_mut();
@@ -457,6 +477,7 @@ impl ShardController {
             let is_stalled = link.waits.get_duration(WaitKind::Write) >= ACTIVE_CHECK_INTERVAL;
             let interval = match peer.role {
                 Role::Candidate if self.phase == Phase::Serving => CANDIDATE_PING_INTERVAL,
+                _ if measures_queue => COPY_PING_INTERVAL,
                 _ if is_stalled => ACTIVE_CHECK_INTERVAL,
                 _ => interval,
             };

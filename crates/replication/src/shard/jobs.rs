@@ -1,5 +1,6 @@
 //! Schedules the background work of one shard.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
@@ -7,23 +8,21 @@ use pipevol_protocol::{
 };
 
 use super::broadcast::Broadcast;
-use super::chunk::{Chunk, Context, Mode};
-use super::comparison::merge_ranges;
+use super::chunk::{CheckPlanner, Chunk, Context, Planner};
 use super::health::is_recent;
+use super::job_budget::JobBudget;
 use super::replica_set::{QueryKey, ReplicaSet};
-use super::traversal::Traversal;
+use super::scan::merge_ranges;
+use super::traversal::{ScanLimits, Traversal};
 use super::{Phase, ShardController};
 use crate::exchange::{AttemptStep, Check, Failure, LinkId, Report};
 
-/// Background work runs one small step at a time for this long after a client request.
+/// A client counts as active for this long after a request.
 const CLIENT_ACTIVITY_PERIOD: Duration = Duration::from_millis(100);
-const IDLE_CONCURRENCY: usize = 3;
 /// Beside a client, the scrub keeps its rate with scans that are this many times shorter.
 const ACTIVE_SCRUB_DIVISOR: u32 = 8;
 /// Further damage is left to the scrub that the first repair starts.
 const MAX_READ_REPAIR_COUNT: usize = 4;
-/// Limits the scrub that follows a detected corruption to about 100 MiB/s.
-const URGENT_SCRUB_INTERVAL: Duration = Duration::from_millis(10);
 const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// For a takeover, for a rebuild that writes wait for, and after an operator has accepted the loss. The
@@ -50,14 +49,22 @@ pub(super) enum Purpose {
     /// Repairs the [`JobTable::unread_ranges`].
     ReadRetry,
     Scrub {
-        chunk_interval: Duration,
+        entry_interval: Duration,
     },
     UrgentScrub,
 }
 
 enum Job {
-    Broadcast { broadcast: Broadcast, queries: Option<Vec<QueryKey>> },
-    Traversal { purpose: Purpose, traversal: Box<Traversal> },
+    Broadcast {
+        broadcast: Broadcast,
+        queries: Option<Vec<QueryKey>>,
+    },
+    /// The budget is opened at the first advance.
+    Traversal {
+        purpose: Purpose,
+        traversal: Box<Traversal>,
+        budget: Option<JobBudget>,
+    },
 }
 
 impl Job {
@@ -83,6 +90,10 @@ impl Job {
             _ => None,
         }
     }
+}
+
+fn build_repair(start: Instant, range: BlockRange) -> Traversal {
+    Traversal::new(start, Planner::Check(CheckPlanner::for_repair()), range)
 }
 
 #[derive(Default)]
@@ -130,19 +141,33 @@ impl JobTable {
         self.insert(Job::Broadcast { broadcast, queries: None });
     }
 
-    pub fn start_check(&mut self, now: Instant, check: Check) {
-        let (mode, chunk_interval) = match check {
-            Check::Verify(_) | Check::BeforeClone(_) => (Mode::Verify, Duration::ZERO),
-            Check::BeforeErasure(_) => (Mode::Repair, URGENT_SCRUB_INTERVAL),
+    /// Whether the budget needs pings on this shard's links.
+    pub fn has_link_transfer(&self) -> bool {
+        self.jobs.iter().any(|(_, job)| {
+            matches!(job, Job::Traversal { budget: Some(budget), .. } if budget.has_link_transfer())
+        })
+    }
+
+    /// See [`crate::exchange::Command::StartCheck`] for `read_members`.
+    pub fn start_check(
+        &mut self,
+        now: Instant,
+        check: Check,
+        read_members: Option<BTreeSet<DiskId>>,
+    ) {
+        let mut planner = match check {
+            Check::Verify(_) | Check::BeforeClone(_) => CheckPlanner::default(),
+            Check::BeforeErasure(_) => CheckPlanner::for_repair(),
         };
-        self.start_traversal(
-            Purpose::Check(check),
-            Traversal::new(now, mode, 0..BLOCK_LIMIT, chunk_interval),
-        );
+        if let Some(read_members) = read_members {
+            planner = planner.with_read_members(read_members);
+        }
+        let traversal = Traversal::new(now, Planner::Check(planner), 0..BLOCK_LIMIT);
+        self.start_traversal(Purpose::Check(check), traversal);
     }
 
     pub fn start_inspection(&mut self, now: Instant, link: LinkId) {
-        let traversal = Traversal::new(now, Mode::Inspect(link), 0..BLOCK_LIMIT, Duration::ZERO);
+        let traversal = Traversal::new(now, Planner::Inspect(link), 0..BLOCK_LIMIT);
         self.start_traversal(Purpose::Inspect(link), traversal);
     }
 
@@ -155,17 +180,17 @@ impl JobTable {
         &mut self,
         start: Instant,
         first_block: BlockIndex,
-        chunk_interval: Duration,
+        entry_interval: Duration,
     ) {
         self.scrub_cursor = first_block;
         let traversal =
-            Traversal::new(start, Mode::Repair, first_block..BLOCK_LIMIT, chunk_interval);
-        self.start_traversal(Purpose::Scrub { chunk_interval }, traversal);
+            build_repair(start, first_block..BLOCK_LIMIT).with_entry_interval(entry_interval);
+        self.start_traversal(Purpose::Scrub { entry_interval }, traversal);
     }
 
     pub fn start_read_repair(&mut self, now: Instant, range: BlockRange) {
         if self.count_traversals(Purpose::ReadRepair) < MAX_READ_REPAIR_COUNT {
-            let traversal = Traversal::new(now, Mode::Repair, range, Duration::ZERO);
+            let traversal = build_repair(now, range);
             self.start_traversal(Purpose::ReadRepair, traversal);
         }
     }
@@ -178,8 +203,7 @@ impl JobTable {
         self.needs_urgent_scrub |= self.damaged_members.iter().any(|disk| !known.contains(disk));
         if self.needs_urgent_scrub && self.count_traversals(Purpose::UrgentScrub) == 0 {
             self.needs_urgent_scrub = false;
-            let traversal =
-                Traversal::new(now, Mode::Repair, 0..BLOCK_LIMIT, URGENT_SCRUB_INTERVAL);
+            let traversal = build_repair(now, 0..BLOCK_LIMIT);
             self.start_traversal(Purpose::UrgentScrub, traversal);
         }
     }
@@ -213,7 +237,7 @@ impl JobTable {
         tracing::debug!("repair is repeated after a read error");
         let start = now + READ_RETRY_DELAY * (1 << self.read_retry_count);
         self.read_retry_count = MAX_READ_RETRY_DOUBLING_COUNT.min(self.read_retry_count + 1);
-        let mut traversal = Traversal::new(start, Mode::Repair, 0..0, URGENT_SCRUB_INTERVAL);
+        let mut traversal = build_repair(start, 0..0);
         traversal.add_pending_ranges(std::mem::take(&mut self.unread_ranges));
         self.start_traversal(Purpose::ReadRetry, traversal);
     }
@@ -233,7 +257,7 @@ impl JobTable {
     }
 
     pub fn start_traversal(&mut self, purpose: Purpose, traversal: Traversal) {
-        self.insert(Job::Traversal { purpose, traversal: Box::new(traversal) });
+        self.insert(Job::Traversal { purpose, traversal: Box::new(traversal), budget: None });
     }
 
     fn insert(&mut self, job: Job) {
@@ -278,8 +302,10 @@ impl ShardController {
                             | Purpose::UrgentScrub,
                         ..
                     } if self.jobs.is_cloning() => false,
-                    Job::Traversal { purpose, traversal } => {
-                        self.advance_traversal(now, id, *purpose, traversal)
+                    Job::Traversal { purpose, traversal, budget } => {
+                        let budget =
+                            budget.get_or_insert_with(|| JobBudget::new(&self.copy_budget));
+                        self.advance_traversal(now, id, *purpose, traversal, budget)
                     }
                 };
                 if is_ended {
@@ -315,27 +341,31 @@ impl ShardController {
         job: JobId,
         purpose: Purpose,
         traversal: &mut Traversal,
+        budget: &mut JobBudget,
     ) -> bool {
         let has_active_client = self.phase == Phase::Serving
             && is_recent(self.last_request_at, now, CLIENT_ACTIVITY_PERIOD);
         let unreadable_timeout = self.get_unreadable_timeout(purpose);
+        let scan_divisor = match purpose {
+            Purpose::Scrub { .. } if has_active_client => ACTIVE_SCRUB_DIVISOR,
+            _ => 1,
+        };
+        let limits = ScanLimits {
+            index_entry_count: self.limits.scan_entry_count,
+            data_entry_count: self.limits.get_data_scan_entry_count().div_ceil(scan_divisor),
+        };
         let mut restorations = Vec::new();
         let context = &mut Context {
             now,
             job,
             replicas: &mut self.replicas,
             catalog: &self.catalog,
-            scan_entry_count: self.limits.scan_entry_count,
-            scan_divisor: match purpose {
-                Purpose::Scrub { .. } if has_active_client => ACTIVE_SCRUB_DIVISOR,
-                _ => 1,
-            },
+            budget,
             copy_version_count: self.limits.copy_version_count,
-            concurrency: if has_active_client { 1 } else { IDLE_CONCURRENCY },
             unreadable_timeout,
             restorations: &mut restorations,
         };
-        traversal.advance(context);
+        traversal.advance(context, limits);
         // Power loss could undo a repair from the copy that is about to be erased.
         let needs_sync = matches!(purpose, Purpose::Check(Check::BeforeErasure(_)));
         let is_finished = traversal.get_cursor() >= BLOCK_LIMIT
@@ -367,6 +397,7 @@ impl ShardController {
                 }
                 return true;
             }
+            Purpose::Rebuild(target) => self.record_copy_cursor(target, traversal.get_cursor()),
             Purpose::Scrub { .. } => self.jobs.scrub_cursor = traversal.get_cursor(),
             Purpose::UrgentScrub
                 if is_finished
@@ -423,8 +454,9 @@ impl ShardController {
             }
             _ => {}
         }
-        if let (Purpose::Scrub { chunk_interval }, true) = (purpose, is_finished) {
-            self.jobs.start_scrub(now + SCRUB_PASS_INTERVAL, 0, chunk_interval);
+        if let (Purpose::Scrub { entry_interval }, true) = (purpose, is_finished) {
+            let scan_interval = entry_interval * self.limits.get_data_scan_entry_count();
+            self.jobs.start_scrub(now + SCRUB_PASS_INTERVAL + scan_interval, 0, entry_interval);
         }
         is_finished
     }

@@ -14,8 +14,8 @@ mod durability;
 mod failure_detector;
 mod flush_record;
 mod health;
+mod job_budget;
 mod jobs;
-
 mod log;
 mod loss_guard;
 mod outbox;
@@ -24,7 +24,9 @@ mod read_window;
 mod reads;
 mod rebuild;
 mod replica_set;
+mod scan;
 mod takeover;
+mod target_lag;
 mod traversal;
 mod write_fence;
 mod writes;
@@ -49,8 +51,10 @@ use self::peer::Role;
 use self::reads::{FinishedRead, ReadTable, Reader};
 use self::rebuild::TargetCheck;
 use self::replica_set::{Query, QueryKey, QueryOwner, ReplicaSet};
+use self::target_lag::TargetThrottle;
 use self::write_fence::{QueuedChange, WriteFence};
 use self::writes::PendingMerge;
+use crate::CopyBudget;
 use crate::exchange::{
     ClientMessage, Failure, LinkId, ShardOperation, ShardOutput, ShardRequest, ShardStatus,
 };
@@ -69,7 +73,7 @@ pub struct ShardLimits {
     pub max_target_lag_block_count: u64,
     /// The versions in one index scan of a rebuild. A scan that reads data has an eighth as many.
     pub scan_entry_count: u32,
-    /// The versions in one copy of a rebuild or repair.
+    /// The most versions in one copy of a rebuild or repair.
     pub copy_version_count: usize,
     /// The time between two scans of a volume's background scrub.
     pub scrub_interval: Duration,
@@ -89,6 +93,12 @@ impl Default for ShardLimits {
             // 512 KiB/s covers a full 500 GB volume in 11 days.
             scrub_interval: Duration::from_secs(2),
         }
+    }
+}
+
+impl ShardLimits {
+    fn get_data_scan_entry_count(&self) -> u32 {
+        self.scan_entry_count.div_ceil(8)
     }
 }
 
@@ -125,6 +135,8 @@ pub struct ShardController {
     durability: Durability,
     reads: ReadTable,
     jobs: JobTable,
+    copy_budget: CopyBudget,
+    target_throttle: TargetThrottle,
     /// They outlive their links, so that an interrupted check continues.
     target_checks: BTreeMap<DiskId, TargetCheck>,
     /// No later mutation is acknowledged until every shard has sequenced this catalog change.
@@ -142,7 +154,7 @@ pub struct ShardController {
 }
 
 impl ShardController {
-    pub fn new(key: ShardKey, limits: ShardLimits) -> Self {
+    pub fn new(key: ShardKey, limits: ShardLimits, copy_budget: CopyBudget) -> Self {
         Self {
             limits,
             phase: Phase::Suspended,
@@ -162,6 +174,8 @@ impl ShardController {
             durability: Durability::new(limits.max_retained_block_count),
             reads: ReadTable::default(),
             jobs: JobTable::default(),
+            copy_budget,
+            target_throttle: TargetThrottle::default(),
             target_checks: BTreeMap::new(),
             unreleased_cut: None,
             unsynced_cut: None,
@@ -270,10 +284,15 @@ impl ShardController {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        [self.check_timer.poll_timeout(), self.reads.poll_timeout(), self.jobs.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.check_timer.poll_timeout(),
+            self.reads.poll_timeout(),
+            self.jobs.poll_timeout(),
+            self.target_throttle.poll_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn poll_action(&mut self, now: Instant) -> Option<ShardAction> {
@@ -292,7 +311,10 @@ impl ShardController {
             let confirmed = self.replicas.get_confirmed_round();
             self.commit_mutations(confirmed);
             self.finish_reads(now, confirmed);
-            self.admit_changes(now);
+            self.throttle_writes(now);
+            if !self.target_throttle.is_paused() {
+                self.admit_changes(now);
+            }
             self.transmit_mutations(now);
             self.replicas.request_syncs(now, self.durability.sync_target());
             if self.has_restored_writes() {

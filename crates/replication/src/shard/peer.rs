@@ -12,6 +12,7 @@ use pipevol_protocol::{
 use super::confirmation::Round;
 use super::failure_detector::{FailureDetector, WaitKind, Waits};
 use super::read_window::ReadWindow;
+use crate::copy_budget::Resource;
 use crate::exchange::{AttemptId, Failure, LinkId};
 use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT};
 
@@ -82,6 +83,8 @@ pub(super) struct LinkState {
     /// The last sequence and the block count of each frame that the replica does not hold yet.
     pub unheld_frames: VecDeque<(Sequence, u64)>,
     pub unheld_block_count: u64,
+    /// The blocks of the mutations that became held since the last check.
+    pub written_block_count: u64,
     /// When the pending writes, and the pending sync, began or last made progress.
     pub write_progress_at: Instant,
     pub sync_progress_at: Instant,
@@ -124,6 +127,7 @@ impl LinkState {
             sync_requested: Sequence(0),
             unheld_frames: VecDeque::new(),
             unheld_block_count: 0,
+            written_block_count: 0,
             write_progress_at: now,
             sync_progress_at: now,
             congested_progress_at: None,
@@ -178,6 +182,11 @@ impl Peer {
         self.role >= Role::Promoting
     }
 
+    /// What a transfer to or from this replica is charged to.
+    pub fn list_resources(&self) -> [Resource; 2] {
+        [Resource::Link(self.address), Resource::Disk(self.disk)]
+    }
+
     pub fn get_open_link(&self) -> Option<&LinkState> {
         self.link.as_ref().filter(|link| link.is_open)
     }
@@ -230,6 +239,7 @@ impl Peer {
         while let Some((_, count)) = link.unheld_frames.pop_front_if(|(last, _)| *last <= self.held)
         {
             link.unheld_block_count -= count;
+            link.written_block_count += count;
         }
     }
 

@@ -23,6 +23,8 @@ pub(super) struct ReadWindow {
     peak_latency: Option<Duration>,
     /// A read is overdue, and none has been answered since.
     has_late_read: bool,
+    /// The blocks of the replies since the last check.
+    pub read_block_count: u64,
 }
 
 impl Default for ReadWindow {
@@ -34,6 +36,7 @@ impl Default for ReadWindow {
             base_latency: Duration::ZERO,
             peak_latency: None,
             has_late_read: false,
+            read_block_count: 0,
         }
     }
 }
@@ -97,6 +100,7 @@ impl ReadWindow {
         }
         self.limit_block_count = self.limit_block_count.clamp(MIN_BLOCK_COUNT, MAX_BLOCK_COUNT);
         self.inflight_block_count -= block_count;
+        self.read_block_count += block_count;
         (self.latency, self.has_late_read) = (Some(latency), false);
     }
 }

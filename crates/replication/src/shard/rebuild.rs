@@ -4,23 +4,26 @@
 //! therefore reads a sample, and everything once there is any sign of damage. A target whose index
 //! contradicts the members is copied again, with a comparison of every block.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pipevol_protocol::{
     BLOCK_LIMIT, BlockIndex, CatalogChange, Position, ShardState, StoreRequest,
 };
 
 use super::broadcast::Broadcast;
-use super::chunk::Mode;
+use super::chunk::{CheckPlanner, Planner};
 use super::jobs::Purpose;
-use super::peer::Role;
+use super::peer::{Peer, Role};
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
 use crate::exchange::{LinkId, Report};
 use crate::lineage::{build_diverged_lineage, find_exact_prefix, get_rank, plan_rebuild};
+use crate::timing::ACTIVE_CHECK_INTERVAL;
 
 /// The sample has as many versions as this many index scans: 16 MiB by default.
 const SAMPLE_SCAN_COUNT: u64 = 2;
+/// Writes slow down at this fraction of the lag at which a rebuild fails: 4 MiB by default.
+const THROTTLED_LAG_DIVISOR: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct TargetCheck {
@@ -29,6 +32,8 @@ pub(super) struct TargetCheck {
     damage_count: u64,
     /// Absent once damage is known.
     remaining_version_count: Option<u64>,
+    /// The highest cursor of any copy to this store. An interrupted copy passes the lower blocks again.
+    copy_cursor: BlockIndex,
     /// The next copy must not trust the target's position.
     has_diverged: bool,
 }
@@ -48,7 +53,36 @@ impl ShardController {
         if std::mem::take(&mut check.has_diverged) {
             state.lineage = build_diverged_lineage();
         }
+        if state.lineage.rebuild.is_none() && get_rank(&state) == Position::default() {
+            check.copy_cursor = 0;
+        }
+        let earlier_cursors = state.lineage.rebuild.iter().flat_map(|marker| {
+            marker.earlier_cursors.iter().map(|(end, _)| *end).chain([marker.cursor])
+        });
+        check.copy_cursor = earlier_cursors.fold(check.copy_cursor, BlockIndex::max);
+        self.replicas.peers[index].rebuild_cursor = check.copy_cursor;
         self.start_copy(now, index, &state);
+    }
+
+    pub(super) fn record_copy_cursor(&mut self, target: LinkId, cursor: BlockIndex) {
+        let Some(index) = self.replicas.find_by_link(target) else { return };
+        let peer = &mut self.replicas.peers[index];
+        peer.rebuild_cursor = peer.rebuild_cursor.max(cursor);
+        if let Some(check) = self.target_checks.get_mut(&peer.disk) {
+            check.copy_cursor = peer.rebuild_cursor;
+        }
+    }
+
+    /// Updates [`super::target_lag::TargetThrottle`]. A target without progress delays no write.
+    pub(super) fn throttle_writes(&mut self, now: Instant) {
+        let max_block_count = self.log.data_block_count()
+            + self.limits.max_target_lag_block_count.div_ceil(THROTTLED_LAG_DIVISOR);
+        let targets = self.replicas.peers.iter().filter(|peer| peer.role == Role::Target);
+        let has_lag = targets.filter_map(Peer::get_open_link).any(|link| {
+            link.unheld_block_count > max_block_count
+                && now < link.write_progress_at + ACTIVE_CHECK_INTERVAL
+        });
+        self.target_throttle.update_state(now, has_lag, self.log.entry_count() > 0);
     }
 
     pub(super) fn start_copy(&mut self, now: Instant, index: usize, target_state: &ShardState) {
@@ -86,11 +120,9 @@ impl ShardController {
         if peer.damage_count != check.damage_count {
             (check.cursor, check.damage_count) = (0, peer.damage_count);
         }
-        let (mode, range) = (Mode::RepairWithTarget(target), check.cursor..BLOCK_LIMIT);
-        self.jobs.start_traversal(
-            Purpose::CheckTarget(target),
-            Traversal::new(now, mode, range, Duration::ZERO),
-        );
+        let planner = Planner::Check(CheckPlanner::for_repair().with_target(target));
+        let traversal = Traversal::new(now, planner, check.cursor..BLOCK_LIMIT);
+        self.jobs.start_traversal(Purpose::CheckTarget(target), traversal);
     }
 
     /// Returns whether the check has ended.

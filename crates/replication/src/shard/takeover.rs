@@ -7,7 +7,6 @@ use pipevol_protocol::{
 };
 
 use super::broadcast::Broadcast;
-use super::jobs::JobTable;
 use super::log::MutationLog;
 use super::peer::Role;
 use super::{Phase, ShardController};
@@ -19,7 +18,7 @@ impl ShardController {
         self.phase = Phase::Suspended;
 
         self.remove_peers(|_| true);
-        self.jobs = JobTable::default();
+        (self.jobs, self.target_throttle) = Default::default();
         self.requeue_merges(0..BLOCK_LIMIT);
         self.reads.requeue_all();
         (self.unreleased_cut, self.unsynced_cut) = (None, None);
@@ -143,9 +142,9 @@ impl ShardController {
             (self.replicas.key, self.limits.scrub_interval);
         let phase = f64::from(shard.0) + f64::from(volume.0 as u16) / f64::from(u16::MAX);
         self.jobs.start_scrub(
-            now + interval.mul_f64(phase),
+            now + interval.mul_f64(phase + f64::from(shard_count)),
             scrub_start,
-            interval * shard_count.into(),
+            interval * shard_count.into() / self.limits.get_data_scan_entry_count(),
         );
     }
 }
@@ -162,7 +161,7 @@ mod tests {
     fn run_reconciliation(closed_link: Option<LinkId>) -> ShardController {
         let (now, members) = (Instant::now(), vec![DiskId(1), DiskId(2)]);
         let key = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
-        let mut shard = ShardController::new(key, Default::default());
+        let mut shard = ShardController::new(key, Default::default(), Default::default());
         let build_frame = |message| Frame { epoch: Epoch(0), message };
         for &disk in &members {
             let (attempt, discards_damaged, state, damage_count, space, known_stamps) =

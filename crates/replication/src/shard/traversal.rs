@@ -7,13 +7,25 @@ use pipevol_protocol::{
     BLOCK_LIMIT, BlockIndex, BlockRange, DiskId, Lineage, Sequence, StoreReply, StoreRequest,
 };
 
-use super::chunk::{Chunk, ChunkResults, Context, Mode};
-use super::comparison::merge_ranges;
+use super::chunk::{Chunk, ChunkResults, Context, Planner, RebuildPlanner};
+use super::job_budget::{DataPath, PIPELINE_DEPTH};
 use super::replica_set::{QueryKey, QueryOutcome};
+use super::scan::merge_ranges;
 use crate::exchange::LinkId;
 use crate::lineage::find_rebuild_base;
 
 const MAX_CHUNK_RANGE_COUNT: usize = 256;
+/// Enough chunks for the largest window. The budget decides how many of them have data in flight.
+const MAX_COPY_CHUNK_COUNT: usize = 4;
+const MAX_CHECK_CHUNK_COUNT: usize = 16;
+
+/// The most versions in the first scan of a chunk.
+#[derive(Clone, Copy)]
+pub(super) struct ScanLimits {
+    pub index_entry_count: u32,
+    /// For a scan that reads data.
+    pub data_entry_count: u32,
+}
 
 /// Finds the ranges that may differ between the members and a rebuild target.
 struct ChangeListing {
@@ -25,30 +37,39 @@ struct ChangeListing {
 }
 
 pub(super) struct Traversal {
-    mode: Mode,
+    /// Each chunk starts with a copy.
+    planner: Planner,
     listing: Option<ChangeListing>,
     /// Ascending and disjoint.
     pending_ranges: VecDeque<BlockRange>,
     pub chunks: Vec<Chunk>,
-    chunk_interval: Duration,
+    /// See [`Chunk::scan_density`].
+    scan_density: (u64, u64),
+    /// With this delay for each version, the traversal has one chunk at a time.
+    entry_interval: Option<Duration>,
     next_chunk_at: Instant,
     pub results: ChunkResults,
     sync_queries: Option<(Vec<DiskId>, Vec<QueryKey>)>,
 }
 
 impl Traversal {
-    /// The first chunk starts `chunk_interval` after `start`.
-    pub fn new(start: Instant, mode: Mode, range: BlockRange, chunk_interval: Duration) -> Self {
+    pub fn new(start: Instant, planner: Planner, range: BlockRange) -> Self {
         Self {
-            mode,
+            planner,
             listing: None,
             pending_ranges: [range].into_iter().filter(|range| !range.is_empty()).collect(),
             chunks: Vec::new(),
-            chunk_interval,
-            next_chunk_at: start + chunk_interval,
+            scan_density: (0, 0),
+            entry_interval: None,
+            next_chunk_at: start,
             results: ChunkResults::default(),
             sync_queries: None,
         }
+    }
+
+    /// Limits the traversal to one version in each `entry_interval`, however much the budget permits.
+    pub fn with_entry_interval(self, entry_interval: Duration) -> Self {
+        Self { entry_interval: Some(entry_interval), ..self }
     }
 
     pub fn for_rebuild(
@@ -58,10 +79,8 @@ impl Traversal {
         exact_prefix: Option<Sequence>,
     ) -> Self {
         let listing = Some(ChangeListing { target, plan, next_block: 0, queries: None });
-        Self {
-            listing,
-            ..Self::new(now, Mode::Rebuild { target, exact_prefix }, 0..0, Duration::ZERO)
-        }
+        let planner = Planner::Rebuild(RebuildPlanner::new(target, exact_prefix));
+        Self { listing, ..Self::new(now, planner, 0..0) }
     }
 
     /// Every block below the cursor is done.
@@ -78,11 +97,13 @@ impl Traversal {
         wake_times.chain([self.next_chunk_at]).filter(|wake_time| *wake_time > now).min()
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance(&mut self, context: &mut Context, limits: ScanLimits) {
+        context.budget.settle_charges(context.now, context.replicas);
         let mut new_ranges = Vec::new();
         for chunk in &mut self.chunks {
             chunk.advance(context, &mut self.results);
             new_ranges.append(&mut chunk.excess_ranges);
+            self.scan_density = chunk.scan_density.take().unwrap_or(self.scan_density);
         }
         self.chunks.retain(|chunk| !chunk.is_finished());
         if let Some(listing) = &mut self.listing {
@@ -93,22 +114,77 @@ impl Traversal {
         }
         self.add_pending_ranges(new_ranges);
 
-        if !self.pending_ranges.is_empty()
-            && self.next_chunk_at <= context.now
-            && self.chunks.len() < context.concurrency
-            && self.chunks.iter().all(Chunk::is_delimited)
-        {
-            let range_count = self.pending_ranges.len().min(MAX_CHUNK_RANGE_COUNT);
-            let ranges = self.pending_ranges.drain(..range_count).collect();
-            let mut chunk = Chunk::new(context.now, self.mode, ranges);
+        while let Some(mut chunk) = self.take_chunk(context, limits) {
             chunk.advance(context, &mut self.results);
             self.chunks.push(chunk);
-            self.next_chunk_at = context.now + self.chunk_interval / context.scan_divisor;
+        }
+        if self.chunks.is_empty() && context.now < self.next_chunk_at {
+            context.budget.release_idle_shares();
         }
         let cursor = self.get_cursor();
         if let Some(listing) = &mut self.listing {
             listing.persist_cursor(context, cursor);
         }
+    }
+
+    /// Returns the next chunk, if it may start now.
+    fn take_chunk(&mut self, context: &mut Context, limits: ScanLimits) -> Option<Chunk> {
+        let max_chunk_count = match self.planner {
+            _ if self.entry_interval.is_some() => 1,
+            Planner::Rebuild(_) => MAX_COPY_CHUNK_COUNT,
+            Planner::Check(_) | Planner::Inspect(_) => MAX_CHECK_CHUNK_COUNT,
+        };
+        if self.pending_ranges.is_empty()
+            || context.now < self.next_chunk_at
+            || self.chunks.len() >= max_chunk_count
+        {
+            return None;
+        }
+        let entry_limit = match self.planner {
+            Planner::Rebuild(_) => limits.index_entry_count,
+            _ => self.request_scan_size(context, limits.data_entry_count)?,
+        };
+        // Only a scan shows where a chunk ends. A prediction lets the next chunk start before that.
+        let (covered_block_count, entry_count) = self.scan_density;
+        let predicted_block_count = (covered_block_count * u64::from(entry_limit))
+            .checked_div(entry_count)
+            .filter(|_| self.listing.is_none() && self.entry_interval.is_none());
+        if predicted_block_count.is_none() && !self.chunks.iter().all(|chunk| chunk.is_delimited) {
+            return None;
+        }
+        let ranges = self.take_ranges(predicted_block_count.unwrap_or(BLOCK_LIMIT).max(1));
+        self.next_chunk_at = context.now + self.entry_interval.unwrap_or_default() * entry_limit;
+        Some(Chunk::new(context.now, self.planner.clone(), ranges, entry_limit))
+    }
+
+    /// The versions that the budget lets a new scan read, or `None` while a share is full.
+    fn request_scan_size(&self, context: &mut Context, max_entry_count: u32) -> Option<u32> {
+        let scan_count = if self.entry_interval.is_some() { 1 } else { PIPELINE_DEPTH };
+        let requests = self.planner.list_scan_requests(context.replicas)?;
+        let (mut entry_count, mut is_permitted) = (u64::from(max_entry_count), true);
+        for request in requests.iter().filter(|request| request.verifies_data) {
+            let share = context.request_share(request.link, DataPath::Disk);
+            entry_count = entry_count.min(share.get_transfer_block_count(scan_count));
+            is_permitted &= share.free_block_count > 0;
+        }
+        is_permitted.then_some(entry_count as u32)
+    }
+
+    /// Removes the first pending ranges, with at most `block_count` blocks.
+    fn take_ranges(&mut self, mut block_count: u64) -> Vec<BlockRange> {
+        let mut ranges = Vec::new();
+        while block_count > 0
+            && ranges.len() < MAX_CHUNK_RANGE_COUNT
+            && let Some(range) = self.pending_ranges.pop_front()
+        {
+            let end = range.end.min(range.start + block_count);
+            if end < range.end {
+                self.pending_ranges.push_front(end..range.end);
+            }
+            block_count -= end - range.start;
+            ranges.push(range.start..end);
+        }
+        ranges
     }
 
     /// Makes what the scans have seen durable on the members, and rewrites the metadata that no scan
@@ -187,10 +263,8 @@ impl ChangeListing {
 
     /// The store keeps a prefix of its requests, so the cursor never survives without the copies.
     fn persist_cursor(&mut self, context: &mut Context, cursor: BlockIndex) {
-        if let Some(marker) = self.plan.rebuild.as_mut().filter(|marker| marker.cursor < cursor)
-            && let Some(index) = context.replicas.find_by_link(self.target)
-        {
-            (marker.cursor, context.replicas.peers[index].rebuild_cursor) = (cursor, cursor);
+        if let Some(marker) = self.plan.rebuild.as_mut().filter(|marker| marker.cursor < cursor) {
+            marker.cursor = cursor;
             let request = StoreRequest::SetLineage(self.plan.clone());
             context.replicas.outbox.send_store_request(self.target, request);
         }

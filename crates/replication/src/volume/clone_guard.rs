@@ -78,8 +78,10 @@ impl VolumeController {
         let guard = &mut self.clone_guard;
         guard.check = Some(CloneCheck { intent, members, report_count: 0, has_lost_blocks: false });
         guard.last_check_id += 1;
-        self.context
-            .broadcast_command(Command::StartCheck(Check::BeforeClone(guard.last_check_id)));
+        self.context.broadcast_command(Command::StartCheck {
+            check: Check::BeforeClone(guard.last_check_id),
+            read_members: None,
+        });
     }
 
     /// Beside a full healthy set, a replica that is not retiring is the new target of a move.

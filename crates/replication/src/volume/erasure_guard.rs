@@ -88,8 +88,10 @@ impl ErasureGuard {
                 damaged_shards: BTreeSet::new(),
             });
             self.last_check_id += 1;
-            context
-                .broadcast_command(Command::StartCheck(Check::BeforeErasure(self.last_check_id)));
+            context.broadcast_command(Command::StartCheck {
+                check: Check::BeforeErasure(self.last_check_id),
+                read_members: None,
+            });
         }
         false
     }

@@ -85,8 +85,9 @@ impl VolumeController {
                 .initial_members
                 .extend(&self.context.committer.membership.healthy_set);
         }
-        let verifications =
-            take_unstarted(&mut self.verifications).map(Check::Verify).map(Command::StartCheck);
+        let verifications = take_unstarted(&mut self.verifications)
+            .map(Check::Verify)
+            .map(|check| Command::StartCheck { check, read_members: None });
         // A usage query reads the whole index, so they run one at a time.
         let free_count = usize::from(self.usage_queries.values().all(|query| !query.is_started));
         let usage_queries =

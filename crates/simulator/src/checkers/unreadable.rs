@@ -115,8 +115,10 @@ impl UnreadableBlocks {
                 );
             }
             StoreRequest::Repair { versions, .. } => {
-                for (version, _) in versions {
-                    self.unrepaired_blocks.remove(&(key, version.block, link.disk));
+                for (version, run) in versions {
+                    for block in version.block..version.block + run.block_count() {
+                        self.unrepaired_blocks.remove(&(key, block, link.disk));
+                    }
                 }
                 let lost = versions
                     .iter()

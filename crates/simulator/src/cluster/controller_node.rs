@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::NodeReport;
 use pipevol_protocol::{OwnerId, VolumeId};
+use pipevol_replication::CopyBudget;
 use pipevol_supervision::AssignmentTracker;
 
 use super::Context;
@@ -21,6 +22,7 @@ pub(super) struct ControllerProcess {
     pub tasks: BTreeMap<OwnerId, VolumeTask>,
     node: NodeId,
     agent: Agent,
+    copy_budget: CopyBudget,
     tracker: AssignmentTracker,
     restart_times: BTreeMap<VolumeId, Instant>,
     is_stopping: bool,
@@ -36,6 +38,7 @@ impl ControllerProcess {
             tracker: AssignmentTracker::new(
                 context.controller_markers.entry(node).or_default().clone(),
             ),
+            copy_budget: CopyBudget::default(),
             restart_times: BTreeMap::new(),
             is_stopping: false,
         }
@@ -121,7 +124,10 @@ impl ControllerProcess {
                 && self.tasks.values().all(|task| task.volume != volume)
             {
                 let owner = OwnerId(context.environment.allocate_id().into());
-                self.tasks.insert(owner, VolumeTask::start(context, self.node, owner, assignment));
+                self.tasks.insert(
+                    owner,
+                    VolumeTask::start(context, self.node, owner, assignment, &self.copy_budget),
+                );
             }
         }
         let next_restart_at = self.restart_times.values().copied().min();

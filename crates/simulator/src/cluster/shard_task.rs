@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use pipevol_protocol::{DiskId, OwnerId, Request, ShardKey, StoreRequest};
-use pipevol_replication::{LinkId, ShardAction, ShardController, ShardLimits};
+use pipevol_replication::{CopyBudget, LinkId, ShardAction, ShardController, ShardLimits};
 
 use super::Context;
 use crate::checkers::{CheckResult, LinkKey};
@@ -20,9 +20,15 @@ pub(super) struct ShardTask {
 }
 
 impl ShardTask {
-    pub fn new(node: NodeId, owner: OwnerId, key: ShardKey, limits: ShardLimits) -> Self {
+    pub fn new(
+        node: NodeId,
+        owner: OwnerId,
+        key: ShardKey,
+        limits: ShardLimits,
+        budget: CopyBudget,
+    ) -> Self {
         let endpoint = Endpoint { node, machine: Machine::Shard(owner, key.shard) };
-        let controller = ShardController::new(key, limits);
+        let controller = ShardController::new(key, limits, budget);
         Self { endpoint, owner, key, controller, links: BTreeMap::new() }
     }
 

@@ -7,7 +7,7 @@ use pipevol_api::{ExportReport, ExportSpec, ExportState, VolumeAssignment, Volum
 use pipevol_protocol::{
     CommitRequest, ExportId, OwnerId, ShardIndex, ShardKey, VolumeEvent, VolumeEventKind, VolumeId,
 };
-use pipevol_replication::{ClientId, HostEvidence};
+use pipevol_replication::{ClientId, CopyBudget, HostEvidence};
 use pipevol_supervision::{DriverAction, VolumeDriver};
 use rand::Rng;
 
@@ -44,10 +44,20 @@ impl VolumeTask {
         node: NodeId,
         owner: OwnerId,
         assignment: &VolumeAssignment,
+        copy_budget: &CopyBudget,
     ) -> Self {
         let (spec, limits) = (&assignment.spec, context.config.shard_limits);
         let shards = (0..spec.shard_count).map(ShardIndex).map(|shard| {
-            (shard, ShardTask::new(node, owner, ShardKey { volume: spec.id, shard }, limits))
+            (
+                shard,
+                ShardTask::new(
+                    node,
+                    owner,
+                    ShardKey { volume: spec.id, shard },
+                    limits,
+                    copy_budget.clone(),
+                ),
+            )
         });
 
         let host = HostEvidence {

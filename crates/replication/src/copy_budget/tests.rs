@@ -1,0 +1,157 @@
+//! Runs accounts against a model of one link: a FIFO with a constant rate, and a propagation delay.
+
+use std::collections::VecDeque;
+
+use super::*;
+
+const MIB: f64 = 1_048_576.0;
+const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+const LINK: [Resource; 1] = [Resource::Link(ADDRESS)];
+const TENANT_WRITE_BYTES: u64 = 4096;
+
+#[derive(Clone, Copy)]
+enum Packet {
+    Transfer { account_index: usize, bytes: u64 },
+    Ping { budget_index: usize },
+    TenantWrite,
+}
+
+struct Scenario {
+    link_mib_per_second: f64,
+    round_trip: Duration,
+    controller_count: usize,
+    accounts_per_controller: usize,
+    /// The writes that a tenant of the first controller keeps in flight.
+    tenant_queue_depth: usize,
+}
+
+const GIGABIT_LINK: Scenario = Scenario {
+    link_mib_per_second: 117.0,
+    round_trip: Duration::from_micros(200),
+    controller_count: 1,
+    accounts_per_controller: 2,
+    tenant_queue_depth: 0,
+};
+
+struct Link {
+    bytes_per_second: f64,
+    round_trip: Duration,
+    idle_at: Instant,
+    /// Each with its send time and its completion time.
+    packets: VecDeque<(Packet, Instant, Instant)>,
+}
+
+impl Link {
+    fn send_packet(&mut self, now: Instant, packet: Packet, bytes: u64) {
+        self.idle_at =
+            self.idle_at.max(now) + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        self.packets.push_back((packet, now, self.idle_at + self.round_trip));
+    }
+}
+
+/// Returns the copies' fraction of the link and the highest queueing delay, in the last 2 of 4 seconds.
+fn run_scenario(scenario: &Scenario) -> (f64, Duration) {
+    let start = Instant::now();
+    let (mut now, measured_from) = (start, start + Duration::from_secs(2));
+    let (bytes_per_second, round_trip) = (scenario.link_mib_per_second * MIB, scenario.round_trip);
+    let mut link = Link { bytes_per_second, round_trip, idle_at: now, packets: VecDeque::new() };
+    let budgets = Vec::from_iter((0..scenario.controller_count).map(|_| CopyBudget::default()));
+    let mut accounts =
+        Vec::from_iter(budgets.iter().flat_map(|budget| {
+            (0..scenario.accounts_per_controller).map(|_| budget.open_account())
+        }));
+    (0..budgets.len())
+        .for_each(|budget_index| link.send_packet(now, Packet::Ping { budget_index }, 0));
+    for _ in 0..scenario.tenant_queue_depth {
+        link.send_packet(now, Packet::TenantWrite, TENANT_WRITE_BYTES);
+    }
+    let (mut copied_bytes, mut max_delay) = (0, Duration::ZERO);
+    while now < start + Duration::from_secs(4) {
+        for (account_index, account) in accounts.iter_mut().enumerate() {
+            while let share = account.request_share(now, &LINK)
+                && share.free_bytes > 0
+            {
+                let bytes = (share.limit_bytes / 4).clamp(16 << 10, 256 << 10);
+                account.start_transfer(now, &LINK, bytes);
+                link.send_packet(now, Packet::Transfer { account_index, bytes }, bytes);
+            }
+        }
+        let (packet, sent_at, completed_at) = link.packets.pop_front().unwrap();
+        now = completed_at;
+        match packet {
+            Packet::Transfer { account_index, bytes } => {
+                accounts[account_index].finish_transfer(now, &LINK, bytes, Some(now - sent_at));
+                copied_bytes += if now >= measured_from { bytes } else { 0 };
+            }
+            Packet::Ping { budget_index } => {
+                budgets[budget_index].record_ping(ADDRESS, now - sent_at, round_trip);
+                if now >= measured_from {
+                    max_delay = max_delay.max(now - sent_at - round_trip);
+                }
+                link.send_packet(now, packet, 0);
+            }
+            Packet::TenantWrite => {
+                budgets[0].record_tenant_bytes(now, &LINK, TENANT_WRITE_BYTES);
+                link.send_packet(now, packet, TENANT_WRITE_BYTES);
+            }
+        }
+    }
+    (copied_bytes as f64 / 2.0 / bytes_per_second, max_delay)
+}
+
+#[test]
+fn copies_fill_a_link_and_keep_its_queue_short() {
+    for (
+        link_mib_per_second,
+        round_trip_us,
+        controller_count,
+        accounts_per_controller,
+        max_delay_us,
+    ) in [
+        (117.0, 200, 1, 2, 1500),
+        (117.0, 200, 1, 8, 2500),
+        (117.0, 200, 4, 2, 4000),
+        (148.0, 2500, 1, 2, 2000),
+        (2900.0, 100, 1, 8, 1000),
+    ] {
+        let round_trip = Duration::from_micros(round_trip_us);
+        let (fraction, max_delay) = run_scenario(&Scenario {
+            link_mib_per_second,
+            round_trip,
+            controller_count,
+            accounts_per_controller,
+            ..GIGABIT_LINK
+        });
+        assert!(
+            fraction > 0.9 && max_delay < Duration::from_micros(max_delay_us),
+            "{controller_count} controllers with {accounts_per_controller} accounts each use {fraction} \
+             of {link_mib_per_second} MiB/s, with a delay of {max_delay:?}"
+        );
+    }
+}
+
+#[test]
+fn copies_get_a_fifth_of_a_link_that_a_tenant_fills() {
+    for tenant_queue_depth in [64, 256, 1024] {
+        let (fraction, _) = run_scenario(&Scenario { tenant_queue_depth, ..GIGABIT_LINK });
+        assert!(
+            (0.2..0.5).contains(&fraction),
+            "copies use {fraction} of the link beside a queue depth of {tenant_queue_depth}"
+        );
+    }
+}
+
+#[test]
+fn accounts_share_a_window_until_they_are_idle_or_dropped() {
+    let (budget, now) = (CopyBudget::default(), Instant::now());
+    let [mut first, mut second] = [(); 2].map(|()| budget.open_account());
+    let window_bytes = first.request_share(now, &LINK).limit_bytes;
+    second.start_transfer(now, &LINK, window_bytes);
+    second.release_idle_shares();
+    assert_eq!(second.request_share(now, &LINK).free_bytes, 0);
+    assert_eq!(first.request_share(now, &LINK).free_bytes, window_bytes / 2);
+    drop(second);
+    assert_eq!(first.request_share(now, &LINK).free_bytes, window_bytes);
+    first.release_idle_shares();
+    assert!(budget.0.lock().is_empty());
+}

@@ -1,0 +1,209 @@
+//! Sizes the window of one link or disk by the queueing delay that tenants would meet there.
+//!
+//! By Little's law, a window that has `delay` of queueing in a transfer's `latency` leaves a queue of
+//! `target` once it is multiplied by `(latency - delay + target) / latency`. That needs no estimate of
+//! the capacity, and controller nodes that share the resource aim at the same queue.
+
+use std::time::{Duration, Instant};
+
+use super::Resource;
+
+const MIN_WINDOW_BYTES: f64 = 32_768.0;
+/// Fills 25 Gbit/s at a round trip of 2.5 ms.
+const MAX_WINDOW_BYTES: f64 = 8_388_608.0;
+/// An interval also lasts for two transfers, so that it shows the effect of the previous change.
+const MIN_INTERVAL: Duration = Duration::from_millis(10);
+/// The growth per interval while the queue is under half of its target.
+const MIN_GROWTH_FACTOR: f64 = 1.125;
+/// The floor, as a part of the tenants' rate. On a saturated resource, copies get a quarter.
+const TENANT_RATE_FRACTION: f64 = 1.0 / 3.0;
+/// The floor without known tenants, in bytes per second.
+const MIN_RATE: f64 = 8_388_608.0;
+/// A floor is a rate times the latency. Above these latencies, it would only lengthen the queue.
+const MAX_TENANT_FLOOR_LATENCY: Duration = Duration::from_millis(250);
+const MAX_CONSTANT_FLOOR_LATENCY: Duration = Duration::from_millis(25);
+/// The time constants with which the tenants' rate and the peak rate decay.
+const TENANT_RATE_DECAY_TIME: Duration = Duration::from_millis(250);
+const PEAK_RATE_DECAY_TIME: Duration = Duration::from_secs(2);
+/// Bounds the memory of an interval in which no transfer completes.
+const MAX_PING_COUNT: usize = 256;
+
+struct Tuning {
+    initial_bytes: f64,
+    /// The target is half of the latency without copies, and at least this.
+    min_target_delay: Duration,
+    /// Other controllers' copies look like ambient delay, so this bounds what they can add up to.
+    max_ambient_delay: Duration,
+}
+
+/// Every write of a tenant waits in this queue.
+const LINK_TUNING: Tuning = Tuning {
+    initial_bytes: 262_144.0,
+    min_target_delay: Duration::from_micros(500),
+    max_ambient_delay: Duration::from_millis(2),
+};
+/// Writes are acknowledged from the staging ring, so only reads and flushes wait in this queue.
+const DISK_TUNING: Tuning = Tuning {
+    initial_bytes: 1_048_576.0,
+    min_target_delay: Duration::from_millis(2),
+    max_ambient_delay: Duration::from_millis(10),
+};
+
+/// The measurements since the last change of the window.
+struct Interval {
+    started_at: Instant,
+    transferred_bytes: u64,
+    transfer_count: u32,
+    total_latency: Duration,
+    round_trips: Vec<Duration>,
+    has_refused_transfer: bool,
+}
+
+impl Interval {
+    fn new(started_at: Instant) -> Self {
+        let (transferred_bytes, transfer_count, total_latency, round_trips, has_refused_transfer) =
+            Default::default();
+        Self {
+            started_at,
+            transferred_bytes,
+            transfer_count,
+            total_latency,
+            round_trips,
+            has_refused_transfer,
+        }
+    }
+}
+
+pub(super) struct Window {
+    pub account_count: u64,
+    resource: Resource,
+    limit_bytes: f64,
+    is_at_floor: bool,
+    interval: Interval,
+    /// The lowest probe latency. The probes are the pings of a link, and the transfers of a disk.
+    base_latency: Duration,
+    /// The delay above `base_latency` that remains at the floor, such as waits for a core.
+    ambient_delay: Duration,
+    /// In bytes per second.
+    peak_rate: f64,
+    /// In bytes per second, as of `tenant_rate_at`.
+    tenant_rate: f64,
+    tenant_rate_at: Instant,
+}
+
+fn get_tuning(resource: Resource) -> &'static Tuning {
+    match resource {
+        Resource::Link(_) => &LINK_TUNING,
+        Resource::Disk(_) => &DISK_TUNING,
+    }
+}
+
+fn compute_decay(elapsed: Duration, decay_time: Duration) -> f64 {
+    (-elapsed.div_duration_f64(decay_time)).exp()
+}
+
+impl Window {
+    pub fn new(now: Instant, resource: Resource) -> Self {
+        Self {
+            account_count: 0,
+            resource,
+            limit_bytes: get_tuning(resource).initial_bytes,
+            is_at_floor: false,
+            interval: Interval::new(now),
+            base_latency: Duration::MAX,
+            ambient_delay: Duration::ZERO,
+            peak_rate: 0.0,
+            tenant_rate: 0.0,
+            tenant_rate_at: now,
+        }
+    }
+
+    /// Returns the positive share of an account that has `inflight_bytes`, and a further transfer to start.
+    pub fn request_share(&mut self, inflight_bytes: u64) -> u64 {
+        let share_bytes = (self.limit_bytes as u64).div_ceil(self.account_count);
+        self.interval.has_refused_transfer |= inflight_bytes >= share_bytes;
+        share_bytes
+    }
+
+    pub fn record_ping(&mut self, round_trip: Duration, min_round_trip: Duration) {
+        self.base_latency = self.base_latency.min(min_round_trip);
+        if self.interval.round_trips.len() < MAX_PING_COUNT {
+            self.interval.round_trips.push(round_trip);
+        }
+    }
+
+    pub fn record_tenant_bytes(&mut self, now: Instant, bytes: u64) {
+        self.tenant_rate =
+            self.get_tenant_rate(now) + bytes as f64 / TENANT_RATE_DECAY_TIME.as_secs_f64();
+        self.tenant_rate_at = self.tenant_rate_at.max(now);
+    }
+
+    pub fn record_transfer(&mut self, now: Instant, bytes: u64, latency: Duration) {
+        let interval = &mut self.interval;
+        interval.transferred_bytes += bytes;
+        interval.transfer_count += 1;
+        interval.total_latency += latency;
+        let latency =
+            (interval.total_latency / interval.transfer_count).max(Duration::from_micros(1));
+        if now < interval.started_at + MIN_INTERVAL.max(2 * latency) {
+            return;
+        }
+        let probe_latency = match self.resource {
+            Resource::Disk(_) => latency,
+            Resource::Link(_) if interval.round_trips.is_empty() => return,
+            Resource::Link(_) => {
+                let median_index = interval.round_trips.len() / 2;
+                *interval.round_trips.select_nth_unstable(median_index).1
+            }
+        };
+        let interval = std::mem::replace(interval, Interval::new(now));
+        let (delay, target_delay) = self.measure_delay(probe_latency);
+        let mut factor = (latency.saturating_sub(delay) + target_delay).div_duration_f64(latency);
+        if delay < target_delay / 2 {
+            factor = factor.max(MIN_GROWTH_FACTOR);
+        }
+        let max_factor = if interval.has_refused_transfer { 2.0 } else { 1.0 };
+        let limit_bytes = self.limit_bytes * factor.clamp(0.5, max_factor);
+
+        let elapsed = now - interval.started_at;
+        self.peak_rate = (self.peak_rate * compute_decay(elapsed, PEAK_RATE_DECAY_TIME))
+            .max(interval.transferred_bytes as f64 / elapsed.as_secs_f64());
+        let floor_bytes = self.compute_floor_bytes(now, latency, target_delay);
+        self.is_at_floor = limit_bytes < floor_bytes;
+        self.limit_bytes = limit_bytes.max(floor_bytes).min(MAX_WINDOW_BYTES);
+    }
+
+    /// Returns the part of `probe_latency` that a smaller window would remove, and its target.
+    fn measure_delay(&mut self, probe_latency: Duration) -> (Duration, Duration) {
+        let tuning = get_tuning(self.resource);
+        self.base_latency = self.base_latency.min(probe_latency);
+        let delay = probe_latency - self.base_latency;
+        if self.is_at_floor {
+            self.ambient_delay = delay.min(tuning.max_ambient_delay);
+        } else {
+            self.ambient_delay -= self.ambient_delay.saturating_sub(delay) / 8;
+        }
+        let target_delay = (self.base_latency + self.ambient_delay) / 2;
+        (delay.saturating_sub(self.ambient_delay), target_delay.max(tuning.min_target_delay))
+    }
+
+    fn compute_floor_bytes(&self, now: Instant, latency: Duration, target_delay: Duration) -> f64 {
+        let floors = [
+            (
+                self.get_tenant_rate(now) * TENANT_RATE_FRACTION,
+                latency.min(MAX_TENANT_FLOOR_LATENCY),
+            ),
+            (MIN_RATE, latency.min(MAX_CONSTANT_FLOOR_LATENCY)),
+            // The resource has recently passed this many bytes within the target, so they cannot exceed it.
+            (self.peak_rate, target_delay),
+        ];
+        floors
+            .map(|(rate, time)| rate * time.as_secs_f64())
+            .into_iter()
+            .fold(MIN_WINDOW_BYTES, f64::max)
+    }
+
+    fn get_tenant_rate(&self, now: Instant) -> f64 {
+        self.tenant_rate * compute_decay(now - self.tenant_rate_at, TENANT_RATE_DECAY_TIME)
+    }
+}
