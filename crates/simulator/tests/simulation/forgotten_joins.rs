@@ -69,6 +69,11 @@ fn check_export_fails(fault: TargetFault) -> CheckResult {
     let (mut simulation, [source, target], backup) = start_rebuild(|simulation, target| {
         image = Some(simulation.cluster.save_disk_image(target));
     })?;
+    if fault == TargetFault::ImageDuringRebuildAndReboot {
+        // Until the target's first sync, the reboot leaves an empty store for some random choices.
+        simulation.run_for(200 * MILLISECOND)?;
+        assert_eq!(simulation.cluster.list_member_nodes(VOLUME), [source]);
+    }
     if matches!(fault, TargetFault::ImageDuringRebuild | TargetFault::ImageDuringRebuildAndReboot) {
         image = Some(simulation.cluster.save_disk_image(target));
     }
