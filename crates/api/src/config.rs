@@ -165,8 +165,7 @@ pub struct ReplicaConfig {
     pub disk_engine: Option<DiskEngineName>,
     /// Whether block data bypasses the page cache. By default it does on a device that supports it.
     pub direct_io: Option<bool>,
-    /// Whether flushes commit to the disk's journal. By default they do, except on tmpfs, where a sync
-    /// is free. See `journal/disk-journal.md`.
+    /// Whether flushes commit to the disk's journal. By default they do. See `journal/disk-journal.md`.
     pub journal: Option<bool>,
     /// The size of each disk's staging ring in `witness_dir` while it is idle. Less than 8 MiB counts as 8 MiB.
     #[serde(default = "get_default_staging_bytes")]

@@ -14,8 +14,7 @@ pub struct StoreTuning {
     pub spare_slots: u64,
     /// A store is full when the host has less than this, plus the size of the index, available.
     pub full_reserve_bytes: u64,
-    /// Whether flushes commit to the disk's journal. It gains nothing in memory, where a sync is
-    /// free, so the node sets it for each disk. See `journal/disk-journal.md`.
+    /// Whether flushes commit to the disk's journal. See `journal/disk-journal.md`.
     pub uses_journal: bool,
     /// Whether the node would notice that the device has lost its write cache without a reboot. Otherwise
     /// a bad block that is not flushed is a torn tail, even before the witness.

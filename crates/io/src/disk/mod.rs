@@ -65,7 +65,7 @@ pub struct DiskOptions {
     pub engine: Option<DiskEngine>,
     /// Whether segments and the journal use `O_DIRECT`. By default they do on a device that supports it.
     pub uses_direct_io: Option<bool>,
-    /// Whether stores write to the journal. By default they do, except in memory.
+    /// Whether stores write to the journal. By default they do.
     pub uses_journal: Option<bool>,
     pub max_open_files: usize,
     pub allows_fault_injection: bool,
@@ -109,7 +109,7 @@ impl Disk {
         let engine = probe::select_engine(&directory, options.engine)?;
         let uses_direct_io = probe::select_direct_io(&directory, options.uses_direct_io)?;
         let disk = Arc::new(Self {
-            uses_journal: options.uses_journal.unwrap_or(!is_memory_file_system(&directory)?),
+            uses_journal: options.uses_journal.unwrap_or(true),
             journal: Mutex::default(),
             tasks: Mutex::default(),
             has_recent_error: AtomicBool::default(),
