@@ -12,6 +12,7 @@ mod confirmation;
 mod copy;
 mod durability;
 mod failure_detector;
+mod flush_predictor;
 mod flush_record;
 mod health;
 mod job_budget;
@@ -44,6 +45,7 @@ use slotmap::KeyData;
 use self::confirmation::Round;
 use self::durability::Durability;
 use self::failure_detector::CheckTimer;
+use self::flush_predictor::FlushPredictor;
 use self::jobs::JobTable;
 use self::log::{LogEntry, MutationLog};
 use self::outbox::RequestKind;
@@ -133,6 +135,7 @@ pub struct ShardController {
     /// The next reconciliation undoes the writes that `suspend_without_writes` has failed.
     has_dropped_writes: bool,
     durability: Durability,
+    flush_predictor: FlushPredictor,
     reads: ReadTable,
     jobs: JobTable,
     copy_budget: CopyBudget,
@@ -172,6 +175,7 @@ impl ShardController {
             has_lost_writes: false,
             has_dropped_writes: false,
             durability: Durability::new(limits.max_retained_block_count),
+            flush_predictor: FlushPredictor::default(),
             reads: ReadTable::default(),
             jobs: JobTable::default(),
             copy_budget,
@@ -217,6 +221,7 @@ impl ShardController {
                 self.reads.insert(reader, kind, view, range);
             }
             ShardOperation::Flush => {
+                self.flush_predictor.record_flush();
                 let through = self.log.committed_sequence().max(self.replay_end);
                 let round = self.replicas.rounds.join_round();
                 self.durability.add_waiter(through, requester, RequestKind::Flush, round);
@@ -310,10 +315,14 @@ impl ShardController {
         if self.phase == Phase::Serving {
             let confirmed = self.replicas.get_confirmed_round();
             self.commit_mutations(confirmed);
+            let previous_sequence = self.log.last_sequence();
             self.finish_reads(now, confirmed);
             self.throttle_writes(now);
             if !self.target_throttle.is_paused() {
                 self.admit_changes(now);
+            }
+            if self.log.last_sequence() > previous_sequence && self.flush_predictor.record_batch() {
+                self.durability.require_sync(self.log.last_sequence());
             }
             self.transmit_mutations(now);
             self.replicas.request_syncs(now, self.durability.sync_target());
