@@ -99,7 +99,6 @@ impl MetadataFiles {
 #[derive(Clone, Copy)]
 pub enum Job {
     FileSync,
-    Commit,
     Prefetch,
     LogReserve,
     SlotReserve,
@@ -121,7 +120,7 @@ pub struct Context {
     pub damage: RefCell<DamageTracker>,
     pub maintenance: RefCell<PendingMaintenance>,
     pub metadata_files: RefCell<MetadataFiles>,
-    running_jobs: [Cell<bool>; 6],
+    running_jobs: [Cell<bool>; 5],
     pub durable_names: RefCell<DurableNames>,
 }
 

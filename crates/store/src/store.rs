@@ -14,7 +14,6 @@ use crate::concurrent_syncs::ConcurrentSyncs;
 use crate::context::{Context, Job};
 use crate::directory::build_io_error;
 use crate::disk::{DiskOutput, DiskRequest, DiskRequestId, DiskResult};
-use crate::log::BatchEnd;
 use crate::log::commit::commit_batches;
 use crate::log::reserve::{LogPressure, extend_log_reserve, get_log_pressure, has_log_reserve};
 use crate::log::sync::sync_written_batches;
@@ -222,7 +221,9 @@ impl Store {
             return None;
         }
         self.context.log.borrow_mut().seal_batch(&self.context);
-        if self.context.scheduler.has_ready_task() || self.find_commit_target().is_some() {
+        let has_commit_target =
+            self.context.log.borrow().find_commit_target(&self.context.tuning).is_some();
+        if self.context.scheduler.has_ready_task() || has_commit_target {
             self.advance(now);
             return self.poll_disk_request(now);
         }
@@ -374,14 +375,10 @@ impl Store {
             Ok(Outcome::Reply(tag, reply)) => {
                 self.events.push_back(StoreEvent::Response(StoreResponse::Reply { tag, reply }));
             }
+            Ok(Outcome::Committed) => {}
             Ok(Outcome::Finished(job)) => self.context.set_running(job, false),
             Err(error) => self.fail(error),
         }
-    }
-
-    fn find_commit_target(&self) -> Option<BatchEnd> {
-        let is_ready = !self.context.is_running(Job::Commit);
-        is_ready.then(|| self.context.log.borrow().find_commit_target(&self.context.tuning))?
     }
 
     fn start_jobs(&mut self) {
@@ -391,8 +388,11 @@ impl Store {
         {
             self.spawn_job(Job::FileSync, sync_written_batches);
         }
-        if let Some(target) = self.find_commit_target() {
-            self.spawn_job(Job::Commit, async move |context| commit_batches(context, target).await);
+        if let Some(range) = context.log.borrow_mut().start_commit(&context.tuning) {
+            let shared = self.context.clone();
+            self.tasks.spawn_task(context, async move {
+                commit_batches(&shared, range).await.map(|()| Outcome::Committed)
+            });
         }
         if self.phase != Phase::Open {
             return;

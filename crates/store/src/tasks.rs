@@ -13,6 +13,7 @@ use crate::scheduler::TaskId;
 pub enum Outcome {
     Opened,
     Reply(Tag, StoreReply),
+    Committed,
     Finished(Job),
 }
 

@@ -18,6 +18,7 @@ use crate::context::{Context, Job};
 use crate::damage::increment_damage_count;
 use crate::index::memtable::MemtableCut;
 use crate::index::{Block, Index, Partition, StampedRange};
+use crate::log::commit::wait_for_running_commits;
 use crate::log::record::{LogOperation, LogPosition, get_log_files};
 use crate::log::reserve::extend_log_reserve;
 use crate::log::sync::{sync_all_batches, wait_until_written};
@@ -88,7 +89,7 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
     let previous = context.contents.borrow_mut().replace_index(next.index);
     context.damage.borrow_mut().finish_checkpoint();
     // A commit may still have to sync a segment that becomes empty.
-    context.scheduler.wait_until(|| !context.is_running(Job::Commit)).await;
+    wait_for_running_commits(context).await;
     let has_no_reader = || Rc::strong_count(&previous) == 1 && !context.is_running(Job::Prefetch);
     context.scheduler.wait_until(has_no_reader).await;
     free_unused_space(context);

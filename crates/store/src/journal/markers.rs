@@ -6,6 +6,8 @@ use super::format::MARKER_PAIR_COUNT;
 
 /// The time from the write of one pair to that of the other, for which no flush waits.
 const WRITE_DELAY: Duration = Duration::from_millis(8);
+/// The longest time for which a marker waits for those of other commits, whose frames are written already.
+const BATCH_DELAY: Duration = Duration::from_micros(200);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// `T` identifies a request that waits for its marker.
@@ -20,6 +22,8 @@ pub struct MarkerSchedule<T> {
     running_file_count: usize,
     has_file_error: bool,
     outdated_pair_count: u64,
+    /// The commits whose frames were written since the last write started, and whose markers are still to come.
+    expected_marker_count: usize,
     deadline: Option<Instant>,
     waiters: Vec<T>,
     /// Those of the write in flight, if there is one.
@@ -38,6 +42,7 @@ impl<T> MarkerSchedule<T> {
             running_file_count: 0,
             has_file_error: false,
             outdated_pair_count,
+            expected_marker_count: 0,
             deadline,
             waiters,
             covered_waiters,
@@ -62,6 +67,19 @@ impl<T> MarkerSchedule<T> {
         self.deadline = Some(now);
     }
 
+    /// A frame was written whose store sends its marker once its own files are synced.
+    pub fn expect_marker(&mut self) {
+        self.expected_marker_count += 1;
+    }
+
+    /// Adds the waiter of an expected marker. A write that started now would make the others wait for two.
+    pub fn add_expected_waiter(&mut self, now: Instant, waiter: T) {
+        self.expected_marker_count = self.expected_marker_count.saturating_sub(1);
+        let deadline = if self.expected_marker_count > 0 { now + BATCH_DELAY } else { now };
+        self.waiters.push(waiter);
+        self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+
     /// Changes with each write. It is absent while the files are being rewritten.
     pub fn get_idle_version(&self) -> Option<u64> {
         (self.deadline.is_none() && self.covered_waiters.is_none()).then_some(self.write_count)
@@ -76,6 +94,7 @@ impl<T> MarkerSchedule<T> {
         let is_due = self.get_deadline().is_some_and(|deadline| deadline <= now);
         if is_due {
             self.write_count += 1;
+            self.expected_marker_count = 0;
             (self.running_file_count, self.has_file_error) = (2, false);
             self.outdated_pair_count = self.outdated_pair_count.saturating_sub(1);
             self.deadline = (self.outdated_pair_count > 0).then(|| now + WRITE_DELAY);
@@ -103,5 +122,27 @@ impl<T> MarkerSchedule<T> {
             answered.append(&mut self.waiters);
         }
         answered
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn markers_of_concurrent_commits_share_a_write_unless_one_is_late() {
+        let now = Instant::now();
+        for is_late in [false, true] {
+            let mut schedule = MarkerSchedule::new();
+            (0..2).for_each(|_| schedule.expect_marker());
+            schedule.add_expected_waiter(now, 'a');
+            assert!(!schedule.poll_write(now));
+            if !is_late {
+                schedule.add_expected_waiter(now, 'b');
+            }
+            assert!(schedule.poll_write(if is_late { now + BATCH_DELAY } else { now }));
+            assert_eq!(schedule.finish_write(now, true), []);
+            assert_eq!(schedule.finish_write(now, true).len(), if is_late { 1 } else { 2 });
+        }
     }
 }

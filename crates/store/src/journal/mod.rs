@@ -371,12 +371,19 @@ impl<T> Journal<T> {
 
     fn finish_commit(&mut self, now: Instant, commit: Commit<T>, error: Option<DiskError>) {
         self.pending_data_blocks -= commit.get_size().data_blocks;
-        if let (Some(marker), None) = (commit.marker, &error) {
-            self.entries.advance_marker(commit.store, marker);
-            self.markers.record_change();
-            return self.markers.add_waiter(now, commit.token);
+        if let Some(error) = error {
+            return self.completions.push_back((commit.token, Err(error)));
         }
-        self.completions.push_back((commit.token, error.map_or(Ok(DiskOutput::Done), Err)));
+        let Some(marker) = commit.marker else {
+            self.markers.expect_marker();
+            return self.completions.push_back((commit.token, Ok(DiskOutput::Done)));
+        };
+        self.entries.advance_marker(commit.store, marker);
+        self.markers.record_change();
+        match commit.entries.is_empty() {
+            true => self.markers.add_expected_waiter(now, commit.token),
+            false => self.markers.add_waiter(now, commit.token),
+        }
     }
 
     /// The markers are outside the segments, so a truncated or deleted segment cannot pass for a torn one.

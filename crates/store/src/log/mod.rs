@@ -24,6 +24,7 @@ use bytes::Bytes;
 use pipevol_protocol::{Checksum, Position, Sequence, define_counter};
 use smallvec::SmallVec;
 
+use self::commit::CommitState;
 use self::open_batch::OpenBatch;
 use self::record::{LogOperation, LogPosition, get_log_files};
 use self::writeback::{Writeback, WritebackScope};
@@ -90,9 +91,8 @@ pub struct Log {
     /// The last batch that changed what a query returns.
     pub last_change: BatchNumber,
     last_repair: BatchNumber,
-    /// The batches that a commit must cover. A later target must not delay an earlier one.
-    commit_targets: BTreeSet<BatchNumber>,
-    /// The same for syncs of the store's own files.
+    commits: CommitState,
+    /// The batches that a sync of the store's own files must cover. A later target must not delay an earlier one.
     file_sync_targets: BTreeSet<BatchNumber>,
     /// The files whose preallocated space a power loss could take back.
     pub unsynced_allocations: BTreeSet<FileId>,
@@ -225,7 +225,7 @@ impl Log {
         let written = self.writeback.written;
         if let Some((ring, store)) = self.staging.as_ref().filter(|_| written.batch > previous) {
             ring.release_entries(*store, written.log);
-            let is_small = self.fits_journal(self.appended, context);
+            let is_small = self.is_next_commit_small(context);
             let indexes =
                 self.count_batches_through(previous)..self.count_batches_through(written.batch);
             for Batch { data, .. } in self.batches.range_mut(indexes) {
@@ -268,11 +268,6 @@ impl Log {
         }
     }
 
-    /// Whether a commit up to `end` has few enough blocks to write them twice.
-    fn fits_journal(&self, end: BatchEnd, context: &Context) -> bool {
-        end.block_count <= self.durable.block_count + context.tuning.max_journaled_blocks
-    }
-
     fn count_batches_through(&self, batch: BatchNumber) -> usize {
         batch.0.saturating_sub(self.durable.batch.0) as usize
     }
@@ -290,25 +285,6 @@ impl Log {
         }
     }
 
-    /// Asks for a commit that does not wait for the batches after the one that has `through`.
-    pub fn request_commit(&mut self, through: Sequence) {
-        let covers = |end: &BatchEnd| end.batch >= self.barrier && end.position.sequence >= through;
-        let index = self.batches.partition_point(|batch| !covers(&batch.end));
-        let target = self.batches.get(index).map_or(self.appended, |batch| batch.end).batch;
-        if !covers(&self.durable) && target > self.durable.batch {
-            self.commit_targets.insert(target);
-        }
-    }
-
-    /// The last held batch that waits for a commit and is within the writeback's horizon, or else the first.
-    pub fn find_commit_target(&self, tuning: &StoreTuning) -> Option<BatchEnd> {
-        let targets = self.commit_targets.range(..=self.held.batch);
-        let mut ends =
-            targets.map(|batch| self.batches[self.count_batches_through(*batch) - 1].end);
-        let (first, horizon) = (ends.next()?, self.writeback.get_commit_horizon(tuning));
-        ends.take_while(|end| end.block_count <= horizon).last().or(Some(first))
-    }
-
     pub fn count_pending_file_syncs(&self) -> usize {
         self.file_sync_targets.len()
     }
@@ -324,7 +300,7 @@ impl Log {
         if covered.batch > self.durable.batch {
             self.batches.drain(..self.count_batches_through(covered.batch));
             self.durable = covered;
-            self.commit_targets.retain(|target| *target > covered.batch);
+            self.commits.targets.retain(|target| *target > covered.batch);
         }
     }
 }

@@ -75,6 +75,72 @@ fn large_commit_writes_its_data_once_and_needs_one_round_of_syncs_before_its_mar
     assert_eq!([segment_bytes, journal_bytes], [7 * 4096, 6 * 4096]);
 }
 
+/// Completes the requests that are pending now, and not those that they lead to.
+fn complete_round(driver: &mut Driver) {
+    for request in std::mem::take(&mut driver.pending) {
+        driver.complete_request(request);
+    }
+    driver.collect_outputs();
+}
+
+fn is_durable(driver: &Driver) -> bool {
+    driver.store.get_progress().durable == driver.store.get_state().position
+}
+
+fn assert_survives_power_loss(mut driver: Driver, blocks: std::ops::Range<u64>) {
+    driver.disk.lose_power(&mut SmallRng::seed_from_u64(0));
+    let options = StoreOptions { staging_ring: None, ..driver.options };
+    let mut driver = Driver::open(driver.disk, options).unwrap();
+    assert_eq!(driver.read_blocks(blocks.clone()), Vec::from_iter(blocks.map(get_content)));
+}
+
+#[test]
+fn large_commit_copies_its_unwritten_blocks_to_the_journal_and_needs_two_rounds() {
+    let mut driver = Driver::open_staging_store();
+    driver.apply_mutations((1..9).map(|block| build_write(block, block)));
+    driver.io_counts = Default::default();
+    driver.is_stalled = |_| true;
+    assert!(!commit_blocks(&mut driver, 9..11));
+    complete_round(&mut driver);
+    assert!(!is_durable(&driver));
+    complete_round(&mut driver);
+    assert!(is_durable(&driver));
+    let [.., segment_bytes, journal_bytes] = driver.io_counts.map(|counts| counts.written_bytes);
+    assert_eq!([segment_bytes, journal_bytes], [0, (2 + 2 + 4) * 4096]);
+    assert_survives_power_loss(driver, 0..11);
+}
+
+#[test]
+fn commit_writes_its_frame_beside_the_marker_of_its_predecessor() {
+    let mut driver = Driver::open_staging_store();
+    driver.is_stalled = |_| true;
+    assert!(!commit_blocks(&mut driver, 1..2));
+    complete_round(&mut driver);
+    assert!(!commit_blocks(&mut driver, 2..3));
+    complete_round(&mut driver);
+    assert!(!is_durable(&driver));
+    complete_round(&mut driver);
+    assert!(is_durable(&driver));
+    assert_survives_power_loss(driver, 0..3);
+}
+
+#[test]
+fn marker_waits_for_the_syncs_of_the_preceding_commit() {
+    let mut driver = Driver::open_staging_store();
+    let durable = driver.store.get_progress().durable;
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { .. });
+    assert!(!commit_blocks(&mut driver, 1..9));
+    driver.io_counts = Default::default();
+    assert!(!commit_blocks(&mut driver, 9..10));
+    assert_eq!(driver.store.get_progress().durable, durable);
+    assert_eq!(driver.io_counts[FileKind::Journal as usize].write_count, 1);
+    driver.is_stalled = |_| false;
+    driver.run_for(Duration::from_millis(1));
+    driver.complete_requests();
+    assert!(is_durable(&driver));
+    assert_survives_power_loss(driver, 0..10);
+}
+
 #[test]
 fn damaged_block_of_a_flush_never_passes_for_a_torn_tail() {
     for is_immediate in [false, true] {
