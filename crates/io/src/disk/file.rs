@@ -17,6 +17,7 @@ use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use rustix::io::{Errno, pread, pwritev, retry_on_intr};
 use smallvec::SmallVec;
 
+use super::extents::{Extent, find_direct_device, list_extents};
 use super::sync_proxy::SyncProxy;
 use super::transfer::allocate_aligned;
 use crate::{MAX_IO_SLICES, lock_mutex};
@@ -28,6 +29,14 @@ const MAX_LOCKED_BYTES: u64 = 256 << 10;
 /// The kernel evicts a folio of the page cache only if the advised range covers all of it.
 const MAX_FOLIO_BYTES: u64 = 2 << 20;
 
+/// What a sync must commit, apart from the data.
+#[derive(PartialEq, Eq)]
+struct Layout {
+    extents: Vec<Extent>,
+    /// A hole that was punched and filled again can get the same extent.
+    finished_space_change_count: u64,
+}
+
 pub(super) struct OpenFile {
     file: File,
     pub inode: InodeId,
@@ -36,11 +45,15 @@ pub(super) struct OpenFile {
     known_length: AtomicU64,
     /// The running allocations and hole punches.
     space_change_count: AtomicUsize,
+    finished_space_change_count: AtomicU64,
+    /// From before a sync that succeeded. See [`super::device_flush`].
+    synced_layout: Mutex<Option<Layout>>,
     /// A write has completed since the last sync started.
     is_dirty: AtomicBool,
     /// Locked during a sync. The kernel reports a writeback error to only one of the syncs on a
     /// descriptor, so a concurrent or later one would succeed without its data.
-    has_sync_failed: Mutex<bool>,
+    sync_lock: Mutex<()>,
+    has_sync_failed: AtomicBool,
     /// Set by each use, and cleared by the file cache.
     pub is_referenced: AtomicBool,
 }
@@ -63,7 +76,10 @@ impl OpenFile {
             file,
             is_direct,
             space_change_count: 0.into(),
+            finished_space_change_count: 0.into(),
+            synced_layout: Mutex::default(),
             is_dirty: false.into(),
+            sync_lock: Mutex::default(),
             has_sync_failed: false.into(),
             is_referenced: true.into(),
         })
@@ -133,31 +149,67 @@ impl OpenFile {
     }
 
     pub fn sync_through(&self, proxy: Option<&SyncProxy>) -> io::Result<()> {
-        let mut has_sync_failed = lock_mutex(&self.has_sync_failed);
-        if *has_sync_failed {
-            return Err(io::Error::other("an earlier sync of the file failed"));
-        }
+        let _lock = lock_mutex(&self.sync_lock);
+        self.record_sync_result(Ok(()))?;
         self.is_dirty.store(false, Ordering::SeqCst);
-        let result = match proxy {
+        self.record_sync_result(match proxy {
             Some(proxy) => proxy.sync_file(&self.file),
             None => self.file.sync_data(),
+        })
+    }
+
+    /// Returns `result`, or an error if an earlier sync has failed.
+    pub fn record_sync_result(&self, result: io::Result<()>) -> io::Result<()> {
+        if self.has_sync_failed.fetch_or(result.is_err(), Ordering::SeqCst) {
+            return Err(io::Error::other("an earlier sync of the file failed"));
+        }
+        result
+    }
+
+    /// As [`Self::sync_data`], and lets later syncs share a flush of `device` if the file is directly on it.
+    pub fn sync_and_record_layout(&self, device: (u32, u32)) -> io::Result<()> {
+        let is_on_device = self.is_direct && find_direct_device(&self.file) == Some(device);
+        let layout = is_on_device.then(|| self.read_layout()).flatten();
+        self.sync_data()?;
+        *lock_mutex(&self.synced_layout) = layout;
+        Ok(())
+    }
+
+    /// Returns whether a flush of the device makes the completed writes durable. The caller must then perform
+    /// one, and pass its result to [`Self::record_sync_result`]. Otherwise it must sync the file.
+    pub fn start_shared_sync(&self) -> bool {
+        let synced_layout = lock_mutex(&self.synced_layout);
+        let is_unchanged = synced_layout.is_some() && *synced_layout == self.read_layout();
+        self.is_dirty.fetch_and(!is_unchanged, Ordering::SeqCst);
+        is_unchanged
+    }
+
+    /// Returns `None` if a change of space has overlapped the call.
+    fn read_layout(&self) -> Option<Layout> {
+        let get_stable_count = || {
+            (!self.is_changing_space())
+                .then(|| self.finished_space_change_count.load(Ordering::SeqCst))
         };
-        result.inspect_err(|_| *has_sync_failed = true)
+        let finished_space_change_count = get_stable_count()?;
+        let extents = list_extents(&self.file)?;
+        (get_stable_count()? == finished_space_change_count)
+            .then_some(Layout { extents, finished_space_change_count })
     }
 
     /// Whether a write would probably wait for the inode's lock.
     pub fn is_changing_space(&self) -> bool {
-        self.space_change_count.load(Ordering::Relaxed) > 0
+        self.space_change_count.load(Ordering::SeqCst) > 0
     }
 
     fn change_space(&self, flags: FallocateFlags, offset: u64, length: u64) -> Result<(), Errno> {
         let (end, step) =
             (offset + length, if self.is_direct { length.max(1) } else { MAX_LOCKED_BYTES });
-        self.space_change_count.fetch_add(1, Ordering::Relaxed);
+        self.space_change_count.fetch_add(1, Ordering::SeqCst);
         let result = (offset..end).step_by(step as usize).try_for_each(|start| {
             retry_on_intr(|| fallocate(&self.file, flags, start, step.min(end - start)))
         });
-        self.space_change_count.fetch_sub(1, Ordering::Relaxed);
+        self.finished_space_change_count.fetch_add(1, Ordering::SeqCst);
+        self.space_change_count.fetch_sub(1, Ordering::SeqCst);
         result
     }
 
@@ -204,6 +256,42 @@ impl AsFd for OpenFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Only ext4 shares flushes, but these rules hold on every file system that lists extents.
+    #[test]
+    fn only_overwrites_of_synced_extents_may_share_a_flush() {
+        let executable = std::env::current_exe().unwrap();
+        let directory = tempfile::tempdir_in(executable.parent().unwrap()).unwrap();
+        let handle = DirectoryHandle::open(directory.path()).unwrap();
+        let file = OpenFile::open(&handle, "segment", true, true).unwrap();
+        let device = find_direct_device(&file.file);
+        let is_supported = device.is_some() && list_extents(&file.file).is_some();
+        let write_block = |index: u64| {
+            let mut block = allocate_aligned(BLOCK_SIZE);
+            block.resize(BLOCK_SIZE, 1);
+            file.write_all(index * BLOCK_SIZE as u64, &[block.freeze()]).unwrap();
+        };
+        let block_bytes = BLOCK_SIZE as u64;
+        let changes: [&dyn Fn(); 4] = [
+            &|| write_block(0),
+            &|| file.allocate_range(0, 1 << 20, false).unwrap(),
+            &|| write_block(100),
+            &|| {
+                file.punch_hole(0, block_bytes).unwrap();
+                write_block(0)
+            },
+        ];
+        for (index, change_layout) in changes.into_iter().enumerate() {
+            change_layout();
+            assert!(!file.start_shared_sync() && file.is_dirty() == (index != 1), "change {index}");
+            file.sync_and_record_layout(device.unwrap_or_default()).unwrap();
+            write_block(0);
+            assert_eq!(file.start_shared_sync(), is_supported, "after change {index}");
+            file.sync_and_record_layout(device.unwrap_or_default()).unwrap();
+        }
+        file.sync_and_record_layout((0, 0)).unwrap();
+        assert!(!file.start_shared_sync());
+    }
 
     #[test]
     fn failed_sync_is_never_retried() {

@@ -8,6 +8,7 @@ use pipevol_protocol::{ShardKey, VolumeId};
 use pipevol_store::disk::{DiskError, DiskOperation, DiskResult, FileId, FileInfo};
 use pipevol_store::journal::{BlockingDirectory, JOURNAL_KEY, Journal, JournalRequest};
 
+use super::device_flush::FlushTicket;
 use super::queue::{DiskQueue, PendingRequest, convert_error};
 use super::store_files::StoreFiles;
 use super::{JOURNAL_DIRECTORY_NAME, ignore_not_found};
@@ -23,6 +24,8 @@ pub(super) enum JournalMessage {
 pub(super) struct JournalTask {
     pub journal: Journal<PendingRequest>,
     pub queue: DiskQueue,
+    /// Those of this turn's commits, until their writes have their own.
+    pub flush_tickets: Vec<FlushTicket>,
 }
 
 impl Task for JournalTask {
@@ -30,7 +33,8 @@ impl Task for JournalTask {
 
     fn handle_message(&mut self, now: Instant, message: JournalMessage) {
         match message {
-            JournalMessage::Request(pending, key, request) => {
+            JournalMessage::Request(mut pending, key, request) => {
+                self.flush_tickets.extend(pending.flush_ticket.take());
                 self.journal.handle_request(now, pending, key, *request)
             }
             JournalMessage::RemoveVolume(volume) => self.journal.remove_volume(volume),
@@ -50,6 +54,7 @@ impl Task for JournalTask {
         while let Some((mut pending, result)) = self.journal.poll_completion() {
             pending.deliver_result(result);
         }
+        self.flush_tickets.clear();
         self.queue.finish_turn();
         if self.queue.has_completions() {
             return Turn::Yield;

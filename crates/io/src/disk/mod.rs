@@ -5,6 +5,8 @@
 //! of the disk's journal in `<directory>/journal/`. Every operation is relative to the open directory, so none
 //! reaches another disk that is mounted at the same path later.
 
+mod device_flush;
+mod extents;
 mod fair_queue;
 mod faults;
 mod file;
@@ -32,6 +34,7 @@ use pipevol_files::DirectoryHandle;
 use pipevol_protocol::VolumeId;
 use pipevol_store::journal::{Journal, JournalTuning};
 
+use self::device_flush::DeviceFlush;
 use self::faults::FaultInjector;
 pub use self::faults::{DiskFaults, Stall};
 use self::file_cache::FileCache;
@@ -79,6 +82,7 @@ pub struct Disk {
     engine: DiskEngine,
     uses_direct_io: bool,
     sync_proxy: Option<SyncProxy>,
+    device_flush: Option<DeviceFlush>,
     file_cache: FileCache,
     workers: Workers,
     fault_injector: Option<FaultInjector>,
@@ -115,6 +119,9 @@ impl Disk {
             has_recent_error: AtomicBool::default(),
             recorders: DiskRecorders::default(),
             sync_proxy: SyncProxy::create_if_required(&directory)?,
+            device_flush: (engine == DiskEngine::IoUring && uses_direct_io)
+                .then(|| DeviceFlush::create_if_useful(&directory))
+                .flatten(),
             directory,
             engine,
             uses_direct_io,
@@ -159,6 +166,7 @@ impl Disk {
             Ok(JournalTask {
                 journal: lock_mutex(&self.journal).take().expect("the tasks start once"),
                 queue,
+                flush_tickets: Vec::new(),
             })
         })?);
         Ok(started.insert(tasks).clone())
@@ -189,6 +197,11 @@ impl Disk {
 
     pub fn uses_journal(&self) -> bool {
         self.uses_journal
+    }
+
+    /// Whether concurrent syncs share one flush of the device.
+    pub fn shares_device_flushes(&self) -> bool {
+        self.device_flush.is_some()
     }
 
     pub fn get_engine(&self) -> DiskEngine {

@@ -12,6 +12,7 @@ use pipevol_store::disk::{
 };
 use rustix::io::Errno;
 
+use super::device_flush::FlushTicket;
 use super::faults::{ActiveFaults, FaultInjector};
 use super::file::OpenFile;
 use super::journal_task::JournalMessage;
@@ -53,6 +54,7 @@ pub(super) struct PendingRequest {
     id: DiskRequestId,
     pub volume: VolumeId,
     is_completed: bool,
+    pub flush_ticket: Option<FlushTicket>,
     group_waker: Option<Arc<GroupWaker>>,
 }
 
@@ -195,6 +197,10 @@ impl DiskQueue {
 
     fn start_request(&mut self, DiskRequest { id, volume, operation, requires_file }: DiskRequest) {
         let (workers, creates_file) = (&self.shared.files.disk.workers, !requires_file);
+        let may_need_flush = operation.is_journal_commit()
+            || matches!(operation, DiskOperation::Sync { file } if file.kind.has_whole_blocks());
+        let flush_ticket =
+            may_need_flush.then(|| FlushTicket::acquire(&self.shared.files.disk)).flatten();
         let pool = match operation {
             DiskOperation::Read { file, bypasses_cache: true, .. }
                 if !self.is_transfer_uncached(volume, file) =>
@@ -224,11 +230,9 @@ impl DiskQueue {
                     .as_ref()
                     .zip(self.shared.files.key)
                     .expect("only a store uses the journal");
-                return journal.send(JournalMessage::Request(
-                    self.create_pending_request(id, volume),
-                    key,
-                    request,
-                ));
+                let mut pending = self.create_pending_request(id, volume);
+                pending.flush_ticket = flush_ticket;
+                return journal.send(JournalMessage::Request(pending, key, request));
             }
             DiskOperation::PunchHole { .. } | DiskOperation::Remove { .. } => &workers.reclamation,
             DiskOperation::Allocate { .. } => &workers.transfers,
@@ -238,6 +242,13 @@ impl DiskQueue {
         let mut request = self.create_pending_request(id, volume);
         pool.spawn_job(move || {
             request.wait_while_stalled(operation.is_sync());
+            if let (Some(ticket), DiskOperation::Sync { file: id }) = (flush_ticket, &operation)
+                && let Some(file) = request.shared.files.find_open_file(volume, *id)
+                && request.check_name(*id, &file).is_ok()
+                && file.start_shared_sync()
+            {
+                return ticket.join_flush(request, *id, file);
+            }
             request.execute_operation(operation, creates_file);
             request.shared.waker.wake_by_ref();
         });
@@ -259,6 +270,7 @@ impl DiskQueue {
             id,
             volume,
             is_completed: false,
+            flush_ticket: None,
             group_waker: None,
         }
     }
@@ -290,7 +302,15 @@ impl DiskQueue {
                 request.group_waker =
                     Some(self.group_waker.get_or_insert_with(create_waker).clone());
             }
-            return self.ring_batch.push(RingTransfer { request, file, transfer });
+            if transfer.is_durable {
+                request.flush_ticket = FlushTicket::acquire(&files.disk);
+            }
+            return self.ring_batch.push(RingTransfer {
+                request,
+                file,
+                transfer,
+                name_error: None,
+            });
         }
         request.transfer_on_worker(transfer);
     }
@@ -354,6 +374,27 @@ impl PendingRequest {
         let synced_file =
             if let DiskOperation::Sync { file } = operation { Some(file) } else { None };
         let result = self.shared.files.execute_operation(self.volume, operation, creates_file);
+        self.push_result(synced_file, result);
+    }
+
+    /// Syncs `file`, to which this request has written without `RWF_DSYNC`.
+    pub fn sync_written_file(mut self, ticket: FlushTicket, id: FileId, file: Arc<OpenFile>) {
+        if file.start_shared_sync() {
+            return ticket.join_flush(self, id, file);
+        }
+        let disk = self.shared.files.disk.clone();
+        disk.workers.journal.spawn_job(move || {
+            self.execute_operation(DiskOperation::Sync { file: id }, false);
+            self.shared.waker.wake_by_ref();
+        });
+    }
+
+    pub fn finish_sync(mut self, id: FileId, result: io::Result<()>) {
+        self.push_result(Some(id), result.map(|()| DiskOutput::Done));
+        self.shared.waker.wake_by_ref();
+    }
+
+    fn push_result(&mut self, synced_file: Option<FileId>, result: io::Result<DiskOutput>) {
         let mut completions = lock_mutex(&self.shared.completions);
         // The store's recovery needs new descriptors. A sync on one of them could succeed, so the
         // files are closed under the lock, which keeps that success behind this failure.
@@ -365,6 +406,7 @@ impl PendingRequest {
     }
 
     pub fn transfer_on_worker(mut self, transfer: Transfer) {
+        self.flush_ticket = None;
         let disk = self.shared.files.disk.clone();
         disk.workers.transfers.spawn_job(move || {
             self.wait_while_stalled(false);

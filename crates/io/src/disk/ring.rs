@@ -17,6 +17,7 @@ use pipevol_protocol::VolumeId;
 use pipevol_store::disk::DiskOutput;
 use rustix::io::{Errno, ReadWriteFlags};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
+use smallvec::SmallVec;
 
 use super::Disk;
 use super::fair_queue::FairQueue;
@@ -52,6 +53,8 @@ pub(super) struct RingTransfer {
     pub request: PendingRequest,
     pub file: Arc<OpenFile>,
     pub transfer: Transfer,
+    /// The name of a durable write's file no longer leads to it.
+    pub name_error: Option<io::Error>,
 }
 
 impl RingTransfer {
@@ -65,12 +68,13 @@ impl RingTransfer {
 
     /// `result` must be the kernel's result for this transfer's entry.
     fn handle_result(self, result: i32) {
-        let Self { mut request, file, transfer } = self;
+        let Self { mut request, file, transfer, name_error } = self;
         if usize::try_from(result) == Ok(transfer.length) {
-            if transfer.is_durable
-                && let Err(error) = request.check_name(transfer.file, &file)
-            {
+            if let Some(error) = name_error {
                 return request.fail_transfer(&transfer, error);
+            } else if let Some(ticket) = request.flush_ticket.take() {
+                file.mark_dirty();
+                return request.sync_written_file(ticket, transfer.file, file);
             }
             return request.complete_with(Ok(match transfer.memory {
                 Memory::Destination(mut buffer) => {
@@ -94,7 +98,8 @@ impl RingTransfer {
     }
 }
 
-fn build_entry(file: &OpenFile, transfer: &mut Transfer) -> squeue::Entry {
+/// With `has_later_sync`, a durable write is submitted as an ordinary one.
+fn build_entry(file: &OpenFile, transfer: &mut Transfer, has_later_sync: bool) -> squeue::Entry {
     let descriptor = types::Fd(file.as_fd().as_raw_fd());
     let offset = transfer.offset;
     // A length that the cast truncates makes a short transfer, which a worker repeats.
@@ -106,7 +111,11 @@ fn build_entry(file: &OpenFile, transfer: &mut Transfer) -> squeue::Entry {
         }
         Memory::Source(buffers) => {
             let (pointer, length) = (buffers[0].as_ptr(), buffers[0].len() as u32);
-            let flags = if transfer.is_durable { ReadWriteFlags::DSYNC.bits() } else { 0 };
+            let flags = if transfer.is_durable && !has_later_sync {
+                ReadWriteFlags::DSYNC.bits()
+            } else {
+                0
+            };
             opcode::Write::new(descriptor, pointer, length)
                 .offset(offset)
                 .rw_flags(flags as _)
@@ -153,6 +162,7 @@ impl RingTask {
     fn submit_transfers(&mut self, max_cost: usize) {
         let uring = &mut self.uring.source.0;
         let mut submission_queue = uring.submission();
+        let mut durable_keys = SmallVec::<[_; 8]>::new();
         while self.in_flight.len() < MAX_IN_FLIGHT
             && let Some(mut transfer) = self
                 .journal_transfers
@@ -160,8 +170,11 @@ impl RingTask {
                 .or_else(|| (self.cost_in_flight < max_cost).then(|| self.other_transfers.pop())?)
         {
             self.cost_in_flight += transfer.get_cost();
-            let entry = build_entry(&transfer.file, &mut transfer.transfer);
-            let entry = entry.user_data(self.in_flight.insert(transfer).data().as_ffi());
+            let has_later_sync = transfer.request.flush_ticket.is_some();
+            let entry = build_entry(&transfer.file, &mut transfer.transfer, has_later_sync);
+            let (is_durable, key) = (transfer.is_journal_write(), self.in_flight.insert(transfer));
+            durable_keys.extend(is_durable.then_some(key));
+            let entry = entry.user_data(key.data().as_ffi());
             // SAFETY: `in_flight` owns the entry's heap memory and file until its completion has
             // been reaped, and `drop` waits for that.
             unsafe { submission_queue.push(&entry) }
@@ -172,6 +185,12 @@ impl RingTask {
             && let Err(error) = uring.submit()
         {
             tracing::debug!(%error, "io_uring_enter failed; retrying");
+        }
+        // The device works meanwhile. A file that is deleted after this check is lost like one that is
+        // deleted after the write.
+        for key in durable_keys {
+            let RingTransfer { request, file, transfer, name_error } = &mut self.in_flight[key];
+            *name_error = request.check_name(transfer.file, file).err();
         }
     }
 
@@ -249,7 +268,7 @@ mod tests {
         let handle = DirectoryHandle::open(directory.path()).unwrap();
         let file = OpenFile::open(&handle, "journal", true, false).unwrap();
         let get_flags = |mut transfer| {
-            let entry = build_entry(&file, &mut transfer);
+            let entry = build_entry(&file, &mut transfer, false);
             // SAFETY: an entry is a `repr(C)` wrapper of a zero-initialized `io_uring_sqe`.
             let words = unsafe { std::mem::transmute::<squeue::Entry, [u32; 16]>(entry) };
             ReadWriteFlags::from_bits_retain(words[RW_FLAGS_WORD_INDEX])

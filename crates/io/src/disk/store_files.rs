@@ -81,7 +81,10 @@ impl StoreFiles {
                 // No read or write waits for a journal file, whose own sync is cheaper.
                 let proxy = self.disk.sync_proxy.as_ref().filter(|_| self.key.is_some());
                 let open = open_existing(file)?;
-                open.sync_through(proxy)?;
+                match &self.disk.device_flush {
+                    Some(flush) => open.sync_and_record_layout(flush.get_device())?,
+                    None => open.sync_through(proxy)?,
+                }
                 self.check_name(volume, file, &open)?
             }
             DiskOperation::SyncDirectory => {
