@@ -4,6 +4,7 @@ mod block;
 mod catalog;
 mod codec;
 mod copies;
+mod difference;
 #[cfg(test)]
 mod fuzz;
 mod ids;
@@ -20,6 +21,7 @@ pub use block::*;
 pub use catalog::*;
 pub use codec::*;
 pub use copies::*;
+pub use difference::*;
 pub use ids::*;
 pub use lineage::*;
 pub use membership::*;

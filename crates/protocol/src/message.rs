@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    BlockData, BlockIndex, BlockRange, Catalog, CatalogChange, Checksum, DiskId, EncodedRecordCopy,
-    Epoch, Fence, Generation, Lineage, OwnerId, Position, ProtocolVersion, RecordStamp, Sequence,
-    ShardKey, SnapshotId, Tag, View, VolumeId,
+    BlockData, BlockIndex, BlockRange, Catalog, CatalogChange, Checksum, DifferenceList, DiskId,
+    EncodedRecordCopy, Epoch, Fence, Generation, Lineage, OwnerId, Position, ProtocolVersion,
+    RecordStamp, Sequence, ShardKey, SnapshotId, Tag, View, VolumeId,
 };
 
 /// The most data blocks in one write mutation or one read.
@@ -202,6 +202,9 @@ pub enum StoreRequest {
     /// As `SyncAll`, but it also replaces the superblock, the manifest and the log, whose damage only
     /// a restart would find. Answered by `NoSpace` instead if the disk refuses a write for lack of space.
     Checkpoint { tag: Tag },
+    /// Answered by `Differences`: the blocks in which `snapshot` has another version than `base`, or in which
+    /// either is lost. It reads only the index. From protocol 6 on.
+    ListDifferences { tag: Tag, base: SnapshotId, snapshot: SnapshotId, range: BlockRange },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -239,6 +242,8 @@ pub enum StoreReply {
     Usage(Vec<(SnapshotId, u64)>),
     /// The checkpoint is unfinished, and continues when the disk has space.
     NoSpace,
+    /// Absent if one of the two snapshots does not exist.
+    Differences(Option<DifferenceList>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -379,6 +384,7 @@ impl StoreRequest {
             | Self::Read { tag, .. }
             | Self::ListAllocated { tag, .. }
             | Self::ListChanged { tag, .. }
+            | Self::ListDifferences { tag, .. }
             | Self::Scan { tag, .. }
             | Self::ReadVersions { tag, .. }
             | Self::Repair { tag, .. }

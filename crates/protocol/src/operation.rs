@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use crate::SnapshotId;
+
 /// The longest read or write.
 pub const MAX_PAYLOAD_BYTES: u64 = 32 << 20;
 
@@ -29,6 +31,13 @@ pub enum Operation {
         offset: u64,
         length: u64,
     },
+    /// Compares the connection's snapshot with `base`.
+    Diff {
+        offset: u64,
+        length: u64,
+        base: SnapshotId,
+        includes_allocation: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +47,40 @@ pub enum Output {
     Data(SmallVec<[Bytes; 1]>),
     /// Consecutive extents that cover a non-empty prefix of the requested range.
     Extents(Vec<Extent>),
+    Diff(Box<Diff>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Diff {
+    /// Ascending and disjoint. They describe the requested range below `end`, which is above its start.
+    pub ranges: Vec<ChangedRange>,
+    pub end: u64,
+    /// As [`Output::Extents`], if it was requested. It may end before or after `end`.
+    pub allocation: Option<Vec<Extent>>,
+}
+
+/// Bytes that were written or trimmed between two snapshots, or that are lost in one of them.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, schemars::JsonSchema,
+)]
+pub struct ChangedRange {
+    pub offset: u64,
+    pub length: u64,
+    /// The range reads as zeros in the newer snapshot, so it need not be read.
+    pub is_zero: bool,
+}
+
+impl ChangedRange {
+    pub fn get_end(self) -> u64 {
+        self.offset + self.length
+    }
+
+    /// Extends this range by `next` if that is adjacent and of the same kind.
+    pub fn try_extend(&mut self, next: Self) -> bool {
+        let is_adjacent = self.get_end() == next.offset && self.is_zero == next.is_zero;
+        self.length += if is_adjacent { next.length } else { 0 };
+        is_adjacent
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +105,12 @@ pub enum OperationError {
     DataLost,
     #[error("the connection is closed, or its export must be attached again")]
     Revoked,
+    #[error("one of the two snapshots was deleted, or lost in a salvage")]
+    AbsentSnapshot,
+    #[error(
+        "every healthy replica runs release 0.5.0, which cannot compare snapshots; upgrade the replica nodes"
+    )]
+    OutdatedReplicas,
 }
 
 pub type OperationResult = Result<Output, OperationError>;

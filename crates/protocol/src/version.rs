@@ -129,6 +129,7 @@ impl Versioned for StoreRequest {
             | Self::GetUsage { .. }
             | Self::Discard
             | Self::Checkpoint { .. } => ProtocolVersion::V5,
+            Self::ListDifferences { .. } => ProtocolVersion::V6,
         }
     }
 }
@@ -172,6 +173,7 @@ impl Versioned for StoreReply {
             | Self::Entries { .. }
             | Self::Usage(_)
             | Self::NoSpace => ProtocolVersion::V5,
+            Self::Differences(_) => ProtocolVersion::V6,
         }
     }
 }

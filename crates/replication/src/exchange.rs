@@ -6,9 +6,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Continuity, CopyCounter, DiskId, EncodedRecordCopy, Epoch, ExportId,
-    Fence, IntentAction, IntentId, Mutation, OperationError, Position, RecordStamp, Refusal,
-    ReplicaStatistics, ShardIndex, SnapshotId, View, define_counter,
+    BlockIndex, BlockRange, Continuity, CopyCounter, DifferenceList, DiskId, EncodedRecordCopy,
+    Epoch, ExportId, Fence, IntentAction, IntentId, Mutation, OperationError, Position,
+    RecordStamp, Refusal, ReplicaStatistics, ShardIndex, SnapshotId, View, define_counter,
 };
 use smallvec::SmallVec;
 
@@ -102,6 +102,11 @@ pub(crate) enum Change {
 pub(crate) enum ReadKind {
     Data,
     Allocation,
+    /// Compares the view, which is `snapshot`, with `base`.
+    Differences {
+        base: SnapshotId,
+        snapshot: SnapshotId,
+    },
 }
 
 #[derive(Debug)]
@@ -126,6 +131,7 @@ pub(crate) enum ShardOutput {
         ranges: Vec<BlockRange>,
         end: BlockIndex,
     },
+    Differences(DifferenceList),
 }
 
 /// From a [`crate::VolumeController`] to one of its shards.

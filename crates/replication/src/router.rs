@@ -17,10 +17,10 @@ use crate::exchange::{
     Change, ClientId, ClientMessage, OpenProof, ReadKind, RequestKey, Requester, ShardOperation,
     ShardOutput, ShardReply, ShardRequest, get_zeros,
 };
-use crate::read_results::{join_data, join_extents};
+use crate::read_results::{join_data, join_differences, join_extents};
 use crate::striping::{BLOCK_BYTES, Striping, clamp_to_stripe, round_down, round_outward};
 
-/// Bounds the work of one block status reply.
+/// Bounds the work of one block status reply or diff.
 const MAX_BLOCK_STATUS_BYTES: u64 = 4 << 30;
 
 #[derive(Clone, Copy, Debug)]
@@ -167,7 +167,7 @@ impl<C> RequestRouter<C> {
                     .push_back(RouterAction::Complete { context, result: Err(error) });
             }
         };
-        let range = request.range.clone();
+        let (range, read_kind) = (request.range.clone(), request.read_kind);
         let next_expiry = self.next_expiry.get_or_insert(request.deadline);
         *next_expiry = request.deadline.min(*next_expiry);
         let key = self.requests.insert((context, request));
@@ -184,11 +184,15 @@ impl<C> RequestRouter<C> {
             }
             Operation::Zero { is_durable, .. } => self.split_zero(key, range, is_durable),
             Operation::Read { .. } => self.split_read(key, range),
-            Operation::BlockStatus { .. } => {
-                let (kind, view) = (ReadKind::Allocation, self.config.view);
-                for (shard, range) in self.striping.split_by_shard(round_outward(&range)) {
-                    self.submit_part(key, shard, ShardOperation::Read { kind, view, range });
-                }
+            Operation::BlockStatus { .. } | Operation::Diff { includes_allocation: false, .. } => {
+                self.split_listings(key, &range, read_kind);
+            }
+            Operation::Diff { .. } => {
+                self.split_listings(
+                    key,
+                    &range,
+                    read_kind.into_iter().chain([ReadKind::Allocation]),
+                );
             }
         }
     }
@@ -277,13 +281,19 @@ impl<C> RequestRouter<C> {
             Operation::BlockStatus { offset, length } => {
                 (offset, length, 0, Some(ReadKind::Allocation))
             }
+            Operation::Diff { offset, length, base, .. } => {
+                let View::Snapshot(snapshot) = self.config.view else {
+                    return Err(OperationError::AbsentSnapshot);
+                };
+                (offset, length, 0, Some(ReadKind::Differences { base, snapshot }))
+            }
             Operation::Flush => (0, 0, 0, None),
         };
         let mut end = offset
             .checked_add(length)
             .filter(|end| *end <= self.config.size_bytes && payload_bytes <= MAX_PAYLOAD_BYTES)
             .ok_or(OperationError::OutOfRange)?;
-        if read_kind == Some(ReadKind::Allocation) {
+        if read_kind.is_some_and(|kind| kind != ReadKind::Data) {
             end = end.min(offset + MAX_BLOCK_STATUS_BYTES);
         }
         Ok(PendingRequest {
@@ -354,6 +364,20 @@ impl<C> RequestRouter<C> {
         }
     }
 
+    fn split_listings(
+        &mut self,
+        key: RequestKey,
+        range: &Range<u64>,
+        kinds: impl IntoIterator<Item = ReadKind>,
+    ) {
+        let view = self.config.view;
+        for kind in kinds {
+            for (shard, range) in self.striping.split_by_shard(round_outward(range)) {
+                self.submit_part(key, shard, ShardOperation::Read { kind, view, range });
+            }
+        }
+    }
+
     fn submit_change(
         &mut self,
         key: RequestKey,
@@ -393,7 +417,12 @@ impl<C> RequestRouter<C> {
                 let outputs = request.outputs.into_iter().map(|(_, output)| output);
                 Ok(match kind {
                     ReadKind::Data => join_data(request.range, outputs),
-                    ReadKind::Allocation => join_extents(self.striping, request.range, outputs),
+                    ReadKind::Allocation => {
+                        Output::Extents(join_extents(self.striping, request.range, outputs))
+                    }
+                    ReadKind::Differences { .. } => {
+                        Output::Diff(join_differences(self.striping, request.range, outputs).into())
+                    }
                 })
             }
         };

@@ -155,7 +155,7 @@ fn run_simulation(
         .into_iter()
         .for_each(|request| simulation.start_admin_request(request));
     simulation.may_salvage = true;
-    match simulation.check_recovery() {
+    match simulation.check_recovery().and_then(|()| simulation.check_all_diffs()) {
         Err(Violation { checker: CheckerKind::Progress, .. }) if simulation.has_aborted_wait => {
             tracing::debug!("faults destroyed every copy of a volume");
             progress::check_surviving_volumes(simulation)

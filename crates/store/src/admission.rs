@@ -269,6 +269,13 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         StoreRequest::ListAllocated { tag, view, range } => {
             reply_later!(tag, cut = take_cut(), cut.list_allocated(view, range).await);
         }
+        StoreRequest::ListDifferences { tag, base, snapshot, range } => {
+            reply_later!(
+                tag,
+                cut = take_cut(),
+                cut.list_differences([base, snapshot], range).await
+            );
+        }
         StoreRequest::ListChanged { tag, since, range } => {
             reply_later!(tag, cut = take_cut(), cut.list_changed(since, range).await);
         }

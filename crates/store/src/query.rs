@@ -1,5 +1,7 @@
 //! Answers reads and listings from a cut of the store, taken when the request is admitted.
 
+mod diff;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;

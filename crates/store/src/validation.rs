@@ -59,7 +59,9 @@ pub fn accept_request(
             }
         }
         StoreRequest::Read { range, .. } => check_blocks(range, MAX_TRANSFER_BLOCKS)?,
-        StoreRequest::ListAllocated { range, .. } | StoreRequest::ListChanged { range, .. } => {
+        StoreRequest::ListAllocated { range, .. }
+        | StoreRequest::ListChanged { range, .. }
+        | StoreRequest::ListDifferences { range, .. } => {
             check_ranges(std::slice::from_ref(range))?;
         }
         StoreRequest::Scan { ranges, limit, .. } => {

@@ -1,10 +1,12 @@
 //! Fixed newstyle negotiation.
 
-use pipevol_protocol::{BLOCK_SIZE, MAX_PAYLOAD_BYTES};
+use std::collections::BTreeSet;
+
+use pipevol_protocol::{BLOCK_SIZE, MAX_PAYLOAD_BYTES, SnapshotId};
 use zerocopy::big_endian::{U16, U32};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::transmission::ALLOCATION_CONTEXT_ID;
+use super::block_status::{ALLOCATION_CONTEXT_ID, BITMAP_CONTEXT_ID, StatusContexts};
 use super::wire::*;
 use super::{ProtocolError, Transmission, compute_message_length};
 
@@ -52,6 +54,8 @@ enum TlsState {
 pub struct Handshake {
     export: Export,
     aliases: Vec<String>,
+    /// The full name of each dirty bitmap's context, and the snapshot that it compares with.
+    bitmaps: Vec<(String, SnapshotId)>,
     tls: TlsState,
     offers_multi_conn: bool,
     client_flags: Option<u32>,
@@ -71,6 +75,7 @@ impl Handshake {
         Self {
             export,
             aliases: vec![String::new()],
+            bitmaps: Vec::new(),
             tls: TlsState::Unsupported,
             offers_multi_conn: true,
             client_flags: None,
@@ -82,6 +87,11 @@ impl Handshake {
     /// Replaces the other names of the export. At first that is the empty name, of the default export.
     pub fn set_aliases(&mut self, aliases: Vec<String>) {
         self.aliases = aliases;
+    }
+
+    /// Offers the differences from the snapshot `base` as the dirty bitmap `name`.
+    pub fn add_dirty_bitmap(&mut self, name: &str, base: SnapshotId) {
+        self.bitmaps.push((format!("{DIRTY_BITMAP_PREFIX}{name}"), base));
     }
 
     /// Selects the specification's FORCEDTLS mode. Call it before the first message.
@@ -237,9 +247,16 @@ impl Handshake {
         replies: &mut OptionReplies,
     ) -> Result<(), OptionError> {
         let queries = self.parse_context_queries(data)?;
-        let is_match = |query: &&[u8]| *query == b"base:" || *query == BASE_ALLOCATION.as_bytes();
-        if queries.is_empty() || queries.iter().any(is_match) {
-            replies.append_allocation_context(0);
+        let queries = BTreeSet::from_iter(queries);
+        let bitmaps = self.bitmaps.iter().map(|(name, _)| name.as_str());
+        for name in [BASE_ALLOCATION].into_iter().chain(bitmaps) {
+            // A query that ends at one of the name's colons is a wildcard.
+            let prefixes = name.match_indices(':').map(|(index, _)| &name[..=index]);
+            if queries.is_empty()
+                || prefixes.chain([name]).any(|text| queries.contains(text.as_bytes()))
+            {
+                replies.append_context(0, name);
+            }
         }
         Ok(())
     }
@@ -250,14 +267,25 @@ impl Handshake {
         replies: &mut OptionReplies,
     ) -> Result<(), OptionError> {
         // The option replaces the earlier selection even when it fails.
-        self.transmission.has_allocation_context = false;
+        self.transmission.contexts = StatusContexts::default();
         if !self.transmission.has_structured_replies {
             let message = "metadata contexts require structured replies";
             return Err(OptionError { reply_type: REP_ERR_INVALID, message });
         }
-        if self.parse_context_queries(data)?.contains(&BASE_ALLOCATION.as_bytes()) {
-            self.transmission.has_allocation_context = true;
-            replies.append_allocation_context(ALLOCATION_CONTEXT_ID);
+        let queries = BTreeSet::from_iter(self.parse_context_queries(data)?);
+        let mut bitmaps = self.bitmaps.iter().filter(|(name, _)| queries.contains(name.as_bytes()));
+        let bitmap = bitmaps.next();
+        if bitmaps.next().is_some() {
+            let message = "a connection can select only one dirty bitmap";
+            return Err(OptionError { reply_type: REP_ERR_TOO_BIG, message });
+        }
+        if queries.contains(BASE_ALLOCATION.as_bytes()) {
+            self.transmission.contexts.has_allocation = true;
+            replies.append_context(ALLOCATION_CONTEXT_ID, BASE_ALLOCATION);
+        }
+        if let Some((name, base)) = bitmap {
+            self.transmission.contexts.bitmap_base = Some(*base);
+            replies.append_context(BITMAP_CONTEXT_ID, name);
         }
         Ok(())
     }
@@ -342,7 +370,7 @@ impl OptionReplies<'_> {
         self.output.extend_from_slice(&data);
     }
 
-    fn append_allocation_context(&mut self, id: u32) {
-        self.append_reply(REP_META_CONTEXT, &[&id.to_be_bytes(), BASE_ALLOCATION.as_bytes()]);
+    fn append_context(&mut self, id: u32, name: &str) {
+        self.append_reply(REP_META_CONTEXT, &[&id.to_be_bytes(), name.as_bytes()]);
     }
 }

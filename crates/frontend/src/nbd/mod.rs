@@ -5,6 +5,7 @@
 //! bytes (asking again as they arrive), and passes exactly that message on. Every length is checked
 //! against a limit before the caller allocates for it.
 
+mod block_status;
 mod handshake;
 mod transmission;
 pub mod wire;

@@ -1,19 +1,12 @@
 //! The transmission phase: requests become operations, and results become replies.
 
 use bytes::{Buf, Bytes};
-use pipevol_protocol::{
-    Extent, MAX_PAYLOAD_BYTES, Operation, OperationError, OperationResult, Output,
-};
+use pipevol_protocol::{MAX_PAYLOAD_BYTES, Operation, OperationError, OperationResult, Output};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::block_status::StatusContexts;
 use super::wire::*;
 use super::{ProtocolError, compute_message_length};
-
-pub(super) const ALLOCATION_CONTEXT_ID: u32 = 1;
-/// A block status request for one extent examines this multiple of the previous extent's length,
-/// and at least `MIN_EXTENT_SEARCH_BYTES`.
-const EXTENT_SEARCH_FACTOR: u64 = 64;
-const MIN_EXTENT_SEARCH_BYTES: u64 = 1 << 20;
 
 /// The send queue of a connection.
 pub trait ReplyWriter {
@@ -41,9 +34,7 @@ pub struct ReplyContext(RequestHeader);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Transmission {
     pub(super) has_structured_replies: bool,
-    pub(super) has_allocation_context: bool,
-    /// The length of the first extent in the latest block status reply.
-    previous_extent_bytes: u64,
+    pub(super) contexts: StatusContexts,
     /// The bytes of the next reply that are already in the output.
     prefix_length: usize,
 }
@@ -98,20 +89,10 @@ impl Transmission {
             CMD_WRITE => Operation::Write { offset, data: message, is_durable },
             // NO_HOLE has no effect: every write takes a new slot, so stored zeros reserve nothing.
             CMD_TRIM | CMD_WRITE_ZEROES => Operation::Zero { offset, length, is_durable },
-            CMD_BLOCK_STATUS if request.flags.get() & CMD_FLAG_REQ_ONE != 0 => {
-                Operation::BlockStatus { offset, length: length.min(self.get_search_bytes()) }
-            }
-            CMD_BLOCK_STATUS => Operation::BlockStatus { offset, length },
+            CMD_BLOCK_STATUS => self.contexts.build_operation(&request),
             command => unreachable!("validate_request accepted unknown command {command}"),
         };
         ClientMessage::Request(ReplyContext(request), operation)
-    }
-
-    /// QEMU maps a volume one extent at a time, and each request covers 2 GiB. The replicas would
-    /// list thousands of extents for each, of which the reply can hold only the first.
-    fn get_search_bytes(self) -> u64 {
-        MIN_EXTENT_SEARCH_BYTES
-            .max(self.previous_extent_bytes.next_power_of_two() * EXTENT_SEARCH_FACTOR)
     }
 
     /// On failure, returns the NBD error value and its message.
@@ -125,7 +106,7 @@ impl Transmission {
             CMD_FLUSH if request.offset != 0 || request.length != 0 => {
                 return Err((EINVAL, "the offset and length of a flush must be zero"));
             }
-            CMD_BLOCK_STATUS if !self.has_allocation_context => {
+            CMD_BLOCK_STATUS if self.contexts.is_empty() => {
                 return Err((EINVAL, "no metadata context was negotiated"));
             }
             CMD_BLOCK_STATUS if request.length == 0 => {
@@ -182,9 +163,8 @@ impl Transmission {
                 self.encode_read_header(request, output);
                 buffers.into_iter().for_each(|buffer| output.append_buffer(buffer));
             }
-            Ok(Output::Extents(extents)) => {
-                self.previous_extent_bytes = extents[0].length;
-                self.encode_extents(request, &extents, output);
+            Ok(status @ (Output::Extents(_) | Output::Diff(_))) => {
+                self.encode_status(request, status, output)
             }
             Err(error) => {
                 self.encode_error(request, map_error(request, error), &error.to_string(), output);
@@ -225,26 +205,22 @@ impl Transmission {
         output.append_slice(&payload);
     }
 
-    fn encode_extents(
+    fn encode_status(
         &mut self,
         request: &RequestHeader,
-        extents: &[Extent],
+        status: Output,
         output: &mut impl ReplyWriter,
     ) {
-        let extents =
-            if request.flags.get() & CMD_FLAG_REQ_ONE == 0 { extents } else { &extents[..1] };
-        let length =
-            size_of_val(&ALLOCATION_CONTEXT_ID) + extents.len() * size_of::<BlockDescriptor>();
-        self.encode_chunk_header(request, REPLY_TYPE_BLOCK_STATUS, length, output);
-        output.append_slice(&ALLOCATION_CONTEXT_ID.to_be_bytes());
-        for extent in extents {
-            let flags = if extent.is_allocated { 0 } else { STATE_HOLE | STATE_ZERO };
-            // An extent lies within its request, whose length has 32 bits.
-            let length = extent.length as u32;
-            output.append_slice(
-                BlockDescriptor { length: length.into(), flags: flags.into() }.as_bytes(),
-            );
+        let mut payloads = self.contexts.encode_payloads(request, status);
+        let last = payloads.pop().expect("a context is selected");
+        // Only the export of a snapshot has two contexts. It takes no writes, and so sends no prefix.
+        for payload in payloads {
+            let header = build_chunk_header(request, REPLY_TYPE_BLOCK_STATUS, payload.len());
+            output.append_slice(ChunkHeader { flags: 0.into(), ..header }.as_bytes());
+            output.append_slice(&payload);
         }
+        self.encode_chunk_header(request, REPLY_TYPE_BLOCK_STATUS, last.len(), output);
+        output.append_slice(&last);
     }
 
     fn encode_simple_header(
@@ -261,7 +237,7 @@ impl Transmission {
         self.append_header(header.as_bytes(), output);
     }
 
-    /// Every structured reply is a single chunk, which also satisfies `CMD_FLAG_DF`.
+    /// Starts the last chunk of a reply. A read has no other, which also satisfies `CMD_FLAG_DF`.
     fn encode_chunk_header(
         &mut self,
         request: &RequestHeader,
@@ -269,19 +245,22 @@ impl Transmission {
         length: usize,
         output: &mut impl ReplyWriter,
     ) {
-        let header = ChunkHeader {
-            magic: STRUCTURED_REPLY_MAGIC.into(),
-            flags: REPLY_FLAG_DONE.into(),
-            reply_type: reply_type.into(),
-            cookie: request.cookie,
-            length: (length as u32).into(),
-        };
-        self.append_header(header.as_bytes(), output);
+        self.append_header(build_chunk_header(request, reply_type, length).as_bytes(), output);
     }
 
     #[inline]
     fn append_header(&mut self, header: &[u8], output: &mut impl ReplyWriter) {
         output.append_slice(&header[std::mem::take(&mut self.prefix_length)..]);
+    }
+}
+
+fn build_chunk_header(request: &RequestHeader, reply_type: u16, length: usize) -> ChunkHeader {
+    ChunkHeader {
+        magic: STRUCTURED_REPLY_MAGIC.into(),
+        flags: REPLY_FLAG_DONE.into(),
+        reply_type: reply_type.into(),
+        cookie: request.cookie,
+        length: (length as u32).into(),
     }
 }
 
@@ -292,6 +271,10 @@ fn map_error(request: &RequestHeader, error: OperationError) -> u32 {
         OperationError::OutOfRange => EINVAL,
         OperationError::ReadOnly => EPERM,
         OperationError::NoSpace => ENOSPC,
-        OperationError::TimedOut | OperationError::DataLost | OperationError::Revoked => EIO,
+        OperationError::TimedOut
+        | OperationError::DataLost
+        | OperationError::Revoked
+        | OperationError::AbsentSnapshot
+        | OperationError::OutdatedReplicas => EIO,
     }
 }

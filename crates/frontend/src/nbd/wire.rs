@@ -93,6 +93,10 @@ pub const BASE_ALLOCATION: &str = "base:allocation";
 pub const STATE_HOLE: u32 = 1 << 0;
 pub const STATE_ZERO: u32 = 1 << 1;
 
+/// QEMU defines these contexts. The bitmap's name follows.
+pub const DIRTY_BITMAP_PREFIX: &str = "qemu:dirty-bitmap:";
+pub const STATE_DIRTY: u32 = 1 << 0;
+
 /// Defines structs whose memory layout is their wire format.
 macro_rules! define_messages {
     ($($item:item)*) => {$(

@@ -1,5 +1,6 @@
 //! Tests of the NBD server against the protocol specification.
 
+mod dirty_bitmaps;
 mod fuzz;
 mod handshake;
 mod transmission;

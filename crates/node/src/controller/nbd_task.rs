@@ -215,7 +215,7 @@ impl NbdTask {
             {
                 ClientMessage::Request(
                     _,
-                    Operation::Read { .. } | Operation::BlockStatus { .. },
+                    Operation::Read { .. } | Operation::BlockStatus { .. } | Operation::Diff { .. },
                 ) if !self.is_sending => {}
                 ClientMessage::Request(reply_context, operation) => {
                     self.pipeline.submit_request(now, reply_context, operation);

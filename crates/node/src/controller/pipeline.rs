@@ -396,7 +396,9 @@ impl RequestSummary {
             }
             Operation::Zero { offset, length, .. } => (RequestKind::Zero, offset, length),
             Operation::Flush => (RequestKind::Flush, 0, 0),
-            Operation::BlockStatus { offset, length } => (RequestKind::BlockStatus, offset, length),
+            Operation::BlockStatus { offset, length } | Operation::Diff { offset, length, .. } => {
+                (RequestKind::BlockStatus, offset, length)
+            }
         };
         Self { kind, offset, length_bytes, received_at }
     }

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockRange, BlockRun, OperationError, Sequence, StoreReply, StoreRequest, View,
+    BLOCK_SIZE, BlockRange, BlockRun, DifferenceList, OperationError, ProtocolVersion, Sequence,
+    StoreReply, StoreRequest, View,
 };
 use slotmap::SlotMap;
 use smallvec::SmallVec;
@@ -50,6 +51,8 @@ struct Read {
     /// The links that answered with damaged blocks, and the intact blocks of those answers.
     damaged_links: Vec<LinkId>,
     intact_blocks: Vec<Option<Bytes>>,
+    /// The same for a comparison of snapshots: the answers with lost ranges, combined.
+    differences: Option<Box<DifferenceList>>,
     /// See [`ReadTable::bypass_blocked_writes`].
     bypass_link: Option<LinkId>,
     result: Option<Result<ShardOutput, OperationError>>,
@@ -105,6 +108,7 @@ impl ReadTable {
             attempts: SmallVec::new(),
             damaged_links: Vec::new(),
             intact_blocks: Vec::new(),
+            differences: None,
             bypass_link: None,
             result: None,
         };
@@ -194,6 +198,7 @@ impl ReadTable {
                 if batch_link.is_none()
                     || batch_block_count >= BATCH_BLOCK_COUNT
                     || !read.attempts.is_empty()
+                    || read.get_min_version() > ProtocolVersion::OLDEST
                 {
                     // On saturated disks every read exceeds `MAX_HEDGE_DELAY`, and a hedge only adds load.
                     let is_early = is_hedge
@@ -212,11 +217,12 @@ impl ReadTable {
                 } else if read.iter_unasked_links(replicas).next().is_some() {
                     queue.push_front(key);
                     break;
-                } else if let Some(links) = replicas.list_member_links()
-                    && links.iter().all(|link| read.damaged_links.contains(link))
+                } else if replicas.list_member_links().is_some()
+                    && read
+                        .iter_capable_links(replicas)
+                        .all(|link| read.damaged_links.contains(&link.id))
                 {
-                    tracing::debug!("read found no intact copy");
-                    read.result = Some(Err(OperationError::DataLost));
+                    read.result = Some(read.take_incomplete_result());
                     self.answered.push_back(key);
                 }
             }
@@ -286,6 +292,16 @@ impl ReadTable {
             {
                 Some(ShardOutput::Allocation { ranges, end: end.min(read.range.end) })
             }
+            (ReadKind::Differences { .. }, StoreReply::Differences(None)) => {
+                read.result = Some(Err(OperationError::AbsentSnapshot));
+                self.answered.push_back(key);
+                return Ok(None);
+            }
+            (ReadKind::Differences { .. }, StoreReply::Differences(Some(list)))
+                if list.is_valid_for(&read.range) =>
+            {
+                read.collect_differences(link, list).map(ShardOutput::Differences)
+            }
             (ReadKind::Data, StoreReply::Blocks(runs))
                 if runs.iter().map(BlockRun::block_count).sum::<u64>() == block_count =>
             {
@@ -352,11 +368,35 @@ impl ReadTable {
 }
 
 impl Read {
-    fn iter_unasked_links<'a>(
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self.kind {
+            ReadKind::Data | ReadKind::Allocation => ProtocolVersion::V5,
+            ReadKind::Differences { .. } => ProtocolVersion::V6,
+        }
+    }
+
+    /// The result once every capable member has answered with damage.
+    fn take_incomplete_result(&mut self) -> Result<ShardOutput, OperationError> {
+        if self.damaged_links.is_empty() {
+            return Err(OperationError::OutdatedReplicas);
+        }
+        tracing::debug!("read found no intact copy");
+        Ok(ShardOutput::Differences(*self.differences.take().ok_or(OperationError::DataLost)?))
+    }
+
+    fn iter_capable_links<'a>(
         &self,
         replicas: &'a ReplicaSet,
     ) -> impl Iterator<Item = &'a LinkState> {
         let links = replicas.peers.iter().filter_map(Peer::get_member_link);
+        links.filter(|link| link.version >= self.get_min_version())
+    }
+
+    fn iter_unasked_links<'a>(
+        &self,
+        replicas: &'a ReplicaSet,
+    ) -> impl Iterator<Item = &'a LinkState> {
+        let links = self.iter_capable_links(replicas);
         links.filter(|link| self.attempts.iter().all(|(id, _)| *id != link.id))
     }
 
@@ -381,13 +421,13 @@ impl Read {
         let barrier = match (view, kind) {
             (View::Snapshot(_), _) => None,
             (View::Head, ReadKind::Data) => log.find_latest(&range).map(|(sequence, _)| sequence),
-            (View::Head, ReadKind::Allocation) => Some(log.last_sequence()),
+            (View::Head, _) => Some(log.last_sequence()),
         };
         self.barrier = self.barrier.max(barrier.unwrap_or_default());
         self.attempts.push((link, now));
         let block_count = match kind {
             ReadKind::Data => range.end - range.start,
-            ReadKind::Allocation => (range.end - range.start).min(MIN_BULK_BLOCK_COUNT),
+            _ => (range.end - range.start).min(MIN_BULK_BLOCK_COUNT),
         };
         if let Some(link) = replicas.get_link_mut(link) {
             link.read_window.record_attempt(block_count);
@@ -395,7 +435,27 @@ impl Read {
         replicas.send_query(now, link, QueryOwner::Read { key, block_count }, |tag| match kind {
             ReadKind::Data => StoreRequest::Read { tag, view, range },
             ReadKind::Allocation => StoreRequest::ListAllocated { tag, view, range },
+            ReadKind::Differences { base, snapshot } => {
+                StoreRequest::ListDifferences { tag, base, snapshot, range }
+            }
         });
+    }
+
+    /// Returns the differences once no range is lost in every reply.
+    fn collect_differences(
+        &mut self,
+        link: LinkId,
+        list: DifferenceList,
+    ) -> Option<DifferenceList> {
+        let earlier = self.differences.take();
+        let list = earlier.map(|earlier| earlier.resolve_lost_ranges(&list)).unwrap_or(list);
+        if !list.has_lost_range() {
+            return Some(list);
+        }
+        tracing::debug!("comparison of snapshots received a lost range");
+        self.damaged_links.push(link);
+        self.differences = Some(Box::new(list));
+        None
     }
 
     /// Returns the data once each block has been intact in some reply.

@@ -70,7 +70,9 @@ impl AcknowledgementChecker {
         let (id, mut pending) = (invocation.id, PendingOperation::default());
         match operation {
             _ if invocation.view != View::Head => return,
-            Operation::Read { .. } | Operation::BlockStatus { .. } => return,
+            Operation::Read { .. } | Operation::BlockStatus { .. } | Operation::Diff { .. } => {
+                return;
+            }
             Operation::Flush => {
                 pending.positions = self.acknowledged_positions.clone();
                 // After a fork, the writes of another owner may belong to the other history.

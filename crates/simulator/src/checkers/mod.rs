@@ -6,6 +6,7 @@
 mod acknowledgement;
 pub(crate) mod completion;
 mod delays;
+mod diffs;
 mod erasure;
 mod history;
 pub(crate) mod identity;

@@ -48,6 +48,7 @@ impl StalenessChecker {
             StoreRequest::ReadVersions { .. } => find_finished().is_some(),
             StoreRequest::Read { .. }
             | StoreRequest::ListAllocated { .. }
+            | StoreRequest::ListDifferences { .. }
             | StoreRequest::Clone { .. } => {
                 let later_commits =
                     find_finished().map_or(&[][..], |rebuild| &commits[rebuild.commit_count..]);

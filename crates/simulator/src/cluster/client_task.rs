@@ -222,6 +222,8 @@ impl ClientTask {
                 result,
                 latency,
             });
+        } else if let Some(recorded) = context.recorded_results.get_mut(&id) {
+            *recorded = Some(result);
         }
         Ok(())
     }

@@ -21,8 +21,8 @@ use pipevol_api::{ManagerPolicy, RecoveryAction};
 use pipevol_checker::{OperationId, Request};
 use pipevol_manager::rules::{Manager, Records};
 use pipevol_protocol::{
-    BootId, DiskId, Epoch, Membership, Operation, Position, ShardKey, VolumeEventKind, VolumeId,
-    VolumeStatus,
+    BootId, DiskId, Epoch, Membership, Operation, OperationResult, Position, ShardKey,
+    VolumeEventKind, VolumeId, VolumeStatus,
 };
 use pipevol_replication::{ClientId, ShardLimits};
 use pipevol_store::StoreTuning;
@@ -107,6 +107,8 @@ struct Context {
     boot_ids: BTreeMap<NodeId, BootId>,
     commit_faults: CommitFaults,
     completions: Vec<Completion>,
+    /// See [`Cluster::submit_recorded_operation`].
+    recorded_results: BTreeMap<OperationId, Option<OperationResult>>,
     volume_events: Vec<VolumeEventKind>,
     client_change_count: u64,
     transition_count: u64,
@@ -177,6 +179,7 @@ impl Cluster {
             boot_ids: BTreeMap::new(),
             commit_faults: CommitFaults::default(),
             completions: Vec::new(),
+            recorded_results: BTreeMap::new(),
             volume_events: Vec::new(),
             client_change_count: 0,
             transition_count: 0,
@@ -226,6 +229,22 @@ impl Cluster {
         self.submit_operation(client, id, operation, None);
     }
 
+    /// Also bypasses the history, and keeps the result for [`Self::take_recorded_result`].
+    pub fn submit_recorded_operation(
+        &mut self,
+        client: &ClientInfo,
+        operation: Operation,
+    ) -> OperationId {
+        let id = OperationId(u64::MAX - self.context.environment.allocate_id());
+        self.context.recorded_results.insert(id, None);
+        self.submit_operation(client, id, operation, None);
+        id
+    }
+
+    pub fn take_recorded_result(&mut self, id: OperationId) -> Option<OperationResult> {
+        self.context.recorded_results.remove(&id)?
+    }
+
     /// The replies to all checked requests, in order of arrival.
     pub fn list_completions(&self) -> &[Completion] {
         &self.context.completions
@@ -253,6 +272,14 @@ impl Cluster {
     }
 
     /// The status from the controller that the metadata store names, if it runs.
+    /// Whether the previous release runs at one end of each link to a member.
+    pub(crate) fn has_only_old_links(&self, volume: VolumeId) -> bool {
+        let is_old = |node| self.context.environment.old_nodes.0.contains_key(&node);
+        let owner = self.get_membership(volume).owner;
+        self.iter_clients().any(|client| client.owner == owner && is_old(client.node))
+            || self.list_member_nodes(volume).into_iter().all(is_old)
+    }
+
     pub fn get_volume_status(&self, volume: VolumeId) -> Option<VolumeStatus> {
         let owner = self.get_membership(volume).owner;
         let task = self.controllers.values().find_map(|process| process.tasks.get(&owner))?;

@@ -7,6 +7,7 @@ mod damage_recovery;
 mod data_loss;
 mod data_path;
 mod degraded_clones;
+mod diffs;
 mod diverged_targets;
 mod erasure;
 mod exhausted_disks;

@@ -136,6 +136,10 @@ impl Model {
                         .all(|listed| range.start <= listed.start && listed.end <= range.end)
                     && *end == range.end
             }
+            (
+                StoreRequest::ListDifferences { base, snapshot, range, .. },
+                StoreReply::Differences(list),
+            ) => *list == self.list_differences([*base, *snapshot].map(View::Snapshot), range),
             (StoreRequest::Scan { ranges, limit, .. }, reply) => {
                 *reply == self.scan(ranges, *limit)
             }
@@ -152,6 +156,29 @@ impl Model {
             ) => true,
             _ => false,
         }
+    }
+
+    fn list_differences(&self, views: [View; 2], range: &BlockRange) -> Option<DifferenceList> {
+        let [base, snapshot] = views.map(|view| self.state.catalog.get_generation(view));
+        let generations = [base?, snapshot?];
+        // All blocks between two boundaries read alike.
+        let blocks = self.list_blocks(range).into_iter().flat_map(|block| [block, block + 1]);
+        let losses = self.losses.range(range.clone()).map(|(block, _)| *block);
+        let boundaries = BTreeSet::from_iter(blocks.chain(losses).chain([range.start, range.end]));
+        let mut list = DifferenceList { ranges: Vec::new(), end: range.end };
+        for (&start, &end) in boundaries.iter().zip(boundaries.iter().skip(1)) {
+            let contents = views.map(|view| self.read_block(view, start).unwrap());
+            let keys = generations.map(|generation| self.find_visible(start, generation));
+            let difference = match contents {
+                _ if contents.iter().any(|content| content.is_lost()) => Difference::Lost,
+                [Content::Zero, Content::Zero] => continue,
+                [_, Content::Zero] => Difference::Zero,
+                _ if keys[0] == keys[1] => continue,
+                _ => Difference::Data,
+            };
+            list.append_range(start..end, difference);
+        }
+        Some(list)
     }
 
     pub fn list_entries(&self, range: &BlockRange) -> impl Iterator<Item = ScanEntry> + use<'_> {

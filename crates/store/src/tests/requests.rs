@@ -127,6 +127,31 @@ fn long_listings_continue_where_they_stopped() {
 }
 
 #[test]
+fn long_diffs_continue_where_they_stopped() {
+    let (base, snapshot) = (SnapshotId(1), SnapshotId(2));
+    let create_snapshot = |id| Mutation::ChangeCatalog(CatalogChange::CreateSnapshot(id));
+    for listing_steps in [1, 256] {
+        let mut driver = open_empty(StoreTuning { listing_steps, ..StoreTuning::default() });
+        let expected: Vec<_> = (0..10_000).map(|index| index * 3).collect();
+        driver.apply_mutations([build_write(1, 0), build_write(3, 0), create_snapshot(base)]);
+        driver.apply_mutations(expected.iter().map(|block| build_write(*block, 0)));
+        driver.apply_mutations([create_snapshot(snapshot), build_write(2, 0)]);
+        let (mut listed, mut range) = (Vec::new(), ALL_BLOCKS);
+        while !range.is_empty() {
+            let request =
+                StoreRequest::ListDifferences { tag: TAG, base, snapshot, range: range.clone() };
+            let Ok(Some(StoreReply::Differences(Some(list)))) = driver.send_request(request) else {
+                panic!()
+            };
+            assert!(list.ranges.len() <= MAX_LIST_LENGTH as usize && list.is_valid_for(&range));
+            listed.extend(list.ranges.into_iter().flat_map(|(blocks, _)| blocks));
+            range.start = list.end;
+        }
+        assert_eq!(listed, expected);
+    }
+}
+
+#[test]
 fn invalid_requests_are_refused_and_change_nothing() {
     let mutate = |mutations: &[Mutation]| StoreRequest::Mutate {
         first_sequence: Sequence(1),

@@ -34,6 +34,11 @@ impl Workload {
             0..2 => StoreRequest::Sync { through: recent },
             2 => StoreRequest::SyncAll { tag },
             3..8 => StoreRequest::Read { tag, view, range: self.choose_range(30) },
+            8 if self.random.random() => {
+                let [base, snapshot] = [(); 2].map(|()| self.choose_existing_snapshot(catalog));
+                let range = self.choose_range(1 << 30);
+                StoreRequest::ListDifferences { tag, base, snapshot, range }
+            }
             8 => StoreRequest::ListAllocated { tag, view, range: self.choose_range(1 << 30) },
             9..11 => {
                 StoreRequest::ListChanged { tag, since: recent, range: self.choose_range(1 << 30) }
@@ -121,6 +126,11 @@ impl Workload {
 
     fn choose_snapshot(&mut self) -> SnapshotId {
         SnapshotId(self.random.random_range(0..4))
+    }
+
+    /// Returns an absent one if `catalog` has none.
+    fn choose_existing_snapshot(&mut self, catalog: &Catalog) -> SnapshotId {
+        catalog.snapshots.choose(&mut self.random).map_or(SnapshotId(0), |snapshot| snapshot.0)
     }
 
     fn choose_block(&mut self) -> BlockIndex {
