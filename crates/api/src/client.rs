@@ -138,6 +138,17 @@ impl Client {
         self.send_empty(Method::GET, &format_volume_path(volume, "/snapshots")?).await
     }
 
+    /// One page of the ranges in which `snapshot` differs from `query.base`.
+    pub async fn get_diff_page(
+        &self,
+        volume: &str,
+        snapshot: &str,
+        query: &DiffQuery,
+    ) -> Result<DiffPage, ApiError> {
+        let path = format_snapshot_path(volume, snapshot, "/diff")?;
+        Ok(self.send_request(Method::GET, &path, |request| request.query(query)).await?.body)
+    }
+
     pub async fn delete_snapshot(&self, volume: &str, snapshot: &str) -> Result<(), ApiError> {
         self.send_empty(Method::DELETE, &format_snapshot_path(volume, snapshot, "")?).await
     }

@@ -200,6 +200,7 @@ pub enum QueryResult {
     /// For each snapshot, the bytes that deleting it would release.
     Usage(Vec<(SnapshotId, u64)>),
     Failed(String),
+    Diff(crate::EncodedDiffPage),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -293,6 +294,9 @@ pub struct VolumeAssignment {
     /// At most one for each view.
     pub exports: Vec<ExportSpec>,
     pub queries: Vec<Query>,
+    /// The snapshots that are older than an exported one, which offers a dirty bitmap for each.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub base_snapshots: Vec<(SnapshotId, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -348,4 +352,6 @@ pub struct Query {
 pub enum QueryKind {
     Verify,
     Usage,
+    /// From protocol 6 on.
+    Diff(crate::DiffRequest),
 }

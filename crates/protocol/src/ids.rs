@@ -91,6 +91,9 @@ define_random_id! {
     BootId;
     /// Proves that a manager has issued a value. Only managers can compute or verify it.
     AuthenticationTag;
+    /// Stands for the contents of one snapshot. Unlike a [`SnapshotId`], it never stands for others, even after a
+    /// salvage or a restore of the metadata.
+    SnapshotIdentity;
 }
 
 define_counter! {

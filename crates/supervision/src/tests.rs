@@ -35,6 +35,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         limits,
         exports,
         queries,
+        base_snapshots: Vec::new(),
     }
 }
 

@@ -145,6 +145,8 @@ impl VolumeDriver {
                 match kind {
                     QueryKind::Verify => controller.start_verify(now, id),
                     QueryKind::Usage => controller.start_usage_query(now, id),
+                    // The caller answers it, as a client of the snapshot.
+                    QueryKind::Diff(_) => {}
                 }
                 None
             });

@@ -34,6 +34,7 @@ pub fn get_assignments(
             limits: record.limits,
             exports: record.exports.iter().map(|export| export.spec.clone()).collect(),
             queries: queries.list_queries(&identity.name, record.id),
+            base_snapshots: record.list_base_snapshots(),
         });
     Ok(Some(Assignments {
         version,

@@ -5,9 +5,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    ApiError, Assignments, AssignmentsVersion, ClusterStatus, DrainProgress, Event, EventKind,
-    EventQuery, Heartbeat, JoinRequest, JoinScope, NodeIdentity, NodeInfo, PageQuery, RecoveryPlan,
-    Registration, ReplicaDeletion, SnapshotInfo, StageInfo, VolumeInfo, VolumeStatistics,
+    ApiError, Assignments, AssignmentsVersion, ClusterStatus, DiffPage, DiffQuery, DrainProgress,
+    Event, EventKind, EventQuery, Heartbeat, JoinRequest, JoinScope, NodeIdentity, NodeInfo,
+    PageQuery, RecoveryPlan, Registration, ReplicaDeletion, SnapshotInfo, StageInfo, VolumeInfo,
+    VolumeStatistics,
 };
 use pipevol_protocol::{CommitOutcome, CommitRequest, VerifyReport};
 
@@ -340,6 +341,17 @@ impl Manager {
         query_id: u64,
     ) -> Result<Vec<SnapshotInfo>, ApiError> {
         self.queries.poll_snapshot_list(&mut self.cluster, now, name, query_id)
+    }
+
+    /// `names` are those of the volume and the snapshot. It is repeated like [`Self::poll_verify`].
+    pub fn poll_diff(
+        &mut self,
+        now: Instant,
+        names: [&str; 2],
+        query: &DiffQuery,
+        query_id: u64,
+    ) -> Result<DiffPage, ApiError> {
+        self.queries.poll_diff(&mut self.cluster, now, names, query, query_id)
     }
 
     /// See [`ClusterStatus::recovering_volume_count`].

@@ -1,17 +1,25 @@
-//! Requests that a volume's controller answers: verify and snapshot usage. They are not stored,
+//! Requests that a volume's controller answers: verify, snapshot usage and diffs. They are not stored,
 //! and last only while a client polls them.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use pipevol_api::{ApiError, ErrorCode, Query, QueryKind, QueryResult, SnapshotInfo};
-use pipevol_protocol::{CatalogChange, IntentAction, IntentId, VerifyReport, VolumeId};
+use pipevol_api::{
+    ApiError, DiffPage, DiffQuery, DiffRequest, ErrorCode, Query, QueryKind, QueryResult,
+    SnapshotInfo,
+};
+use pipevol_protocol::{
+    BLOCK_SIZE, CatalogChange, Checksum, IntentAction, IntentId, ProtocolVersion, VerifyReport,
+    VolumeId,
+};
 
 use super::cluster::Cluster;
 use super::{recovery, volumes};
 
 const MAX_QUERIES_PER_VOLUME: usize = 8;
+/// Each result can take 1 MiB of a heartbeat.
+const MAX_DIFFS_PER_NODE: usize = 8;
 /// A query that no client has polled for this long is cancelled.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this long, snapshots are listed without their space, and without those that are being created.
@@ -61,7 +69,9 @@ impl Queries {
         )? {
             QueryResult::Verified(report) => return Ok(report),
             QueryResult::Failed(reason) => reason,
-            QueryResult::Usage(_) => "the request id is in use by another request".into(),
+            QueryResult::Usage(_) | QueryResult::Diff(_) => {
+                "the request id is in use by another request".into()
+            }
         };
         Err(ErrorCode::FailedPrecondition
             .with_message(format!("cannot verify volume {name}: {reason}")))
@@ -93,6 +103,64 @@ impl Queries {
             ..record.describe_snapshot(snapshot)
         });
         Ok(snapshots.collect())
+    }
+
+    /// Returns one page of a diff, and is repeated like [`Self::poll_verify`].
+    pub fn poll_diff(
+        &mut self,
+        cluster: &mut Cluster,
+        now: Instant,
+        [name, snapshot_name]: [&str; 2],
+        DiffQuery { base: base_name, after }: &DiffQuery,
+        query_id: u64,
+    ) -> Result<DiffPage, ApiError> {
+        let create_error = |reason: &str| {
+            ErrorCode::FailedPrecondition.with_message(format!(
+                "cannot compare {name}@{base_name} with {name}@{snapshot_name}: {reason}"
+            ))
+        };
+        let volume = cluster.volumes.find_volume(&cluster.recovery, name)?;
+        let record = &volume.record;
+        recovery::require_recovered(cluster, now, record.id, false)?;
+        let (base, snapshot) =
+            (record.find_ready_snapshot(base_name)?, record.find_ready_snapshot(snapshot_name)?);
+        volumes::require_available(cluster, now, volume)?;
+        if cluster.nodes[&record.controller].protocol_version < ProtocolVersion::V6 {
+            return Err(create_error(&format!(
+                "node {} runs release 0.5.0; upgrade it",
+                record.controller
+            )));
+        }
+        let identities = [base, snapshot].map(|snapshot| record.get_snapshot_identity(snapshot));
+        let pair = format!("{:016x}", Checksum::compute(format!("{identities:?}").as_bytes()).0);
+        let size_bytes = record.get_snapshot_size(snapshot);
+        let (offset, expected_pair) = after.as_deref().map_or(Ok((0, &*pair)), parse_cursor)?;
+        if expected_pair != pair {
+            return Err(create_error("one of them was replaced after the first page; start again"));
+        }
+        let request = DiffRequest {
+            base: base.id,
+            snapshot: snapshot.id,
+            offset: offset.min(size_bytes),
+            size_bytes,
+        };
+        // An answer from before a salvage, or to another request with this id, matches nothing.
+        let id = Checksum::compute(format!("{query_id} {pair} {offset}").as_bytes()).0;
+        match self.poll_query(
+            cluster,
+            now,
+            record.id,
+            Query { id, kind: QueryKind::Diff(request) },
+        )? {
+            QueryResult::Diff(page) => Ok(DiffPage {
+                ranges: page.decode_ranges(),
+                end_offset: page.end_offset,
+                size_bytes,
+                next: (page.end_offset < size_bytes).then(|| format!("{}-{pair}", page.end_offset)),
+            }),
+            QueryResult::Failed(reason) => Err(create_error(&reason)),
+            _ => Err(create_error("the request id is in use by another request")),
+        }
     }
 
     pub fn expire_queries(&mut self, cluster: &mut Cluster, now: Instant) {
@@ -138,6 +206,9 @@ impl Queries {
             }
         } else if result.is_none()
             && queries.range(get_volume_range(id)).count() < MAX_QUERIES_PER_VOLUME
+            && !(is_diff(query.kind)
+                && queries.values().filter(|other| is_diff(other.kind)).count()
+                    >= MAX_DIFFS_PER_NODE)
         {
             queries.insert(
                 key,
@@ -153,4 +224,18 @@ impl Queries {
 
 fn get_volume_range(volume: VolumeId) -> RangeInclusive<(VolumeId, u64)> {
     (volume, 0)..=(volume, u64::MAX)
+}
+
+fn is_diff(kind: QueryKind) -> bool {
+    matches!(kind, QueryKind::Diff(_))
+}
+
+/// Returns the offset, and the checksum of the two snapshots' identities.
+fn parse_cursor(cursor: &str) -> Result<(u64, &str), ApiError> {
+    let parts =
+        cursor.split_once('-').and_then(|(offset, pair)| Some((offset.parse().ok()?, pair)));
+    parts.filter(|(offset, _)| offset % BLOCK_SIZE as u64 == 0).ok_or_else(|| {
+        ErrorCode::InvalidArgument
+            .with_message("`after` must be the `next` value of the previous page")
+    })
 }

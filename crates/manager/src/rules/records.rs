@@ -313,6 +313,9 @@ pub(super) struct SnapshotRecord {
     pub created_at_ms: u64,
     /// Unknown for a recovered snapshot, which then has the volume's current size.
     pub size_bytes: Option<u64>,
+    /// The epoch that completed the snapshot. Its id is random. Release 0.5.0 omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub creation_epoch: Option<pipevol_protocol::Epoch>,
 }
 
 impl VolumeRecord {

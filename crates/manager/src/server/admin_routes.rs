@@ -114,6 +114,10 @@ fn add_snapshot_routes(router: &mut DocumentedRouter) {
                 .with_snapshot_action(SnapshotAction::Create)
         },
     );
+    router.add_read("getSnapshotDiff", &route("GET", "/diff"), |read: Read<DiffQuery>| {
+        let names = [&*read.names.volume, &read.names.snapshot];
+        read.rules.poll_diff(read.now, names, read.input, read.query_id)
+    });
     router.add_command::<NoInput, ()>("deleteSnapshot", &route("DELETE", ""), |names, _| {
         names.with_snapshot_action(SnapshotAction::Delete)
     });

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{ExportSpec, IoCounters, VolumeAssignment};
 use pipevol_io::{EventLoopPool, Mailbox};
-use pipevol_protocol::{ShardIndex, ShardKey, VolumeId};
+use pipevol_protocol::{ExportId, ShardIndex, ShardKey, View, VolumeId};
 use pipevol_replication::{ClientId, ShardCommand, ShardReport};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
@@ -17,6 +17,7 @@ use super::client_memory::ClientMemory;
 use super::export::{ClientTransport, NegotiatedClient};
 use super::limiter::VolumeLimiter;
 use super::link_authorization::LinkAuthorization;
+use super::local_client::LocalClient;
 use super::memory_budget::{MemoryAccount, MemoryShare};
 use super::nbd_task::NbdTask;
 use super::pipeline::{ClientInput, ClientSettings, Pipeline, PipelineConfig, SharedCounters};
@@ -179,6 +180,30 @@ impl DataPath {
         });
     }
 
+    /// The client is outside the volume's limits and counters.
+    pub fn connect_local_client(&mut self, view: View, size_bytes: u64) -> io::Result<LocalClient> {
+        self.last_client = self.last_client.successor();
+        let config = PipelineConfig {
+            volume: self.volume,
+            client: self.last_client,
+            export: ExportId::default(),
+            open_at: Instant::now(),
+            view,
+            snapshot_size_bytes: Some(size_bytes),
+            settings: ClientSettings { limiter: None, ..self.settings.clone() },
+            shards: self.shards.clone(),
+            counters: SharedCounters::default(),
+            memory: ClientMemory::new(MemoryAccount::new(&self.client_memory)),
+        };
+        let mut client = None;
+        self.event_loops.spawn_task(self.volume, |context, mailbox| {
+            let (handle, task) = LocalClient::new(context, Pipeline::new(context, mailbox, config));
+            client = Some(handle);
+            Ok(task)
+        })?;
+        Ok(client.expect("the task was built"))
+    }
+
     pub fn configure_clients(&mut self, assignment: &VolumeAssignment) {
         let settings = build_settings(assignment, self.settings.limiter.clone());
         if settings != self.settings {
@@ -234,7 +259,6 @@ fn build_settings(assignment: &VolumeAssignment, limiter: Option<VolumeLimiter>)
 mod tests {
     use pipevol_api::Frontend;
     use pipevol_io::{Task, Turn};
-    use pipevol_protocol::{ExportId, View};
     use tokio::sync::Semaphore;
 
     use super::*;

@@ -65,9 +65,10 @@ impl ExportSet {
                 self.exports.push(Export::open(spec.clone(), self));
             }
         }
-        for export in &self.exports {
-            if let Server::Vhost(server) = &export.server {
-                server.set_volume_size(self.volume_size_bytes);
+        for export in &mut self.exports {
+            match &mut export.server {
+                Server::Nbd(server) => server.set_base_snapshots(&assignment.base_snapshots),
+                Server::Vhost(server) => server.set_volume_size(self.volume_size_bytes),
             }
         }
     }

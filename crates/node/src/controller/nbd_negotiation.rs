@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pipevol_api::{ExportSpec, Subject, TlsCredential};
 use pipevol_frontend::nbd::{self, Handshake, HandshakeStep, Transmission};
 use pipevol_io::{HandshakeSet, Stream, TlsSocket, count_unacknowledged_bytes};
-use pipevol_protocol::{View, VolumeId};
+use pipevol_protocol::{SnapshotId, View, VolumeId};
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -31,6 +31,7 @@ const UNIX_SEND_BUFFER_BYTES: usize = 2 << 20;
 pub struct NbdServer {
     spec: ExportSpec,
     volume: VolumeId,
+    base_snapshots: Vec<(SnapshotId, String)>,
     /// Accepts only the client certificates of this export.
     tls: Option<Arc<ServerConfig>>,
     permits: Arc<Semaphore>,
@@ -51,7 +52,23 @@ impl NbdServer {
         let tls = spec.requires_tls.then(|| credential.build_nbd_server_config(is_client));
         let handshakes = HandshakeSet::new(MAX_PENDING_HANDSHAKES);
         let connections = ConnectionSet::new(spec.is_single_connection);
-        Self { spec, volume, tls, permits, connections, handshakes, warned_at: None }
+        let base_snapshots = Vec::new();
+        Self {
+            spec,
+            volume,
+            base_snapshots,
+            tls,
+            permits,
+            connections,
+            handshakes,
+            warned_at: None,
+        }
+    }
+
+    /// The export of a snapshot offers a dirty bitmap for each of `snapshots` that is older.
+    pub fn set_base_snapshots(&mut self, snapshots: &[(SnapshotId, String)]) {
+        let is_older = |id| matches!(self.spec.view, View::Snapshot(own_id) if id < own_id);
+        self.base_snapshots = snapshots.iter().filter(|(id, _)| is_older(*id)).cloned().collect();
     }
 
     pub fn start_handshake(&mut self, socket: ClientSocket, volume_size_bytes: u64) {
@@ -70,6 +87,7 @@ impl NbdServer {
         let mut greeting = Vec::new();
         let mut handshake = Handshake::new(description, &mut greeting);
         handshake.set_aliases(names);
+        self.base_snapshots.iter().for_each(|(id, name)| handshake.add_dirty_bitmap(name, *id));
         if export.is_single_connection {
             handshake.disable_multi_conn();
         }

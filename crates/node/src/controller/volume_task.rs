@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 
 use super::NodeContext;
 use super::data_path::{DataPath, DataPathEvent};
+use super::diff_queries::DiffQueries;
 use super::export::ExportSet;
 use super::supervisor::VersionGuard;
 
@@ -40,6 +41,7 @@ pub struct VolumeTask {
     driver: VolumeDriver,
     exports: ExportSet,
     data_path: DataPath,
+    diffs: DiffQueries,
     commits: JoinSet<Option<CommitOutcome>>,
     next_report_at: Option<Instant>,
     guards: Vec<Arc<VersionGuard>>,
@@ -66,6 +68,7 @@ impl VolumeTask {
             driver: VolumeDriver::new(OwnerId(rand::random()), assignment, host),
             exports,
             data_path,
+            diffs: DiffQueries::default(),
             commits: JoinSet::new(),
             next_report_at: None,
             guards: Vec::new(),
@@ -115,6 +118,7 @@ impl VolumeTask {
                 let controller = self.driver.get_controller_mut().expect("only a controller commits");
                 controller.handle_commit_result(Instant::now(), result.ok().flatten());
             }
+            () = self.diffs.wait_for_result() => {}
             () = sleep, if deadline.is_some() => {}
         }
         ControlFlow::Continue(())
@@ -132,6 +136,7 @@ impl VolumeTask {
                 DriverAction::OpenExports => {
                     self.data_path.configure_clients(assignment);
                     self.exports.open_exports(assignment);
+                    self.diffs.apply_queries(&assignment.queries, &mut self.data_path);
                 }
                 DriverAction::Command { shard, command } => {
                     self.data_path.send_command(shard, command)
@@ -173,7 +178,8 @@ impl VolumeTask {
     }
 
     fn publish_report(&mut self, now: Instant) {
-        let Some(report) = self.driver.build_report() else { return };
+        let Some(mut report) = self.driver.build_report() else { return };
+        report.query_results.extend(self.diffs.iter_results());
         let report = VolumeReport {
             counters: self.data_path.sum_counters(),
             exports: self.exports.list_reports(),

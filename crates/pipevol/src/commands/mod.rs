@@ -12,6 +12,7 @@ mod metadata;
 mod node;
 mod setup;
 mod snapshot;
+mod snapshot_diff;
 mod soak;
 mod status;
 mod temporary_volume;

@@ -7,11 +7,11 @@ use anyhow::{Context as _, Result};
 use pipevol::units::format_size;
 use pipevol_api::{Client, SnapshotInfo, validate_name};
 
-use super::Context;
 use super::volume::ExportArguments;
+use super::{Context, snapshot_diff};
 use crate::terminal::{Confirmation, Table, format_optional, format_time, show_progress};
 
-/// Create, export, revert to and delete snapshots
+/// Create, compare, export, revert to and delete snapshots
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
 Example, to back up a volume while it is in use:
@@ -28,6 +28,9 @@ pub enum Command {
     /// List the snapshots of a volume, and the space that deleting each would release
     #[command(after_help = "Example:\n  pipevol snapshot list db")]
     List { volume: String },
+    /// List the ranges that were written or trimmed between two snapshots, without reading data
+    #[command(after_help = "Example:\n  pipevol snapshot diff db@monday db@tuesday")]
+    Diff(snapshot_diff::Arguments),
     /// Export a snapshot read-only and print its URI
     #[command(after_help = "Example:\n  pipevol snapshot attach db@nightly")]
     Attach {
@@ -99,6 +102,7 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
             let snapshots = show_progress("Measuring the snapshots".into(), listing).await?;
             context.print_result(snapshots.as_slice(), print_snapshots)
         }
+        Command::Diff(arguments) => snapshot_diff::run(arguments, client, context).await,
         Command::Attach { name, export } => {
             let request = export.prepare_request(&name.to_string())?;
             let attachment = client.attach_snapshot(&name.volume, &name.snapshot, &request);

@@ -13,6 +13,7 @@ mod copies;
 mod daemons;
 mod damage;
 mod deployment;
+mod diffs;
 mod disk_ownership;
 mod disks;
 mod documented_proxy;

@@ -272,9 +272,10 @@ impl Cluster {
     }
 
     /// The status from the controller that the metadata store names, if it runs.
-    /// Whether the previous release runs at one end of each link to a member.
+    /// Whether each link to a member has a node that started with the previous release. A link that was
+    /// dialed before an upgrade keeps its version.
     pub(crate) fn has_only_old_links(&self, volume: VolumeId) -> bool {
-        let is_old = |node| self.context.environment.old_nodes.0.contains_key(&node);
+        let is_old = |node| self.context.config.old_nodes.0.contains_key(&node);
         let owner = self.get_membership(volume).owner;
         self.iter_clients().any(|client| client.owner == owner && is_old(client.node))
             || self.list_member_nodes(volume).into_iter().all(is_old)

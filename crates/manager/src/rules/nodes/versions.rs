@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use pipevol_api::{ApiError, ErrorCode, EventKind, NodeReport, validate_name};
-use pipevol_protocol::PROTOCOL_VERSIONS;
+use pipevol_protocol::{PROTOCOL_VERSIONS, ProtocolVersion};
 
 use super::node::Node;
 use super::sessions::end_session;
@@ -34,6 +34,7 @@ pub(super) fn check_version(
     // The version becomes a metric label.
     let release = release.filter(|release| validate_name("version", release).is_ok());
     cluster.nodes.get_node_mut(name).software_version = release.map(String::from);
+    cluster.nodes.get_node_mut(name).protocol_version = ProtocolVersion(*protocols.end());
     if PROTOCOL_VERSIONS.into_iter().any(|version| protocols.contains(&version)) {
         return Ok(());
     }

@@ -7,7 +7,7 @@ use pipevol_api::{ApiError, ErrorCode, SnapshotInfo, validate_name};
 use pipevol_protocol::CatalogChange::{CreateSnapshot, DeleteSnapshot, Revert};
 use pipevol_protocol::{
     CatalogChange, Epoch, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, Membership,
-    SnapshotId, View, VolumeId,
+    SnapshotId, SnapshotIdentity, View, VolumeId,
 };
 
 use super::attachment::{attach_view, detach_view, get_attach_outcome};
@@ -50,7 +50,26 @@ impl VolumeRecord {
         }
     }
 
-    fn find_ready_snapshot(&self, name: &str) -> Result<&SnapshotRecord, ApiError> {
+    /// A salvage or a lossy recovery may continue from a replica that has other contents under the same id.
+    pub fn get_snapshot_identity(&self, snapshot: &SnapshotRecord) -> SnapshotIdentity {
+        let Membership { salvage_count, accepted_loss_epoch, .. } = self.membership;
+        let creation = (snapshot.id, snapshot.created_at_ms, snapshot.creation_epoch);
+        let text = serde_json::json!([self.id, creation, salvage_count, accepted_loss_epoch]);
+        let digest = ring::digest::digest(&ring::digest::SHA256, text.to_string().as_bytes());
+        SnapshotIdentity(u128::from_le_bytes(
+            *digest.as_ref().first_chunk().expect("it has 32 bytes"),
+        ))
+    }
+
+    /// The snapshots that are older than an exported one.
+    pub fn list_base_snapshots(&self) -> Vec<(SnapshotId, String)> {
+        let newest_view = self.exports.iter().map(|export| export.spec.view).max();
+        let Some(View::Snapshot(newest)) = newest_view else { return Vec::new() };
+        let older = self.iter_ready_snapshots().filter(|snapshot| snapshot.id < newest);
+        older.map(|snapshot| (snapshot.id, snapshot.name.clone())).collect()
+    }
+
+    pub fn find_ready_snapshot(&self, name: &str) -> Result<&SnapshotRecord, ApiError> {
         self.iter_ready_snapshots().find(|snapshot| snapshot.name == name).ok_or_else(|| {
             ErrorCode::NotFound.with_message(format!(
                 "snapshot {name:?} of volume {0} does not exist; see `pipevol snapshot list {0}`",
@@ -235,6 +254,7 @@ fn apply_intent(cluster: &mut Cluster, now: Instant, id: VolumeId, intent: Inten
         IntentAction::ChangeCatalog(CreateSnapshot(created)) => {
             for snapshot in record.snapshots.iter_mut().filter(|snapshot| snapshot.id == created) {
                 (snapshot.created_at_ms, snapshot.size_bytes) = (time_ms, Some(record.size_bytes));
+                snapshot.creation_epoch = Some(record.membership.epoch);
             }
         }
         IntentAction::ChangeCatalog(DeleteSnapshot(deleted)) => {
@@ -282,6 +302,7 @@ pub(super) fn name_unlisted_snapshots(cluster: &mut Cluster, now: Instant, id: V
             name: format!("recovered-{id}"),
             created_at_ms: cluster.term.get_unix_time_ms(now),
             size_bytes: None,
+            creation_epoch: None,
         })
         .filter(|new| record.snapshots.iter().all(|snapshot| snapshot.name != new.name))
         .take(MAX_SNAPSHOT_COUNT.saturating_sub(record.snapshots.len()))
@@ -340,8 +361,13 @@ fn create_snapshot(
     // A snapshot has the id of the intent that creates it.
     let snapshot = SnapshotId(record.get_next_id());
     queue_intent(cluster, now, id, IntentAction::ChangeCatalog(CreateSnapshot(snapshot)))?;
-    let snapshot =
-        SnapshotRecord { id: snapshot, name: name.into(), created_at_ms: 0, size_bytes: None };
+    let snapshot = SnapshotRecord {
+        id: snapshot,
+        name: name.into(),
+        created_at_ms: 0,
+        size_bytes: None,
+        creation_epoch: None,
+    };
     update_volume(cluster, id, |record| record.snapshots.push(snapshot));
     Ok(())
 }

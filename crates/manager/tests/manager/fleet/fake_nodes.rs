@@ -287,6 +287,7 @@ impl Fleet {
                 QueryResult::Verified(VerifyReport { replica_count, ..Default::default() }),
             ),
             QueryKind::Usage => (query.id, QueryResult::Usage(vec![(SnapshotId(1), 4096)])),
+            QueryKind::Diff(_) => (query.id, QueryResult::Failed("no data".into())),
         });
         let outage = (replica_count == 0).then(|| ReplicaOutage {
             kind: ReplicaOutageKind::FlushedWritesUnreached,
