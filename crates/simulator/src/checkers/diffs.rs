@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use pipevol_checker::{Request, SECTOR_SIZE};
 use pipevol_protocol::{
-    BLOCK_SIZE, ChangedRange, Operation, OperationError, Output, SnapshotId, View, VolumeId,
+    BLOCK_SIZE, ChangedRange, Checksum, Content, Epoch, Operation, OperationError, Output,
+    Position, Sequence, SnapshotId, View, VolumeId,
 };
 
 use super::observations::BLOCK_BYTES;
@@ -57,11 +58,13 @@ impl Simulation {
             let is_right = match listed {
                 None => old_block == new_block,
                 Some(range) if range.is_zero && Some(new_block) != zeros.as_ref() => false,
-                // Each write has its own bytes, so only the zeroing of a sector can repeat those of a block.
+                // Each write has its own bytes, so only the zeroing of a sector, or a takeover that sends
+                // a kept write again, can repeat those of a block.
                 Some(_) => {
                     let mut sectors = new_block.chunks(SECTOR_SIZE as usize);
                     old_block != new_block
                         || sectors.any(|sector| sector.iter().all(|byte| *byte == 0))
+                        || self.count_writes(volume, *offset, new_block) > 1
                 }
             };
             if !is_right {
@@ -76,6 +79,16 @@ impl Simulation {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The mutations that have written `data` to the block at `offset`.
+    fn count_writes(&mut self, volume: VolumeId, offset: u64, data: &[u8]) -> usize {
+        let observations = &self.cluster.get_checkers().observations;
+        let (key, block) = observations.locate_block(volume, offset / BLOCK_BYTES);
+        let last = Position { epoch: Epoch(u64::MAX), sequence: Sequence(u64::MAX) };
+        let expected = Some(Content::Data(Checksum::compute(data)));
+        let effects = observations.iter_effects(key, Position::default(), last);
+        effects.filter(|effect| effect.find_content(block) == expected).count()
     }
 
     /// The whole diff, through the export of `snapshot`.
