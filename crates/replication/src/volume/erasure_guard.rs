@@ -1,13 +1,17 @@
 //! Decides whether a copy may be erased: retired, deleted, emptied or overwritten with lost marks.
 //!
-//! That takes a check during the same operation, which reads every block on the members and repairs
-//! them from each other. If they lack a block, a copy that may have it stays until an operator accepts
-//! the loss. No result outlives the controller, because the next check finds the same lost marks.
+//! That takes a check during the same operation, which reads every block and repairs the members from
+//! each other. If they lack a block, a copy that may have it stays until an operator accepts the loss. No
+//! result outlives the controller, because the next check finds the same lost marks.
+//!
+//! Only a member that was read in full is evidence. The first check of an operation reads the members whose
+//! evidence the erasure needs, and compares the others' indexes with theirs. It reads all members in any
+//! range with damage, and so does every later check.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{BlockLoss, DiskId, Retention, ShardIndex};
+use pipevol_protocol::{BlockLoss, DiskId, ReplicaDirective, Retention, ShardIndex};
 
 use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
@@ -25,6 +29,8 @@ const MAX_LISTED_OFFSET_COUNT: usize = 8;
 struct CheckResult {
     /// The replicas that were members during the whole check.
     members: BTreeSet<DiskId>,
+    /// Those whose data was read in every range. All were read in a range with a lost block.
+    read_members: BTreeSet<DiskId>,
     /// See [`CheckSummary::incomplete_members`].
     incomplete_members: BTreeSet<DiskId>,
     /// See [`CheckSummary::unread_members`].
@@ -44,8 +50,10 @@ struct RunningCheck {
 
 #[derive(Default)]
 pub(super) struct ErasureGuard {
-    /// The members that the last check left complete. Empty once that check is outdated.
+    /// The members in which the last check left no known defect. Empty once that check is outdated.
     checked_members: BTreeSet<DiskId>,
+    /// The replicas that have joined during this operation.
+    joined_members: BTreeSet<DiskId>,
     last_result: CheckResult,
     last_ended_at: Option<Instant>,
     running: Option<RunningCheck>,
@@ -68,8 +76,8 @@ impl ErasureGuard {
     ) -> bool {
         // A complete member is not exchanged for one that has not been read back.
         let is_needed = self.checked_members.contains(&departing)
-            && remaining.iter().any(|disk| !self.checked_members.contains(disk));
-        if remaining.iter().any(|disk| self.checked_members.contains(disk))
+            && remaining.iter().any(|disk| !self.is_verified(disk));
+        if remaining.iter().any(|disk| self.is_verified(disk))
             && !is_needed
             && !self.may_have_lost_block(context, departing)
         {
@@ -78,22 +86,45 @@ impl ErasureGuard {
         }
         self.refused_replicas.insert(departing);
         if self.running.is_none() && context.check_deadline(now, self.retry_at.unwrap_or(now)) {
-            tracing::debug!("members are checked before a copy is erased");
-            let members = context.committer.membership.healthy_set.iter().copied().collect();
-            let result = CheckResult { members, ..CheckResult::default() };
-            self.running = Some(RunningCheck {
-                started_at: now,
-                report_count: 0,
-                result,
-                damaged_shards: BTreeSet::new(),
-            });
-            self.last_check_id += 1;
-            context.broadcast_command(Command::StartCheck {
-                check: Check::BeforeErasure(self.last_check_id),
-                read_members: None,
-            });
+            self.start_check(now, context, departing, remaining);
         }
         false
+    }
+
+    /// Whether a current check has read every block of `member`, and left it complete.
+    fn is_verified(&self, member: &DiskId) -> bool {
+        self.checked_members.contains(member) && self.last_result.read_members.contains(member)
+    }
+
+    fn start_check(
+        &mut self,
+        now: Instant,
+        context: &mut VolumeContext,
+        departing: DiskId,
+        remaining: &[DiskId],
+    ) {
+        tracing::debug!("members are checked before a copy is erased");
+        let members = BTreeSet::from_iter(context.committer.membership.healthy_set.iter().copied());
+        let mut read_members = BTreeSet::from_iter(remaining.iter().copied());
+        if !members.contains(&departing) {
+            // One member suffices for a stale copy. The sources of a new one were read for its rebuild.
+            let stays = |disk: DiskId| context.find_replica(disk).is_some_and(|replica| replica.directive == ReplicaDirective::Active);
+            read_members.retain(|disk| self.joined_members.contains(disk) && stays(*disk));
+        }
+        if read_members.is_empty() || self.last_ended_at.is_some() {
+            read_members = members.clone();
+        }
+        self.last_check_id += 1;
+        context.broadcast_command(Command::StartCheck {
+            check: Check::BeforeErasure(self.last_check_id),
+            read_members: Some(read_members.clone()),
+        });
+        self.running = Some(RunningCheck {
+            started_at: now,
+            report_count: 0,
+            result: CheckResult { members, read_members, ..CheckResult::default() },
+            damaged_shards: BTreeSet::new(),
+        });
     }
 
     /// As [`Self::permits_erasure`], for a rebuild target. One that stays full would keep a check valid without end.
@@ -114,7 +145,7 @@ impl ErasureGuard {
     /// Valid after [`Self::permits_target_erasure`].
     pub fn permits_store_erasure(&self, shard: ShardIndex, members: &[DiskId]) -> bool {
         self.last_result.intact_shards.contains(&shard)
-            && members.iter().any(|member| self.checked_members.contains(member))
+            && members.iter().any(|member| self.is_verified(member))
     }
 
     /// `lost_offsets` are the volume byte offsets of [`CheckSummary::lost_blocks`].
@@ -241,7 +272,8 @@ impl ErasureGuard {
     }
 
     /// A new member is read back before it replaces a copy.
-    pub fn handle_join(&mut self) {
+    pub fn handle_join(&mut self, member: DiskId) {
+        self.joined_members.insert(member);
         self.expire_clean_check();
         self.reset_backoff();
     }

@@ -219,7 +219,7 @@ impl VolumeController {
         }
         self.record_late_removal(now, previous);
         for disk in healthy_set.iter().filter(|disk| !previous.healthy_set.contains(disk)) {
-            self.erasure_guard.handle_join();
+            self.erasure_guard.handle_join(*disk);
             let tracker = self.context.get_tracker(*disk);
             (tracker.attempt, tracker.last_failure, tracker.joined_at) = (None, None, Some(now));
             let message = format!(
