@@ -39,6 +39,24 @@ pub enum Response {
     /// The last response on a link.
     Refused(Refusal),
     Store(StoreResponse),
+    /// Sent unprompted while the controller copies or checks data on this link. Since protocol 6.
+    Load(LoadReport),
+}
+
+/// The recent traffic of all replicas on the sender's node, and on its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadReport {
+    pub link: ResourceLoad,
+    pub disk: ResourceLoad,
+    /// Acknowledged writes have recently waited for the device.
+    pub has_disk_backlog: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResourceLoad {
+    pub tenant_bytes_per_second: u64,
+    /// Of rebuilds, repairs and checks.
+    pub copy_bytes_per_second: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -100,6 +100,10 @@ pub struct ReplicaStatistics {
     pub lag_count: u64,
     /// Block data that rebuilds and repairs have copied to the replica.
     pub copied_bytes: u64,
+    /// During a rebuild: the bytes of the volume that its copy has passed, plus those that its check has.
+    /// Repeating the work of an interrupted attempt does not raise it.
+    #[serde(default)]
+    pub rebuild_progress_bytes: u64,
     pub checksum_error_count: u64,
     /// Since the replica last connected for a takeover or a rebuild.
     #[serde(default)]

@@ -156,6 +156,7 @@ impl Versioned for Response {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Refused(refusal) => refusal.get_min_version(),
+            Self::Load(_) => ProtocolVersion::V6,
             Self::Store(StoreResponse::Reply { reply, .. }) => reply.get_min_version(),
             Self::Opened(_) | Self::Pong | Self::Store(StoreResponse::Progress(_)) => {
                 ProtocolVersion::V5

@@ -391,6 +391,7 @@ pub(crate) struct PeerStatus {
     pub failure: Option<Failure>,
     /// It is unresponsive although it answers pings.
     pub has_stalled_disk: bool,
-    pub rebuild_cursor: BlockIndex,
+    /// The highest cursors of a rebuild's copy and of its check, over all attempts.
+    pub rebuild_cursors: [BlockIndex; 2],
     pub statistics: ReplicaStatistics,
 }

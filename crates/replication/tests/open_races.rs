@@ -34,6 +34,7 @@ impl Replica {
             tuning: StoreTuning::tiny(),
             cache: IndexCache::new(1 << 20),
             maintenance_budget: Default::default(),
+            load_meters: Default::default(),
             space_budget: Default::default(),
             directory_locks: directory_locks.clone(),
             random_seed: 0,

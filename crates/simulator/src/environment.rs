@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{Frame, Request, Sequence, StoreRequest};
+use pipevol_protocol::{Frame, Message as _, Request, Sequence, StoreRequest};
 use rand::Rng;
 
 use crate::clock::{Clock, START_INSTANT};
@@ -37,6 +37,8 @@ pub struct NetworkFaults {
     pub store_request_delay: Duration,
     /// Each link to the node carries one mutation in this time, and later requests queue behind them.
     pub mutation_interval: Duration,
+    /// The node receives one data block in this time. All requests to it wait in one queue.
+    pub block_interval: Duration,
 }
 
 pub(crate) struct Host {
@@ -47,6 +49,8 @@ pub(crate) struct Host {
     pub network_faults: NetworkFaults,
     pub resumed_at: Instant,
     pub rack: String,
+    /// See [`NetworkFaults::block_interval`].
+    link_idle_at: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -109,7 +113,15 @@ impl Environment {
         let (state, resumed_at) = (HostState::PoweredOff, *START_INSTANT);
         let (clock, network_faults) = (Clock::new(normal_rate_percent), NetworkFaults::default());
         let rack = node.to_string();
-        let host = Host { state, clock, normal_rate_percent, network_faults, resumed_at, rack };
+        let host = Host {
+            state,
+            clock,
+            normal_rate_percent,
+            network_faults,
+            resumed_at,
+            rack,
+            link_idle_at: Time::ZERO,
+        };
         self.hosts.insert(node, host);
     }
 
@@ -177,8 +189,19 @@ impl Environment {
     }
 
     pub fn send_delayed_message(&mut self, route: Route, message: Message, delay: Duration) {
-        let message = self.old_nodes.transmit_message(route, message);
+        let mut message = self.old_nodes.transmit_message(route, message);
         let mut due_time = self.now + delay;
+        if let (Message::Request(frame), Some(host)) =
+            (&mut message, self.hosts.get_mut(&route.to.node))
+            && let interval = host.network_faults.block_interval
+            && !interval.is_zero()
+        {
+            host.link_idle_at = host.link_idle_at.max(self.now);
+            frame
+                .message
+                .visit_data(|data| host.link_idle_at += interval * data.block_count() as u32);
+            due_time = host.link_idle_at + delay;
+        }
         if let Message::Request(Frame { message: Request::Store(_), .. }) = message {
             due_time += self.hosts[&route.to.node].network_faults.store_request_delay;
         }

@@ -9,6 +9,7 @@ use pipevol_api::{DiskFault, DiskReport, EventKind, NodeAgent, NodeEvent, NodeRe
 use pipevol_io::{is_memory_file_system, lock_mutex};
 use pipevol_protocol::VolumeId;
 use pipevol_replication::DirectoryLocks;
+use pipevol_replication::copy_budget::LoadMeter;
 use pipevol_store::{MaintenanceBudget, SpaceBudget, StoreTuning};
 use tokio::sync::Notify;
 
@@ -31,6 +32,7 @@ pub(super) struct DiskMonitor {
     pub directory: DataDirectory,
     pub directory_locks: DirectoryLocks,
     pub maintenance_budget: MaintenanceBudget,
+    pub load_meter: LoadMeter,
     pub space_budget: SpaceBudget,
     pub store_tuning: StoreTuning,
     capacity_limit_bytes: Option<u64>,
@@ -58,6 +60,7 @@ impl DiskMonitor {
             store_tuning,
             directory,
             maintenance_budget: MaintenanceBudget::default(),
+            load_meter: LoadMeter::default(),
             directory_locks: DirectoryLocks::default(),
             capacity_limit_bytes,
             space_budget,

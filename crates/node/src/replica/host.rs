@@ -11,7 +11,8 @@ use pipevol_api::{
 };
 use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall, lock_mutex};
 use pipevol_protocol::{DiskId, Frame, Refusal, Response, ShardKey, StageScope, StoreSummary};
-use pipevol_replication::ReplicaShardConfig;
+use pipevol_replication::copy_budget::LoadMeter;
+use pipevol_replication::{LoadMeters, ReplicaShardConfig};
 use pipevol_store::IndexCache;
 use pipevol_supervision::StoreInventory;
 use tokio::sync::{mpsc, oneshot};
@@ -30,6 +31,7 @@ pub(super) struct ReplicaHost {
     disks: DiskSet,
     shards: BTreeMap<(DiskId, ShardKey), ShardHandle>,
     index_cache: IndexCache,
+    link_meter: LoadMeter,
     agent: NodeAgent,
     credential: TlsCredential,
     assignments: Arc<Assignments>,
@@ -59,6 +61,7 @@ impl ReplicaHost {
             disks,
             shards: BTreeMap::new(),
             index_cache: IndexCache::new(config.index_cache_bytes as _),
+            link_meter: LoadMeter::default(),
             assignments: agent.get_assignments(),
             agent,
             credential,
@@ -140,6 +143,10 @@ impl ReplicaHost {
             staging_ring: monitor.directory.witnesses.staging_ring.clone(),
             cache: self.index_cache.clone(),
             maintenance_budget: monitor.maintenance_budget.clone(),
+            load_meters: LoadMeters {
+                link: self.link_meter.clone(),
+                disk: monitor.load_meter.clone(),
+            },
             space_budget: monitor.space_budget.clone(),
             directory_locks: monitor.directory_locks.clone(),
             random_seed: rand::random(),

@@ -4,6 +4,7 @@
 //! share its window equally. An account may always have one transfer in flight, so none waits for
 //! another, and the budget needs no timer and no wake-up. See journal/copy-budget.md.
 
+mod load_meter;
 mod window;
 
 use std::collections::BTreeMap;
@@ -12,8 +13,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pipevol_protocol::DiskId;
+use pipevol_protocol::{DiskId, ResourceLoad};
 
+pub use self::load_meter::LoadMeter;
 use self::window::Window;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,12 +41,26 @@ impl CopyBudget {
         }
     }
 
-    /// Tenants have moved `bytes` on each of `resources`, which raises the floors of their windows.
+    /// A replica node has reported the traffic of all controllers on these resources.
+    pub fn record_loads(
+        &self,
+        now: Instant,
+        loads: impl IntoIterator<Item = (Resource, ResourceLoad)>,
+    ) {
+        let windows = &mut *self.0.lock();
+        for (resource, load) in loads {
+            if let Some(window) = windows.get_mut(&resource) {
+                window.reported_load = Some((now, load));
+            }
+        }
+    }
+
+    /// This node's tenants have moved `bytes` on each of `resources`, which raises the floors of their windows.
     pub fn record_tenant_bytes(&self, now: Instant, resources: &[Resource], bytes: u64) {
         let windows = &mut *self.0.lock();
         for resource in resources {
             if let Some(window) = windows.get_mut(resource) {
-                window.record_tenant_bytes(now, bytes);
+                window.tenant_rate.record_bytes(now, bytes);
             }
         }
     }

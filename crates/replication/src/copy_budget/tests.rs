@@ -21,8 +21,10 @@ struct Scenario {
     round_trip: Duration,
     controller_count: usize,
     accounts_per_controller: usize,
-    /// The writes that a tenant of the first controller keeps in flight.
+    /// The writes that a tenant keeps in flight.
     tenant_queue_depth: usize,
+    /// Otherwise the replica node has protocol 5, and the first controller counts the tenant's bytes.
+    has_load_reports: bool,
 }
 
 const GIGABIT_LINK: Scenario = Scenario {
@@ -31,6 +33,7 @@ const GIGABIT_LINK: Scenario = Scenario {
     controller_count: 1,
     accounts_per_controller: 2,
     tenant_queue_depth: 0,
+    has_load_reports: true,
 };
 
 struct Link {
@@ -65,6 +68,7 @@ fn run_scenario(scenario: &Scenario) -> (f64, Duration) {
     for _ in 0..scenario.tenant_queue_depth {
         link.send_packet(now, Packet::TenantWrite, TENANT_WRITE_BYTES);
     }
+    let meter = LoadMeter::default();
     let (mut copied_bytes, mut max_delay) = (0, Duration::ZERO);
     while now < start + Duration::from_secs(4) {
         for (account_index, account) in accounts.iter_mut().enumerate() {
@@ -81,6 +85,11 @@ fn run_scenario(scenario: &Scenario) -> (f64, Duration) {
         match packet {
             Packet::Transfer { account_index, bytes } => {
                 accounts[account_index].finish_transfer(now, &LINK, bytes, Some(now - sent_at));
+                let load = meter.record_bytes(now, 0, bytes);
+                if scenario.has_load_reports {
+                    budgets[account_index / scenario.accounts_per_controller]
+                        .record_loads(now, [(LINK[0], load)]);
+                }
                 copied_bytes += if now >= measured_from { bytes } else { 0 };
             }
             Packet::Ping { budget_index } => {
@@ -91,7 +100,10 @@ fn run_scenario(scenario: &Scenario) -> (f64, Duration) {
                 link.send_packet(now, packet, 0);
             }
             Packet::TenantWrite => {
-                budgets[0].record_tenant_bytes(now, &LINK, TENANT_WRITE_BYTES);
+                meter.record_bytes(now, TENANT_WRITE_BYTES, 0);
+                if !scenario.has_load_reports {
+                    budgets[0].record_tenant_bytes(now, &LINK, TENANT_WRITE_BYTES);
+                }
                 link.send_packet(now, packet, TENANT_WRITE_BYTES);
             }
         }
@@ -133,10 +145,23 @@ fn copies_fill_a_link_and_keep_its_queue_short() {
 #[test]
 fn copies_get_a_fifth_of_a_link_that_a_tenant_fills() {
     for tenant_queue_depth in [64, 256, 1024] {
-        let (fraction, _) = run_scenario(&Scenario { tenant_queue_depth, ..GIGABIT_LINK });
+        let (fraction, _) =
+            run_scenario(&Scenario { tenant_queue_depth, has_load_reports: false, ..GIGABIT_LINK });
         assert!(
             (0.2..0.5).contains(&fraction),
             "copies use {fraction} of the link beside a queue depth of {tenant_queue_depth}"
+        );
+    }
+}
+
+#[test]
+fn controllers_together_get_a_fifth_beside_a_tenant_of_another_controller() {
+    for controller_count in [1, 2, 4] {
+        let (fraction, _) =
+            run_scenario(&Scenario { controller_count, tenant_queue_depth: 1024, ..GIGABIT_LINK });
+        assert!(
+            (0.2..0.4).contains(&fraction),
+            "{controller_count} controllers use {fraction} of the link"
         );
     }
 }

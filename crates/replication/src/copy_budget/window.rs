@@ -6,7 +6,10 @@
 
 use std::time::{Duration, Instant};
 
+use pipevol_protocol::ResourceLoad;
+
 use super::Resource;
+use super::load_meter::MeanRate;
 
 const MIN_WINDOW_BYTES: f64 = 32_768.0;
 /// Fills 25 Gbit/s at a round trip of 2.5 ms.
@@ -22,31 +25,34 @@ const MIN_RATE: f64 = 8_388_608.0;
 /// A floor is a rate times the latency. Above these latencies, it would only lengthen the queue.
 const MAX_TENANT_FLOOR_LATENCY: Duration = Duration::from_millis(250);
 const MAX_CONSTANT_FLOOR_LATENCY: Duration = Duration::from_millis(25);
-/// The time constants with which the tenants' rate and the peak rate decay.
-const TENANT_RATE_DECAY_TIME: Duration = Duration::from_millis(250);
+const LOAD_REPORT_LIFETIME: Duration = Duration::from_secs(1);
 const PEAK_RATE_DECAY_TIME: Duration = Duration::from_secs(2);
+/// With this part of a resource's copies, a controller node cannot mistake the others' for ambient delay.
+const DOMINANT_COPY_FRACTION: f64 = 0.7;
+const MAX_AMBIENT_DELAY: Duration = Duration::from_millis(25);
 /// Bounds the memory of an interval in which no transfer completes.
 const MAX_PING_COUNT: usize = 256;
 
 struct Tuning {
     initial_bytes: f64,
-    /// The target is half of the latency without copies, and at least this.
+    /// The target is half of the base latency plus a quarter of the ambient delay, and at least this.
     min_target_delay: Duration,
-    /// Other controllers' copies look like ambient delay, so this bounds what they can add up to.
-    max_ambient_delay: Duration,
+    /// Replaces [`MAX_AMBIENT_DELAY`] beside other controllers' copies. Each would otherwise take the others'
+    /// queue for ambient delay, and add its own target to it.
+    max_shared_ambient_delay: Duration,
 }
 
 /// Every write of a tenant waits in this queue.
 const LINK_TUNING: Tuning = Tuning {
     initial_bytes: 262_144.0,
     min_target_delay: Duration::from_micros(500),
-    max_ambient_delay: Duration::from_millis(2),
+    max_shared_ambient_delay: Duration::from_millis(2),
 };
 /// Writes are acknowledged from the staging ring, so only reads and flushes wait in this queue.
 const DISK_TUNING: Tuning = Tuning {
     initial_bytes: 1_048_576.0,
     min_target_delay: Duration::from_millis(2),
-    max_ambient_delay: Duration::from_millis(10),
+    max_shared_ambient_delay: Duration::from_millis(10),
 };
 
 /// The measurements since the last change of the window.
@@ -86,9 +92,11 @@ pub(super) struct Window {
     ambient_delay: Duration,
     /// In bytes per second.
     peak_rate: f64,
-    /// In bytes per second, as of `tenant_rate_at`.
-    tenant_rate: f64,
-    tenant_rate_at: Instant,
+    /// Of this controller node alone.
+    pub tenant_rate: MeanRate,
+    copy_rate: MeanRate,
+    /// With its time of arrival. A replica of protocol 5 reports none.
+    pub reported_load: Option<(Instant, ResourceLoad)>,
 }
 
 fn get_tuning(resource: Resource) -> &'static Tuning {
@@ -96,10 +104,6 @@ fn get_tuning(resource: Resource) -> &'static Tuning {
         Resource::Link(_) => &LINK_TUNING,
         Resource::Disk(_) => &DISK_TUNING,
     }
-}
-
-fn compute_decay(elapsed: Duration, decay_time: Duration) -> f64 {
-    (-elapsed.div_duration_f64(decay_time)).exp()
 }
 
 impl Window {
@@ -113,8 +117,9 @@ impl Window {
             base_latency: Duration::MAX,
             ambient_delay: Duration::ZERO,
             peak_rate: 0.0,
-            tenant_rate: 0.0,
-            tenant_rate_at: now,
+            tenant_rate: MeanRate::default(),
+            copy_rate: MeanRate::default(),
+            reported_load: None,
         }
     }
 
@@ -132,13 +137,8 @@ impl Window {
         }
     }
 
-    pub fn record_tenant_bytes(&mut self, now: Instant, bytes: u64) {
-        self.tenant_rate =
-            self.get_tenant_rate(now) + bytes as f64 / TENANT_RATE_DECAY_TIME.as_secs_f64();
-        self.tenant_rate_at = self.tenant_rate_at.max(now);
-    }
-
     pub fn record_transfer(&mut self, now: Instant, bytes: u64, latency: Duration) {
+        self.copy_rate.record_bytes(now, bytes);
         let interval = &mut self.interval;
         interval.transferred_bytes += bytes;
         interval.transfer_count += 1;
@@ -157,7 +157,7 @@ impl Window {
             }
         };
         let interval = std::mem::replace(interval, Interval::new(now));
-        let (delay, target_delay) = self.measure_delay(probe_latency);
+        let (delay, target_delay) = self.measure_delay(now, probe_latency);
         let mut factor = (latency.saturating_sub(delay) + target_delay).div_duration_f64(latency);
         if delay < target_delay / 2 {
             factor = factor.max(MIN_GROWTH_FACTOR);
@@ -166,7 +166,7 @@ impl Window {
         let limit_bytes = self.limit_bytes * factor.clamp(0.5, max_factor);
 
         let elapsed = now - interval.started_at;
-        self.peak_rate = (self.peak_rate * compute_decay(elapsed, PEAK_RATE_DECAY_TIME))
+        self.peak_rate = (self.peak_rate * (-elapsed.div_duration_f64(PEAK_RATE_DECAY_TIME)).exp())
             .max(interval.transferred_bytes as f64 / elapsed.as_secs_f64());
         let floor_bytes = self.compute_floor_bytes(now, latency, target_delay);
         self.is_at_floor = limit_bytes < floor_bytes;
@@ -174,16 +174,21 @@ impl Window {
     }
 
     /// Returns the part of `probe_latency` that a smaller window would remove, and its target.
-    fn measure_delay(&mut self, probe_latency: Duration) -> (Duration, Duration) {
+    fn measure_delay(&mut self, now: Instant, probe_latency: Duration) -> (Duration, Duration) {
         let tuning = get_tuning(self.resource);
         self.base_latency = self.base_latency.min(probe_latency);
         let delay = probe_latency - self.base_latency;
         if self.is_at_floor {
-            self.ambient_delay = delay.min(tuning.max_ambient_delay);
+            let is_shared = self
+                .get_reported_load(now)
+                .is_some_and(|(_, own_fraction)| own_fraction < DOMINANT_COPY_FRACTION);
+            let max_delay =
+                if is_shared { tuning.max_shared_ambient_delay } else { MAX_AMBIENT_DELAY };
+            self.ambient_delay = delay.min(max_delay);
         } else {
             self.ambient_delay -= self.ambient_delay.saturating_sub(delay) / 8;
         }
-        let target_delay = (self.base_latency + self.ambient_delay) / 2;
+        let target_delay = self.base_latency / 2 + self.ambient_delay / 4;
         (delay.saturating_sub(self.ambient_delay), target_delay.max(tuning.min_target_delay))
     }
 
@@ -203,7 +208,20 @@ impl Window {
             .fold(MIN_WINDOW_BYTES, f64::max)
     }
 
+    /// The tenants' traffic that this node's copies may claim a fraction of. All controllers that copy
+    /// divide the reported traffic by their present rates.
     fn get_tenant_rate(&self, now: Instant) -> f64 {
-        self.tenant_rate * compute_decay(now - self.tenant_rate_at, TENANT_RATE_DECAY_TIME)
+        match self.get_reported_load(now) {
+            Some((load, own_fraction)) => load.tenant_bytes_per_second as f64 * own_fraction,
+            None => self.tenant_rate.get_rate(now),
+        }
+    }
+
+    /// Returns a recent report, and this node's fraction of the copies in it.
+    fn get_reported_load(&self, now: Instant) -> Option<(ResourceLoad, f64)> {
+        let (_, load) =
+            self.reported_load.filter(|(time, _)| now < *time + LOAD_REPORT_LIFETIME)?;
+        let own_fraction = self.copy_rate.get_rate(now) / load.copy_bytes_per_second.max(1) as f64;
+        Some((load, own_fraction.min(1.0)))
     }
 }

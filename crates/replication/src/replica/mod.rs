@@ -2,6 +2,7 @@
 
 mod continuity;
 mod inspector;
+mod load_reporter;
 mod opening;
 mod sequencer;
 
@@ -19,6 +20,8 @@ use pipevol_store::{IndexCache, MaintenanceBudget, SpaceBudget, Store, StoreEven
 use self::continuity::ContinuityTracker;
 pub use self::continuity::Witness;
 use self::inspector::Inspector;
+pub use self::load_reporter::LoadMeters;
+use self::load_reporter::LoadReporter;
 use self::sequencer::Sequencer;
 use crate::directory_locks::{DirectoryLock, DirectoryLocks};
 use crate::exchange::LinkId;
@@ -34,6 +37,7 @@ pub struct ReplicaShardConfig {
     pub cache: IndexCache,
     pub staging_ring: Option<StagingRing>,
     pub maintenance_budget: MaintenanceBudget,
+    pub load_meters: LoadMeters,
     pub space_budget: SpaceBudget,
     pub directory_locks: DirectoryLocks,
     pub random_seed: u64,
@@ -91,6 +95,7 @@ pub struct ReplicaShard {
     store: Option<Store>,
     is_recovered: bool,
     inspector: Inspector,
+    load_reporter: LoadReporter,
     inspection_retry_at: Option<Instant>,
     /// A failed store is opened again only once these have completed.
     disk_request_count: usize,
@@ -120,6 +125,7 @@ impl ReplicaShard {
             store: None,
             is_recovered: false,
             inspector: Inspector::default(),
+            load_reporter: LoadReporter::default(),
             inspection_retry_at: None,
             disk_request_count: 0,
             directory_lock: None,
@@ -272,6 +278,12 @@ impl ReplicaShard {
     ) -> Result<(), Refusal> {
         let mut is_intact = true;
         request.visit_data(|data| is_intact &= data.is_intact());
+        if let Request::Store(request) = &request
+            && let Some(report) = self.load_reporter.record_request(now, &self.config, request)
+            && self.session.as_ref().is_some_and(|session| session.version >= ProtocolVersion::V6)
+        {
+            self.send_response(Response::Load(report));
+        }
         let refuse = |cause: &str| Err(Refusal::InvalidRequest(cause.to_owned()));
         match request {
             _ if !is_intact => return refuse("block data does not match its checksum"),

@@ -125,6 +125,7 @@ impl ShardController {
         for peer in self.replicas.peers.iter_mut().filter(|peer| members.contains(&peer.disk)) {
             assert!(peer.role >= Role::Joining, "a replica joined before it was flushed");
             peer.role = Role::Member;
+            self.rebuild_cursors.remove(&peer.disk);
             if let Some(suspicion) = &mut peer.suspicion {
                 suspicion.reported_at = None;
             }

@@ -270,7 +270,7 @@ impl ShardController {
             disk: peer.disk,
             failure: peer.suspicion.as_ref().map(|suspicion| suspicion.failure.clone()),
             has_stalled_disk: peer.has_stalled_disk(),
-            rebuild_cursor: peer.rebuild_cursor,
+            rebuild_cursors: self.rebuild_cursors.get(&peer.disk).copied().unwrap_or_default(),
             statistics: ReplicaStatistics {
                 used_bytes: peer.used_bytes,
                 latencies: peer.latencies,

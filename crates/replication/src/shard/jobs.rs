@@ -397,7 +397,9 @@ impl ShardController {
                 }
                 return true;
             }
-            Purpose::Rebuild(target) => self.record_copy_cursor(target, traversal.get_cursor()),
+            Purpose::Rebuild(target) => {
+                self.record_rebuild_cursors(target, [traversal.get_cursor(), 0])
+            }
             Purpose::Scrub { .. } => self.jobs.scrub_cursor = traversal.get_cursor(),
             Purpose::UrgentScrub
                 if is_finished

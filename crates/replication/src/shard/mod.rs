@@ -37,8 +37,8 @@ use std::time::{Duration, Instant};
 
 pub use outbox::ShardAction;
 use pipevol_protocol::{
-    BlockIndex, Catalog, DiskId, EncodedRecordCopy, Frame, Lineage, OperationError, Position,
-    Progress, Response, Sequence, ShardKey, StoreReply, StoreResponse, Tag,
+    BlockIndex, Catalog, DiskId, EncodedRecordCopy, Frame, Lineage, LoadReport, OperationError,
+    Position, Progress, Response, Sequence, ShardKey, StoreReply, StoreResponse, Tag,
 };
 use slotmap::KeyData;
 
@@ -142,6 +142,8 @@ pub struct ShardController {
     target_throttle: TargetThrottle,
     /// They outlive their links, so that an interrupted check continues.
     target_checks: BTreeMap<DiskId, TargetCheck>,
+    /// See [`crate::exchange::PeerStatus::rebuild_cursors`]. An entry lasts until its replica joins.
+    rebuild_cursors: BTreeMap<DiskId, [BlockIndex; 2]>,
     /// No later mutation is acknowledged until every shard has sequenced this catalog change.
     unreleased_cut: Option<Sequence>,
     /// The catalog change of the current intent, until it is durable.
@@ -181,6 +183,7 @@ impl ShardController {
             copy_budget,
             target_throttle: TargetThrottle::default(),
             target_checks: BTreeMap::new(),
+            rebuild_cursors: BTreeMap::new(),
             unreleased_cut: None,
             unsynced_cut: None,
             is_stopping: false,
@@ -237,6 +240,12 @@ impl ShardController {
             Response::Refused(refusal) => Err(Failure::Refused(refusal)),
             _ if frame.epoch != self.replicas.outbox.fence.epoch => Err(Failure::InvalidResponse),
             Response::Opened(opened) if !is_open => self.handle_opened(now, index, *opened),
+            Response::Load(LoadReport { link, disk, has_disk_backlog }) if is_open => {
+                self.replicas.peers[index].has_disk_backlog = has_disk_backlog;
+                let resources = self.replicas.peers[index].list_resources();
+                self.copy_budget.record_loads(now, resources.into_iter().zip([link, disk]));
+                Ok(())
+            }
             Response::Pong if is_open => self.handle_pong(now, index),
             Response::Store(StoreResponse::Progress(progress)) if is_open => {
                 self.record_progress(now, index, progress);

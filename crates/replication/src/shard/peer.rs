@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, DiskId, Progress, ProtocolVersion, ReplicaLatencies, Sequence, ShardState,
-    SpaceShortage,
+    DiskId, Progress, ProtocolVersion, ReplicaLatencies, Sequence, ShardState, SpaceShortage,
 };
 
 use super::confirmation::Round;
@@ -50,12 +49,13 @@ pub(super) struct Peer {
     pub lacks_log_space: bool,
     pub lacks_repair_space: bool,
     pub has_deferred_repair: bool,
+    /// See [`pipevol_protocol::LoadReport::has_disk_backlog`].
+    pub has_disk_backlog: bool,
     pub used_bytes: u64,
     pub latencies: ReplicaLatencies,
     /// The round of the latest answered ping.
     pub confirmed_round: Round,
     pub damage_count: u64,
-    pub rebuild_cursor: BlockIndex,
     /// See [`crate::exchange::Command::PermitLostMarks`].
     pub permits_lost_marks: bool,
     pub suspicion: Option<Suspicion>,
@@ -164,11 +164,11 @@ impl Peer {
             lacks_log_space: false,
             lacks_repair_space: false,
             has_deferred_repair: false,
+            has_disk_backlog: false,
             used_bytes: 0,
             latencies: ReplicaLatencies::default(),
             confirmed_round: Round(0),
             damage_count: 0,
-            rebuild_cursor: 0,
             permits_lost_marks: false,
             suspicion: None,
             detector: FailureDetector::default(),

@@ -32,8 +32,6 @@ pub(super) struct TargetCheck {
     damage_count: u64,
     /// Absent once damage is known.
     remaining_version_count: Option<u64>,
-    /// The highest cursor of any copy to this store. An interrupted copy passes the lower blocks again.
-    copy_cursor: BlockIndex,
     /// The next copy must not trust the target's position.
     has_diverged: bool,
 }
@@ -53,23 +51,25 @@ impl ShardController {
         if std::mem::take(&mut check.has_diverged) {
             state.lineage = build_diverged_lineage();
         }
-        if state.lineage.rebuild.is_none() && get_rank(&state) == Position::default() {
-            check.copy_cursor = 0;
+        let cursors = self.rebuild_cursors.entry(self.replicas.peers[index].disk).or_default();
+        match &state.lineage.rebuild {
+            Some(marker) => {
+                let earlier_cursors = marker.earlier_cursors.iter().map(|(end, _)| *end);
+                cursors[0] = earlier_cursors.fold(cursors[0].max(marker.cursor), BlockIndex::max);
+            }
+            // The store has been emptied.
+            None if get_rank(&state) == Position::default() => *cursors = [0; 2],
+            None => {}
         }
-        let earlier_cursors = state.lineage.rebuild.iter().flat_map(|marker| {
-            marker.earlier_cursors.iter().map(|(end, _)| *end).chain([marker.cursor])
-        });
-        check.copy_cursor = earlier_cursors.fold(check.copy_cursor, BlockIndex::max);
-        self.replicas.peers[index].rebuild_cursor = check.copy_cursor;
         self.start_copy(now, index, &state);
     }
 
-    pub(super) fn record_copy_cursor(&mut self, target: LinkId, cursor: BlockIndex) {
-        let Some(index) = self.replicas.find_by_link(target) else { return };
-        let peer = &mut self.replicas.peers[index];
-        peer.rebuild_cursor = peer.rebuild_cursor.max(cursor);
-        if let Some(check) = self.target_checks.get_mut(&peer.disk) {
-            check.copy_cursor = peer.rebuild_cursor;
+    /// Raises the [`crate::exchange::PeerStatus::rebuild_cursors`] of `target`.
+    pub(super) fn record_rebuild_cursors(&mut self, target: LinkId, cursors: [BlockIndex; 2]) {
+        if let Some(index) = self.replicas.find_by_link(target)
+            && let Some(highest) = self.rebuild_cursors.get_mut(&self.replicas.peers[index].disk)
+        {
+            *highest = [highest[0].max(cursors[0]), highest[1].max(cursors[1])];
         }
     }
 
@@ -131,6 +131,7 @@ impl ShardController {
         target: LinkId,
         traversal: &mut Traversal,
     ) -> bool {
+        self.record_rebuild_cursors(target, [0, traversal.get_cursor()]);
         let Some(index) = self.replicas.find_by_link(target) else { return true };
         let peer = &self.replicas.peers[index];
         let check = self.target_checks.get_mut(&peer.disk).expect("a rebuild starts with a check");

@@ -18,6 +18,8 @@ const MAX_CHUNK_RANGE_COUNT: usize = 256;
 /// Enough chunks for the largest window. The budget decides how many of them have data in flight.
 const MAX_COPY_CHUNK_COUNT: usize = 4;
 const MAX_CHECK_CHUNK_COUNT: usize = 16;
+/// The periodic scrub is this many times slower while a member's writes wait for its device.
+const BACKLOG_INTERVAL_FACTOR: u32 = 8;
 
 /// The most versions in the first scan of a chunk.
 #[derive(Clone, Copy)]
@@ -153,7 +155,9 @@ impl Traversal {
             return None;
         }
         let ranges = self.take_ranges(predicted_block_count.unwrap_or(BLOCK_LIMIT).max(1));
-        self.next_chunk_at = context.now + self.entry_interval.unwrap_or_default() * entry_limit;
+        let has_backlog = context.replicas.iter_members().any(|peer| peer.has_disk_backlog);
+        let interval_count = entry_limit * if has_backlog { BACKLOG_INTERVAL_FACTOR } else { 1 };
+        self.next_chunk_at = context.now + self.entry_interval.unwrap_or_default() * interval_count;
         Some(Chunk::new(context.now, self.planner.clone(), ranges, entry_limit))
     }
 

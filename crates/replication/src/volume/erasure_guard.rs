@@ -85,7 +85,15 @@ impl ErasureGuard {
             return true;
         }
         self.refused_replicas.insert(departing);
-        if self.running.is_none() && context.check_deadline(now, self.retry_at.unwrap_or(now)) {
+        // The manager can retire a replica before the commit of its successor's join is answered.
+        let is_joining = context.spec.replicas.iter().any(|replica| {
+            context.committer.may_be_member(replica.disk)
+                && !context.committer.is_member(replica.disk)
+        });
+        if self.running.is_none()
+            && !is_joining
+            && context.check_deadline(now, self.retry_at.unwrap_or(now))
+        {
             self.start_check(now, context, departing, remaining);
         }
         false
@@ -108,7 +116,11 @@ impl ErasureGuard {
         let mut read_members = BTreeSet::from_iter(remaining.iter().copied());
         if !members.contains(&departing) {
             // One member suffices for a stale copy. The sources of a new one were read for its rebuild.
-            let stays = |disk: DiskId| context.find_replica(disk).is_some_and(|replica| replica.directive == ReplicaDirective::Active);
+            let stays = |disk: DiskId| {
+                context
+                    .find_replica(disk)
+                    .is_some_and(|replica| replica.directive == ReplicaDirective::Active)
+            };
             read_members.retain(|disk| self.joined_members.contains(disk) && stays(*disk));
         }
         if read_members.is_empty() || self.last_ended_at.is_some() {
@@ -117,7 +129,7 @@ impl ErasureGuard {
         self.last_check_id += 1;
         context.broadcast_command(Command::StartCheck {
             check: Check::BeforeErasure(self.last_check_id),
-            read_members: Some(read_members.clone()),
+            read_members: (read_members != members).then(|| read_members.clone()),
         });
         self.running = Some(RunningCheck {
             started_at: now,

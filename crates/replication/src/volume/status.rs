@@ -315,7 +315,12 @@ impl VolumeController {
             statistics.checksum_error_count += peer.statistics.checksum_error_count;
             statistics.latencies =
                 statistics.latencies.combine_with(peer.statistics.latencies, u64::saturating_add);
-            rebuilt_block_count += peer.rebuild_cursor.min(self.context.count_shard_blocks(shard));
+            let [copied_count, checked_count] = peer
+                .rebuild_cursors
+                .map(|cursor| cursor.min(self.context.count_shard_blocks(shard)));
+            rebuilt_block_count += copied_count;
+            statistics.rebuild_progress_bytes +=
+                (copied_count + checked_count) * crate::striping::BLOCK_BYTES;
         }
         let (state, rebuild_percent) = match self.context.get_attempt(disk) {
             _ if self.context.committer.is_member(disk) => (

@@ -53,6 +53,8 @@ pub struct DiskImage {
     pub id: DiskId,
     pub files: MemoryDisk,
     pub markers: VolumeMarkers,
+    /// The total that has been requested from segments.
+    pub read_data_bytes: u64,
     pub(super) damaged_copies: DamagedCopies,
     /// The slots whose host space a truncation or deletion has taken, until their next write.
     pub(super) deallocated_slots: BTreeSet<SlotAddress>,
@@ -72,6 +74,7 @@ impl DiskImage {
             id: DiskId(environment.allocate_id().into()),
             files: MemoryDisk::default(),
             markers: VolumeMarkers::default(),
+            read_data_bytes: 0,
             damaged_copies: DamagedCopies::default(),
             deallocated_slots: BTreeSet::new(),
             deallocated_logs: BTreeSet::new(),
@@ -312,6 +315,11 @@ impl VirtualDisk {
         }
         let request = self.image.files.start_request(key.shard, request).copy_buffers();
         self.image.record_start(id, &request);
+        if let DiskOperation::Read { file, length, .. } = request.operation
+            && file.kind == FileKind::Segment
+        {
+            self.image.read_data_bytes += length as u64;
+        }
         let mut delay = environment.random.sample_latency(self.latency + self.faults.extra_latency);
         let service_time = match &request.operation {
             DiskOperation::Read { .. } => self.faults.read_interval,

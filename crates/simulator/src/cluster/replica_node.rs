@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use pipevol_api::{Assignments, DiskReport, NodeReport, Permissions, ReplicaDeletion};
 use pipevol_protocol::{DiskId, Frame, Refusal, Request, Response, ShardKey};
 use pipevol_replication::{
-    DirectoryLocks, LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
+    DirectoryLocks, LinkId, LoadMeters, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
 };
 use pipevol_store::staging::StagingRing;
 use pipevol_store::{IndexCache, MaintenanceBudget, SpaceBudget};
@@ -40,6 +40,7 @@ pub(super) struct ReplicaProcess {
 
     cache: IndexCache,
     maintenance_budget: MaintenanceBudget,
+    load_meters: LoadMeters,
     space_budget: SpaceBudget,
     directory_locks: DirectoryLocks,
     shards: BTreeMap<ShardKey, ReplicaShard>,
@@ -70,6 +71,7 @@ impl ReplicaNode {
 
             cache: IndexCache::new(context.config.index_cache_bytes),
             maintenance_budget: MaintenanceBudget::default(),
+            load_meters: LoadMeters::default(),
             space_budget: SpaceBudget::default(),
             directory_locks: DirectoryLocks::default(),
             shards: BTreeMap::new(),
@@ -196,6 +198,7 @@ impl ReplicaNode {
                 cache: process.cache.clone(),
                 staging_ring: self.staging_rings.get(&self.disk.image.id).cloned(),
                 maintenance_budget: process.maintenance_budget.clone(),
+                load_meters: process.load_meters.clone(),
                 space_budget: process.space_budget.clone(),
                 directory_locks: process.directory_locks.clone(),
                 random_seed: context.environment.random.random(),

@@ -3,6 +3,7 @@
 
 mod awaited_replicas;
 mod congested_links;
+mod copy_budget;
 mod damage_recovery;
 mod data_loss;
 mod data_path;
