@@ -32,6 +32,8 @@ pub(super) struct TargetCheck {
     damage_count: u64,
     /// Absent once damage is known.
     remaining_version_count: Option<u64>,
+    /// The check had scanned up to here when it counted the last of those. Its chunks end in any order.
+    sample_end: Option<BlockIndex>,
     /// The next copy must not trust the target's position.
     has_diverged: bool,
 }
@@ -150,7 +152,11 @@ impl ShardController {
         let is_intact = summary.mismatch_count == 0 && peer.damage_count == 0;
         check.remaining_version_count = (check.remaining_version_count.filter(|_| is_intact))
             .map(|count| count.saturating_sub(version_count));
-        if check.cursor < BLOCK_LIMIT && check.remaining_version_count != Some(0) {
+        let end = match check.remaining_version_count {
+            Some(0) => *check.sample_end.get_or_insert(traversal.scanned_end),
+            _ => BLOCK_LIMIT,
+        };
+        if check.cursor < end {
             return false;
         }
         let has_checked_damage = peer.damage_count == check.damage_count;

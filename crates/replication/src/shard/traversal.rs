@@ -45,6 +45,8 @@ pub(super) struct Traversal {
     /// Ascending and disjoint.
     pending_ranges: VecDeque<BlockRange>,
     pub chunks: Vec<Chunk>,
+    /// The end of the highest chunk that a scan has delimited.
+    pub scanned_end: BlockIndex,
     /// See [`Chunk::scan_density`].
     scan_density: (u64, u64),
     /// With this delay for each version, the traversal has one chunk at a time.
@@ -61,6 +63,7 @@ impl Traversal {
             listing: None,
             pending_ranges: [range].into_iter().filter(|range| !range.is_empty()).collect(),
             chunks: Vec::new(),
+            scanned_end: 0,
             scan_density: (0, 0),
             entry_interval: None,
             next_chunk_at: start,
@@ -105,7 +108,10 @@ impl Traversal {
         for chunk in &mut self.chunks {
             chunk.advance(context, &mut self.results);
             new_ranges.append(&mut chunk.excess_ranges);
-            self.scan_density = chunk.scan_density.take().unwrap_or(self.scan_density);
+            if let Some(density) = chunk.scan_density.take() {
+                (self.scan_density, self.scanned_end) =
+                    (density, self.scanned_end.max(chunk.end_block()));
+            }
         }
         self.chunks.retain(|chunk| !chunk.is_finished());
         if let Some(listing) = &mut self.listing {

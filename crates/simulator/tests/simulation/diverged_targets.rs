@@ -22,6 +22,24 @@ fn evict_after_write(mut simulation: Simulation, block: u64) -> CheckResult<Simu
 }
 
 #[test]
+fn check_of_a_target_waits_for_every_chunk_of_its_sample() -> CheckResult {
+    for seed in 1..20 {
+        let write_and_evict = |block| {
+            let config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(seed) };
+            let volume = VolumeConfig { replica_count: 2, shard_count: 1, ..Default::default() };
+            evict_after_write(start_empty_volume(config, volume)?, block)
+        };
+        let image = write_and_evict(15)?.cluster.save_disk_image(REPLICAS[1]);
+        let mut simulation = write_and_evict(200)?;
+        simulation.cluster.restore_disk(REPLICAS[1], image)?;
+        simulation.cluster.start_node(REPLICAS[1]);
+        simulation.wait_for_members(&REPLICAS[..2])?;
+        simulation.cluster.check_identical_replicas(VOLUME)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn target_that_differs_outside_its_missed_writes_is_compared_in_full() -> CheckResult {
     // Block 1 is in the sample that the check reads, and block 200 is not.
     let image = write_block_and_evict(1)?.cluster.save_disk_image(REPLICAS[1]);

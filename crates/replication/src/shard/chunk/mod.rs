@@ -204,6 +204,10 @@ impl Chunk {
         self.ranges[0].start
     }
 
+    pub fn end_block(&self) -> BlockIndex {
+        self.ranges[self.ranges.len() - 1].end
+    }
+
     pub fn is_finished(&self) -> bool {
         matches!(self.state, State::Finished)
     }
@@ -234,7 +238,7 @@ impl Chunk {
     }
 
     fn overlaps(&self, range: &BlockRange) -> bool {
-        self.first_block() < range.end && range.start < self.ranges[self.ranges.len() - 1].end
+        self.first_block() < range.end && range.start < self.end_block()
     }
 
     /// Every sequenced mutation must have been transmitted.
