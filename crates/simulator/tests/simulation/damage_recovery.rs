@@ -86,6 +86,8 @@ fn last_flush_of_a_sole_member_never_passes_for_a_torn_tail() -> CheckResult {
     simulation.execute_request(Request::Flush)?.unwrap();
     simulation.cut_all_power()?;
     assert_eq!(damage_block(&mut simulation.cluster, REPLICAS[0], JOURNAL_KEY, &bytes), 1);
+    // The power loss may have kept the unsynced copy in the segment, which would serve the read.
+    damage_block(&mut simulation.cluster, REPLICAS[0], FIRST_SHARD, &bytes);
     simulation.cluster.remove_all_faults();
     simulation.cluster.set_errors_forbidden(false);
     assert!(simulation.execute_request(build_read(0))?.is_err());
