@@ -12,12 +12,36 @@ one member has the damaged version and each other one a lost mark with its check
 **Cause.** After a recovery, the other members [may have been evicted](forgotten-eviction-loses-writes.md), so the takeover does not
 continue from them.
 
-**Open.** No safe fix is known. An attempt trusted the other members when all of them proved their continuity. It removed the error, and made
+**A failed attempt.** It trusted the other members when all of them proved their continuity. That removed the error, and made
 `takeover_after_a_recovery_serves_no_older_version_of_an_unreadable_block` return old data: there the write was acknowledged after an eviction that no node has
-stored, which looks the same. The attempt was undone. The checker does not know this ambiguity, and is unchanged.
+stored, which looks the same. The attempt was undone.
 
-The two cases would differ if no write were acknowledged until the remaining members had synced the record of an eviction. That was not attempted. It adds
-a sync to the stall of each eviction, and the stores of earlier releases would still lack that proof.
+**The real gap.** A new write follows the record copy of an eviction on each link, so a member that holds it also holds the copy. A write that is already in
+flight precedes the copy, and was acknowledged as soon as the eviction was committed.
 
-**Test.** `takeover_after_a_recovery_discards_a_damaged_unacknowledged_write` is expected to fail. Without the metadata restore,
-`takeover_discards_a_damaged_unacknowledged_write` passes.
+**Fix.** Those writes now wait until every remaining member holds an empty trim that follows the copy. If all members of a recovered record then prove their
+continuity, and no other replica may have joined, the recovered set is the last one under which a write was acknowledged. The takeover commits that by clearing
+`awaited_replicas`, and is an ordinary takeover from then on. A record copy says whether its controller kept this rule, so an epoch that 0.5.0 served proves nothing.
+
+| Option | Why not |
+|---|---|
+| Sync the record before the acknowledgement | Not built. It adds a sync to each eviction's stall, which takes seconds on a slow disk. A member that proves its continuity has lost nothing that it held. |
+| Store the intent in the ping before the eviction | Not built. A manager outage leaves an intent without a commit, which is the very case of this bug. |
+| Report the held record in each `Progress` | Not built. It needs no trim, but a replica of 0.5.0 cannot give it, and the store would need a second kind of position. |
+| A tagged query after the copy | Not built. It must be repeated after each reconnect, and a store with a full log answers it before it has the copy. A mutation waits for that. |
+
+**Tests.** `takeover_after_a_recovery_discards_a_damaged_unacknowledged_write` was an expected failure, and passes.
+`write_in_flight_is_acknowledged_only_once_the_members_hold_the_record_of_the_eviction` fails without the trim. The model has the rule, the previous release's controller,
+and the weakness `acknowledges-before-record`. Without that older controller in the model, `awaits-only-known-members` lost its counterexample, so it now occurs at any eviction.
+
+The model also showed that the trim is more than a convenient reply. My first version of it delivered the record without a position, and had a counterexample in 20 steps: a disk
+image from just before the record still reached the witness, so it proved its continuity without the record. The trim advances the witness. The last two options above would have had that bug.
+
+Three existing tests changed:
+
+- The two that forget an eviction could no longer get their write acknowledged by cutting the link. They now drop the record copy on its way to a replica of the previous
+  release. Their assertions are unchanged, and both fail if the takeover ignores whether the barrier was kept.
+- `older_replica_is_rebuilt_after_more_takeovers_than_the_history_holds` counts two lost mutations instead of one, since the trim is one.
+
+**Cost.** An eviction with writes in flight takes one more round trip to the members, and a takeover after a recovery one more commit. The read still fails if a member has also lost power,
+or if 0.5.0 served the last epoch: the write may then have been acknowledged, and `EIO` is the only safe answer.

@@ -52,6 +52,8 @@ pub struct Controller {
     /// The prefix that every required replica has synced.
     pub durable: Content,
     pub pending: [Option<PendingWrite>; MAX_SHARD_COUNT],
+    /// The members that must report the record of a removal before a pending write is acknowledged.
+    pub unrecorded_members: Set,
     /// The members for which this takeover has set [`Record::may_lack_writes`]. Only they can refute it.
     pub unproven_members: Set,
     /// No write beyond these positions was acknowledged, as fenced members have proven in this takeover.

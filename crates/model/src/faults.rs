@@ -49,6 +49,7 @@ impl Protocol {
         let reaches_witness = !is_reboot
             && replica.continuity != Continuity::Unproven
             && disk.fence >= replica.held.fence
+            && disk.barrier_count >= replica.held.barrier_count
             && disk.content.reaches(replica.held.content.positions);
         replica.continuity =
             if reaches_witness { Continuity::ProcessCrash } else { Continuity::Unproven };

@@ -107,4 +107,6 @@ pub enum Weakness {
     RecoveryIgnoresEmptyReplica,
     /// After a recovery, require no continuity of a replica that may have joined
     IgnoresUnprovenSuccessor,
+    /// Acknowledge a write without an evicted member before the others hold the record of that eviction
+    AcknowledgesBeforeRecord,
 }

@@ -2,6 +2,7 @@
 
 use crate::content::{Content, Position, Positions};
 use crate::controller::Controller;
+use crate::metadata::Record;
 use crate::set::Set;
 use crate::state::{Continuity, Slot, State, require};
 use crate::{Protocol, Weakness};
@@ -72,8 +73,7 @@ impl<'a> Selector<'a> {
             _ => record.members,
         };
         let is_set_known = record.awaited.is_empty()
-            || (members.iter().all(|index| self.has_acknowledged_writes(Set::from_item(index)))
-                && !self.has_unproven_successor(members))
+            || self.have_continuity(members)
             || has_weakness(Weakness::TrustsRecoveredMember);
         let proven_ranks = (is_set_known && !self.owner.has_served() && !record.may_lack_writes)
             .then(|| self.list_proven_ranks().or(proven_ranks))
@@ -87,6 +87,22 @@ impl<'a> Selector<'a> {
         let is_proven = (is_set_known && self.has_acknowledged_writes(members & selected))
             || proven_ranks.is_some_and(reaches_ranks);
         (is_proven, proven_ranks)
+    }
+
+    /// Whether the members of a recovered record prove that no write was acknowledged without one of them.
+    pub fn is_recovered_set_current(&self) -> bool {
+        let Record { members, watermarks, may_lack_writes, .. } = self.owner.record;
+        let has_served_record =
+            |index: usize| self.state.replicas[index].held.record_copy.epoch == watermarks[0].epoch;
+        !may_lack_writes
+            && !self.state.has_previous_release
+            && self.have_continuity(members)
+            && members.iter().all(has_served_record)
+    }
+
+    fn have_continuity(&self, members: Set) -> bool {
+        members.iter().all(|index| self.has_acknowledged_writes(Set::from_item(index)))
+            && !self.has_unproven_successor(members)
     }
 
     /// Whether an awaited replica may have replaced `members`, and lost writes since.

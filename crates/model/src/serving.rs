@@ -27,7 +27,12 @@ pub enum ServingStep {
     /// The owner commits that every member has synced every write, and ends.
     StopCleanly,
     StoreProposal,
-    LearnOutcome,
+    /// A controller of release 0.5.0 does not wait for [`Self::HoldRecord`].
+    LearnOutcome {
+        is_previous_release: bool,
+    },
+    /// A member reports that it holds the record of a removal.
+    HoldRecord(usize),
 }
 
 impl Protocol {
@@ -43,6 +48,10 @@ impl Protocol {
                 shards.for_each(|shard| add_step(Write { shard, replica }));
             }
             (required - controller.links).iter().map(Redial).for_each(&mut add_step);
+            (controller.unrecorded_members & controller.links)
+                .iter()
+                .map(HoldRecord)
+                .for_each(&mut add_step);
             if slot == Slot::Owner {
                 (controller.record.members & controller.links)
                     .iter()
@@ -64,7 +73,12 @@ impl Protocol {
                 add_step(ProposeRestoration);
             }
             match controller.proposal {
-                Some(Proposal { is_stored: true, .. }) => add_step(LearnOutcome),
+                Some(Proposal { is_stored: true, .. }) => {
+                    add_step(LearnOutcome { is_previous_release: false });
+                    if self.has_restores() && controller.has_pending_write() {
+                        add_step(LearnOutcome { is_previous_release: true });
+                    }
+                }
                 _ if slot == Slot::Superseded => {}
                 Some(_) => add_step(StoreProposal),
                 None if state.usage.proposal_count == self.bounds.proposal_count => {}
@@ -170,8 +184,18 @@ impl Protocol {
                 )?;
                 (state.metadata.record, proposal.is_stored) = (proposal.record, true);
             }
-            ServingStep::LearnOutcome => {
+            ServingStep::LearnOutcome { is_previous_release } => {
                 controller.record = controller.proposal.take()?.record;
+                if self.has_restores()
+                    && !controller.record.members.includes(members)
+                    && controller.has_pending_write()
+                    && !self.has_weakness(Weakness::AcknowledgesBeforeRecord)
+                {
+                    match is_previous_release {
+                        true => state.has_previous_release = true,
+                        false => controller.unrecorded_members = controller.record.members,
+                    }
+                }
                 let Controller {
                     record, links, confirmed, synced, released_holders, pending, ..
                 } = controller;
@@ -179,6 +203,11 @@ impl Protocol {
                 for set in holders.chain([links, confirmed, synced, released_holders]) {
                     *set = *set & record.members;
                 }
+            }
+            ServingStep::HoldRecord(index) => {
+                controller.unrecorded_members.remove(index);
+                state.replicas[index].held.barrier_count += 1;
+                self.deliver_record_copy(state, slot, index);
             }
         }
         Some(())
@@ -188,7 +217,9 @@ impl Protocol {
     /// executions in which they happen later need no separate exploration.
     pub fn deliver_replies(&self, state: &mut State) {
         let previous = state.acknowledged;
-        for controller in &mut state.controllers {
+        let controllers = state.controllers.iter_mut();
+        for controller in controllers.filter(|controller| controller.unrecorded_members.is_empty())
+        {
             let required = self.get_required(controller);
             for (shard, pending) in controller.pending.iter_mut().enumerate() {
                 if let Some(write) = pending.take_if(|write| write.holders.includes(required)) {

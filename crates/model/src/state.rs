@@ -21,6 +21,8 @@ pub struct Disk {
     pub fence: Epoch,
     pub content: Content,
     pub record_copy: Record,
+    /// The empty trims that have followed records of removals. Each advances the position in the witness.
+    pub barrier_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -86,6 +88,8 @@ pub struct State {
     /// The acknowledged writes that the client must read unless its export is revoked, whatever was lost.
     pub client_writes: Set,
     pub has_replaced_disk: bool,
+    /// A controller of release 0.5.0 has removed a member. Its record copies show that release.
+    pub has_previous_release: bool,
     pub has_rebooted_replica: bool,
     /// A controller has revoked the export for a write that it had acknowledged itself.
     pub has_revoked_export: bool,
@@ -101,7 +105,7 @@ impl State {
         let members = (0..member_count).collect();
         let record = Record { epoch, members, watermarks: positions, ..Default::default() };
         let record_copy = if has_record_copies { record } else { Record::default() };
-        let disk = Disk { fence: epoch, content, record_copy };
+        let disk = Disk { fence: epoch, content, record_copy, barrier_count: 0 };
         let mut state =
             Self { metadata: Metadata { record, ..Default::default() }, ..Self::default() };
         state.replicas[..member_count].fill(Replica {
@@ -202,6 +206,7 @@ impl State {
             let Controller { record, links, confirmed, synced, released_holders, .. } = controller;
             record.visit_replica_sets(&mut visit);
             [links, confirmed, synced, released_holders].into_iter().for_each(&mut visit);
+            visit(&mut controller.unrecorded_members);
             visit(&mut controller.unproven_members);
             controller
                 .proposal

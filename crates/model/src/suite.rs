@@ -97,7 +97,8 @@ fn get_bounds(weakness: Weakness) -> Bounds {
         | AdoptsSupersededController
         | TrustsRewrittenMembers
         | RecoveryKeepsExport
-        | RecoveredMemberReplacesNewer => RESTORE,
+        | RecoveredMemberReplacesNewer
+        | AcknowledgesBeforeRecord => RESTORE,
         IgnoresNewerEvidence => RESTORE_AND_TWO_TAKEOVERS,
         OmitsEpochId => JOIN_AFTER_RESTORE,
         EvictsSoleDurableMember => TWO_PROPOSALS_AND_FAULT,

@@ -145,6 +145,8 @@ impl Protocol {
                 (record.may_lack_writes, owner.unproven_members) = (true, record.members);
             } else if record.may_lack_writes && is_proven && may_refute {
                 record.may_lack_writes = false;
+            } else if !record.awaited.is_empty() && selector.is_recovered_set_current() {
+                record.awaited = Set::default();
             } else {
                 // A failed reconciliation can leave a member incomplete, and it is then not adopted again.
                 record.awaited = record.awaited - (record.members - members);

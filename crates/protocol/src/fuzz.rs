@@ -100,6 +100,7 @@ fn mutated_response_frame_is_refused_or_round_trips() {
         state: build_state(),
         continuity: Continuity::ProcessCrash,
         is_proven_target: true,
+        has_removal_barrier: false,
         damage_count: 9,
         known_stamps: Default::default(),
         space: SpaceReport::default(),

@@ -268,6 +268,10 @@ pub struct RecordCopy {
     /// The store received this copy as a member that `membership` removes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_removal_notice: bool,
+    /// Its controller acknowledges no write without a removed member before the remaining members hold
+    /// the copy of that removal. Release 0.5.0 did.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_removal_barrier: bool,
 }
 
 impl RecordCopy {

@@ -90,6 +90,9 @@ pub struct OpenedShard {
     /// The version of the link: the highest that both sides speak.
     #[serde(default, with = "crate::since_v6")]
     pub version: ProtocolVersion,
+    /// That of its record copy. See [`crate::RecordCopy::has_removal_barrier`].
+    #[serde(default, with = "crate::since_v6")]
+    pub has_removal_barrier: bool,
 }
 
 /// The persistent state of a store, apart from its blocks.

@@ -301,6 +301,8 @@ pub(crate) struct OpenedSummary {
     pub is_complete: bool,
     /// See [`pipevol_protocol::OpenedShard::is_proven_target`].
     pub is_proven_target: bool,
+    /// See [`pipevol_protocol::OpenedShard::has_removal_barrier`].
+    pub has_removal_barrier: bool,
     pub is_full: bool,
     pub used_bytes: u64,
     /// The store lacks writes that this controller has seen on stable storage.

@@ -39,6 +39,8 @@ pub struct NetworkFaults {
     pub mutation_interval: Duration,
     /// The node receives one data block in this time. All requests to it wait in one queue.
     pub block_interval: Duration,
+    /// No record copy reaches the node. Under release 0.5.0, a write could be acknowledged before one did.
+    pub drops_record_copies: bool,
 }
 
 pub(crate) struct Host {
@@ -202,8 +204,12 @@ impl Environment {
                 .visit_data(|data| host.link_idle_at += interval * data.block_count() as u32);
             due_time = host.link_idle_at + delay;
         }
-        if let Message::Request(Frame { message: Request::Store(_), .. }) = message {
-            due_time += self.hosts[&route.to.node].network_faults.store_request_delay;
+        if let Message::Request(Frame { message: Request::Store(request), .. }) = &message {
+            let faults = &self.hosts[&route.to.node].network_faults;
+            if faults.drops_record_copies && matches!(request, StoreRequest::SetRecordCopy(_)) {
+                return;
+            }
+            due_time += faults.store_request_delay;
         }
         let queue = self.queues.entry(route).or_default();
         let interval = self.hosts[&route.to.node].network_faults.mutation_interval;

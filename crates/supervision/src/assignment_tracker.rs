@@ -66,6 +66,7 @@ impl AssignmentTracker {
             membership: membership.clone(),
             description: spec.description.clone(),
             is_removal_notice: false,
+            has_removal_barrier: false,
         };
         self.markers.set_marker(spec.id, VolumeMarker::Assignment(copy.into()));
         self.assignments.insert(spec.id, assignment.clone());

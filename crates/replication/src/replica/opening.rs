@@ -151,6 +151,7 @@ impl ReplicaShard {
                 record_copy.membership.get_stamp(),
             ],
             version: self.session.as_ref().map(|session| session.version).unwrap_or_default(),
+            has_removal_barrier: record_copy.has_removal_barrier,
         };
         self.send_response(Response::Opened(Box::new(opened)));
     }

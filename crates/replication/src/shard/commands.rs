@@ -132,6 +132,9 @@ impl ShardController {
         }
         // A departing member may be one of only two that have synced a released mutation.
         self.durability.require_sync(self.durability.released().sequence);
+        if self.replicas.iter_members().any(|peer| !members.contains(&peer.disk)) {
+            self.sequence_removal_barrier();
+        }
         self.remove_peers(|peer| peer.role == Role::Member && !members.contains(&peer.disk));
         let member_count =
             self.replicas.peers.iter().filter(|peer| peer.role == Role::Member).count();

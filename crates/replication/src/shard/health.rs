@@ -50,6 +50,7 @@ impl ShardController {
             damage_count,
             known_stamps,
             version,
+            has_removal_barrier,
         } = opened;
         let flushed = take_flushed_position(&mut state);
         let (position, rank) = (state.position, get_rank(&state));
@@ -75,6 +76,7 @@ impl ShardController {
                 rank,
                 flushed,
                 known_stamps,
+                has_removal_barrier,
                 is_complete,
                 is_proven_target,
                 is_full: space.is_full,

@@ -146,6 +146,8 @@ pub struct ShardController {
     rebuild_cursors: BTreeMap<DiskId, [BlockIndex; 2]>,
     /// No later mutation is acknowledged until every shard has sequenced this catalog change.
     unreleased_cut: Option<Sequence>,
+    /// The members hold the record of the latest removal once they hold this mutation.
+    removal_barrier: Sequence,
     /// The catalog change of the current intent, until it is durable.
     unsynced_cut: Option<Sequence>,
     is_stopping: bool,
@@ -185,6 +187,7 @@ impl ShardController {
             target_checks: BTreeMap::new(),
             rebuild_cursors: BTreeMap::new(),
             unreleased_cut: None,
+            removal_barrier: Sequence(0),
             unsynced_cut: None,
             is_stopping: false,
             last_request_at: None,

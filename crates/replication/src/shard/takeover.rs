@@ -22,6 +22,7 @@ impl ShardController {
         self.requeue_merges(0..BLOCK_LIMIT);
         self.reads.requeue_all();
         (self.unreleased_cut, self.unsynced_cut) = (None, None);
+        self.removal_barrier = Sequence(0);
         self.reported_status = Default::default();
         self.replay_end = Sequence(0);
         self.replayed_entries.extend(std::mem::take(&mut self.log).into_entries());
@@ -182,6 +183,7 @@ mod tests {
                     state,
                     continuity,
                     is_proven_target: false,
+                    has_removal_barrier: false,
                     space,
                     damage_count,
                     known_stamps,
@@ -227,6 +229,7 @@ mod tests {
                 state,
                 continuity,
                 is_proven_target: false,
+                has_removal_barrier: false,
                 space,
                 damage_count,
                 known_stamps,

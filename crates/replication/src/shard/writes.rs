@@ -150,6 +150,15 @@ impl ShardController {
         self.log.append(entry)
     }
 
+    /// Call it before a member is removed. The mutations in flight precede the record copy of that removal
+    /// on each link, so they wait for an empty trim that follows it. After a loss of the metadata, members
+    /// that lack the copy then prove that no write was acknowledged without the removed one.
+    pub(super) fn sequence_removal_barrier(&mut self) {
+        if self.log.entry_count() > 0 {
+            self.removal_barrier = self.sequence_mutation(Mutation::Trim(0..0).into());
+        }
+    }
+
     /// Acknowledges the mutations that every required replica holds, and the finished flushes.
     pub(super) fn commit_mutations(&mut self, confirmed: Round) {
         let held = self.replicas.iter_required().map(|peer| peer.held).min().unwrap_or_default();
@@ -158,7 +167,9 @@ impl ShardController {
         let member_count =
             if held < self.replay_end { 0 } else { self.replicas.count_member_copies(|_| true) };
         self.replicas.outbox.set_member_count(member_count);
-        while let Some(entry) = self.log.commit_next(limit) {
+        while held >= self.removal_barrier
+            && let Some(entry) = self.log.commit_next(limit)
+        {
             let sequence = self.log.committed_sequence();
             self.durability.retain_mutation(sequence, entry.mutation);
             match entry.requester {

@@ -241,6 +241,34 @@ pub(super) fn has_unproven_successor(replicas: &[ObservedReplica], members: &[Di
     })
 }
 
+/// Whether the replicas prove that the healthy set of a recovered `membership` is the last one under which a
+/// write was acknowledged. Each member of a later one would have held its record, and none has lost anything.
+pub(super) fn is_recovered_set_current(
+    replicas: &[ObservedReplica],
+    membership: &Membership,
+) -> bool {
+    let Membership { healthy_set, watermarks, may_lack_writes, .. } = membership;
+    let is_proven = |(store, watermark): (&Option<OpenedSummary>, &Position)| {
+        store.is_some_and(|store| {
+            let [_, record_stamp] = store.known_stamps;
+            store.has_removal_barrier
+                && record_stamp.epoch == watermark.epoch
+                && store.continuity >= Continuity::ProcessCrash
+                && is_current(&store, Some(watermark))
+        })
+    };
+    let mut members = replicas.iter().filter(|replica| replica.is_member);
+    !may_lack_writes
+        && !is_unwritten(watermarks)
+        && members.all(|member| {
+            member
+                .stores
+                .as_ref()
+                .is_some_and(|stores| stores.iter().zip(watermarks).all(is_proven))
+        })
+        && !has_unproven_successor(replicas, healthy_set)
+}
+
 /// For each shard, the lowest rank of a fenced member that proves its continuity. No write beyond it was
 /// acknowledged.
 pub(super) fn list_proven_ranks(
@@ -317,6 +345,7 @@ mod tests {
             known_stamps: Default::default(),
             is_complete: true,
             is_proven_target: false,
+            has_removal_barrier: false,
             is_full: false,
             used_bytes: 0,
             lacks_durable_writes: false,

@@ -17,8 +17,8 @@ use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
 use super::selection::{
     ObservedReplica, SelectionError, has_acknowledged_writes, has_unproven_successor,
-    has_writes_after, is_current, is_proven_member, is_unwritten, list_proven_ranks, reaches_ranks,
-    select_healthy_set, select_salvage_set,
+    has_writes_after, is_current, is_proven_member, is_recovered_set_current, is_unwritten,
+    list_proven_ranks, reaches_ranks, select_healthy_set, select_salvage_set,
 };
 use crate::exchange::{Command, Failure, ReconcilePlan, ShardStatus};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
@@ -314,6 +314,13 @@ impl Takeover {
             Ok(_) if has_refuted_loss => {
                 tracing::debug!("late member proves that it has every acknowledged write");
                 context.committer.propose(now, |membership| membership.may_lack_writes = false)
+            }
+            Ok(_)
+                if !context.committer.membership.awaited_replicas.is_empty()
+                    && is_recovered_set_current(&replicas, &context.committer.membership) =>
+            {
+                tracing::debug!("members prove that the recovered healthy set is current");
+                context.committer.propose(now, |membership| membership.awaited_replicas.clear())
             }
             Ok(healthy_set) => self.adopt_healthy_set(now, context, healthy_set),
             // A replica that is still opening may be the newest.

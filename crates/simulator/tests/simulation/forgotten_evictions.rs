@@ -10,9 +10,11 @@ use crate::support::*;
 use crate::takeover_proofs::list_slots;
 
 /// Only replica 1 has the acknowledged FUA write of block 0, which is returned. No node has stored the
-/// eviction of replica 0. Every process is then killed, and the metadata is restored from a backup.
+/// eviction of replica 0, and replica 1 reports no barrier, as release 0.5.0 leaves them. Every process is then
+/// killed, and the metadata is restored from a backup.
 fn forget_eviction() -> CheckResult<(Simulation, Vec<u8>)> {
-    let config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
+    let old_nodes = OldNodes([(REPLICAS[1], u32::MAX)].into());
+    let config = ClusterConfig { replica_node_count: 2, old_nodes, ..build_in_place_config(0) };
     let volume = VolumeConfig { replica_count: 2, shard_count: 1, ..Default::default() };
     let mut simulation = start_empty_volume(config, volume)?;
     write_durable_block(&mut simulation)?;
@@ -24,7 +26,8 @@ fn forget_eviction() -> CheckResult<(Simulation, Vec<u8>)> {
     simulation.cluster.kill_node(REPLICAS[0])?;
     simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
     simulation.run_for(10 * SECOND)?;
-    simulation.cluster.cut_one_way(CONTROLLER, REPLICAS[1]);
+    let faults = NetworkFaults { drops_record_copies: true, ..Default::default() };
+    simulation.cluster.set_network_faults(REPLICAS[1], faults);
     simulation.cluster.start_node(NodeId::Manager);
     simulation.wait_for_replies()?;
     assert_eq!(simulation.cluster.list_member_nodes(VOLUME), [REPLICAS[1]]);
@@ -34,6 +37,25 @@ fn forget_eviction() -> CheckResult<(Simulation, Vec<u8>)> {
     // The first new slot can be a hole.
     let block = (&list_slots(&simulation, REPLICAS[1]) - &old_slots).pop_last().unwrap();
     Ok((simulation, block))
+}
+
+#[test]
+fn write_in_flight_is_acknowledged_only_once_the_members_hold_the_record_of_the_eviction()
+-> CheckResult {
+    let mut simulation = start_volume(2, 2)?;
+    simulation.cluster.pause_node(NodeId::Manager);
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.submit_request(build_write(0));
+    simulation.run_for(10 * SECOND)?;
+    simulation.cluster.cut_one_way(CONTROLLER, REPLICAS[1]);
+    simulation.cluster.start_node(NodeId::Manager);
+    simulation.wait_for_members(&REPLICAS[1..2])?;
+    simulation.run_for(SECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 1);
+    simulation.cluster.remove_cuts(&[(CONTROLLER, REPLICAS[1])]);
+    simulation.run_for(SECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 0);
+    Ok(())
 }
 
 #[test]
@@ -98,9 +120,7 @@ fn takeover_discards_a_damaged_unacknowledged_write() -> CheckResult {
     check_read_of_damaged_unacknowledged_write(false)
 }
 
-/// See `journal/bugs/damaged-write-after-recovery.md`.
 #[test]
-#[should_panic(expected = "the read of block 0 returned Err(DataLost)")]
-fn takeover_after_a_recovery_discards_a_damaged_unacknowledged_write() {
-    check_read_of_damaged_unacknowledged_write(true).unwrap();
+fn takeover_after_a_recovery_discards_a_damaged_unacknowledged_write() -> CheckResult {
+    check_read_of_damaged_unacknowledged_write(true)
 }

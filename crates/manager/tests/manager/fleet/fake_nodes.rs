@@ -218,6 +218,7 @@ impl Fleet {
                 membership,
                 description: spec.description,
                 is_removal_notice: false,
+                has_removal_barrier: true,
             }),
         );
         for disk in &copy.membership.healthy_set {
