@@ -14,6 +14,7 @@ mod properties;
 mod selection;
 mod serving;
 mod set;
+pub mod shard_confirmation;
 mod state;
 mod suite;
 mod takeover;

@@ -46,7 +46,7 @@ impl LinkTimer {
                 let last_sequence = Sequence(first_sequence.0.saturating_add(last_index));
                 self.write.start_sample(now, to_position(last_sequence));
             }
-            Request::Store(StoreRequest::Sync { through }) => {
+            Request::Store(StoreRequest::Sync { through }) | Request::Flush { through, .. } => {
                 self.sync.start_sample(now, to_position(*through));
             }
             _ => {}

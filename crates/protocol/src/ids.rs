@@ -100,6 +100,10 @@ define_counter! {
     /// One attachment of a volume. Exports, intents and snapshots share one sequence of ids.
     #[derive(Serialize, Deserialize)]
     ExportId(u64);
+    /// Numbers the messages by which a shard learns that no other controller serves. The answer to one confirms
+    /// the client requests of its round and of earlier ones.
+    #[derive(Serialize, Deserialize)]
+    Round(u64);
     /// Orders the mutations of one shard. It continues across epochs.
     #[derive(Serialize, Deserialize)]
     Sequence(u64);

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::{
     BlockData, BlockIndex, BlockRange, Catalog, CatalogChange, Checksum, DifferenceList, DiskId,
     EncodedRecordCopy, Epoch, Fence, Generation, Lineage, OwnerId, Position, ProtocolVersion,
-    RecordStamp, Sequence, ShardKey, SnapshotId, Tag, View, VolumeId,
+    RecordStamp, Round, Sequence, ShardKey, SnapshotId, Tag, View, VolumeId,
 };
 
 /// The most data blocks in one write mutation or one read.
@@ -30,6 +30,11 @@ pub enum Request {
     Store(StoreRequest),
     /// A hint that a client waits for each reply, so that polling for requests pays. It needs no epoch.
     AllowPolling,
+    /// As [`StoreRequest::Sync`], and also answered by `Flushed`, so that a flush needs no `Ping`.
+    Flush {
+        through: Sequence,
+        round: Round,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +46,8 @@ pub enum Response {
     Store(StoreResponse),
     /// Sent unprompted while the controller copies or checks data on this link. Since protocol 6.
     Load(LoadReport),
+    /// The `Flush` of this round has arrived on an unfenced link. It is sent with the `Progress` that answers it.
+    Flushed(Round),
 }
 
 /// The recent traffic of all replicas on the sender's node, and on its disk.

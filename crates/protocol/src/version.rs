@@ -101,6 +101,7 @@ impl Versioned for Request {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Store(request) => request.get_min_version(),
+            Self::Flush { .. } => ProtocolVersion::V6,
             Self::Open(_) | Self::Ping | Self::Confirm | Self::AllowPolling => ProtocolVersion::V5,
         }
     }
@@ -156,7 +157,7 @@ impl Versioned for Response {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Refused(refusal) => refusal.get_min_version(),
-            Self::Load(_) => ProtocolVersion::V6,
+            Self::Load(_) | Self::Flushed(_) => ProtocolVersion::V6,
             Self::Store(StoreResponse::Reply { reply, .. }) => reply.get_min_version(),
             Self::Opened(_) | Self::Pong | Self::Store(StoreResponse::Progress(_)) => {
                 ProtocolVersion::V5

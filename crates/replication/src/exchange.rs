@@ -72,9 +72,22 @@ pub(crate) enum ClientMessage {
 
 #[derive(Debug)]
 pub(crate) enum ShardOperation {
-    Change { change: Change, is_durable: bool, proof: OpenProof, sent_before: Instant },
-    Read { kind: ReadKind, view: View, range: BlockRange },
-    Flush,
+    Change {
+        change: Change,
+        is_durable: bool,
+        proof: OpenProof,
+        sent_before: Instant,
+    },
+    Read {
+        kind: ReadKind,
+        view: View,
+        range: BlockRange,
+    },
+    /// A successor serves only once it has fenced a member in every shard. So one shard's confirmation round
+    /// suffices, and a shard with neither that nor an unsynced write answers at once.
+    Flush {
+        needs_round: bool,
+    },
 }
 
 /// The client had not closed its connection at `open_at`.

@@ -53,6 +53,7 @@ struct PendingRequest {
     deadline: Instant,
     range: Range<u64>,
     read_kind: Option<ReadKind>,
+    is_flush: bool,
     remaining_part_count: u32,
     outputs: SmallVec<[(u32, ShardOutput); 1]>,
     error: Option<OperationError>,
@@ -72,6 +73,11 @@ pub struct RequestRouter<C> {
     /// change whose request for a proof has arrived, and costs that shard a pass over its held changes.
     unsent_proofs: BTreeMap<ShardIndex, OpenProof>,
     input_ended_before: Option<Instant>,
+    /// It confirms the next flush, because it probably has a sync that can carry the round.
+    last_written_shard: ShardIndex,
+    /// Until then, every shard confirms each flush. A controller that was restored from a memory image learns
+    /// of its later writes only in their shards.
+    has_flushed: bool,
     /// No deadline is earlier.
     next_expiry: Option<Instant>,
     actions: VecDeque<RouterAction<C>>,
@@ -87,6 +93,8 @@ impl<C> RequestRouter<C> {
             proof_requests: BTreeMap::new(),
             unsent_proofs: BTreeMap::new(),
             input_ended_before: None,
+            last_written_shard: ShardIndex(0),
+            has_flushed: false,
             next_expiry: None,
             actions: VecDeque::new(),
         }
@@ -175,7 +183,8 @@ impl<C> RequestRouter<C> {
             Operation::Flush if self.config.view != View::Head => self.complete_request(key),
             Operation::Flush => {
                 for shard in self.striping.iter_shards() {
-                    self.submit_part(key, shard, ShardOperation::Flush);
+                    let needs_round = !self.has_flushed || shard == self.last_written_shard;
+                    self.submit_part(key, shard, ShardOperation::Flush { needs_round });
                 }
             }
             _ if range.is_empty() => self.complete_request(key),
@@ -301,6 +310,7 @@ impl<C> RequestRouter<C> {
             deadline: now + self.config.io_timeout,
             range: offset..end,
             read_kind,
+            is_flush: matches!(operation, Operation::Flush),
             remaining_part_count: 0,
             outputs: SmallVec::new(),
             error: None,
@@ -385,6 +395,7 @@ impl<C> RequestRouter<C> {
         change: Change,
         is_durable: bool,
     ) {
+        self.last_written_shard = shard;
         let (proof, sent_before) = (self.proof, self.requests[key].1.sent_before);
         self.submit_part(
             key,
@@ -409,6 +420,7 @@ impl<C> RequestRouter<C> {
 
     fn complete_request(&mut self, key: RequestKey) {
         let Some((context, mut request)) = self.requests.remove(key) else { return };
+        self.has_flushed |= request.is_flush && request.error.is_none();
         let result = match (request.error, request.read_kind) {
             (Some(error), _) => Err(error),
             (None, None) => Ok(Output::Done),

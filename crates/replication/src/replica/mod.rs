@@ -4,13 +4,14 @@ mod continuity;
 mod inspector;
 mod load_reporter;
 mod opening;
+mod pending_flushes;
 mod sequencer;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    Epoch, Fence, Frame, Message, ProtocolVersion, Refusal, Request, Response, ShardKey,
+    Epoch, Fence, Frame, Message, ProtocolVersion, Refusal, Request, Response, Sequence, ShardKey,
     StoreError, StoreReply, StoreRequest, StoreResponse, StoreSummary, Tag,
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
@@ -22,6 +23,7 @@ pub use self::continuity::Witness;
 use self::inspector::Inspector;
 pub use self::load_reporter::LoadMeters;
 use self::load_reporter::LoadReporter;
+use self::pending_flushes::PendingFlushes;
 use self::sequencer::Sequencer;
 use crate::directory_locks::{DirectoryLock, DirectoryLocks};
 use crate::exchange::LinkId;
@@ -72,6 +74,7 @@ struct Session {
     version: ProtocolVersion,
     is_open: bool,
     sequencer: Sequencer,
+    flushes: PendingFlushes,
 }
 
 /// The recipient of a store reply. Tags are translated because each link chooses its own.
@@ -292,6 +295,14 @@ impl ReplicaShard {
             }
             Request::AllowPolling => {}
             Request::Ping => self.send_response(Response::Pong),
+            Request::Flush { through, round } => {
+                self.get_store().handle_request(now, StoreRequest::Sync { through });
+                self.session
+                    .iter_mut()
+                    .for_each(|session| session.flushes.add_flush(through, round));
+                let durable = self.get_store().get_progress().durable;
+                self.answer_flushes(durable.sequence);
+            }
             Request::Confirm => {
                 self.is_confirmed = true;
                 self.continuity.handle_confirmation();
@@ -348,11 +359,12 @@ impl ReplicaShard {
             self.clone_locks.remove(tag);
         }
         match &mut response {
-            StoreResponse::Progress(_) => {
+            StoreResponse::Progress(progress) => {
                 if !self.session.as_ref().is_some_and(|session| session.is_open) {
                     return;
                 }
                 self.advance_witness();
+                self.answer_flushes(progress.durable.sequence);
             }
             StoreResponse::Reply { tag, .. } => match self.recipients.remove(tag) {
                 Some(Recipient::Controller { link, tag: link_tag })
@@ -368,6 +380,15 @@ impl ReplicaShard {
             },
         }
         self.send_response(Response::Store(response));
+    }
+
+    fn answer_flushes(&mut self, durable: Sequence) {
+        let session = self.session.as_mut();
+        if let Some(round) =
+            session.and_then(|session| session.flushes.take_finished_round(durable))
+        {
+            self.send_response(Response::Flushed(round));
+        }
     }
 
     fn fail_store(&mut self, error: StoreError) {

@@ -9,7 +9,6 @@ use pipevol_protocol::{
 };
 use pipevol_store::{Store, StoreOptions};
 
-use super::sequencer::Sequencer;
 use super::{Recipient, ReplicaAction, ReplicaShard, Session};
 use crate::exchange::LinkId;
 use crate::lineage::get_rank;
@@ -47,10 +46,10 @@ impl ReplicaShard {
             Some(old) => self.actions.push_back(ReplicaAction::Close { link: old.link }),
             None => {}
         }
-        let sequencer = Sequencer::default();
+        let (sequencer, flushes) = Default::default();
         let version = request.version.min(ProtocolVersion::LATEST);
         self.session =
-            Some(Session { link, fence, link_number, version, is_open: false, sequencer });
+            Some(Session { link, fence, link_number, version, is_open: false, sequencer, flushes });
         if self.is_recovered {
             self.persist_fence(now, link, fence);
         }

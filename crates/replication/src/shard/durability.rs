@@ -6,9 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use pipevol_protocol::{Mutation, OperationError, Position, Sequence};
+use pipevol_protocol::{Mutation, OperationError, Position, Round, Sequence};
 
-use super::confirmation::Round;
 use super::log::count_data_blocks;
 use super::outbox::{Outbox, RequestKind};
 use crate::exchange::Requester;
@@ -22,8 +21,8 @@ struct Waiter {
     through: Sequence,
     requester: Requester,
     kind: RequestKind,
-    /// A flush covers the writes of every connection, so it must exclude a successor as a read does.
-    /// A FUA write covers only itself.
+    /// A flush covers the writes of every connection, so it must exclude a successor as a read does,
+    /// in one of its shards. A FUA write covers only itself.
     round: Round,
 }
 

@@ -131,7 +131,7 @@ impl ShardController {
         if self.jobs.has_link_transfer() {
             self.copy_budget.record_ping(peer.address, round_trip, min_round_trip);
         }
-        peer.confirmed_round = ping.round;
+        peer.confirmed_round = peer.confirmed_round.max(ping.round);
         self.repeat_reports(Some(previous_ping_at));
         Ok(())
     }
@@ -459,7 +459,6 @@ impl ShardController {
 
     fn send_pings(&mut self, now: Instant, is_active: bool, suspected_at: Option<Instant>) {
         let interval = if is_active { ACTIVE_PING_INTERVAL } else { IDLE_PING_INTERVAL };
-        let latest_round = self.replicas.rounds.latest();
         // A round needs every answer, so further pings to the faster members would confirm nothing sooner.
         let may_start_round = self
             .replicas
@@ -469,14 +468,17 @@ impl ShardController {
         let is_copying = self.jobs.has_link_transfer();
         for peer in &mut self.replicas.peers {
             let measures_queue = is_copying && (may_start_round || !peer.is_required());
-            let needs_confirmation =
-                peer.is_required() && peer.confirmed_round < latest_round && may_start_round;
+            let may_confirm = peer.is_required() && may_start_round;
             let link = peer.link.as_mut();
             let Some(link) = link.filter(|link| link.is_open && link.pending_ping.is_none()) else {
                 continue;
             };
+            let needs_confirmation =
+                may_confirm && self.replicas.rounds.needs_ping(&link.rounds, peer.confirmed_round);
             // The answer tells a stalled disk from a stalled process.
-            let is_stalled = link.waits.get_duration(WaitKind::Write) >= ACTIVE_CHECK_INTERVAL;
+            let is_stalled = link.waits.get_duration(WaitKind::Write) >= ACTIVE_CHECK_INTERVAL
+                || (link.rounds.carried > peer.confirmed_round
+                    && link.waits.get_duration(WaitKind::SyncOrRead) >= ACTIVE_CHECK_INTERVAL);
             let interval = match peer.role {
                 Role::Candidate if self.phase == Phase::Serving => CANDIDATE_PING_INTERVAL,
                 _ if measures_queue => COPY_PING_INTERVAL,

@@ -38,11 +38,10 @@ use std::time::{Duration, Instant};
 pub use outbox::ShardAction;
 use pipevol_protocol::{
     BlockIndex, Catalog, DiskId, EncodedRecordCopy, Frame, Lineage, LoadReport, OperationError,
-    Position, Progress, Response, Sequence, ShardKey, StoreReply, StoreResponse, Tag,
+    Position, Progress, Response, Round, Sequence, ShardKey, StoreReply, StoreResponse, Tag,
 };
 use slotmap::KeyData;
 
-use self::confirmation::Round;
 use self::durability::Durability;
 use self::failure_detector::CheckTimer;
 use self::flush_predictor::FlushPredictor;
@@ -223,13 +222,14 @@ impl ShardController {
                 });
             }
             ShardOperation::Read { kind, view, range } => {
-                let reader = Reader::Client(requester, self.replicas.rounds.join_round());
+                let reader = Reader::Client(requester, self.replicas.rounds.add_read());
                 self.reads.insert(reader, kind, view, range);
             }
-            ShardOperation::Flush => {
+            ShardOperation::Flush { needs_round } => {
                 self.flush_predictor.record_flush();
                 let through = self.log.committed_sequence().max(self.replay_end);
-                let round = self.replicas.rounds.join_round();
+                let round =
+                    if needs_round { self.replicas.rounds.add_flush(through) } else { Round(0) };
                 self.durability.add_waiter(through, requester, RequestKind::Flush, round);
             }
         }
@@ -249,6 +249,7 @@ impl ShardController {
                 self.copy_budget.record_loads(now, resources.into_iter().zip([link, disk]));
                 Ok(())
             }
+            Response::Flushed(round) if is_open => self.replicas.handle_flushed(index, round),
             Response::Pong if is_open => self.handle_pong(now, index),
             Response::Store(StoreResponse::Progress(progress)) if is_open => {
                 self.record_progress(now, index, progress);

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    DiskId, Progress, ProtocolVersion, ReplicaLatencies, Sequence, ShardState, SpaceShortage,
+    DiskId, Progress, ProtocolVersion, ReplicaLatencies, Round, Sequence, ShardState, SpaceShortage,
 };
 
-use super::confirmation::Round;
+use super::confirmation::LinkRounds;
 use super::failure_detector::{FailureDetector, WaitKind, Waits};
 use super::read_window::ReadWindow;
 use crate::copy_budget::Resource;
@@ -53,7 +53,7 @@ pub(super) struct Peer {
     pub has_disk_backlog: bool,
     pub used_bytes: u64,
     pub latencies: ReplicaLatencies,
-    /// The round of the latest answered ping.
+    /// The latest round that it has answered.
     pub confirmed_round: Round,
     pub damage_count: u64,
     /// See [`crate::exchange::Command::PermitLostMarks`].
@@ -95,6 +95,7 @@ pub(super) struct LinkState {
     /// The sequence and the send time of the write, and of the sync, that is being timed.
     pub timed_write: Option<(Sequence, Instant)>,
     pub timed_sync: Option<(Sequence, Instant)>,
+    pub rounds: LinkRounds,
     pub pending_ping: Option<Ping>,
     /// When the latest answered ping was sent.
     pub answered_ping_at: Instant,
@@ -134,6 +135,7 @@ impl LinkState {
             waits: Waits::default(),
             timed_write: None,
             timed_sync: None,
+            rounds: LinkRounds::default(),
             pending_ping: None,
             answered_ping_at: now,
             min_round_trip: None,
@@ -143,6 +145,24 @@ impl LinkState {
             oldest_query_at: None,
             query_progress_at: now,
         }
+    }
+
+    /// Returns whether the replica, whose `durable` position this is, had yet to be asked for `through`.
+    pub fn record_sync_request(
+        &mut self,
+        now: Instant,
+        through: Sequence,
+        durable: Sequence,
+    ) -> bool {
+        let is_new = through > self.sync_requested.max(durable);
+        if is_new {
+            if self.sync_requested <= durable {
+                self.sync_progress_at = now;
+            }
+            self.sync_requested = through;
+            self.timed_sync.get_or_insert((through, now));
+        }
+        is_new
     }
 }
 

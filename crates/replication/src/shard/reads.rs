@@ -5,13 +5,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockRange, BlockRun, DifferenceList, OperationError, ProtocolVersion, Sequence,
-    StoreReply, StoreRequest, View,
+    BLOCK_SIZE, BlockRange, BlockRun, DifferenceList, OperationError, ProtocolVersion, Round,
+    Sequence, StoreReply, StoreRequest, View,
 };
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 
-use super::confirmation::Round;
 use super::log::MutationLog;
 use super::peer::{LinkState, Peer};
 use super::read_window::ReadWindow;

@@ -4,19 +4,19 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    DiskId, OpenRequest, ProtocolVersion, ReplicaStatistics, Request, Sequence, ShardKey,
+    DiskId, OpenRequest, ProtocolVersion, ReplicaStatistics, Request, Round, Sequence, ShardKey,
     StoreReply, StoreRequest, Tag,
 };
 use slotmap::{Key, SlotMap};
 use smallvec::SmallVec;
 
-use super::confirmation::{Round, RoundCounter};
+use super::confirmation::RoundCounter;
 use super::jobs::JobId;
 use super::log::{MutationLog, count_data_blocks};
 use super::outbox::{Outbox, ShardAction};
 use super::peer::{LinkState, Peer, Role};
 use super::reads::ReadKey;
-use crate::exchange::LinkId;
+use crate::exchange::{Failure, LinkId};
 use crate::timing::CLONE_TIMEOUT;
 
 slotmap::new_key_type! {
@@ -233,19 +233,37 @@ impl ReplicaSet {
         }
     }
 
-    /// Asks each required replica to sync through `through`, which it must have been sent.
+    /// Asks each required replica to sync through `through`, which it must have been sent, and to confirm
+    /// the latest flush.
     pub fn request_syncs(&mut self, now: Instant, through: Sequence) {
         for peer in self.peers.iter_mut().filter(|peer| peer.is_required()) {
             let Some(link) = peer.link.as_mut().filter(|link| link.is_open) else { continue };
-            if through > link.sync_requested.max(peer.durable) {
-                if link.sync_requested <= peer.durable {
-                    link.sync_progress_at = now;
+            if let Some(flush) = self.rounds.find_new_flush(&link.rounds, peer.confirmed_round) {
+                // The flush may be from an epoch that had a longer log.
+                let flushed = flush.through.min(through);
+                // Without a sync, a ping takes as few messages, and the failure detector times it.
+                if flushed > peer.durable && link.version >= ProtocolVersion::V6 {
+                    let round = self.rounds.close_round();
+                    link.rounds.carried = round;
+                    link.record_sync_request(now, flushed, peer.durable);
+                    self.outbox.send_request(link.id, Request::Flush { through: flushed, round });
+                } else {
+                    link.rounds.pinged = flush.round;
                 }
-                link.sync_requested = through;
-                link.timed_sync.get_or_insert((through, now));
+            }
+            if link.record_sync_request(now, through, peer.durable) {
                 self.outbox.send_store_request(link.id, StoreRequest::Sync { through });
             }
         }
+    }
+
+    pub fn handle_flushed(&mut self, index: usize, round: Round) -> Result<(), Failure> {
+        let peer = &mut self.peers[index];
+        if peer.link.as_ref().is_none_or(|link| round > link.rounds.carried) {
+            return Err(Failure::InvalidResponse);
+        }
+        peer.confirmed_round = peer.confirmed_round.max(round);
+        Ok(())
     }
 
     /// A query on a link that has closed is interrupted at once.

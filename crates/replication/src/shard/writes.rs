@@ -4,11 +4,10 @@ use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, BlockIndex, BlockRange, Mutation, OperationError, Sequence, View,
+    BLOCK_SIZE, BlockData, BlockIndex, BlockRange, Mutation, OperationError, Round, Sequence, View,
 };
 
 use super::ShardController;
-use super::confirmation::Round;
 use super::log::{LogEntry, get_range};
 use super::outbox::RequestKind;
 use super::peer::{Peer, Role};

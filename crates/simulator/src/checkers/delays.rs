@@ -41,7 +41,7 @@ impl SilentLinks {
     }
 
     pub fn record_response(&mut self, link: LinkKey, response: &Response) {
-        if !matches!(response, Response::Store(_)) {
+        if !matches!(response, Response::Store(_) | Response::Flushed(_)) {
             self.redial_timeouts.remove(&(link.disk, link.key, link.epoch));
         }
     }

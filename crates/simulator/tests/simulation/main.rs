@@ -14,6 +14,7 @@ mod erasure;
 mod exhausted_disks;
 mod failed_exports;
 mod fencing;
+mod flushes;
 mod forgotten_evictions;
 mod forgotten_joins;
 mod full_disks;
