@@ -363,7 +363,7 @@ fn snapshot_that_a_salvage_lost_is_removed_from_the_returning_replica() -> Check
 #[test]
 fn reconciliation_survives_the_loss_of_a_source_with_an_uncommitted_snapshot() -> CheckResult {
     assert_reaches_path("takeover source is in an earlier generation than a member", || {
-        for step in 0..12 {
+        for step in 0..20 {
             let mut simulation = start_used_volume(ClusterConfig::default())?;
             REPLICAS[1..].iter().for_each(|node| simulation.cluster.pause_node(*node));
             let create = AdminRequest::Snapshot(VOLUME, "new".into(), SnapshotAction::Create);
