@@ -21,6 +21,7 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 643f3c7 | 100,000 from 540242695439 | 5 | That unreadable write (540242702717, 540242710935 and 540242760567), the two members with damaged last writes (540242709149), and a [delayed assignment](#an-assignment-that-outlasts-its-fault) (540242705848) |
 | d259a13 | 100,000 from 564139634646 | 1 | That unreadable write (564139673976) |
 | d736b2b | 100,000 from 813964125006 | 0 | |
+| 36a77b4 | 200,000 | 2 | An `EIO` after a crash of every process and a recovery (684855456174), whose outline is that of the unreadable write, and a [disk that stayed full](#a-replaced-disk-that-stayed-full) (684855449552) |
 
 Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes. So can the two false reports that follow.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.
@@ -59,3 +60,9 @@ On 0c606d2, 5,000 seeds missed two. Neither a checker nor the schedules had beco
 |---|---|---|
 | `evict-sole-durable-member` | It is as rare as before, when seed 3404 was the first. Of seeds 0 to 11,999, the revocation checker fails 5283, 8279 and 9546, which pass without the bug. At that rate, 5,000 seeds miss it after about one change of the schedules in four. | Names a scripted test |
 | `revoke-despite-proven-member` | 3e03ae8 gave a takeover a second proof, by rank, and the mutation broke only the first. With both broken, seeds 2, 8, 19 and 29 of the first 30 fail. | Breaks both. The old mutation remains as `keep-loss-despite-proven-member`, with its scripted test. |
+
+## A replaced disk that stayed full
+
+In seed 684855449552, another program kept a disk full, and that disk was then replaced by an old image. The checkers took the fault for ended, as
+the image had free space. But the simulated program belonged to the node and not to the image, so it filled the new disk too, and writes rightly got `ENOSPC`.
+The replacement now ends the fault. No checker changed. `replaced_disk_is_no_longer_filled_by_another_program` gives the same violation without that.

@@ -369,7 +369,9 @@ impl Cluster {
     fn replace_disk(&mut self, node: NodeId, image: DiskImage) -> CheckResult {
         self.kill_node(node)?;
         tracing::trace!("fault: {node} gets an image of {:?}", image.id);
-        let previous = std::mem::replace(&mut self.get_replica(node).0.disk.image, image);
+        let disk = &mut self.get_replica(node).0.disk;
+        disk.loses_released_space = false;
+        let previous = std::mem::replace(&mut disk.image, image);
         self.context.checkers.observe_fault(previous.id, DiskFault::Wipe);
         Ok(())
     }

@@ -160,3 +160,20 @@ fn trim_behind_a_blocked_overwrite_evicts_no_member() {
     simulation.execute_request(TRIM).unwrap().expect("the trim succeeds");
     assert_eq!(simulation.get_eviction_count(), 0, "the trim has evicted a member");
 }
+
+/// The checkers take a replaced disk for one with free space.
+#[test]
+fn replaced_disk_is_no_longer_filled_by_another_program() -> CheckResult {
+    let mut simulation = crate::erasure::start_volume(2, 2)?;
+    write_durable_block(&mut simulation)?;
+    let image = simulation.cluster.save_disk_image(REPLICAS[0]);
+    simulation.cluster.fill_disk(REPLICAS[0]);
+    simulation.cluster.restore_disk(REPLICAS[0], image)?;
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.run_for(30 * SECOND)?;
+    for block in 0..64 {
+        simulation.execute_request(build_write(block))?.unwrap();
+    }
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[..2]);
+    Ok(())
+}
