@@ -53,8 +53,8 @@ fn upgrade_node(cluster: &TestCluster, volume: &TestVolume, load: &Load, node: &
 
 fn create_old_volume<'a>(release: &Release, cluster: &'a TestCluster) -> TestVolume<'a> {
     release.run_command(cluster, "volume create db --size 1G --shards 2");
-    release.run_command(cluster, "volume attach db --node controller-1");
-    let volume = cluster.attach_volume("db");
+    let uri = release.run_command(cluster, "volume attach db --node controller-1");
+    let volume = cluster.get_attached_volume("db", uri);
     volume.wait_for_state(VolumeState::Healthy);
     write_pattern(&volume.uri, DATA, Pattern(1));
     volume
@@ -164,10 +164,10 @@ enum Shutdown {
 /// `release` writes a volume with a snapshot and a clone, and the current executable opens them.
 fn check_stored_data(release: &Release, shutdown: Shutdown) {
     let cluster = release.start_cluster("");
-    let volume = create_old_volume(release, &cluster);
+    let mut volume = create_old_volume(release, &cluster);
     release.run_command(&cluster, "snapshot create db@first");
     release.run_command(&cluster, "volume clone db@first copy");
-    let clone_uri = release.run_command(&cluster, "volume attach copy");
+    let mut clone_uri = release.run_command(&cluster, "volume attach copy");
     let (unchanged, changed) = (DATA.start..6 * MIB, 6 * MIB..DATA.end);
     write_pattern(&clone_uri, changed.clone(), Pattern(2));
     let load = volume.start_load();
@@ -193,6 +193,13 @@ fn check_stored_data(release: &Release, shutdown: Shutdown) {
 
     cluster.list_nodes().iter().for_each(|node| assert_config_loads(&cluster, &node.name));
     cluster.start_stopped_nodes();
+    if !release.records_writer && shutdown != Shutdown::Clean {
+        // The upgrade step that the changelog gives for this case.
+        for (name, uri) in [("db", &mut volume.uri), ("copy", &mut clone_uri)] {
+            cluster.run_command(&format!("volume detach {name}"));
+            *uri = cluster.run_command(&format!("volume attach {name}"));
+        }
+    }
     volume.assert_converged();
     for (uri, pattern) in [(&volume.uri, Pattern(3)), (&clone_uri, Pattern(2))] {
         assert_pattern(uri, unchanged.clone(), Pattern(1));

@@ -54,7 +54,11 @@ impl TestCluster {
 
     #[track_caller]
     pub fn attach_volume(&self, name: &str) -> TestVolume<'_> {
-        let uri = self.run_command(&format!("volume attach {name}"));
+        self.get_attached_volume(name, self.run_command(&format!("volume attach {name}")))
+    }
+
+    #[track_caller]
+    pub fn get_attached_volume(&self, name: &str, uri: String) -> TestVolume<'_> {
         let id = block_on(self.client.get_volume(name)).unwrap().id;
         TestVolume { cluster: self, id, name: name.into(), uri, recorder: Recorder::default() }
     }
