@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use pipevol_files::replace_private_file;
-use pipevol_protocol::{ClusterId, CommitRequest, PROTOCOL_VERSIONS};
+use pipevol_protocol::{ClusterId, CommitRequest, FeatureLevel, PROTOCOL_VERSIONS};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -77,6 +77,7 @@ impl Registration {
             data_dir: data_dir.into(),
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
             is_returning: false,
+            feature_level: FeatureLevel::LATEST,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use pipevol_protocol::{ClusterId, DiskId, VolumeEventKind};
+use pipevol_protocol::{ClusterId, DiskId, FeatureLevel, VolumeEventKind};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -175,6 +175,11 @@ pub struct ClusterStatus {
     pub cluster_id: ClusterId,
     /// The manager that answered.
     pub leader: String,
+    /// It is 5 until every node runs version 0.6.0, and then 6.
+    #[serde(default)]
+    pub feature_level: FeatureLevel,
+    /// Why the feature level is below that of the leader's version, and what to do.
+    pub feature_level_obstacle: Option<String>,
     pub managers: NodeCounts,
     pub controllers: NodeCounts,
     pub replicas: NodeCounts,

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pipevol_protocol::{
-    ClusterId, CommitOutcome, CommitRequest, DiskId, ExportId, Membership, SnapshotId, StageReport,
-    VerifyReport, View, VolumeId, VolumeSpec, VolumeStatus,
+    ClusterId, CommitOutcome, CommitRequest, DiskId, ExportId, FeatureLevel, Membership,
+    SnapshotId, StageReport, VerifyReport, View, VolumeId, VolumeSpec, VolumeStatus,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,9 @@ pub struct Registration {
     /// A manager has assigned disks to this credential before. It is not stored.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_returning: bool,
+    /// The highest level that the node supports.
+    #[serde(default)]
+    pub feature_level: FeatureLevel,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use pipevol_protocol::ClusterId;
 use serde::{Deserialize, Serialize};
 
 use crate::ManagerError;
-use crate::rules::{DecodeError, Records, Writes, split_writes};
+use crate::rules::{DecodeError, FEATURE_LEVEL_KEY, Records, Writes, split_writes};
 use crate::store::{
     MetadataStore, StoreError, Transaction, TransactionOutcome, add_checksum, has_checksum,
     verify_record, verify_records,
@@ -20,8 +20,15 @@ use crate::store::{
 
 pub const LEADER_KEY: &str = "leader";
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The first term converts the records of earlier versions.
-pub const FORMAT_VERSION: u32 = 4;
+/// The format of release 0.5.0, whose managers may be standbys. The first term converts earlier ones to it.
+const BASE_FORMAT_VERSION: u32 = 4;
+/// The transaction that raises the feature level also sets this format, which release 0.5.0 refuses.
+pub const FORMAT_VERSION: u32 = 5;
+
+/// The format of a backup of `records`.
+pub fn get_format_version(records: &Records) -> u32 {
+    if records.contains_key(FEATURE_LEVEL_KEY) { FORMAT_VERSION } else { BASE_FORMAT_VERSION }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -80,7 +87,7 @@ impl FencedWriter {
                 LeaderRecord::decode(value).map_err(|error| store.create_damage_error(error))?
             }
             None => LeaderRecord {
-                format_version: FORMAT_VERSION,
+                format_version: BASE_FORMAT_VERSION,
                 cluster_id: expected,
                 holder: Holder::Vacant,
                 term: 0,
@@ -121,7 +128,7 @@ impl FencedWriter {
         verify_records(records, self.record.format_version)
     }
 
-    /// Stores each of `records` that lacks a checksum with one, and then the current format version.
+    /// Stores each of `records` that lacks a checksum with one, and then at least the base format.
     /// Returns as [`Self::commit_writes`] does.
     pub async fn commit_current_format(
         &mut self,
@@ -133,7 +140,7 @@ impl FencedWriter {
                 return Ok(None);
             }
         }
-        self.record.format_version = FORMAT_VERSION;
+        self.record.format_version = self.record.format_version.max(BASE_FORMAT_VERSION);
         self.commit_writes(Writes::new()).await
     }
 
@@ -145,6 +152,12 @@ impl FencedWriter {
     ) -> Result<Option<Instant>, StoreError> {
         if !self.settle_transaction().await? {
             return Ok(None);
+        }
+        match writes.get(FEATURE_LEVEL_KEY) {
+            Some(Some(_)) => self.record.format_version = FORMAT_VERSION,
+            // A restore replaces the records with those of the base format.
+            Some(None) => self.record.format_version = BASE_FORMAT_VERSION,
+            None => {}
         }
         self.record.transaction_id = rand::random();
         writes.insert(LEADER_KEY.into(), Some(serde_json::json!(self.record).to_string()));

@@ -5,6 +5,7 @@ mod catalog;
 mod codec;
 mod copies;
 mod difference;
+mod feature_level;
 #[cfg(test)]
 mod fuzz;
 mod ids;
@@ -22,6 +23,7 @@ pub use catalog::*;
 pub use codec::*;
 pub use copies::*;
 pub use difference::*;
+pub use feature_level::*;
 pub use ids::*;
 pub use lineage::*;
 pub use membership::*;

@@ -228,6 +228,9 @@ pub struct CommitRequest {
     pub membership: Membership,
     /// The [`VolumeDescription::version`] of the specification from which `membership` was derived.
     pub spec_version: u64,
+    /// The highest level that the controller supports.
+    #[serde(default)]
+    pub feature_level: crate::FeatureLevel,
 }
 
 impl CommitRequest {

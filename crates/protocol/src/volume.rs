@@ -59,6 +59,9 @@ pub struct VolumeSpec {
     /// An operator permits erasures although the members lack exactly these blocks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accepted_loss: Option<crate::BlockLoss>,
+    /// The level of the cluster. It falls only with a restore of older metadata.
+    #[serde(default)]
+    pub feature_level: crate::FeatureLevel,
 }
 
 impl VolumeSpec {

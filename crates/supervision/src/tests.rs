@@ -25,6 +25,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         salvage_candidates: Vec::new(),
         salvaged_export: None,
         is_clone_deleted: false,
+        feature_level: Default::default(),
         accepted_loss: None,
     };
     let (name, limits, exports, queries) = Default::default();

@@ -97,6 +97,7 @@ fn build_spec(cluster: &Cluster, record: &VolumeRecord) -> VolumeSpec {
             _ if cluster.nodes.find_replaced_node(record.id).is_some() => 0,
             count => count,
         },
+        feature_level: cluster.feature_gate.get_level(),
         accepted_loss: cluster.volumes[&record.id].accepted_loss.clone(),
     }
 }

@@ -6,6 +6,7 @@ use pipevol_api::{ApiError, ErrorCode, Event, EventKind};
 use pipevol_protocol::{DiskId, VolumeId};
 
 use super::event_log::EventLog;
+use super::feature_gate::FeatureGate;
 use super::nodes::{Disks, Node, Nodes};
 use super::placement::Placement;
 use super::recovery::Recovery;
@@ -30,6 +31,7 @@ pub struct Cluster {
     pub repair: Repair,
     pub tombstones: Tombstones,
     pub recovery: Recovery,
+    pub feature_gate: FeatureGate,
 }
 
 impl Cluster {
@@ -46,6 +48,7 @@ impl Cluster {
             repair: Repair::new(now),
             tombstones: Tombstones::default(),
             recovery: Recovery::default(),
+            feature_gate: FeatureGate::default(),
         }
     }
 

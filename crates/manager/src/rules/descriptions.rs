@@ -11,6 +11,7 @@ use pipevol_api::{
 use pipevol_protocol::{View, VolumeState};
 
 use super::cluster::Cluster;
+use super::feature_gate::find_level_obstacle;
 use super::nodes::{self, Node};
 use super::records::NodeMode;
 use super::stages;
@@ -82,6 +83,8 @@ pub fn get_status(cluster: &Cluster) -> ClusterStatus {
     let mut status = ClusterStatus {
         cluster_id,
         leader,
+        feature_level: cluster.feature_gate.get_level(),
+        feature_level_obstacle: find_level_obstacle(cluster),
         recovering_volume_count: cluster.recovery.count_volumes(),
         ..ClusterStatus::default()
     };

@@ -22,8 +22,8 @@ use super::records::{DecodeError, Record, Records, decode_records};
 use super::term::{ManagerOptions, SWEEP_INTERVAL};
 use super::write_queue::WriteBatch;
 use super::{
-    assignments, command_results, event_log, placement, recovery, repair, stages, tombstones,
-    volumes, warm_up,
+    assignments, command_results, event_log, feature_gate, placement, recovery, repair, stages,
+    tombstones, volumes, warm_up,
 };
 
 /// The state of the cluster during one term of leadership.
@@ -86,6 +86,7 @@ impl Manager {
             Record::Volume(record) => volumes::insert_volume(cluster, now, *record),
             Record::Recovery(record) => cluster.recovery.load_record(record),
             Record::Tombstone(record) => cluster.tombstones.load_record(record),
+            Record::FeatureLevel(record) => cluster.feature_gate.load_record(record),
             Record::Event(event) => cluster.event_log.insert_event(event),
         }
     }
@@ -113,6 +114,7 @@ impl Manager {
         self.cluster.warm_up.record_sweep();
         warm_up::end_warm_up_if_due(&mut self.cluster, now);
         recovery::advance_recovery(&mut self.cluster, now, true);
+        feature_gate::raise_level_if_due(&mut self.cluster, now);
         nodes::expire_sessions(&mut self.cluster, now, delay);
         self.queries.expire_queries(&mut self.cluster, now);
         nodes::expire_maintenance_periods(&mut self.cluster, now);

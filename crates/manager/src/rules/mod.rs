@@ -11,6 +11,7 @@
 //! | `repair` | The repair queue, rebuild admissions and space reservations |
 //! | `tombstones` | The orders to delete stores |
 //! | `recovery` | The nodes' evidence, and the volumes in recovery mode |
+//! | `feature_gate` | The feature level, which holds back what an older node would drop or misread |
 //!
 //! These owners call each other, and are the fields of `Cluster`. A feature that builds on them, such as
 //! `queries`, is a field of [`Manager`] instead, so that no rule of theirs can depend on it.
@@ -21,6 +22,7 @@ mod command_results;
 mod commands;
 mod descriptions;
 mod event_log;
+mod feature_gate;
 mod manager;
 mod migration;
 mod nodes;
@@ -41,6 +43,7 @@ pub use self::commands::{
     Command, DiskAction, NodeAction, Operation, Outcome, SnapshotAction, VolumeAction,
 };
 pub use self::descriptions::Page;
+pub use self::feature_gate::FEATURE_LEVEL_KEY;
 pub use self::manager::Manager;
 pub use self::nodes::SessionId;
 pub use self::records::{

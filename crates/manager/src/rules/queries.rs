@@ -10,7 +10,7 @@ use pipevol_api::{
     SnapshotInfo,
 };
 use pipevol_protocol::{
-    BLOCK_SIZE, CatalogChange, Checksum, IntentAction, IntentId, ProtocolVersion, VerifyReport,
+    BLOCK_SIZE, CatalogChange, Checksum, FeatureLevel, IntentAction, IntentId, VerifyReport,
     VolumeId,
 };
 
@@ -125,7 +125,7 @@ impl Queries {
         let (base, snapshot) =
             (record.find_ready_snapshot(base_name)?, record.find_ready_snapshot(snapshot_name)?);
         volumes::require_available(cluster, now, volume)?;
-        if cluster.nodes[&record.controller].protocol_version < ProtocolVersion::V6 {
+        if cluster.nodes[&record.controller].record.registration.feature_level < FeatureLevel::V6 {
             return Err(create_error(&format!(
                 "node {} runs release 0.5.0; upgrade it",
                 record.controller

@@ -15,6 +15,7 @@ use pipevol_protocol::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::feature_gate::{FEATURE_LEVEL_KEY, FeatureLevelRecord};
 use super::migration::migrate_records;
 use super::volumes::ExportPortRecord;
 use super::write_queue::{WriteQueue, Writes};
@@ -475,6 +476,7 @@ pub(super) enum Record {
     Volume(Box<VolumeRecord>),
     Recovery(RecoveryRecord),
     Tombstone(TombstoneRecord),
+    FeatureLevel(FeatureLevelRecord),
     Event(Event),
 }
 
@@ -499,6 +501,7 @@ pub(super) fn decode_records(records: &Records) -> Result<Vec<Record>, DecodeErr
             Record::Revocation(_)
             | Record::ExportPort(_)
             | Record::Recovery(_)
+            | Record::FeatureLevel(_)
             | Record::Event(_) => true,
         };
         if !has_valid_references {
@@ -530,6 +533,7 @@ fn decode_record(records: &Records, key: &str) -> Result<Option<Record>, DecodeE
         Some("memberships" | "snapshots") => return Ok(None),
         Some("recoveries") => Record::Recovery(decode_value(records, key)?),
         Some("tombstones") => Record::Tombstone(decode_value(records, key)?),
+        Some(FEATURE_LEVEL_KEY) => Record::FeatureLevel(decode_value(records, key)?),
         Some("events") => Record::Event(decode_value(records, key)?),
         _ => return Err(DecodeError { key: key.into(), reason: "unknown key prefix".into() }),
     }))

@@ -14,7 +14,7 @@ use super::Server;
 use super::credential_routes::create_join_token;
 use super::openapi::DocumentedRouter;
 use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
-use crate::leader_record::{FORMAT_VERSION, LEADER_KEY};
+use crate::leader_record::{FORMAT_VERSION, LEADER_KEY, get_format_version};
 use crate::rules::{
     Command, DiskAction, Manager, NodeAction, Operation, Outcome, Page, SnapshotAction,
     VolumeAction,
@@ -312,7 +312,7 @@ async fn create_backup(operator: Operator, _: Input<NoInput>) -> Reply<MetadataB
     })?;
     Ok(Json(MetadataBackup {
         cluster_id: config.cluster_id,
-        format_version: FORMAT_VERSION,
+        format_version: get_format_version(&records),
         records,
     }))
 }

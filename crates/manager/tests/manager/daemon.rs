@@ -196,7 +196,13 @@ async fn commit_revision(controller: &NodeAgent, volume: VolumeId, revision: u64
         Membership { revision: Revision(revision), ..Membership::for_new_volume(vec![DiskId(1)]) };
 
     let stamp = RecordStamp { revision: Revision(revision - 1), ..membership.get_stamp() };
-    let request = CommitRequest { volume, spec_version: u64::MAX, expected: stamp, membership };
+    let request = CommitRequest {
+        volume,
+        spec_version: u64::MAX,
+        expected: stamp,
+        membership,
+        feature_level: FeatureLevel::LATEST,
+    };
     let mut outcome = None;
     wait_until("the commit has an outcome", async || {
         outcome = controller.commit_membership(&request).await.map(|reply| reply.outcome);
@@ -257,6 +263,7 @@ async fn three_managers_keep_commits_across_manager_and_etcd_failures() {
         volume: VolumeId(0),
         expected: Default::default(),
         membership: Membership::default(),
+        feature_level: FeatureLevel::LATEST,
     };
     assert_eq!(controller.commit_membership(&request).await, None);
 }
@@ -321,6 +328,7 @@ async fn backup_migrates_the_embedded_store_to_etcd() {
         spec_version: u64::MAX,
         expected: Default::default(),
         membership: Default::default(),
+        feature_level: FeatureLevel::LATEST,
     };
     let outcome = controller.commit_membership(&request).await.unwrap().outcome;
     assert!(
@@ -525,7 +533,13 @@ async fn commit_grants_only_the_stored_epoch_of_an_assigned_volume() {
             epoch: Epoch(if revision == 1 { 0 } else { 5 }),
             revision: Revision(revision - 1),
         };
-        let request = CommitRequest { volume, spec_version: u64::MAX, expected, membership };
+        let request = CommitRequest {
+            volume,
+            spec_version: u64::MAX,
+            expected,
+            membership,
+            feature_level: FeatureLevel::LATEST,
+        };
         controller.commit_membership(&request).await.map(|reply| reply.grant.is_some())
     };
     assert_eq!(request_grant(volume, 1, 5).await, Some(true));

@@ -506,6 +506,7 @@ fn new_leader_assigns_nothing_and_grants_no_epoch_until_the_nodes_have_reported(
         expected,
         membership,
         spec_version: spec.description.version,
+        feature_level: FeatureLevel::LATEST,
     };
     fleet.restart_manager();
     fleet.get_node_mut("c0").report.applied_version = Default::default();

@@ -255,6 +255,7 @@ fn empty_metadata_leaves_the_outcome_of_a_commit_unknown() {
         expected: membership.get_stamp(),
         membership,
         spec_version: spec.description.version,
+        feature_level: FeatureLevel::LATEST,
     };
     let result = fleet.manager.handle_commit(fleet.now, &node.identity, request);
     assert_refused(result, Pending, "waiting for the nodes' reports");

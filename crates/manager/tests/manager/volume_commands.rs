@@ -36,6 +36,7 @@ pub fn build_commit(fleet: &Fleet, change: impl FnOnce(&mut Membership)) -> Comm
         expected: volume.membership.get_stamp(),
         membership,
         spec_version: volume.spec.description.version,
+        feature_level: FeatureLevel::LATEST,
     }
 }
 

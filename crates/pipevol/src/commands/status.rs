@@ -28,6 +28,7 @@ fn print_status(status: &ClusterStatus) {
         [status.available_bytes, status.capacity_bytes, status.provisioned_bytes].map(format_size);
     Table::from_fields([
         ("Cluster", status.cluster_id.to_string()),
+        ("Feature level", status.feature_level.to_string()),
         ("Managers", format!("{}; leader {}", format_counts(status.managers), status.leader)),
         ("Controller nodes", format_counts(status.controllers)),
         ("Replica nodes", format_counts(status.replicas)),
@@ -65,6 +66,8 @@ async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[S
         }));
     }
     problems.extend(up_nodes.into_iter().filter_map(find_node_problem));
+    let obstacle = status.feature_level_obstacle.clone();
+    problems.extend(obstacle.map(|reason| ["feature level".into(), "outdated".into(), reason]));
     Ok(problems)
 }
 

@@ -6,6 +6,7 @@ use pipevol::block_on;
 use pipevol::cluster::reserve_ports;
 use pipevol_api::{ControllerConfig, ManagerConfig, NodeRole, ReplicaConfig, load_config};
 use pipevol_protocol::VolumeState;
+use serde_json::Value;
 
 use crate::harness::*;
 
@@ -64,6 +65,16 @@ fn get_leader(cluster: &TestCluster) -> String {
     cluster.build_command("status").expect_json()["leader"].as_str().unwrap().into()
 }
 
+#[track_caller]
+fn wait_for_feature_level(cluster: &TestCluster, expected: u16) -> Value {
+    let get_status = || cluster.build_command("status").expect_json();
+    wait_until(get_status, |status| status["feature_level"] == expected)
+}
+
+fn get_backup_format(cluster: &TestCluster) -> u32 {
+    block_on(cluster.client.create_backup()).unwrap().format_version
+}
+
 #[test]
 fn previous_release_rolls_in_the_documented_order_under_load() {
     let release = Release::build(PREVIOUS_RELEASE_COMMIT);
@@ -86,7 +97,12 @@ fn previous_release_rolls_in_the_documented_order_under_load() {
 
     upgrade_node(&cluster, &volume, &load, "replica-3");
     assert_eq!(load.0.get_report().disconnect_count, 0);
+    assert_contains(cluster.run_command("status"), "controller-1 last ran an earlier version");
+    wait_for_feature_level(&cluster, 5);
+    assert_eq!(get_backup_format(&cluster), 4);
     upgrade_node(&cluster, &volume, &load, "controller-1");
+    assert!(wait_for_feature_level(&cluster, 6)["feature_level_obstacle"].is_null());
+    assert_eq!(get_backup_format(&cluster), 5);
     load.stop_after_disconnects();
     volume.assert_converged();
     assert_pattern(&volume.uri, DATA, Pattern(1));
@@ -131,8 +147,9 @@ fn nodes_of_both_releases_take_over_from_each_other() {
     release.start_node(&cluster, "replica-2");
     volume.wait_for_members(&REPLICAS);
     volume.create_checked_snapshot(2);
-    upgrade_node(&cluster, &volume, &load, new_manager);
+    cluster.stop_node(new_manager).unwrap();
     assert_eq!(get_leader(&cluster), old_manager);
+    start_upgraded_node(&cluster, new_manager);
     load.stop_after_disconnects();
 
     // An old controller takes the volume from a new one, and a new one from it.
@@ -145,6 +162,18 @@ fn nodes_of_both_releases_take_over_from_each_other() {
     let load = volume.start_load();
     for node in ["replica-2", "replica-3", "controller-2", &old_manager] {
         assert_version(&cluster, node, PREVIOUS_VERSION);
+        wait_for_feature_level(&cluster, 5);
+        upgrade_node(&cluster, &volume, &load, node);
+    }
+    wait_for_feature_level(&cluster, 6);
+
+    for (node, expected_cause) in [
+        ("controller-2", "node controller-2 is refused, because it runs version 0.5.0"),
+        (&old_manager, "format version 5"),
+    ] {
+        cluster.stop_node(node).unwrap();
+        let mut start = release.build_command(&cluster, "up --detach --data-dir . --only");
+        start.arg(node).expect_failure(expected_cause);
         upgrade_node(&cluster, &volume, &load, node);
     }
     load.stop_without_errors();
@@ -200,6 +229,7 @@ fn check_stored_data(release: &Release, shutdown: Shutdown) {
             *uri = cluster.run_command(&format!("volume attach {name}"));
         }
     }
+    wait_for_feature_level(&cluster, 6);
     volume.assert_converged();
     for (uri, pattern) in [(&volume.uri, Pattern(3)), (&clone_uri, Pattern(2))] {
         assert_pattern(uri, unchanged.clone(), Pattern(1));

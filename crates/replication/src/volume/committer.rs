@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use pipevol_protocol::{
-    CommitOutcome, CommitRequest, DiskId, Membership, OwnerId, VolumeId, VolumeSpec,
+    CommitOutcome, CommitRequest, DiskId, FeatureLevel, Membership, OwnerId, VolumeId, VolumeSpec,
 };
 
 use crate::timing::{MAX_REDIAL_INTERVAL, compute_retry_delay};
@@ -174,6 +174,12 @@ impl Committer {
     fn build_request(&self, mut membership: Membership) -> CommitRequest {
         let expected = self.membership.get_stamp();
         membership.revision = expected.revision.successor();
-        CommitRequest { volume: self.volume, expected, membership, spec_version: self.spec_version }
+        CommitRequest {
+            volume: self.volume,
+            expected,
+            membership,
+            spec_version: self.spec_version,
+            feature_level: FeatureLevel::LATEST,
+        }
     }
 }

@@ -8,7 +8,7 @@ use pipevol_api::{
     Assignments, AssignmentsVersion, HEARTBEAT_INTERVAL, Heartbeat, NodeReport, Registration,
     ReportEncoder,
 };
-use pipevol_protocol::{ClusterId, PROTOCOL_VERSIONS, VolumeId};
+use pipevol_protocol::{ClusterId, FeatureLevel, PROTOCOL_VERSIONS, VolumeId};
 
 use crate::environment::{Environment, Turn};
 use crate::message::{Endpoint, Message, NodeId, Route};
@@ -45,6 +45,7 @@ impl Agent {
                 pid: 1,
                 data_dir: "data".into(),
                 core_count: 1,
+                feature_level: FeatureLevel::LATEST,
             },
             is_registered: false,
             heartbeat_count: 0,

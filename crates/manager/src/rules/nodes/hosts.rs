@@ -211,6 +211,7 @@ impl Nodes {
                 data_dir: Default::default(),
                 core_count: 0,
                 is_returning: false,
+                feature_level: Default::default(),
             },
             faults: FaultSettings::default(),
             proves_metadata_loss: false,

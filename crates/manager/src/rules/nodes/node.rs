@@ -33,8 +33,6 @@ pub struct Node {
     pub unlisted_controllers: BTreeMap<String, u64>,
     /// As last reported in this term, also while the node is down.
     pub software_version: Option<String>,
-    /// The highest that the node's latest session speaks.
-    pub protocol_version: pipevol_protocol::ProtocolVersion,
     pub certificate_expires_at_ms: Option<u64>,
     pub refusal: Option<VersionRefusal>,
 }
@@ -55,7 +53,6 @@ impl Node {
             linked_store_count: 0,
             unlisted_controllers: BTreeMap::new(),
             software_version: None,
-            protocol_version: Default::default(),
             certificate_expires_at_ms: None,
             refusal: None,
         }

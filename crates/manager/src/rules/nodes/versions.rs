@@ -1,10 +1,8 @@
-//! Refuses the nodes that have no protocol version in common with this manager.
+//! Refuses the nodes that do not support the cluster's feature level.
 
-use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use pipevol_api::{ApiError, ErrorCode, EventKind, NodeReport, validate_name};
-use pipevol_protocol::{PROTOCOL_VERSIONS, ProtocolVersion};
 
 use super::node::Node;
 use super::sessions::end_session;
@@ -34,16 +32,17 @@ pub(super) fn check_version(
     // The version becomes a metric label.
     let release = release.filter(|release| validate_name("version", release).is_ok());
     cluster.nodes.get_node_mut(name).software_version = release.map(String::from);
-    cluster.nodes.get_node_mut(name).protocol_version = ProtocolVersion(*protocols.end());
-    if PROTOCOL_VERSIONS.into_iter().any(|version| protocols.contains(&version)) {
+    let level = cluster.feature_gate.get_level();
+    if protocols.contains(&level.0) {
         return Ok(());
     }
     let own_release = env!("CARGO_PKG_VERSION");
     let error = ErrorCode::FailedPrecondition.with_message(format!(
-        "node {name} is refused, because it runs {} and the manager runs {}; its data is \
-         unaffected, so install version {own_release} there and restart it",
-        describe_version(release.unwrap_or("unknown"), &protocols),
-        describe_version(own_release, &PROTOCOL_VERSIONS)
+        "node {name} is refused, because it runs version {} (protocol {}) and the manager runs \
+         version {own_release} at feature level {level}; its data is unaffected, so install version \
+         {own_release} there and restart it",
+        release.unwrap_or("unknown"),
+        protocols.end()
     ));
     cluster.write_queue.start_group();
     end_session(cluster, now, name);
@@ -58,8 +57,4 @@ pub fn find_active_refusal<'a>(term: &Term, node: &'a Node) -> Option<&'a str> {
     let refusal = node.refusal.as_ref()?;
     (term.get_sweep_time() < refusal.heard_at + term.get_node_timeout())
         .then_some(&refusal.error.message)
-}
-
-fn describe_version(release: &str, protocols: &RangeInclusive<u16>) -> String {
-    format!("version {release} (protocol {})", protocols.end())
 }

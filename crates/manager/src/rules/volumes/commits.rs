@@ -9,6 +9,7 @@ use super::enforcement::confirm_fenced_exports;
 use super::snapshots::complete_intents;
 use super::{notify_controller, update_volume};
 use crate::rules::cluster::Cluster;
+use crate::rules::feature_gate::check_commit_level;
 use crate::rules::nodes::Disks;
 use crate::rules::records::VolumeRecord;
 use crate::rules::validation::validate_proposal;
@@ -29,6 +30,7 @@ pub fn handle_commit(
         return Err(ErrorCode::PermissionDenied
             .with_message("only a controller node can commit a membership"));
     }
+    check_commit_level(cluster, &identity.name, &request)?;
     // Any outcome from old metadata could stop a volume that a recovery continues.
     let create_pending_error =
         || ErrorCode::Pending.with_message("the manager is waiting for the nodes' reports");
@@ -39,7 +41,7 @@ pub fn handle_commit(
     if cluster.recovery.is_frozen(cluster, &identity.name, request.volume) {
         return Ok(recovery::commit_during_recovery(cluster, &identity.name, &request));
     }
-    let CommitRequest { volume: id, expected, ref membership, spec_version } = request;
+    let CommitRequest { volume: id, expected, ref membership, spec_version, .. } = request;
     let record = cluster.volumes.get(&id).map(|volume| &volume.record);
     let Some(record) =
         record.filter(|record| record.controller == identity.name && record.clone_source.is_none())

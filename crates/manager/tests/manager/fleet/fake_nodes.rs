@@ -1,6 +1,6 @@
 //! What the simulated controller and replica nodes do.
 
-use pipevol_protocol::Writer;
+use pipevol_protocol::{FeatureLevel, Writer};
 
 use super::*;
 
@@ -147,6 +147,7 @@ impl Fleet {
             volume: volume.spec.id,
             expected: volume.membership.get_stamp(),
             membership,
+            feature_level: FeatureLevel::LATEST,
         };
         self.manager.handle_commit(self.now, identity, request)
     }
