@@ -217,6 +217,15 @@ impl Client {
         self.send_empty(Method::GET, &format_node_path(node, "/drain")?).await
     }
 
+    pub async fn check_stop(&self, nodes: &[String]) -> Result<StopCheck, ApiError> {
+        nodes.iter().try_for_each(|node| validate_name("node", node))?;
+        let query = StopQuery { nodes: nodes.join(",") };
+        Ok(self
+            .send_request(Method::GET, "stop-check", |request| request.query(&query))
+            .await?
+            .body)
+    }
+
     pub async fn remove_node(&self, node: &str) -> Result<(), ApiError> {
         self.send_empty(Method::DELETE, &format_node_path(node, "")?).await
     }

@@ -136,6 +136,27 @@ pub struct DrainProgress {
     pub blocked_reason: Option<String>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StopQuery {
+    /// The names of the nodes that would stop together, separated by commas.
+    pub nodes: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct StopCheck {
+    /// The nodes can stop if this is empty.
+    pub obstacles: Vec<StopObstacle>,
+    /// The attached volumes whose controller is on one of the nodes. Their clients must reconnect.
+    pub interrupted_volumes: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct StopObstacle {
+    pub volume: String,
+    pub reason: String,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MaintenanceRequest {

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use pipevol_api::{
     ApiError, Assignments, AssignmentsVersion, ClusterStatus, DiffPage, DiffQuery, DrainProgress,
     Event, EventKind, EventQuery, Heartbeat, JoinRequest, JoinScope, NodeIdentity, NodeInfo,
-    PageQuery, RecoveryPlan, Registration, ReplicaDeletion, SnapshotInfo, StageInfo, VolumeInfo,
-    VolumeStatistics,
+    PageQuery, RecoveryPlan, Registration, ReplicaDeletion, SnapshotInfo, StageInfo, StopCheck,
+    StopQuery, VolumeInfo, VolumeStatistics,
 };
 use pipevol_protocol::{CommitOutcome, CommitRequest, VerifyReport};
 
@@ -23,7 +23,7 @@ use super::term::{ManagerOptions, SWEEP_INTERVAL};
 use super::write_queue::WriteBatch;
 use super::{
     assignments, command_results, event_log, feature_gate, placement, recovery, repair, stages,
-    tombstones, volumes, warm_up,
+    stop_check, tombstones, volumes, warm_up,
 };
 
 /// The state of the cluster during one term of leadership.
@@ -231,6 +231,10 @@ impl Manager {
 
     pub fn check_credential(&self, identity: &NodeIdentity) -> Result<(), ApiError> {
         self.cluster.nodes.check_credential(identity)
+    }
+
+    pub fn check_stop(&self, query: &StopQuery) -> Result<StopCheck, ApiError> {
+        stop_check::check_stop(&self.cluster, &query.nodes.split(',').collect())
     }
 
     pub fn get_drain_progress(&self, name: &str) -> Result<DrainProgress, ApiError> {

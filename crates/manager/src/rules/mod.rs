@@ -32,6 +32,7 @@ mod records;
 mod recovery;
 mod repair;
 mod stages;
+mod stop_check;
 mod term;
 mod tombstones;
 mod validation;

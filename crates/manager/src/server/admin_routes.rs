@@ -147,6 +147,7 @@ fn add_snapshot_routes(router: &mut DocumentedRouter) {
 fn add_node_routes(router: &mut DocumentedRouter) {
     let route = |method: &str, suffix: &str| format!("{method} /v1/nodes/{{node}}{suffix}");
     router.add_list("listNodes", "GET /v1/nodes", |read| read.rules.list_nodes(read.input));
+    router.add_read("checkStop", "GET /v1/stop-check", |read| read.rules.check_stop(read.input));
     router.add_read("getNode", &route("GET", ""), |read: Read<NoInput>| {
         read.rules.get_node(&read.names.node)
     });

@@ -25,6 +25,7 @@ mod repair;
 mod repeated_requests;
 mod replaced_controllers;
 mod scale;
+mod stop_check;
 mod unlisted_controllers;
 mod versions;
 mod volume_commands;

@@ -1,8 +1,8 @@
 //! `pipevol node`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pipevol::units::format_size;
-use pipevol_api::{Client, ErrorCode, NodeInfo, get_variant_name};
+use pipevol_api::{Client, ErrorCode, NodeInfo, StopCheck, get_variant_name};
 use pipevol_protocol::ReplicaState;
 
 use super::Context;
@@ -42,6 +42,16 @@ pub enum AdminCommand {
     /// Allow placement on a node again, and end its drain or maintenance
     #[command(after_help = "Example:\n  pipevol node uncordon replica-4")]
     Uncordon { node: String },
+    /// Check that nodes can stop together; exits 0 only if every volume keeps enough copies
+    #[command(after_help = "\
+A volume must keep two copies, or all that it has, and its --min-replicas.
+
+Example:
+  pipevol node check-stop replica-4 replica-5 && echo safe")]
+    CheckStop {
+        #[arg(required = true, value_name = "NODE")]
+        nodes: Vec<String>,
+    },
     /// Let a node be down for a time without its replicas being copied elsewhere
     #[command(after_help = "\
 Example, around a reboot:
@@ -97,6 +107,7 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
         AdminCommand::Uncordon { node } => {
             context.print_change(&client.uncordon_node(&node).await?, &format!("Uncordoned {node}"))
         }
+        AdminCommand::CheckStop { nodes } => check_stop(&nodes, client, context).await,
         AdminCommand::Maintenance { node, duration_ms } => {
             let info = client.start_maintenance(&node, duration_ms).await?;
             warn_of_dependent_volumes(&node, client).await?;
@@ -144,6 +155,29 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
             context.print_message(&format!("Ordered the deletion of {orphans} on {node}"))
         }
     }
+}
+
+async fn check_stop(nodes: &[String], client: &Client, context: &Context) -> Result<()> {
+    let (check, names) = (client.check_stop(nodes).await?, nodes.join(", "));
+    for volume in &check.interrupted_volumes {
+        eprintln!("warning: volume {volume} will be unavailable while its controller is down");
+    }
+    context.print_result(&check, |StopCheck { obstacles, .. }| {
+        if obstacles.is_empty() {
+            return println!("{names} can stop");
+        }
+        let mut table = Table::new(&["VOLUME", "REASON"]);
+        obstacles.iter().for_each(|item| table.add_row([&item.volume, &item.reason]));
+        table.print();
+    })?;
+    ensure!(
+        check.obstacles.is_empty(),
+        "{names} cannot stop now, because of {}; the first is {}: {}",
+        format_count(check.obstacles.len(), "volume"),
+        check.obstacles[0].volume,
+        check.obstacles[0].reason
+    );
+    Ok(())
 }
 
 async fn warn_of_dependent_volumes(node: &str, client: &Client) -> Result<()> {

@@ -6,7 +6,7 @@ use pipevol::block_on;
 use pipevol::cluster::reserve_ports;
 use pipevol_api::{ControllerConfig, ManagerConfig, NodeRole, ReplicaConfig, load_config};
 use pipevol_protocol::VolumeState;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -91,10 +91,14 @@ fn previous_release_rolls_in_the_documented_order_under_load() {
     volume.create_checked_snapshot(2);
     cluster.wipe_node("replica-1");
     volume.wait_for_eviction("replica-1");
+    cluster.build_command("node check-stop replica-3").expect_failure("db: it would keep 1 of");
     start_upgraded_node(&cluster, "replica-1");
     volume.wait_for_members(&REPLICAS);
     release.run_command(&cluster, "volume verify db");
 
+    cluster.build_command("node check-stop replica-2 replica-3").expect_failure("1 of its 3");
+    let check = cluster.build_command("node check-stop replica-3 controller-1").expect_json();
+    assert_eq!(check, json!({ "obstacles": [], "interrupted_volumes": ["db"] }));
     upgrade_node(&cluster, &volume, &load, "replica-3");
     assert_eq!(load.0.get_report().disconnect_count, 0);
     assert_contains(cluster.run_command("status"), "controller-1 last ran an earlier version");

@@ -18,7 +18,17 @@ pub fn count_copies(disks: &Disks, placement: &Placement, record: &VolumeRecord)
 
 /// The failure domains of the members that are [confirmed](is_confirmed_member).
 pub fn count_confirmed_copies(disks: &Disks, placement: &Placement, volume: &Volume) -> usize {
-    count_member_domains(placement, &volume.record, |disk| is_confirmed_member(disks, volume, disk))
+    count_confirmed_copies_without(disks, placement, volume, &BTreeSet::new())
+}
+
+pub fn count_confirmed_copies_without(
+    disks: &Disks,
+    placement: &Placement,
+    volume: &Volume,
+    excluded: &BTreeSet<DiskId>,
+) -> usize {
+    let is_included = |disk| !excluded.contains(&disk) && is_confirmed_member(disks, volume, disk);
+    count_member_domains(placement, &volume.record, is_included)
 }
 
 /// Whether writes wait for another member.

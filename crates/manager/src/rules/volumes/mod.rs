@@ -35,8 +35,8 @@ pub use self::commands::{
 pub use self::commits::handle_commit;
 pub use self::controller_placement::relocate_detached_volume;
 pub use self::copies::{
-    count_confirmed_copies, count_copies, is_below_min_replicas, is_protected_disk,
-    list_last_copies,
+    count_confirmed_copies, count_confirmed_copies_without, count_copies, is_below_min_replicas,
+    is_protected_disk, list_last_copies,
 };
 pub use self::enforcement::{confirm_closed_exports, require_applied, require_available};
 pub use self::export_ports::{ExportPortRecord, merge_export_names};
