@@ -19,6 +19,8 @@ passes with the fix. On real processes, a packet filter cut off a full member fo
 | With the fix | Success after 2.1 s | `ENOSPC` after 2.1 s |
 
 **Limits.** Writes are refused until that ping times out. With `SIGSTOP` in place of the filter, the write waited for the member and then
-still got `ENOSPC`, probably because the resumed process answered the ping before it measured its free space again.
+still got `ENOSPC`, probably because the resumed process answered the ping before it measured its free space again. One more metadata write at
+the start of a cluster shifted the simulator's latencies, and the test then failed in the same way: the answer arrived one turn before the report.
+The old report now stays outdated until a later ping is answered in time. A real node measures its disk on a timer, so it can still lose that race.
 
 **Cost.** While a full member is silent, a write waits instead of failing at once, and gets `EIO` at the I/O timeout.

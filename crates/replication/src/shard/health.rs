@@ -126,6 +126,7 @@ impl ShardController {
         let ping = link.pending_ping.take().ok_or(Failure::InvalidResponse)?;
         let previous_ping_at = std::mem::replace(&mut link.answered_ping_at, ping.sent_at);
         let round_trip = now - ping.sent_at;
+        link.has_late_answer = round_trip >= DEAD_TIMEOUT;
         let min_round_trip = link.min_round_trip.map_or(round_trip, |min| min.min(round_trip));
         link.min_round_trip = Some(min_round_trip);
         if self.jobs.has_link_transfer() {

@@ -99,6 +99,8 @@ pub(super) struct LinkState {
     pub pending_ping: Option<Ping>,
     /// When the latest answered ping was sent.
     pub answered_ping_at: Instant,
+    /// That ping had timed out. Its answer can precede what the replica has to report from its absence.
+    pub has_late_answer: bool,
     /// The shortest time from a ping to its answer.
     pub min_round_trip: Option<Duration>,
     /// When the pending disk probe, and the latest answered one, were sent.
@@ -138,6 +140,7 @@ impl LinkState {
             rounds: LinkRounds::default(),
             pending_ping: None,
             answered_ping_at: now,
+            has_late_answer: false,
             min_round_trip: None,
             pending_probe_at: None,
             answered_probe_at: None,

@@ -103,6 +103,7 @@ impl ShardController {
         let full_peers = self.replicas.iter_required().filter(|peer| peer.is_full);
         full_peers
             .filter_map(Peer::get_open_link)
+            .filter(|link| !link.has_late_answer)
             .any(|link| link.pending_ping.is_none_or(|ping| now < ping.sent_at + DEAD_TIMEOUT))
     }
 
