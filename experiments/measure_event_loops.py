@@ -2,7 +2,7 @@
 """Prints the latency, the cores and the context switches of a cluster on tmpfs, for several loads.
 
 Each executable gets a cluster with TLS and 100 us of injected latency. Every case runs on each
-executable in turn, and on each set of switches. See journal/event-loop-ticks.md.
+executable in turn, and on each set of switches. See journal/wake-ups.md.
 """
 
 import argparse
