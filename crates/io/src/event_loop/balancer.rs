@@ -2,7 +2,10 @@
 //!
 //! Tasks share the first loop that has capacity, so a request seldom has to wake a thread. A busy
 //! loop keeps its heaviest task and sheds the others, so a busy volume gets several cores. The tasks of a
-//! light volume move together, and share their loop with other light volumes. See `journal/task-migration.md`.
+//! light volume move together, and share their loop with other light volumes.
+//!
+//! The limits are high, because the same tasks cost less on a fuller loop: it sleeps less, and its batches
+//! are larger. See `journal/task-migration.md` and `journal/wake-ups.md`.
 
 use std::cmp::Reverse;
 
@@ -19,16 +22,19 @@ pub(super) const FULL_LOAD: Load = 1000;
 struct Limits {
     /// A loop attracts tasks up to this load.
     packing_load: Load,
-    /// A loop sheds tasks above this load.
+    /// A loop sheds tasks above this load, over a packing window.
     shedding_load: Load,
+    /// The same over a short window, whose load varies more.
+    peak_load: Load,
 }
 
-const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 550, shedding_load: 700 };
-const LIGHT_VOLUMES_LIMITS: Limits = Limits { packing_load: 450, shedding_load: 700 };
+const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 750, shedding_load: 880, peak_load: 950 };
+const LIGHT_VOLUMES_LIMITS: Limits =
+    Limits { packing_load: 700, shedding_load: 850, peak_load: 950 };
 /// A busy volume has long turns, for which any other volume would wait.
-const MIXED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300 };
+const MIXED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300, peak_load: 300 };
 /// A volume is light up to this load, summed over all loops.
-const MAX_LIGHT_LOAD: Load = 300;
+const MAX_LIGHT_LOAD: Load = 500;
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
 const NEGLIGIBLE_LOAD: Load = 40;
 /// A task moves between two busy loops only if the load beside it falls by this much.
@@ -164,7 +170,7 @@ impl Balancer {
     }
 
     /// Returns those `tasks` of loop `source` that leave it, and applies their moves to `loops`.
-    /// `allows_packing` also moves tasks from a loop that is not busy.
+    /// With `allows_packing`, their loads are those of a packing window, and they also leave a loop that is not busy.
     pub fn plan_moves(
         &mut self,
         LoopIndex(source): LoopIndex,
@@ -174,8 +180,9 @@ impl Balancer {
         let mut moves = Vec::new();
         for (rank, (group, ids)) in self.group_tasks(tasks).into_iter().enumerate() {
             let source_load = self.loops[source].total_load;
-            let shedding_load = self.get_limits(source, group.volume).shedding_load;
-            let destination = if source_load > shedding_load {
+            let limits = self.get_limits(source, group.volume);
+            let max_load = if allows_packing { limits.shedding_load } else { limits.peak_load };
+            let destination = if source_load > max_load {
                 let index = self.select_destination(group);
                 let remaining_load = source_load.saturating_sub(group.load);
                 let min_load =
@@ -235,7 +242,7 @@ mod tests {
     fn busy_and_idle_volumes_are_not_light_ones() {
         let has_light_volumes =
             |load| build_balancer(&[&[(1, 900)], &[(2, load), (3, load)]]).has_light_volumes();
-        assert_eq!([1, 100, 400].map(has_light_volumes), [false, true, false]);
+        assert_eq!([1, 100, 600].map(has_light_volumes), [false, true, false]);
         let build_volumes = |count, load| Vec::from_iter((1..=count).map(|volume| (volume, load)));
         assert!(build_balancer(&[&build_volumes(4, 20)]).has_light_volumes());
         assert!(!build_balancer(&[&build_volumes(15, 1)]).has_light_volumes());
@@ -243,15 +250,26 @@ mod tests {
 
     #[test]
     fn tasks_of_a_light_volume_move_together_and_join_each_other() {
-        let overloaded = [(1, 150), (1, 150), (2, 140), (2, 140), (3, 100), (3, 100)];
+        let overloaded = [(1, 180), (1, 180), (2, 170), (2, 170), (3, 100), (3, 100)];
         assert_eq!(list_moves(0, &[&overloaded, &[]]), [(2, 1), (3, 1)]);
-        assert_eq!(list_moves(1, &[&[(1, 280), (2, 200)], &[(2, 50), (3, 50)]]), [(0, 0)]);
+        assert_eq!(list_moves(1, &[&[(1, 480), (2, 200)], &[(2, 50), (3, 50)]]), [(0, 0)]);
     }
 
     #[test]
     fn saturated_loop_keeps_its_heaviest_task() {
         assert_eq!(list_moves(0, &[&[(1, 300), (1, 400), (1, 300)], &[]]), [(0, 1)]);
         assert_eq!(list_moves(0, &[&[(1, 1000)], &[]]), []);
+    }
+
+    #[test]
+    fn short_peak_moves_a_task_only_if_it_saturates_the_loop() {
+        let count_moves = |load, allows_packing| {
+            let pairs = [(1, 500), (1, load)];
+            let mut balancer = build_balancer(&[&pairs, &[]]);
+            balancer.plan_moves(LoopIndex(0), build_tasks(&pairs), allows_packing).len()
+        };
+        assert_eq!([350, 420, 480].map(|load| count_moves(load, false)), [0, 0, 1]);
+        assert_eq!([350, 420, 480].map(|load| count_moves(load, true)), [0, 1, 1]);
     }
 
     #[test]
@@ -262,7 +280,7 @@ mod tests {
 
     #[test]
     fn task_returns_to_the_first_loop_with_capacity_for_its_volume() {
-        assert_eq!(list_moves(2, &[&[(2, 200)], &[(1, 300)], &[(1, 200), (1, 150)]]), [(0, 1)]);
+        assert_eq!(list_moves(2, &[&[(2, 200)], &[(1, 500)], &[(1, 200), (1, 150)]]), [(0, 1)]);
         assert_eq!(list_moves(0, &[&[(1, 200), (1, 100)], &[]]), []);
     }
 
