@@ -6,6 +6,7 @@ mod context;
 mod load_meter;
 mod mailbox;
 mod poller;
+mod polling_budget;
 mod polling_policy;
 mod pool;
 mod scheduler;

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 
+use super::polling_budget::PollingBudget;
 use super::polling_policy::PollingPolicy;
 use super::pool::Inbox;
 use super::timers::Timers;
@@ -26,14 +27,14 @@ pub(super) struct Poller {
 }
 
 impl Poller {
-    pub fn new() -> io::Result<(Self, mio::Waker)> {
+    pub fn new(budget: Arc<PollingBudget>) -> io::Result<(Self, mio::Waker)> {
         let (poll, timers) = (Poll::new()?, Timers::new()?);
         let registry = Arc::new(poll.registry().try_clone()?);
         let waker = mio::Waker::new(&registry, WAKER_TOKEN)?;
         let timer_descriptor = timers.as_fd().as_raw_fd();
         registry.register(&mut SourceFd(&timer_descriptor), TIMER_TOKEN, Interest::READABLE)?;
         let events = Events::with_capacity(MAX_EVENTS_PER_POLL);
-        let policy = PollingPolicy::new(Instant::now());
+        let policy = PollingPolicy::new(Instant::now(), budget);
         Ok((Self { poll, registry, events, timers, policy }, waker))
     }
 
@@ -41,7 +42,12 @@ impl Poller {
     pub fn wait_for_work(&mut self, inbox: &Mutex<Inbox>, extra_deadline: Option<Instant>) {
         let started_at = Instant::now();
         let poll_deadline = self.policy.get_poll_deadline(started_at);
-        if !poll_deadline.is_some_and(|deadline| self.poll_until(inbox, deadline)) {
+        let has_work = poll_deadline.is_some_and(|deadline| {
+            let has_work = self.poll_until(inbox, deadline);
+            self.policy.record_polling(started_at.elapsed());
+            has_work
+        });
+        if !has_work {
             self.sleep_until_event(inbox, extra_deadline);
         }
         self.policy.record_wait(started_at, started_at.elapsed());

@@ -7,11 +7,15 @@
 //! If a pool serves light volumes and its threads wait for cores, the polling of a busy volume
 //! delays them. Its loops then sleep at once, and those of one volume yield between turns.
 //! See `journal/task-migration.md`.
+//!
+//! All loops of a node poll within one [`PollingBudget`].
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::balancer::{Balancer, Load};
 use super::contention::ContentionMeter;
+use super::polling_budget::PollingBudget;
 use super::pool::LoopIndex;
 
 /// How long one call of `allow_polling` lasts.
@@ -39,6 +43,10 @@ const YIELD_INTERVAL: Duration = Duration::from_micros(200);
 const MIN_SLEEP_DURATION: Duration = Duration::from_micros(20);
 
 pub(super) struct PollingPolicy {
+    budget: Arc<PollingBudget>,
+    /// The polling that `budget` has not been charged for.
+    uncharged_duration: Duration,
+    is_within_budget: bool,
     contention_meter: ContentionMeter,
     is_contended: bool,
     /// The loop serves several volumes.
@@ -53,8 +61,11 @@ pub(super) struct PollingPolicy {
 }
 
 impl PollingPolicy {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, budget: Arc<PollingBudget>) -> Self {
         Self {
+            budget,
+            uncharged_duration: Duration::ZERO,
+            is_within_budget: true,
             contention_meter: ContentionMeter::new(now),
             is_contended: false,
             is_shared: false,
@@ -72,6 +83,8 @@ impl PollingPolicy {
         self.is_contended =
             balancer.has_light_volumes() && self.contention_meter.detect_contention(now);
         self.is_shared = load.is_shared();
+        self.is_within_budget =
+            self.budget.charge_polling(now, std::mem::take(&mut self.uncharged_duration));
         let is_long = !self.is_shared
             && load.total_load >= MIN_LONG_POLL_LOAD
             && loops.len() >= MIN_LONG_POLL_LOOP_COUNT;
@@ -80,6 +93,11 @@ impl PollingPolicy {
 
     pub fn allow_polling(&mut self, now: Instant) {
         self.allowed_until = now + PERMISSION_DURATION;
+    }
+
+    pub fn record_polling(&mut self, duration: Duration) {
+        // A longer poll has given its core to another thread.
+        self.uncharged_duration += duration.min(self.poll_duration);
     }
 
     pub fn record_wait(&mut self, started_at: Instant, duration: Duration) {
@@ -102,6 +120,7 @@ impl PollingPolicy {
         let is_frequent = self.last_wait < MAX_WAIT_FACTOR * self.poll_duration;
         let is_polling = now < self.allowed_until
             && is_frequent
+            && self.is_within_budget
             && !self.is_contended
             && self.has_yield_budget(now);
         is_polling.then(|| now + self.poll_duration)
@@ -124,10 +143,29 @@ impl PollingPolicy {
 mod tests {
     use super::*;
 
+    fn create_policy(now: Instant) -> PollingPolicy {
+        PollingPolicy::new(now, Arc::new(PollingBudget::new(now, 1)))
+    }
+
+    #[test]
+    fn loop_stops_polling_while_its_node_exceeds_the_budget() {
+        let now = Instant::now();
+        let mut policy = create_policy(now);
+        let balancer = Balancer::new(vec![Default::default()]);
+        policy.record_wait(now, POLL_DURATION);
+        (0..500).for_each(|_| policy.record_polling(POLL_DURATION));
+        for (elapsed_ms, is_polling) in [(8, false), (16, false), (48, true)] {
+            let now = now + Duration::from_millis(elapsed_ms);
+            policy.allow_polling(now);
+            policy.record_load(now, LoopIndex(0), &balancer);
+            assert_eq!(policy.get_poll_deadline(now).is_some(), is_polling, "{elapsed_ms} ms");
+        }
+    }
+
     #[test]
     fn loop_polls_only_if_allowed_after_a_short_wait_and_while_few_yields_are_long() {
         let now = Instant::now();
-        let mut policy = PollingPolicy::new(now);
+        let mut policy = create_policy(now);
         policy.allow_polling(now);
         assert_eq!(policy.get_poll_deadline(now), None);
         policy.record_wait(now, POLL_DURATION);
@@ -144,7 +182,7 @@ mod tests {
     #[test]
     fn contended_loop_does_not_poll_and_yields_after_a_long_run() {
         let now = Instant::now();
-        let mut policy = PollingPolicy::new(now);
+        let mut policy = create_policy(now);
         policy.record_wait(now, POLL_DURATION);
         policy.allow_polling(now);
         let due_at = now + POLL_DURATION + YIELD_INTERVAL;

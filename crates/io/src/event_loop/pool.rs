@@ -12,6 +12,7 @@ use pipevol_protocol::{VolumeId, define_counter};
 use super::balancer::{Balancer, LoopLoad};
 use super::load_meter::PublishedLoad;
 use super::mailbox::{Receiver, TaskWithReceiver};
+use super::polling_budget::PollingBudget;
 use super::scheduler::{self, TaskEntry};
 use super::{Context, Mailbox, Task};
 use crate::{StageRegistry, lock_mutex};
@@ -39,24 +40,30 @@ impl EventLoopPool {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let default_count = (core_count / CORES_PER_LOOP).min(MAX_DEFAULT_LOOP_COUNT);
         let loop_count = loop_count.unwrap_or(default_count).max(1);
-        Self::with_loops(0..loop_count, StageRegistry::default())
+        let polling_budget = Arc::new(PollingBudget::new(Instant::now(), loop_count));
+        Self::with_loops(0..loop_count, StageRegistry::default(), polling_budget)
     }
 
-    fn with_loops(numbers: Range<usize>, stage_registry: StageRegistry) -> Self {
+    fn with_loops(
+        numbers: Range<usize>,
+        stage_registry: StageRegistry,
+        polling_budget: Arc<PollingBudget>,
+    ) -> Self {
         Self(Arc::new(Loops {
             first_number: numbers.start,
             loops: numbers.map(|_| EventLoop::default()).collect(),
             next_task_id: 1.into(),
             dedicated_pools: Mutex::new(Some(Vec::new())),
             stage_registry,
+            polling_budget,
         }))
     }
 
-    /// Has the recorders of the loops and of their tasks.
     pub fn get_loop_count(&self) -> usize {
         self.0.loops.len()
     }
 
+    /// Has the recorders of the loops and of their tasks.
     pub fn get_stage_registry(&self) -> &StageRegistry {
         &self.0.stage_registry
     }
@@ -116,6 +123,8 @@ pub(super) struct Loops {
     /// Each has one loop. It is `None` once this pool has stopped.
     dedicated_pools: Mutex<Option<Vec<EventLoopPool>>>,
     pub stage_registry: StageRegistry,
+    /// Shared with the dedicated pools.
+    pub polling_budget: Arc<PollingBudget>,
 }
 
 /// Aligned, so that two loops never poll the same cache line.
@@ -154,7 +163,11 @@ impl Loops {
         let mut pools = lock_mutex(&self.dedicated_pools);
         let pools = pools.as_mut().ok_or_else(create_stopped_error)?;
         let number = self.loops.len() + pools.len();
-        let pool = EventLoopPool::with_loops(number..number + 1, self.stage_registry.clone());
+        let pool = EventLoopPool::with_loops(
+            number..number + 1,
+            self.stage_registry.clone(),
+            self.polling_budget.clone(),
+        );
         let dedicated = DedicatedLoop(pool.0.clone());
         pools.push(pool);
         Ok(dedicated)

@@ -28,7 +28,7 @@ pub(super) fn start_thread(
     loops: Arc<Loops>,
     index: LoopIndex,
 ) -> io::Result<(JoinHandle<()>, mio::Waker)> {
-    let (poller, poll_waker) = Poller::new()?;
+    let (poller, poll_waker) = Poller::new(loops.polling_budget.clone())?;
     let number = loops.first_number + index.0;
     let scope = StageScope { event_loop: Some(number), ..StageScope::default() };
     let mut scheduler = Scheduler {

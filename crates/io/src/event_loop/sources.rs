@@ -129,6 +129,10 @@ impl<S: AsFd> Registration<S> {
         self.readiness.is_writable.load(Relaxed)
     }
 
+    pub fn set_readable(&self) {
+        self.readiness.is_readable.store(true, Relaxed);
+    }
+
     pub fn clear_readable(&self) {
         self.readiness.is_readable.store(false, Relaxed);
     }

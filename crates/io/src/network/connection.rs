@@ -14,9 +14,10 @@ pub struct Connection {
     pub input: ReceiveBuffer,
     pub output: SendQueue,
     stream: Registration<Stream>,
-    /// A Unix socket reports that it is writable whenever its peer reads, so a permanent interest
+    /// A Unix socket reports that it is writable whenever its peer reads, so a permanent write interest
     /// would cost one wake-up for each reply.
-    has_write_interest: bool,
+    interest: Interest,
+    has_read_events: bool,
 }
 
 impl Connection {
@@ -25,11 +26,12 @@ impl Connection {
             input: ReceiveBuffer::default(),
             output: SendQueue::default(),
             stream: context.register_source(stream, Interest::READABLE)?,
-            has_write_interest: false,
+            interest: Interest::READABLE,
+            has_read_events: true,
         })
     }
 
-    /// Whether `receive` would make a system call.
+    /// Whether an event or an incomplete read has shown that there may be input.
     pub fn is_readable(&self) -> bool {
         self.stream.is_readable()
     }
@@ -52,6 +54,9 @@ impl Connection {
     /// Makes at most one bounded read into `input`, and returns its length. The end of the stream
     /// is an `UnexpectedEof` error.
     pub fn receive(&mut self) -> io::Result<usize> {
+        if !self.has_read_events {
+            self.stream.set_readable();
+        }
         if !self.is_readable() {
             return Ok(0);
         }
@@ -82,11 +87,24 @@ impl Connection {
         {
             self.stream.clear_writable();
         }
-        let is_blocked = !self.stream.is_writable();
-        if std::mem::replace(&mut self.has_write_interest, is_blocked) != is_blocked {
-            let both = Interest::READABLE | Interest::WRITABLE;
-            self.stream.set_interest(if is_blocked { both } else { Interest::READABLE })?;
+        self.update_interest()?;
+        Ok(self.stream.is_writable() && self.output.queued_bytes() > 0)
+    }
+
+    /// Without read events, input gives the task no turn, and each `receive` makes a system call.
+    /// Enabling them reports the input that has arrived meanwhile.
+    pub fn set_read_events(&mut self, is_enabled: bool) -> io::Result<()> {
+        self.has_read_events = is_enabled;
+        self.update_interest()
+    }
+
+    fn update_interest(&mut self) -> io::Result<()> {
+        // An `Interest` cannot be empty. Urgent data would only cause a spurious turn.
+        let input = if self.has_read_events { Interest::READABLE } else { Interest::PRIORITY };
+        let interest = if self.stream.is_writable() { input } else { input | Interest::WRITABLE };
+        if std::mem::replace(&mut self.interest, interest) != interest {
+            self.stream.set_interest(interest)?;
         }
-        Ok(!is_blocked && self.output.queued_bytes() > 0)
+        Ok(())
     }
 }

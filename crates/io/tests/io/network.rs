@@ -17,7 +17,7 @@ use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::tls::{CONFIGS, TLS12_CONFIGS, connect_rustls_client};
-use crate::{build_pattern, spawn_task};
+use crate::{build_pattern, probe_loop, receive_value, spawn_task};
 
 fn encode_message(seed: usize, length: usize) -> Vec<u8> {
     [(length as u32).to_be_bytes().to_vec(), build_pattern(seed, length)].concat()
@@ -226,5 +226,35 @@ async fn idle_and_garbage_connections_are_closed_and_do_not_block_a_controller()
     for mut socket in sockets {
         let received_bytes = socket.read_to_end(&mut Vec::new()).await.unwrap();
         assert_eq!(received_bytes, 0);
+    }
+}
+
+#[tokio::test]
+async fn input_without_read_events_gives_no_turn_until_they_are_enabled() {
+    let pool = EventLoopPool::new(Some(1));
+    let (mut client, server) = UnixStream::pair().unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    // A message enables or disables the read events. Any other turn reads.
+    let mailbox = spawn_task(&pool, |context| {
+        let mut connection = Connection::new(context, Stream::from_unix(server).unwrap()).unwrap();
+        move |messages: Vec<Option<bool>>| {
+            match messages.last() {
+                Some(&Some(is_enabled)) => connection.set_read_events(is_enabled).unwrap(),
+                _ => drop(connection.receive()),
+            }
+            let _ = sender.send(connection.input.peek_bytes().len());
+            Turn::Wait(None)
+        }
+    });
+    assert_eq!(receive_value(&receiver), 0);
+    mailbox.send(Some(false));
+    assert_eq!(receive_value(&receiver), 0);
+    for (message, expected_lengths) in [(None, &[1][..]), (Some(true), &[1, 2])] {
+        client.write_all(&[0]).await.unwrap();
+        receive_value(&probe_loop(&pool));
+        receive_value(&probe_loop(&pool));
+        assert!(receiver.try_recv().is_err(), "the input gave the task a turn");
+        mailbox.send(message);
+        expected_lengths.iter().for_each(|length| assert_eq!(receive_value(&receiver), *length));
     }
 }

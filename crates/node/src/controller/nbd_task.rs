@@ -53,8 +53,16 @@ impl Task for NbdTask {
         }
         // Replies leave first, so that the client works while its next requests are hashed.
         self.advance_pipeline(now);
-        if self.receive_requests() > 0 {
+        let has_input = self.socket.is_readable() || !self.needs_input();
+        if (has_input || self.pipeline.get_input_pause_end(now).is_none())
+            && self.receive_requests() > 0
+        {
             self.advance_pipeline(now);
+        }
+        let pause_end = self.pipeline.get_input_pause_end(now);
+        if let Err(error) = self.socket.set_read_events(pause_end.is_none()) {
+            tracing::warn!(parent: &self.span, %error, "closing an NBD connection that cannot be polled");
+            return Turn::Exit;
         }
         let proof_poll_time = self.pipeline.needs_open_proof().then(|| self.probe_client());
         if self.pipeline.check_stall(now, self.measure_socket_queues()) {
@@ -72,7 +80,8 @@ impl Task for NbdTask {
         } else if self.can_admit_request() && (self.socket.is_readable() || !self.needs_input()) {
             Turn::Yield
         } else {
-            Turn::Wait(self.pipeline.poll_timeout().into_iter().chain(proof_poll_time).min())
+            let deadlines = [self.pipeline.poll_timeout(), proof_poll_time, pause_end];
+            Turn::Wait(deadlines.into_iter().flatten().min())
         }
     }
 }

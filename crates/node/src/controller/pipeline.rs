@@ -191,6 +191,11 @@ impl<C> Pipeline<C> {
         self.config.memory.check_stall(now, queues, self.config.settings.io_timeout / 2)
     }
 
+    /// See [`WriteBatcher::get_input_pause_end`]. The frontend needs a turn at that time.
+    pub fn get_input_pause_end(&self, now: Instant) -> Option<Instant> {
+        self.batcher.get_input_pause_end(now)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.request_count == 0
     }
@@ -304,9 +309,9 @@ impl<C> Pipeline<C> {
         self.router.handle_timeout(now);
         let inflight_count = self.count_inflight_requests();
         self.execute_actions(now, complete_request);
-        if self.batcher.record_depth(now, self.count_inflight_requests()) {
+        if let Some(scope) = self.batcher.record_depth(now, self.count_inflight_requests()) {
             self.context.allow_polling();
-            self.batches.iter_mut().for_each(|batch| batch.push(ShardInput::AllowPolling));
+            self.batches.iter_mut().for_each(|batch| batch.push(ShardInput::AllowPolling(scope)));
         }
         if self.batcher.poll_dispatch(now) {
             self.batch_timer.record_dispatch();

@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use super::link_authorization::LinkAuthorization;
 use super::memory_budget::MemoryAccount;
 use super::pipeline::ClientInput;
+use super::write_batcher::PollingScope;
 use crate::link_timer::LinkTimer;
 
 pub enum ShardInput {
@@ -21,7 +22,7 @@ pub enum ShardInput {
     AddClient(ClientId, Mailbox<ClientInput>),
     RemoveClient(ClientId),
     /// A client's rate depends on the latency of its requests.
-    AllowPolling,
+    AllowPolling(PollingScope),
     Exit,
 }
 
@@ -72,7 +73,8 @@ impl Task for ShardTask {
                 self.clients.retain(|client| client.id != id);
                 self.controller.handle_client_closed(id);
             }
-            ShardInput::AllowPolling => {
+            ShardInput::AllowPolling(PollingScope::Controller) => self.context.allow_polling(),
+            ShardInput::AllowPolling(PollingScope::AllNodes) => {
                 self.context.allow_polling();
                 for ReplicaLink { link, .. } in &mut self.links {
                     link.queue_frame(Frame {

@@ -97,9 +97,12 @@ fn process_queue(
     pipeline.set_urgent(!queue.is_enabled());
     // Completions leave first, so that the guest works while its next requests are hashed.
     advance_pipeline(now, queue, pipeline)?;
-    let pause_end = lock_mutex(pause).filter(|pause_end| now < *pause_end);
+    let copy_pause_end = lock_mutex(pause).filter(|pause_end| now < *pause_end);
+    let mut pause_end = copy_pause_end.or_else(|| pipeline.get_input_pause_end(now));
     if pause_end.is_none() && submit_requests(queue, pipeline, pause)? {
         advance_pipeline(now, queue, pipeline)?;
+        // The guest does not kick meanwhile. A backlog does not wait.
+        pause_end = pipeline.get_input_pause_end(now).filter(|_| !queue.has_request());
     }
     let close_deadline = pipeline.get_close_deadline();
     Ok(if close_deadline.is_some_and(|deadline| deadline <= now || pipeline.is_empty()) {

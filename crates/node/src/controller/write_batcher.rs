@@ -2,26 +2,36 @@
 //!
 //! One rule holds at every rate. A client that keeps its queue full sends as fast as it gets replies,
 //! so its writes leave at once and its event loops poll. Any other client has its own rate, so its
-//! writes wait for the replies to the previous batch, which saves CPU time. See `journal/pacing.md`.
+//! writes wait for the replies to the previous batch, which saves CPU time. While such a client sends
+//! only writes, they wait in its socket or ring, where they wake no thread. See `journal/wake-ups.md`.
+
+mod client_queue;
 
 use std::time::{Duration, Instant};
 
+use self::client_queue::ClientQueue;
+pub use self::client_queue::PollingScope;
+
 /// The longest time between two batches.
-const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(150);
-/// A batch of this size leaves at once, so a client with a backlog does not wait for the interval.
-const MAX_BATCH_BYTES: u64 = 512 << 10;
-/// The depth is evaluated once in this time.
-const WINDOW_DURATION: Duration = Duration::from_millis(20);
-/// The same peak depth in this many consecutive windows is the size of the client's queue.
-const MIN_EQUAL_PEAK_COUNT: u32 = 4;
-/// A queue is full at this ratio of mean depth to size. Below it, the client could keep its rate at
-/// twice the latency, which is what waiting for one earlier batch can cost.
-const MIN_FULL_DEPTH_RATIO: f32 = 0.45;
-/// With fewer requests in a window, as from a client that only flushes, polling saves little of their time.
-const MIN_FULL_REQUEST_COUNT: usize = 20;
+const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(400);
+/// A batch of this size leaves at once. A larger one saves little more, and would not fit in the default
+/// buffer of a Unix socket.
+const MAX_BATCH_BYTES: u64 = 128 << 10;
+/// The rate is evaluated once in this time.
+const RATE_WINDOW_DURATION: Duration = Duration::from_millis(4);
+/// With fewer requests in one interval, a pause of the input costs more system calls than it saves.
+const MIN_PAUSED_REQUEST_COUNT: u32 = 2;
+/// The input is not paused for this long after an urgent request, since a pause would delay the next one.
+const URGENT_PERIOD: Duration = Duration::from_millis(20);
 
 pub struct WriteBatcher {
     client_queue: ClientQueue,
+    rate_window: RateWindow,
+    /// The time in which the client fills a batch at the rate of the previous window, or the maximum.
+    interval: Duration,
+    /// The previous window had [`MIN_PAUSED_REQUEST_COUNT`] requests for each `interval`.
+    has_frequent_requests: bool,
+    urgent_until: Instant,
     dispatched_at: Instant,
     batch: Batch,
 }
@@ -34,109 +44,86 @@ struct Batch {
     has_urgent_request: bool,
 }
 
+struct RateWindow {
+    started_at: Instant,
+    request_count: u32,
+    size_bytes: u64,
+}
+
+impl RateWindow {
+    fn new(started_at: Instant) -> Self {
+        Self { started_at, request_count: 0, size_bytes: 0 }
+    }
+}
+
 impl WriteBatcher {
     pub fn new(now: Instant) -> Self {
-        Self { client_queue: ClientQueue::new(now), dispatched_at: now, batch: Batch::default() }
+        Self {
+            client_queue: ClientQueue::new(now),
+            rate_window: RateWindow::new(now),
+            interval: MAX_BATCH_INTERVAL,
+            has_frequent_requests: false,
+            urgent_until: now,
+            dispatched_at: now,
+            batch: Batch::default(),
+        }
     }
 
-    /// `write_bytes` is absent unless the request is a write without FUA.
+    /// `write_bytes` is absent unless the request is a write without FUA. Any other request is urgent.
     pub fn record_request(&mut self, write_bytes: Option<u64>) {
-        self.client_queue.window.request_count += 1;
+        self.client_queue.record_request(write_bytes.is_none());
+        self.rate_window.request_count += 1;
+        self.rate_window.size_bytes += write_bytes.unwrap_or(0);
         self.batch.request_count += 1;
         self.batch.size_bytes += write_bytes.unwrap_or(0);
         self.batch.has_urgent_request |= write_bytes.is_none();
     }
 
-    /// `depth` counts the unanswered requests. Returns `true` after each window with a full queue.
-    pub fn record_depth(&mut self, now: Instant, depth: usize) -> bool {
+    /// `depth` counts the unanswered requests. Returns a scope after each window with a full queue.
+    pub fn record_depth(&mut self, now: Instant, depth: usize) -> Option<PollingScope> {
+        let elapsed = now - self.rate_window.started_at;
+        if elapsed >= RATE_WINDOW_DURATION {
+            let window = std::mem::replace(&mut self.rate_window, RateWindow::new(now));
+            let batch_count = window.size_bytes.max(1) as f64 / MAX_BATCH_BYTES as f64;
+            self.interval = elapsed.div_f64(batch_count).min(MAX_BATCH_INTERVAL);
+            self.has_frequent_requests =
+                self.interval * window.request_count >= elapsed * MIN_PAUSED_REQUEST_COUNT;
+        }
         self.client_queue.record_depth(now, depth)
     }
 
-    /// Returns whether the queued requests leave now. They wait only while earlier ones are in flight.
+    /// Returns whether the queued requests leave now.
     pub fn poll_dispatch(&mut self, now: Instant) -> bool {
-        let Some(deadline) = self.get_deadline() else { return true };
-        let is_waiting = now < deadline
-            && self.client_queue.depth > self.batch.request_count
-            && self.batch.size_bytes < MAX_BATCH_BYTES
-            && !(self.client_queue.is_full || self.batch.has_urgent_request);
-        if !is_waiting {
-            (self.dispatched_at, self.batch) = (now, Batch::default());
+        if self.batch.request_count == 0 {
+            return true;
         }
-        !is_waiting
+        if self.get_hold_end(now).is_some() {
+            return false;
+        }
+        if std::mem::take(&mut self.batch).has_urgent_request {
+            self.urgent_until = now + URGENT_PERIOD;
+        }
+        self.dispatched_at = now;
+        true
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        (self.batch.request_count > 0).then(|| self.dispatched_at + MAX_BATCH_INTERVAL)
-    }
-}
-
-/// Infers from the count of unanswered requests how many the client allows, and whether that limits it.
-struct ClientQueue {
-    depth: usize,
-    depth_changed_at: Instant,
-    window: DepthWindow,
-    previous_peak_depth: usize,
-    /// The consecutive windows that had `previous_peak_depth`.
-    equal_peak_count: u32,
-    /// Kept until the depth exceeds it or another size is inferred.
-    size: Option<usize>,
-    /// In the previous window.
-    is_full: bool,
-}
-
-struct DepthWindow {
-    started_at: Instant,
-    peak_depth: usize,
-    /// The integral of the depth.
-    request_seconds: f32,
-    request_count: usize,
-}
-
-impl DepthWindow {
-    fn new(started_at: Instant, depth: usize) -> Self {
-        Self { started_at, peak_depth: depth, request_seconds: 0.0, request_count: 0 }
-    }
-}
-
-impl ClientQueue {
-    fn new(now: Instant) -> Self {
-        Self {
-            depth: 0,
-            depth_changed_at: now,
-            window: DepthWindow::new(now, 0),
-            previous_peak_depth: 0,
-            equal_peak_count: 0,
-            size: None,
-            is_full: false,
-        }
+        (self.batch.request_count > 0).then(|| self.dispatched_at + self.interval)
     }
 
-    /// Returns whether this ends a window in which the queue was full.
-    fn record_depth(&mut self, now: Instant, depth: usize) -> bool {
-        self.window.request_seconds +=
-            self.depth as f32 * (now - self.depth_changed_at).as_secs_f32();
-        self.window.peak_depth = self.window.peak_depth.max(depth);
-        (self.depth, self.depth_changed_at) = (depth, now);
-        let elapsed = now - self.window.started_at;
-        if elapsed < WINDOW_DURATION {
-            return false;
-        }
-        let window = std::mem::replace(&mut self.window, DepthWindow::new(now, depth));
-        self.update_size(window.peak_depth);
-        let mean_depth = window.request_seconds / elapsed.as_secs_f32();
-        self.is_full = window.request_count >= MIN_FULL_REQUEST_COUNT
-            && self.size.is_some_and(|size| mean_depth >= MIN_FULL_DEPTH_RATIO * size as f32);
-        self.is_full
+    /// Until this time, or the next reply, the frontend should take no request from the client.
+    pub fn get_input_pause_end(&self, now: Instant) -> Option<Instant> {
+        self.get_hold_end(now).filter(|_| self.has_frequent_requests && self.urgent_until <= now)
     }
 
-    fn update_size(&mut self, peak_depth: usize) {
-        let is_equal = std::mem::replace(&mut self.previous_peak_depth, peak_depth) == peak_depth;
-        self.equal_peak_count = if is_equal { self.equal_peak_count.saturating_add(1) } else { 1 };
-        self.size = if self.equal_peak_count >= MIN_EQUAL_PEAK_COUNT {
-            Some(peak_depth)
-        } else {
-            self.size.filter(|size| peak_depth <= *size)
-        };
+    /// Writes wait only while earlier requests are in flight.
+    fn get_hold_end(&self, now: Instant) -> Option<Instant> {
+        let hold_end = self.dispatched_at + self.interval;
+        let is_holding = now < hold_end
+            && self.client_queue.get_depth() > self.batch.request_count
+            && self.batch.size_bytes < MAX_BATCH_BYTES
+            && !(self.client_queue.is_full() || self.batch.has_urgent_request);
+        is_holding.then_some(hold_end)
     }
 }
 

@@ -1,9 +1,11 @@
 use std::collections::VecDeque;
 
+use super::client_queue::{MIN_EQUAL_PEAK_COUNT, PERIOD_DURATION, WINDOW_DURATION};
 use super::*;
 
 const STEP: Duration = Duration::from_micros(10);
-const MAX_BATCHES_PER_SECOND: u32 = 6667;
+/// One for each round trip.
+const MAX_BATCHES_PER_SECOND: u32 = 3334;
 const SECOND: Duration = Duration::from_secs(1);
 /// No depth in these tests reaches this rate, so the client runs a closed loop.
 const UNLIMITED_RATE: u32 = 10_000_000;
@@ -15,6 +17,8 @@ struct Simulation {
     queue_size: usize,
     /// Writes whose scheduled time has passed.
     unsent_count: f64,
+    /// Writes that the client has sent during a pause of the input.
+    unread_count: usize,
     queued_count: usize,
     /// The reply time of each dispatched write.
     replies: VecDeque<Instant>,
@@ -25,13 +29,24 @@ struct Counts {
     batch_count: u32,
     polling_window_count: u32,
     waiting_step_count: u32,
+    /// The steps in which the controller took requests from the client.
+    receive_count: u32,
+    max_batch_size: usize,
 }
 
 impl Simulation {
     fn new(queue_size: usize) -> Self {
         let now = Instant::now();
         let (batcher, replies) = (WriteBatcher::new(now), VecDeque::new());
-        Self { now, batcher, queue_size, unsent_count: 0.0, queued_count: 0, replies }
+        Self {
+            now,
+            batcher,
+            queue_size,
+            unsent_count: 0.0,
+            unread_count: 0,
+            queued_count: 0,
+            replies,
+        }
     }
 
     fn get_depth(&self) -> usize {
@@ -43,18 +58,25 @@ impl Simulation {
         while self.now < ends_at {
             self.now += STEP;
             self.unsent_count += f64::from(rate) * STEP.as_secs_f64();
-            while self.unsent_count >= 1.0 && self.get_depth() < self.queue_size {
+            while self.unsent_count >= 1.0 && self.get_depth() + self.unread_count < self.queue_size
+            {
                 self.unsent_count -= 1.0;
-                self.queued_count += 1;
-                self.batcher.record_request(Some(4096));
+                self.unread_count += 1;
             }
             while self.replies.pop_front_if(|time| *time <= self.now).is_some() {}
             counts.polling_window_count +=
-                u32::from(self.batcher.record_depth(self.now, self.get_depth()));
+                u32::from(self.batcher.record_depth(self.now, self.get_depth()).is_some());
+            if self.unread_count > 0 && self.batcher.get_input_pause_end(self.now).is_none() {
+                counts.receive_count += 1;
+                (0..self.unread_count).for_each(|_| self.batcher.record_request(Some(4096)));
+                self.queued_count += std::mem::take(&mut self.unread_count);
+                self.batcher.record_depth(self.now, self.get_depth());
+            }
             if !self.batcher.poll_dispatch(self.now) {
                 counts.waiting_step_count += 1;
             } else if self.queued_count > 0 {
                 counts.batch_count += 1;
+                counts.max_batch_size = counts.max_batch_size.max(self.queued_count);
                 // One round trip in a hundred is slow.
                 let round_trip_us = if counts.batch_count % 100 == 0 { 900 } else { 300 };
                 let replied_at = self.now + Duration::from_micros(round_trip_us);
@@ -68,21 +90,79 @@ impl Simulation {
 
 #[test]
 fn client_with_its_own_rate_is_batched_without_polling() {
-    for rate in [20_000, 80_000, 160_000] {
-        let counts = Simulation::new(256).run_client(rate, SECOND);
+    for rate in [10_000, 20_000, 80_000] {
+        let mut simulation = Simulation::new(256);
+        simulation.run_client(rate, WINDOW_DURATION);
+        let counts = simulation.run_client(rate, SECOND);
         assert!(
             counts.batch_count <= MAX_BATCHES_PER_SECOND && counts.polling_window_count == 0,
+            "{rate}: {counts:?}"
+        );
+        assert_eq!(counts.receive_count, counts.batch_count, "{rate}");
+    }
+}
+
+#[test]
+fn interval_shrinks_so_that_a_high_rate_does_not_enlarge_the_batches() {
+    for rate in [160_000, 512_000] {
+        let mut simulation = Simulation::new(1024);
+        simulation.run_client(rate, WINDOW_DURATION);
+        let counts = simulation.run_client(rate, SECOND);
+        assert!(
+            counts.batch_count <= rate / 30 && counts.max_batch_size <= 40,
             "{rate}: {counts:?}"
         );
     }
 }
 
 #[test]
+fn steady_depth_between_slow_replies_is_not_a_full_queue() {
+    let start = Instant::now();
+    let mut batcher = WriteBatcher::new(start);
+    for index in 0..10_000 {
+        batcher.record_request(Some(4096));
+        let depth = if index % 600 == 0 { 4 } else { 1 + index as usize % 2 };
+        assert_eq!(batcher.record_depth(start + index * SECOND / 2000, depth), None, "{index}");
+    }
+}
+
+#[test]
+fn replicas_poll_only_for_a_client_that_waits_for_data_or_durability() {
+    for (write_bytes, expected) in
+        [(Some(4096), PollingScope::Controller), (None, PollingScope::AllNodes)]
+    {
+        let start = Instant::now();
+        let mut batcher = WriteBatcher::new(start);
+        let scope = (0..1000).find_map(|index| {
+            batcher.record_request(write_bytes);
+            batcher.record_depth(start + index * SECOND / 5000, 1)
+        });
+        assert_eq!(scope, Some(expected));
+    }
+}
+
+#[test]
+fn input_is_not_paused_soon_after_an_urgent_request() {
+    let mut simulation = Simulation::new(256);
+    simulation.run_client(80_000, WINDOW_DURATION);
+    simulation.batcher.record_request(None);
+    simulation.queued_count += 1;
+    simulation.run_client(80_000, STEP);
+    let counts = simulation.run_client(80_000, URGENT_PERIOD / 2);
+    assert!(counts.receive_count >= 800, "{counts:?}");
+    simulation.run_client(80_000, URGENT_PERIOD);
+    let counts = simulation.run_client(80_000, URGENT_PERIOD);
+    assert_eq!(counts.receive_count, counts.batch_count);
+}
+
+#[test]
 fn closed_loop_client_gets_polling_and_never_waits() {
     let mut simulation = Simulation::new(0);
     for queue_size in [1, 256, 2, 64] {
-        simulation.queue_size = queue_size;
-        simulation.run_client(UNLIMITED_RATE, (MIN_EQUAL_PEAK_COUNT + 1) * WINDOW_DURATION);
+        let is_smaller = queue_size < std::mem::replace(&mut simulation.queue_size, queue_size);
+        let history_duration = 2 * (PERIOD_DURATION + WINDOW_DURATION) * u32::from(is_smaller);
+        let duration = history_duration + (MIN_EQUAL_PEAK_COUNT + 1) * WINDOW_DURATION;
+        simulation.run_client(UNLIMITED_RATE, duration);
         let counts = simulation.run_client(UNLIMITED_RATE, 10 * WINDOW_DURATION);
         assert_eq!(
             (counts.polling_window_count, counts.waiting_step_count),
@@ -111,7 +191,7 @@ fn serial_flushes_allow_no_polling() {
     let mut batcher = WriteBatcher::new(start);
     for index in 0..500 {
         batcher.record_request(None);
-        assert!(!batcher.record_depth(start + index * SECOND / 500, 1));
+        assert_eq!(batcher.record_depth(start + index * SECOND / 500, 1), None);
     }
 }
 
