@@ -16,13 +16,14 @@ pub(super) const PERIOD_DURATION: Duration = Duration::from_millis(500);
 const MIN_FULL_DEPTH_RATIO: f32 = 0.45;
 /// With fewer requests in a window, as from a client that only flushes, polling saves little of their time.
 const MIN_FULL_REQUEST_COUNT: usize = 20;
+/// For a shorter queue of writes, a replica would poll several times as long as it works.
+const MIN_REPLICA_POLLING_SIZE: usize = 4;
 
 /// The nodes whose event loops may poll for a client that keeps its queue full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PollingScope {
-    /// The client sends only writes without FUA. A replica would poll for six times as long as it works.
+    /// The client has a short queue, and waits neither for data nor for durability.
     Controller,
-    /// It waits for data or for durability.
     AllNodes,
 }
 
@@ -106,7 +107,8 @@ impl ClientQueue {
         let mean_depth = window.request_seconds / elapsed.as_secs_f32();
         self.is_full = window.request_count >= MIN_FULL_REQUEST_COUNT
             && self.size.is_some_and(|size| mean_depth >= MIN_FULL_DEPTH_RATIO * size as f32);
-        self.is_full.then_some(match window.has_urgent_request {
+        let has_long_queue = self.size >= Some(MIN_REPLICA_POLLING_SIZE);
+        self.is_full.then_some(match window.has_urgent_request || has_long_queue {
             true => PollingScope::AllNodes,
             false => PollingScope::Controller,
         })

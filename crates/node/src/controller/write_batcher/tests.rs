@@ -127,15 +127,17 @@ fn steady_depth_between_slow_replies_is_not_a_full_queue() {
 }
 
 #[test]
-fn replicas_poll_only_for_a_client_that_waits_for_data_or_durability() {
-    for (write_bytes, expected) in
-        [(Some(4096), PollingScope::Controller), (None, PollingScope::AllNodes)]
-    {
+fn replicas_do_not_poll_for_a_serial_writer_that_never_flushes() {
+    for (write_bytes, depth, expected) in [
+        (Some(4096), 1, PollingScope::Controller),
+        (Some(4096), 16, PollingScope::AllNodes),
+        (None, 1, PollingScope::AllNodes),
+    ] {
         let start = Instant::now();
         let mut batcher = WriteBatcher::new(start);
         let scope = (0..1000).find_map(|index| {
             batcher.record_request(write_bytes);
-            batcher.record_depth(start + index * SECOND / 5000, 1)
+            batcher.record_depth(start + index * SECOND / 5000, depth)
         });
         assert_eq!(scope, Some(expected));
     }
