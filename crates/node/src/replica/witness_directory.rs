@@ -149,10 +149,14 @@ impl WitnessDirectory {
 impl MappedFiles {
     fn open_witness_file(&mut self, key: ShardKey) -> io::Result<WitnessFile> {
         self.directory.create_directory(key.volume.to_string())?;
+        let name = format_witness_name(key);
         loop {
-            match (WitnessFile::open(&self.directory, format_witness_name(key)), &mut self.staging)
-            {
-                (Err(error), Some(staging)) if error.kind() == io::ErrorKind::StorageFull => {
+            match (WitnessFile::open(&self.directory, &name), &mut self.staging) {
+                // Without the file, the tmpfs lacks inodes, of which the ring frees none.
+                (Err(error), Some(staging))
+                    if error.kind() == io::ErrorKind::StorageFull
+                        && self.directory.stat_file(&name).is_ok() =>
+                {
                     staging.release_chunk()?.then_some(()).ok_or(error)?;
                 }
                 (result, _) => return result,

@@ -86,7 +86,7 @@ fn find_node_problem(node: &NodeInfo) -> Option<[String; 3]> {
     } else if disks.iter().any(|disk| !disk.orphans.is_empty()) {
         format!("it holds replicas that the metadata does not list; see `pipevol node show {name}`")
     } else if node.lacks_staging_ring {
-        "it has no staging ring, so writes wait for the device; free space in witness_dir and restart it".into()
+        "it has no staging ring, so writes wait for the device; free space in witness_dir".into()
     } else {
         return None;
     };

@@ -125,7 +125,9 @@ fn run_with_small_witness_tmpfs(run_test: impl FnOnce(&TestCluster, &Path)) {
         let cluster = TestCluster::start_with_options("replica_count = 1");
         let root = get_witness_root(&cluster);
         cluster.kill_node("replica-1").unwrap();
-        build_command("mount", "-t tmpfs -o size=64m,mode=700 tmpfs").arg(&root).expect_success();
+        build_command("mount", "-t tmpfs -o size=64m,nr_inodes=64,mode=700 tmpfs")
+            .arg(&root)
+            .expect_success();
         cluster.start_stopped_nodes();
         run_test(&cluster, &root);
         cluster.kill_all_nodes().unwrap();
@@ -168,6 +170,24 @@ fn staging_ring_gives_its_space_to_witnesses_on_a_full_tmpfs() {
         wait_until(measure_ring, |ring_bytes| *ring_bytes == 8 * MIB);
         fill_tmpfs(&root.join("filler"));
         let volume = cluster.create_named_volume("db", "--size 1G --replicas 1");
+        assert_unflushed_write_survives_a_crash(cluster, &volume);
+    });
+}
+
+#[test]
+fn status_names_a_disk_until_its_store_has_a_witness() {
+    run_with_small_witness_tmpfs(|cluster, root| {
+        let fillers = root.join("fillers");
+        fs::create_dir(&fillers).unwrap();
+        assert!((0..64).any(|index| fs::write(fillers.join(index.to_string()), "").is_err()));
+        let volume = cluster.create_named_volume("db", "--size 1G --replicas 1");
+        let lacks_witness = |status: &String| status.contains("a store has no witness");
+        assert_contains(
+            wait_until(|| cluster.run_command("status"), lacks_witness),
+            "disk replica-1",
+        );
+        fs::remove_dir_all(fillers).unwrap();
+        wait_until(|| cluster.run_command("status"), |status| !lacks_witness(status));
         assert_unflushed_write_survives_a_crash(cluster, &volume);
     });
 }

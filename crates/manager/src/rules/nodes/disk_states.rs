@@ -49,7 +49,9 @@ impl Disk {
         };
         let advice = "delete snapshots or volumes, or add a disk";
         match self.health {
-            DiskState::Healthy => None,
+            DiskState::Healthy => report.lacks_witness.then(|| {
+                "a store has no witness, so a crash counts as a power loss; free space in witness_dir".into()
+            }),
             _ if report.lacks_inodes => {
                 Some("it has too few free inodes; delete other files on its file system".into())
             }
