@@ -30,11 +30,26 @@ pub struct PendingMaintenance {
     /// The unfinished clones. No round starts meanwhile.
     pub clone_count: usize,
     release_slot_count: u64,
+    /// See [`crate::pacing::Pacer::pace_release`].
+    pub is_release_deferred: bool,
     /// Checkpoints run until the superblock's log number reaches this one.
     min_log_number: u64,
 }
 
 impl PendingMaintenance {
+    pub fn has_release_work(&self) -> bool {
+        self.release_slot_count > 0 || (self.needs_space_check && self.is_idle)
+    }
+
+    /// That of an idle store releases space, and that of a busy one only counts it.
+    fn is_space_check_due(&self) -> bool {
+        self.needs_space_check && !(self.is_idle && self.is_release_deferred)
+    }
+
+    fn is_release_due(&self) -> bool {
+        self.release_slot_count > 0 && !self.is_release_deferred
+    }
+
     /// Cancels the release of spare slots, which the new writes would allocate again.
     pub fn end_idle_period(&mut self) {
         if std::mem::take(&mut self.is_idle) {
@@ -85,8 +100,8 @@ fn get_entry_limit(context: &Context) -> u64 {
 pub fn needs_round(context: &Context) -> bool {
     let maintenance = context.maintenance.borrow();
     maintenance.clone_count == 0
-        && (maintenance.needs_space_check
-            || maintenance.release_slot_count > 0
+        && (maintenance.is_space_check_due()
+            || maintenance.is_release_due()
             || context.damage.borrow().needs_restoration
             || needs_checkpoint(context))
 }
@@ -127,7 +142,9 @@ pub async fn run_round(context: &Rc<Context>) -> Result<()> {
     if context.damage.borrow().needs_restoration && context.contents.borrow().frozen.is_none() {
         restore_retained_runs(context).await?;
     }
-    let needs_space_check = std::mem::take(&mut context.maintenance.borrow_mut().needs_space_check);
+    let needs_space_check = context.maintenance.borrow().is_space_check_due();
+    context.maintenance.borrow_mut().needs_space_check &= !needs_space_check;
+    let may_release = context.maintenance.borrow().is_release_due();
     let is_idle = is_store_idle(context);
     if needs_space_check && is_idle {
         release_slot_reserve(context).await?;
@@ -141,7 +158,10 @@ pub async fn run_round(context: &Rc<Context>) -> Result<()> {
     if needs_space_check {
         check_space(context, is_idle).await?;
     }
-    release_next_segment(context).await
+    if may_release {
+        release_next_segment(context).await?;
+    }
+    Ok(())
 }
 
 /// A checkpoint costs a few pages for each partition that it touches, however few the entries.

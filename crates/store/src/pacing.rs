@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::context::Context;
 use crate::maintenance::{MemtableLevel, get_memtable_level};
+use crate::space::monitor::Pressure;
 
 /// A store gets a slice after this many written blocks in any case, so that maintenance keeps up.
 const BLOCKS_PER_SLICE: u64 = 128;
@@ -20,6 +21,8 @@ const DISK_SLICE_INTERVAL: Duration = Duration::from_micros(250);
 const IDLE_DELAY: Duration = Duration::from_millis(1);
 /// A device counts as backlogged for this long after a store last had a backlog on it.
 const BACKLOG_PERIOD: Duration = Duration::from_secs(1);
+/// Meanwhile the disk's stores together return space to the host only this often, a segment at a time.
+const BACKLOG_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Shared by the stores of one disk.
 #[derive(Clone, Debug, Default)]
@@ -30,6 +33,7 @@ struct BudgetState {
     idle_at: Option<Instant>,
     next_slice_at: Option<Instant>,
     backlog_ends_at: Option<Instant>,
+    next_release_at: Option<Instant>,
 }
 
 impl MaintenanceBudget {
@@ -44,6 +48,16 @@ impl MaintenanceBudget {
     /// Whether acknowledged writes wait for the disk's device. Background I/O should then run at its floor.
     pub fn has_backlog(&self, now: Instant) -> bool {
         self.0.lock().backlog_ends_at > Some(now)
+    }
+
+    /// Returns when to ask again, or `None` if the caller may release space now.
+    fn request_release(&self, now: Instant) -> Option<Instant> {
+        let state = &mut *self.0.lock();
+        let retry_at = state.backlog_ends_at.min(state.next_release_at).filter(|at| *at > now);
+        if retry_at.is_none() {
+            state.next_release_at = Some(now + BACKLOG_RELEASE_INTERVAL);
+        }
+        retry_at
     }
 
     /// Returns the time of the next slice of a store that runs one now.
@@ -62,11 +76,22 @@ pub struct Pacer {
     reserved_at: Instant,
     /// The store's written block count at its last slice.
     slice_block_count: u64,
+    /// When to call [`Self::pace_release`] again.
+    pub release_retry_at: Option<Instant>,
 }
 
 impl Pacer {
     pub fn new(now: Instant, budget: MaintenanceBudget) -> Self {
-        Self { budget, reserved_at: now, slice_block_count: 0 }
+        Self { budget, reserved_at: now, slice_block_count: 0, release_retry_at: None }
+    }
+
+    /// Decides whether the next round of maintenance may punch holes and remove files, which the file system
+    /// turns into journal writes and discards. A disk that is short of space defers nothing.
+    pub fn pace_release(&mut self, now: Instant, context: &Context) {
+        let may_defer = context.maintenance.borrow().has_release_work()
+            && context.get_pressure() == Pressure::Normal;
+        self.release_retry_at = may_defer.then(|| self.budget.request_release(now)).flatten();
+        context.maintenance.borrow_mut().is_release_deferred = self.release_retry_at.is_some();
     }
 
     pub fn get_slice_time(&self, now: Instant, context: &Context) -> Option<Instant> {
@@ -81,6 +106,7 @@ impl Pacer {
     }
 
     pub fn handle_timeout(&mut self, now: Instant, context: &Context) {
+        self.release_retry_at.take_if(|retry_at| *retry_at <= now);
         if self.get_slice_time(now, context).is_some_and(|slice_at| slice_at <= now) {
             if self.reserved_at <= now {
                 self.reserved_at = self.budget.reserve_slice(now);

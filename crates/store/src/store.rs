@@ -210,6 +210,7 @@ impl Store {
         let deadlines = [
             needs_slice.then_some(self.last_input_at),
             slice_at,
+            self.pacer.release_retry_at,
             self.timers.get_deadline(&self.context),
         ];
         deadlines.into_iter().flatten().min()
@@ -422,7 +423,11 @@ impl Store {
                 extend_slot_reserve(context, slot_count).await
             });
         }
-        if !context.is_running(Job::Maintenance) && needs_round(context) {
+        if context.is_running(Job::Maintenance) {
+            return;
+        }
+        self.pacer.pace_release(self.last_input_at, context);
+        if needs_round(context) {
             let shared = self.context.clone();
             self.spawn_job(Job::Maintenance, async move |context| {
                 context.scheduler.run_paced(run_round(&shared)).await

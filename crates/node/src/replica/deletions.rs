@@ -14,6 +14,9 @@ use super::run_blocking;
 
 /// The manager's confirmation of an order for a live volume is valid for this long after it was requested.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a deletion waits for a device that has a backlog of writes.
+const MAX_BACKLOG_DELAY: Duration = Duration::from_secs(15);
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) fn is_volume_live(order: &ReplicaDeletion) -> bool {
     matches!(order.marker, Some(VolumeMarker::Departure(_)))
@@ -116,6 +119,7 @@ async fn execute_order(
     };
     let first_attempt = store_marker.clone();
     let has_marker = run_blocking(move || Ok(first_attempt())).await?;
+    wait_for_end_of_backlog(&monitor).await;
     let deadline = is_volume_live(&order).then(|| Instant::now() + CONFIRMATION_TIMEOUT);
     if deadline.is_some() && !agent.confirm_deletion(&order, CONFIRMATION_TIMEOUT).await {
         return Ok(false);
@@ -134,4 +138,12 @@ async fn execute_order(
         monitor.refresh_report(&agent).map(|()| true)
     })
     .await
+}
+
+/// The file system's discards for a deleted replica would lengthen the backlog.
+async fn wait_for_end_of_backlog(monitor: &DiskMonitor) {
+    let deadline = Instant::now() + MAX_BACKLOG_DELAY;
+    while monitor.maintenance_budget.has_backlog(Instant::now()) && Instant::now() < deadline {
+        tokio::time::sleep(BACKLOG_CHECK_INTERVAL).await;
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pipevol_protocol::{Position, Sequence, StoreRequest};
+use pipevol_protocol::{BLOCK_SIZE, Mutation, Position, Sequence, StoreRequest};
 
 use super::driver::*;
 use crate::disk::{DiskOperation, FileKind};
@@ -189,4 +189,28 @@ fn flush_does_not_trust_a_sync_beside_a_failed_one_of_the_same_segment() {
     driver.is_failing = is_segment_sync;
     driver.complete_request(first_sync);
     assert!(driver.take_reply().is_err());
+}
+
+#[test]
+fn space_returns_slowly_but_completely_while_another_store_has_a_backlog() {
+    let release_times = [false, true].map(|has_backlog| {
+        let mut driver = Driver::open_staging_store();
+        driver.apply_mutations((0..160).map(|block| build_write(block, block)));
+        driver.wait_until_idle();
+        // A third of each segment stays, so that each needs its own holes.
+        driver.apply_mutations((0..160).step_by(3).map(|block| Mutation::Trim(block..block + 2)));
+        let start = driver.now;
+        while driver.store.get_progress().space.used_bytes > 100 * BLOCK_SIZE as u64 {
+            if has_backlog {
+                driver
+                    .options
+                    .maintenance_budget
+                    .record_backlog(driver.now + Duration::from_secs(1));
+            }
+            assert!(driver.fire_timeout(), "the store is idle and keeps its space");
+            driver.complete_requests();
+        }
+        (driver.now - start).as_secs()
+    });
+    assert!(release_times[0] <= 1 && (5..15).contains(&release_times[1]), "{release_times:?}");
 }
