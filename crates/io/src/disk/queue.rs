@@ -280,7 +280,7 @@ impl DiskQueue {
         let is_direct = files.is_direct(transfer.file);
 
         if is_direct || self.engine == DiskEngine::IoUring {
-            transfer.make_contiguous(is_direct);
+            transfer.prepare_source(is_direct);
         }
         let file = files.find_open_file(volume, transfer.file);
         let would_block =

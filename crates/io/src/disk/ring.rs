@@ -6,11 +6,12 @@
 #![allow(unsafe_code)]
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use io_uring::{IoUring, opcode, squeue, types};
 use mio::Interest;
 use pipevol_protocol::VolumeId;
@@ -48,7 +49,7 @@ pub(super) fn create_io_uring() -> io::Result<IoUring> {
     Ok(uring)
 }
 
-/// The source of a write must be contiguous.
+/// The source of a write must have passed [`Transfer::prepare_source`].
 pub(super) struct RingTransfer {
     pub request: PendingRequest,
     pub file: Arc<OpenFile>,
@@ -108,6 +109,14 @@ fn build_entry(file: &OpenFile, transfer: &mut Transfer, has_later_sync: bool) -
             let spare = buffer.spare_capacity_mut();
             let (pointer, length) = (spare.as_mut_ptr().cast(), spare.len() as u32);
             opcode::Read::new(descriptor, pointer, length).offset(offset).build()
+        }
+        Memory::Source(buffers) if buffers.len() > 1 => {
+            // SAFETY: the transfer owns both the slices and the buffers, and changes neither while it is in flight.
+            let to_slice =
+                |bytes: &Bytes| IoSlice::new(unsafe { &*std::ptr::from_ref(&bytes[..]) });
+            transfer.slices = buffers.iter().map(to_slice).collect();
+            let (pointer, count) = (transfer.slices.as_ptr().cast(), transfer.slices.len() as u32);
+            opcode::Writev::new(descriptor, pointer, count).offset(offset).build()
         }
         Memory::Source(buffers) => {
             let (pointer, length) = (buffers[0].as_ptr(), buffers[0].len() as u32);
@@ -251,7 +260,6 @@ impl Drop for RingTask {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use pipevol_files::DirectoryHandle;
     use pipevol_store::disk::{FileId, FileKind};
     use smallvec::smallvec;

@@ -100,7 +100,7 @@ impl StoreFiles {
             }
             DiskOperation::WriteDurably { file, offset, buffers } => {
                 let mut transfer = Transfer::for_durable_write(file, offset, buffers);
-                transfer.make_contiguous(self.is_direct(file));
+                transfer.prepare_source(self.is_direct(file));
                 return self.execute_transfer(volume, transfer);
             }
             DiskOperation::Remove { file } => self.remove_file(volume, file)?,

@@ -1,6 +1,6 @@
 //! A read or a write with its memory, ready for any engine.
 
-use std::io;
+use std::io::{self, IoSlice};
 
 use bytes::{Buf, Bytes, BytesMut};
 use pipevol_protocol::BLOCK_SIZE;
@@ -8,6 +8,7 @@ use pipevol_store::disk::{DiskOutput, FileId, FileKind};
 use smallvec::{SmallVec, smallvec};
 
 use super::file::OpenFile;
+use crate::MAX_IO_SLICES;
 use crate::buffer_pool::PooledBuffer;
 
 pub(super) struct Transfer {
@@ -18,6 +19,8 @@ pub(super) struct Transfer {
     /// A write that includes its own sync.
     pub is_durable: bool,
     pub creates_file: bool,
+    /// The source's buffers as the `iovec` array of a vectored write in io_uring. Only the kernel reads it.
+    pub slices: Vec<IoSlice<'static>>,
 }
 
 pub(super) enum Memory {
@@ -40,6 +43,7 @@ impl Transfer {
             memory: Memory::Destination(buffer),
             is_durable: false,
             creates_file: false,
+            slices: Vec::new(),
         }
     }
 
@@ -52,6 +56,7 @@ impl Transfer {
             memory: Memory::Source(buffers),
             is_durable: false,
             creates_file: true,
+            slices: Vec::new(),
         }
     }
 
@@ -64,11 +69,15 @@ impl Transfer {
     }
 
     /// Makes the source of a write one buffer, whose address is a multiple of the block size if
-    /// `needs_alignment`.
-    pub fn make_contiguous(&mut self, needs_alignment: bool) {
+    /// `needs_alignment`. A run of aligned blocks, as from several entries of the staging ring, stays as it is.
+    pub fn prepare_source(&mut self, needs_alignment: bool) {
         let Memory::Source(buffers) = &mut self.memory else { return };
-        if let [buffer] = &buffers[..]
-            && (!needs_alignment || buffer.as_ptr().addr() % BLOCK_SIZE == 0)
+        let is_aligned =
+            |buffer: &Bytes| (buffer.as_ptr().addr() | buffer.len()).is_multiple_of(BLOCK_SIZE);
+        if (buffers.len() == 1 && !needs_alignment)
+            || (!self.is_durable
+                && buffers.len() <= MAX_IO_SLICES
+                && buffers.iter().all(is_aligned))
         {
             return;
         }
