@@ -25,8 +25,8 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         Self { flows: HashMap::default(), order: VecDeque::new() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.order.is_empty()
+    pub fn has_request(&self, is_eligible: impl Fn(&K) -> bool) -> bool {
+        self.order.iter().any(is_eligible)
     }
 
     pub fn push(&mut self, key: K, request: T, cost: usize) {
@@ -37,18 +37,21 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         flow.requests.push_back((request, cost));
     }
 
-    pub fn pop(&mut self) -> Option<T> {
+    /// A flow that is not eligible keeps its credit and its position in the round.
+    pub fn pop(&mut self, is_eligible: impl Fn(&K) -> bool) -> Option<T> {
         loop {
-            let flow = self.flows.get_mut(self.order.front()?)?;
+            let index = self.order.iter().position(&is_eligible)?;
+            let flow = self.flows.get_mut(&self.order[index])?;
             if flow.credit <= 0 {
                 flow.credit += QUANTUM;
-                self.order.rotate_left(1);
+                let key = self.order.remove(index)?;
+                self.order.push_back(key);
                 continue;
             }
             let (request, cost) = flow.requests.pop_front()?;
             flow.credit -= cost as isize;
             if flow.requests.is_empty() {
-                self.flows.remove(&self.order.pop_front()?);
+                self.flows.remove(&self.order.remove(index)?);
             }
             return Some(request);
         }
@@ -65,8 +68,18 @@ mod tests {
         for (key, cost, count) in [('a', 1, 1000), ('b', 16, 100), ('c', 1, 1)] {
             (0..count).for_each(|_| queue.push(key, key, cost));
         }
-        let order = String::from_iter(std::iter::from_fn(|| queue.pop()));
+        let order = String::from_iter(std::iter::from_fn(|| queue.pop(|_| true)));
         assert_eq!((order.len(), order.find('c')), (1101, Some(9)));
         assert_eq!(order[..171].matches('b').count(), 10);
+    }
+
+    #[test]
+    fn ineligible_flow_blocks_no_other_and_keeps_its_turn() {
+        let mut queue = FairQueue::new();
+        for key in ['a', 'b'] {
+            (0..20).for_each(|_| queue.push(key, key, 1));
+        }
+        assert!((0..10).all(|_| queue.pop(|key| *key != 'a') == Some('b')));
+        assert_eq!((queue.pop(|_| false), queue.pop(|_| true)), (None, Some('a')));
     }
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use io_uring::{IoUring, opcode, squeue, types};
 use mio::Interest;
 use pipevol_protocol::VolumeId;
-use pipevol_store::disk::DiskOutput;
+use pipevol_store::disk::{DiskOutput, FileKind};
 use rustix::io::{Errno, ReadWriteFlags};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use smallvec::SmallVec;
@@ -37,6 +37,18 @@ const BYTES_PER_COST_UNIT: usize = 20 << 10;
 /// The cost in flight while several volumes use the disk. It bounds the device queue in front of a request.
 const MAX_SHARED_COST: usize = 64;
 const SHARING_DURATION: Duration = Duration::from_millis(100);
+/// The data writes in flight while clients flush. A sync's own writes can starve behind a longer queue in the
+/// kernel's elevator. See `journal/slow-disk.md`.
+const MAX_DATA_WRITES_BESIDE_FLUSHES: usize = 48;
+/// How long after a journal write that limit applies.
+const FLUSHING_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum TransferClass {
+    Read,
+    DataWrite,
+    MetadataWrite,
+}
 
 pub(super) fn create_io_uring() -> io::Result<IoUring> {
     let entry_count = MAX_IN_FLIGHT as u32;
@@ -61,6 +73,14 @@ pub(super) struct RingTransfer {
 impl RingTransfer {
     fn get_cost(&self) -> usize {
         if self.is_journal_write() { 0 } else { 1 + self.transfer.length / BYTES_PER_COST_UNIT }
+    }
+
+    fn get_class(&self) -> TransferClass {
+        match (self.transfer.is_write(), self.transfer.file.kind) {
+            (false, _) => TransferClass::Read,
+            (true, FileKind::Segment) => TransferClass::DataWrite,
+            (true, _) => TransferClass::MetadataWrite,
+        }
     }
 
     fn is_journal_write(&self) -> bool {
@@ -145,12 +165,13 @@ impl AsFd for Uring {
 pub(super) struct RingTask {
     uring: Registration<Uring>,
     journal_transfers: VecDeque<RingTransfer>,
-    /// By volume, and by whether they are writes.
-    other_transfers: FairQueue<(VolumeId, bool), RingTransfer>,
+    other_transfers: FairQueue<(VolumeId, TransferClass), RingTransfer>,
     in_flight: SlotMap<DefaultKey, RingTransfer>,
     cost_in_flight: usize,
+    data_write_count: usize,
     last_volume: Option<VolumeId>,
     shared_until: Instant,
+    flushing_until: Instant,
 }
 
 impl RingTask {
@@ -163,21 +184,33 @@ impl RingTask {
             other_transfers: FairQueue::new(),
             in_flight: SlotMap::new(),
             cost_in_flight: 0,
+            data_write_count: 0,
             last_volume: None,
             shared_until: Instant::now(),
+            flushing_until: Instant::now(),
         })
     }
 
-    fn submit_transfers(&mut self, max_cost: usize) {
-        let uring = &mut self.uring.source.0;
-        let mut submission_queue = uring.submission();
+    /// Returns the test for the flows that may start a transfer.
+    fn build_flow_filter(
+        &self,
+        now: Instant,
+    ) -> impl Fn(&(VolumeId, TransferClass)) -> bool + use<> {
+        let admits_any = now >= self.shared_until || self.cost_in_flight < MAX_SHARED_COST;
+        let admits_data =
+            now >= self.flushing_until || self.data_write_count < MAX_DATA_WRITES_BESIDE_FLUSHES;
+        move |(_, class)| admits_any && (admits_data || *class != TransferClass::DataWrite)
+    }
+
+    fn submit_transfers(&mut self, now: Instant) {
         let mut durable_keys = SmallVec::<[_; 8]>::new();
         while self.in_flight.len() < MAX_IN_FLIGHT
             && let Some(mut transfer) = self
                 .journal_transfers
                 .pop_front()
-                .or_else(|| (self.cost_in_flight < max_cost).then(|| self.other_transfers.pop())?)
+                .or_else(|| self.other_transfers.pop(self.build_flow_filter(now)))
         {
+            self.data_write_count += usize::from(transfer.get_class() == TransferClass::DataWrite);
             self.cost_in_flight += transfer.get_cost();
             let has_later_sync = transfer.request.flush_ticket.is_some();
             let entry = build_entry(&transfer.file, &mut transfer.transfer, has_later_sync);
@@ -186,10 +219,10 @@ impl RingTask {
             let entry = entry.user_data(key.data().as_ffi());
             // SAFETY: `in_flight` owns the entry's heap memory and file until its completion has
             // been reaped, and `drop` waits for that.
-            unsafe { submission_queue.push(&entry) }
+            unsafe { self.uring.source.0.submission().push(&entry) }
                 .expect("the queue holds MAX_IN_FLIGHT entries");
         }
-        drop(submission_queue);
+        let uring = &mut self.uring.source.0;
         if !uring.submission().is_empty()
             && let Err(error) = uring.submit()
         {
@@ -208,6 +241,7 @@ impl RingTask {
             let transfer = self.in_flight.remove(KeyData::from_ffi(entry.user_data()).into());
             let transfer = transfer.expect("each entry completes once");
             self.cost_in_flight -= transfer.get_cost();
+            self.data_write_count -= usize::from(transfer.get_class() == TransferClass::DataWrite);
             transfer.handle_result(entry.result());
         }
     }
@@ -218,10 +252,10 @@ impl Task for RingTask {
 
     fn handle_message(&mut self, now: Instant, message: RingTransfer) {
         if message.is_journal_write() {
+            self.flushing_until = now + FLUSHING_DURATION;
             return self.journal_transfers.push_back(message);
         }
-        let (flow, cost) =
-            ((message.request.volume, message.transfer.is_write()), message.get_cost());
+        let (flow, cost) = ((message.request.volume, message.get_class()), message.get_cost());
         if self.last_volume.replace(flow.0) != Some(flow.0) {
             self.shared_until = now + SHARING_DURATION;
         }
@@ -229,13 +263,12 @@ impl Task for RingTask {
     }
 
     fn run_turn(&mut self) -> Turn {
-        let max_cost =
-            if Instant::now() < self.shared_until { MAX_SHARED_COST } else { usize::MAX };
+        let now = Instant::now();
         self.reap_completions();
-        self.submit_transfers(max_cost);
+        self.submit_transfers(now);
         self.reap_completions();
         let has_waiting = !self.journal_transfers.is_empty()
-            || (!self.other_transfers.is_empty() && self.cost_in_flight < max_cost);
+            || self.other_transfers.has_request(self.build_flow_filter(now));
         if !self.uring.source.0.submission().is_empty() {
             Turn::Wait(Some(Instant::now() + SUBMIT_RETRY_DELAY))
         } else if has_waiting && self.in_flight.len() < MAX_IN_FLIGHT {
@@ -261,7 +294,7 @@ impl Drop for RingTask {
 #[cfg(test)]
 mod tests {
     use pipevol_files::DirectoryHandle;
-    use pipevol_store::disk::{FileId, FileKind};
+    use pipevol_store::disk::FileId;
     use smallvec::smallvec;
 
     use super::*;
