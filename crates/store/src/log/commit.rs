@@ -135,7 +135,7 @@ impl Log {
         }
     }
 
-    /// The last held batch that waits for a commit and is within the writeback's horizon, or else the first.
+    /// The last held batch that waits for a commit and is within one step of the writeback, or else the first.
     pub fn find_commit_target(&self, tuning: &StoreTuning) -> Option<BatchEnd> {
         if self.commits.running.len() >= MAX_RUNNING_COMMIT_COUNT {
             return None;
@@ -143,7 +143,9 @@ impl Log {
         let targets = self.commits.targets.range(..=self.held.batch);
         let mut ends =
             targets.map(|batch| self.batches[self.count_batches_through(*batch) - 1].end);
-        let (first, horizon) = (ends.next()?, self.writeback.get_commit_horizon(tuning));
+        let first = ends.next()?;
+        let start = self.get_commit_start().block_count.max(self.writeback.count_written_blocks());
+        let horizon = start + self.writeback.count_commit_step_blocks(tuning);
         ends.take_while(|end| end.block_count <= horizon).last().or(Some(first))
     }
 

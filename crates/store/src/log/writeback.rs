@@ -202,12 +202,11 @@ impl Writeback {
         closed_at.is_some_and(|closed_at| closed_at + BACKLOG_LATENCY <= now)
     }
 
-    /// The store's block count beyond which a commit should not wait for data, if it has an earlier target. With
-    /// the latest target, a flush would wait for the backlog twice: in the running commit, and in its own.
-    pub fn get_commit_horizon(&self, tuning: &StoreTuning) -> u64 {
+    /// The most unwritten blocks that a commit should wait for, if it has an earlier target. With the latest
+    /// target, a flush would wait for the backlog twice: in the running commit, and in its own.
+    pub fn count_commit_step_blocks(&self, tuning: &StoreTuning) -> u64 {
         let step_blocks = self.unwritten_block_count / COMMITS_PER_BACKLOG;
-        self.count_written_blocks()
-            + step_blocks.min(tuning.sync_blocks).max(tuning.record_writeback_blocks)
+        step_blocks.min(tuning.sync_blocks).max(tuning.record_writeback_blocks)
     }
 
     /// See [`pipevol_protocol::Progress::has_slow_writeback`].
