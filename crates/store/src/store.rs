@@ -23,7 +23,7 @@ use crate::pacing::{MaintenanceBudget, Pacer};
 use crate::recovery::open_store;
 use crate::space::budget::SpaceBudget;
 use crate::space::monitor::Pressure;
-use crate::space::reserve::{extend_slot_reserve, poll_reserve_check};
+use crate::space::reserve::{count_lookahead_slots, extend_slot_reserve, poll_reserve_check};
 use crate::space::slots::prefetch_segment;
 use crate::staging::StagingRing;
 use crate::superblock::{StoreStatus, save_superblock};
@@ -410,7 +410,9 @@ impl Store {
         }
         if !context.is_running(Job::Prefetch)
             && context.slots.borrow_mut().poll_selection_due(&context.tuning)
-            && let Some(number) = context.evaluate_space_policy(|policy| policy.select_segment())
+            && let lookahead_count = count_lookahead_slots(context)
+            && let Some(number) =
+                context.evaluate_space_policy(|policy| policy.select_segment(lookahead_count))
         {
             self.spawn_job(Job::Prefetch, async move |context| {
                 prefetch_segment(context, number).await

@@ -64,6 +64,8 @@ impl Timers {
         if self.space_check_deadline.take_if(|deadline| *deadline <= now).is_some() {
             let is_idle = *self.idle_deadline.get_or_insert(now + tuning.idle_delay) <= now;
             self.space_check_deadline = (!is_idle).then(|| now + tuning.space_check_interval);
+            let block_count = context.log.borrow().appended.block_count;
+            context.slots.borrow_mut().reserve.start_interval(block_count);
             let maintenance = &mut *context.maintenance.borrow_mut();
             (maintenance.needs_space_check, maintenance.is_idle) = (true, is_idle);
         }

@@ -24,6 +24,8 @@ pub struct StoreTuning {
     /// The bounds of the host space that is allocated ahead of the writes.
     pub(crate) min_reserve_slots: u64,
     pub(crate) max_reserve_slots: u64,
+    /// Beyond those, a store on a disk with spare space allocates for its recent load, up to this.
+    pub(crate) max_lookahead_slots: u64,
     /// Staged blocks are written to their slots in groups of this size.
     pub(crate) writeback_blocks: u64,
     /// Their records follow after this many blocks, or after the delay, which frees the staging ring.
@@ -81,6 +83,7 @@ impl Default for StoreTuning {
             max_journaled_blocks: 24,
             min_reserve_slots: 32,
             max_reserve_slots: 2048,
+            max_lookahead_slots: 1 << 19,
             writeback_blocks: 16,
             record_writeback_blocks: 512,
             writeback_delay: Duration::from_millis(25),
@@ -124,6 +127,7 @@ impl StoreTuning {
             max_journaled_blocks: 6,
             min_reserve_slots: 8,
             max_reserve_slots: 16,
+            max_lookahead_slots: 64,
             writeback_blocks: 8,
             record_writeback_blocks: 24,
             writeback_delay: Duration::from_millis(50),

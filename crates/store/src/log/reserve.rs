@@ -11,6 +11,10 @@ use crate::directory::{AbsentFile, Directory};
 use crate::disk::{DiskOperation, FileId, FileInfo};
 use crate::maintenance::{MemtableLevel, get_memtable_level};
 use crate::slot::SLOT_BYTES;
+use crate::space::reserve::count_lookahead_slots;
+
+/// Above the log space of a one-block write in a batch of several.
+const LOOKAHEAD_BYTES_PER_SLOT: u64 = 32;
 
 /// How much of the log's reserve is used, on a disk that has no space to extend it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +73,11 @@ fn get_reserve_bytes(context: &Context) -> u64 {
     context.tuning.log_reserve_bytes.max(context.tuning.log_reserve_copy_count * copy_bytes as u64)
 }
 
+/// The reserve, or the records of the writes for which the store allocates slots ahead.
+fn get_lookahead_bytes(context: &Context) -> u64 {
+    get_reserve_bytes(context).max(count_lookahead_slots(context) * LOOKAHEAD_BYTES_PER_SLOT)
+}
+
 fn get_reserved_bytes(end: LogPosition, reserve_bytes: u64) -> u64 {
     (end.offset + reserve_bytes).next_power_of_two()
 }
@@ -78,12 +87,12 @@ pub fn has_log_reserve(context: &Context, end: LogPosition) -> bool {
     let optional_file = context.space_retries.borrow().optional_file;
     !usage.may_have_hole
         && optional_file.is_none_or(|file| !get_log_files(end.number).contains(&file))
-        && usage.allocated_bytes >= get_reserved_bytes(end, get_reserve_bytes(context))
+        && usage.allocated_bytes >= get_reserved_bytes(end, get_lookahead_bytes(context))
 }
 
 pub async fn extend_log_reserve(context: &Context, end: LogPosition) -> Result<()> {
     if !has_log_reserve(context, end) {
-        let reserve_bytes = get_reserve_bytes(context);
+        let reserve_bytes = get_lookahead_bytes(context);
         allocate_log(context.directory(), end, reserve_bytes).await?;
         if end.number < context.log.borrow().appended.log.number {
             // Maintenance may have removed these files since their allocation.

@@ -85,6 +85,12 @@ impl SpaceMonitor {
         available_bytes.saturating_sub(tuning.full_reserve_bytes / METADATA_RESERVE_DIVISOR)
     }
 
+    /// The free space above that at which the pressure rises.
+    pub fn count_spare_bytes(&self, tuning: &StoreTuning) -> u64 {
+        let available_bytes = self.get_budget().get_available_bytes().unwrap_or(0);
+        available_bytes.saturating_sub(self.index_bytes + 3 * tuning.full_reserve_bytes)
+    }
+
     pub fn lacks_repair_space(&self, tuning: &StoreTuning) -> bool {
         let min_bytes = tuning.full_reserve_bytes / REPAIR_RESERVE_DIVISOR;
         self.get_budget().get_available_bytes().is_some_and(|bytes| bytes < min_bytes)

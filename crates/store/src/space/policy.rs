@@ -50,8 +50,9 @@ impl<'a> SpacePolicy<'a> {
         Self { slots, tuning, is_space_low, loan, resident_count, live_count }
     }
 
-    /// The next segment to refill, or `None` to append.
-    pub fn select_segment(&self) -> Option<usize> {
+    /// The next segment to refill, or `None` to append. The `lookahead_count` slots that are allocated
+    /// ahead count toward a loan.
+    pub fn select_segment(&self, lookahead_count: u64) -> Option<usize> {
         let find_best = |get_permille: fn(&Segment) -> u32, min_permille| {
             self.iter_segments()
                 .filter(|(number, segment)| segment.is_writable() && !self.slots.is_open(*number))
@@ -60,8 +61,9 @@ impl<'a> SpacePolicy<'a> {
                 .filter(|best| best.0 >= min_permille)
                 .map(|best| best.1.0)
         };
+        let borrowed_limit = self.get_limit(self.loan.growth_count).saturating_sub(lookahead_count);
         let limit =
-            self.get_limit(self.loan.growth_count) + self.tuning.spare_slots.min(self.live_count);
+            borrowed_limit.max(self.get_limit(0)) + self.tuning.spare_slots.min(self.live_count);
         if self.is_space_low || self.resident_count >= limit {
             return find_best(get_spare_permille, 10);
         }

@@ -1,4 +1,7 @@
 //! Allocates host space ahead of the slot allocator, because only a write that has its space is staged.
+//!
+//! A write without its space is acknowledged only after the whole backlog. A slow device delays allocations too, so
+//! a busy store keeps space for as many writes as the staging ring can take. See `journal/slow-disk.md`.
 
 use super::budget::SpaceCharge;
 use super::monitor::Pressure;
@@ -7,35 +10,59 @@ use crate::Result;
 use crate::context::Context;
 use crate::directory::AbsentFile;
 use crate::disk::{DiskOperation, FileKind};
-use crate::slot::{build_file_id, to_byte_range};
+use crate::slot::{SLOT_BYTES, build_file_id, to_byte_range};
 
 /// The reserve follows the blocks written since the store was last idle, divided by this.
 const GROWTH_DIVISOR: u64 = 8;
+/// The lookahead takes at most the store's data, and the disk's free space, divided by these.
+const DATA_DIVISOR: u64 = 4;
+const FREE_SPACE_DIVISOR: u64 = 16;
 
 /// Positions count the store's written blocks.
 #[derive(Default)]
 pub struct SlotReserve {
     idle_block_count: u64,
     next_check_block_count: u64,
+    /// The starts of the previous and the current interval between space checks.
+    interval_starts: [u64; 2],
 }
 
 impl SlotReserve {
+    pub fn start_interval(&mut self, block_count: u64) {
+        self.interval_starts = [self.interval_starts[1], block_count];
+    }
+
     /// The allocator has changed which slots come next.
     pub fn request_check(&mut self) {
         self.next_check_block_count = 0;
     }
 }
 
+/// The writes of one interval between space checks, as far as the disk has space to spare for them.
+pub fn count_lookahead_slots(context: &Context) -> u64 {
+    let [previous, current] = context.slots.borrow().reserve.interval_starts;
+    let load_count = (current - previous).max(context.log.borrow().appended.block_count - current);
+    let free_count = context.space.borrow().count_spare_bytes(&context.tuning) / SLOT_BYTES;
+    let data_count = context.contents.borrow().indexed_blocks;
+    load_count
+        .min(data_count / DATA_DIVISOR)
+        .min(free_count / FREE_SPACE_DIVISOR)
+        .min(context.tuning.max_lookahead_slots)
+}
+
 /// Returns the number of slots to keep allocated, if a check is due.
 pub fn poll_reserve_check(context: &Context) -> Option<u32> {
     let (block_count, tuning) = (context.log.borrow().appended.block_count, &context.tuning);
     let has_space = context.get_pressure() != Pressure::Full;
-    let reserve = &mut context.slots.borrow_mut().reserve;
-    let recent_count = block_count - reserve.idle_block_count;
-    (has_space && recent_count > 0 && block_count >= reserve.next_check_block_count).then(|| {
+    let SlotReserve { idle_block_count, next_check_block_count, .. } =
+        context.slots.borrow().reserve;
+    let recent_count = block_count - idle_block_count;
+    (has_space && recent_count > 0 && block_count >= next_check_block_count).then(|| {
         let slot_count = (recent_count / GROWTH_DIVISOR)
-            .clamp(tuning.min_reserve_slots, tuning.max_reserve_slots);
-        reserve.next_check_block_count = block_count + slot_count.div_ceil(4);
+            .clamp(tuning.min_reserve_slots, tuning.max_reserve_slots)
+            .max(count_lookahead_slots(context));
+        let check_interval = slot_count.min(tuning.max_reserve_slots).div_ceil(4);
+        context.slots.borrow_mut().reserve.next_check_block_count = block_count + check_interval;
         slot_count as u32
     })
 }

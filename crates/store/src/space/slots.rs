@@ -154,7 +154,7 @@ impl SlotAllocator {
     }
 
     /// If one of about the next `slot_count` slots may lack host space, returns a range to allocate. It
-    /// covers as many slots again, so that allocations are rare.
+    /// covers as many slots again, up to [`StoreTuning::max_reserve_slots`], so that allocations are rare.
     pub fn find_unallocated(
         &mut self,
         slot_count: u32,
@@ -169,7 +169,8 @@ impl SlotAllocator {
             let offsets = get_segment(number).length..get_capacity(number, tuning);
             (number, offsets.clone(), offsets.len() as u32)
         });
-        let mut needed_count = slot_count;
+        let (mut needed_count, extra_count) =
+            (slot_count, slot_count.min(tuning.max_reserve_slots as u32));
         // A segment records one allocated range, so its tail waits while it has open gaps.
         let mut numbers = BTreeSet::new();
         let mut candidates = (open.chain(tails).filter(|(.., free_count)| *free_count > 0))
@@ -184,7 +185,7 @@ impl SlotAllocator {
             if !segment.is_allocated(&(offsets.start..find_end(needed_count))) {
                 let is_started = segment.allocated.contains(&offsets.start);
                 let start = if is_started { segment.allocated.end } else { offsets.start };
-                break (number, start..find_end(needed_count + slot_count));
+                break (number, start..find_end(needed_count + extra_count));
             }
             needed_count = needed_count.saturating_sub(free_count);
         };

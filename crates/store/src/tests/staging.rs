@@ -6,6 +6,7 @@ use pipevol_protocol::{BLOCK_SIZE, Mutation, Position, Sequence, StoreRequest};
 
 use super::driver::*;
 use crate::disk::{DiskOperation, FileKind};
+use crate::memory_disk::PendingRequest;
 use crate::{StoreOptions, WitnessId};
 
 fn is_write(operation: &DiskOperation) -> bool {
@@ -44,15 +45,13 @@ fn stuck_writeback_is_backpressure() {
     assert!(driver.options.staging_ring.unwrap().is_empty());
 }
 
-/// Its segments have host space for 256 writes, and its ring has `chunk_count` chunks.
-fn open_reserved_store(chunk_count: usize) -> Driver {
+/// It has just written 1,600 blocks to a disk with much free space, and its ring has `chunk_count` chunks.
+fn open_busy_store(chunk_count: usize) -> Driver {
     let mut options = Driver::open_staging_store().options;
-    let tuning = &mut options.tuning;
-    (tuning.min_reserve_slots, tuning.max_reserve_slots, tuning.min_segment_slots) =
-        (256, 256, 1024);
-    (tuning.min_memtable_entries, tuning.log_reserve_bytes) = (256, 64 << 10);
+    (options.tuning.max_lookahead_slots, options.tuning.min_memtable_entries) = (256, 256);
     let mut driver = Driver::open(Default::default(), options).unwrap();
-    driver.apply_mutations([build_write(0, 0)]);
+    driver.set_available_bytes(1 << 30);
+    (0..1600).for_each(|block| _ = write_block(&mut driver, block, 0));
     driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
     let ring = driver.options.staging_ring.as_ref().unwrap();
     (0..chunk_count).for_each(|_| ring.resize_tiny(chunk_count));
@@ -61,12 +60,16 @@ fn open_reserved_store(chunk_count: usize) -> Driver {
 
 #[test]
 fn grown_ring_holds_a_long_backlog_through_a_crash_and_shrinks_only_once_it_is_written() {
-    let mut driver = open_reserved_store(64);
-    driver.is_stalled = is_write;
-    assert!((0..200).all(|block| write_block(&mut driver, block, block)));
+    let mut driver = open_busy_store(64);
+    driver.is_stalled = |_| true;
+    let write_blocks = |driver: &mut Driver, first: u64| {
+        driver.apply_mutations((first..first + 4).map(|block| build_write(block, block)));
+        driver.store.get_progress().held == driver.store.get_state().position
+    };
+    assert!((0..200).step_by(4).all(|first| write_blocks(&mut driver, first)));
     let ring = driver.options.staging_ring.clone().unwrap();
     while ring.pop_chunk() {}
-    assert!((20..=22).contains(&ring.count_chunks()), "{} chunks", ring.count_chunks());
+    assert!((13..=15).contains(&ring.count_chunks()), "{} chunks", ring.count_chunks());
     let mut driver = Driver::open(driver.disk, driver.options).unwrap();
     assert_eq!(driver.read_blocks(0..200), Vec::from_iter((0..200).map(get_content)));
     let ring = driver.options.staging_ring.unwrap();
@@ -76,10 +79,12 @@ fn grown_ring_holds_a_long_backlog_through_a_crash_and_shrinks_only_once_it_is_w
 
 #[test]
 fn backlog_waits_in_the_store_and_is_reported_to_the_disk() {
-    let mut driver = open_reserved_store(64);
+    let mut driver = open_busy_store(64);
     driver.is_stalled = is_write;
     (0..200).for_each(|block| _ = write_block(&mut driver, block, block));
-    assert!(driver.pending.len() as u64 <= driver.options.tuning.writeback_window + 3);
+    let is_data_write = |request: &&PendingRequest| matches!(request.operation, DiskOperation::Write { file, .. } if file.kind == FileKind::Segment);
+    let write_count = driver.pending.iter().filter(is_data_write).count() as u64;
+    assert!((1..=driver.options.tuning.writeback_window).contains(&write_count), "{write_count}");
     assert_eq!(driver.read_blocks(0..200), Vec::from_iter((0..200).map(get_content)));
     let budget = driver.options.maintenance_budget.clone();
     assert!(!budget.has_backlog(driver.now));
