@@ -97,7 +97,10 @@ struct WatchEvent {
 enum WatchOutcome {
     Changes(Vec<WatchEvent>),
     /// The snapshot's last transaction is compacted, or belongs to an etcd that was replaced.
-    UnknownHistory,
+    UnknownHistory {
+        /// etcd refuses a watch below this revision. It is 0 if etcd has not refused this one.
+        compact_revision: u64,
+    },
 }
 
 impl EtcdStore {
@@ -118,8 +121,13 @@ impl EtcdStore {
         &self.prefix
     }
 
-    /// Reads every page at the revision of the first.
     pub(super) async fn load_snapshot(&self) -> Result<Snapshot, StoreError> {
+        self.read_all_pages(0).await
+    }
+
+    /// Reads every page at the revision of the first. The snapshot gets the revision of its last write, where
+    /// its watch starts. If that is below `compact_revision`, it keeps the revision of the read.
+    async fn read_all_pages(&self, compact_revision: u64) -> Result<Snapshot, StoreError> {
         let (mut snapshot, mut last_write_revision) = (Snapshot::default(), None);
         loop {
             let page = match self.read_next_page(&snapshot, MAX_PAGE_KEYS).await {
@@ -134,6 +142,7 @@ impl EtcdStore {
                 snapshot.records.insert(self.strip_prefix(&entry.key).into(), entry.value);
             }
             if !page.more {
+                last_write_revision.take_if(|revision| *revision < compact_revision);
                 snapshot.revision = last_write_revision.unwrap_or(snapshot.revision);
                 return Ok(snapshot);
             }
@@ -225,9 +234,12 @@ impl EtcdStore {
             }
             return Ok(());
         };
-        let WatchOutcome::Changes(events) = outcome else {
-            *snapshot = self.load_snapshot().await?;
-            return Ok(());
+        let events = match outcome {
+            WatchOutcome::Changes(events) => events,
+            WatchOutcome::UnknownHistory { compact_revision } => {
+                *snapshot = self.read_all_pages(compact_revision).await?;
+                return Ok(());
+            }
         };
         for WatchEvent { kind, kv } in events {
             let key = self.strip_prefix(&kv.key);
@@ -266,8 +278,9 @@ impl EtcdStore {
                         .into_iter()
                         .partition(|event| event.kv.mod_revision > revision);
                     has_same_history |= !repeated.is_empty() && repeated.iter().all(is_in_snapshot);
-                    if result.compact_revision != 0 || !(has_same_history || changes.is_empty()) {
-                        return Some(WatchOutcome::UnknownHistory);
+                    let compact_revision = result.compact_revision;
+                    if compact_revision != 0 || !(has_same_history || changes.is_empty()) {
+                        return Some(WatchOutcome::UnknownHistory { compact_revision });
                     }
                     if !changes.is_empty() {
                         return Some(WatchOutcome::Changes(changes));

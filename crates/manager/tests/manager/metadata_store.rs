@@ -173,3 +173,32 @@ async fn follower_reloads_from_a_replaced_etcd_with_a_higher_revision() {
     .await;
     assert_eq!(follower.records, new_store.load_snapshot().await.unwrap().records);
 }
+
+#[tokio::test]
+async fn follower_of_a_silent_leader_reloads_once_after_a_compaction_by_another_user() {
+    let etcd = EtcdCluster::start().await;
+    let store = MetadataStore::open(&Deployment::new(1, Some(&etcd)).configs[0]).unwrap();
+    commit_writes(&store, None, build_writes(&[("a", Some("1"))])).await;
+    let mut follower = store.load_snapshot().await.unwrap();
+    let foreign_write = json!({ "key": "YQ==", "value": "YQ==" });
+    let header = &etcd.call_method("kv/put", &foreign_write).await.unwrap()["header"];
+    etcd.call_method("kv/compaction", &json!({ "revision": header["revision"], "physical": true }))
+        .await
+        .unwrap();
+
+    // Only a reload removes a key that etcd never had.
+    let mut refresh_and_detect_reload = async || {
+        follower.records.insert("marker".into(), String::new());
+        store.refresh_snapshot(&mut follower).await.unwrap();
+        follower.records.remove("marker").is_none()
+    };
+    wait_until("the follower has reloaded", &mut refresh_and_detect_reload).await;
+    assert!(!refresh_and_detect_reload().await, "the follower reloads at each refresh");
+
+    commit_writes(&store, None, build_writes(&[("a", None), ("b", Some("2"))])).await;
+    wait_until("the follower has the last transaction", async || {
+        store.refresh_snapshot(&mut follower).await.unwrap();
+        follower.records == [("b".into(), "2".into())].into()
+    })
+    .await;
+}
