@@ -110,15 +110,16 @@ pub struct UnreachedMember {
     pub disk: DiskId,
     /// Not zero once it has returned with flushed mutations that the volume lacks.
     pub lost_write_count: u64,
-    /// A salvage has continued without it. Then every mutation that the volume lacks counts, flushed or not, and
-    /// its return fails no export, because the salvage has reported that loss.
+    /// A salvage or a lossy recovery has continued without it. Then every mutation that the volume lacks counts,
+    /// flushed or not, and its return fails no export, because that loss has been reported.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub predates_salvage: bool,
     /// For each shard, the lowest position from which the volume has continued without it. Unlike
     /// [`Membership::history`], it outlasts any number of takeovers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub source_positions: Vec<Position>,
-    /// The recovery of [`Membership::accepted_loss_epoch`] had its report, and has not given up its writes.
+    /// Its writes count although the recovery of [`Membership::accepted_loss_epoch`] has cleared the history.
+    /// That recovery either lacked its report, or found it in the history that continues.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub survives_recovery: bool,
 }
@@ -140,8 +141,8 @@ impl Membership {
         self.unreached_members.iter().find(|member| member.disk == disk)
     }
 
-    /// Lists the `replicas` that a salvage has not selected, so that each is compared before it is overwritten.
-    pub fn record_salvaged_replicas(
+    /// Lists those of `replicas` that are no members, so that each is compared before it is overwritten.
+    pub fn add_unreached_members(
         &mut self,
         replicas: impl Iterator<Item = DiskId>,
         source_positions: &[Position],
@@ -153,6 +154,15 @@ impl Membership {
         }
         self.unreached_members
             .drain(..self.unreached_members.len().saturating_sub(MAX_HISTORY_LENGTH));
+    }
+
+    /// Lists the `replicas` that a salvage has not selected.
+    pub fn record_salvaged_replicas(
+        &mut self,
+        replicas: impl Iterator<Item = DiskId>,
+        source_positions: &[Position],
+    ) {
+        self.add_unreached_members(replicas, source_positions);
         for member in &mut self.unreached_members {
             member.predates_salvage = true;
             for (position, source) in member.source_positions.iter_mut().zip(source_positions) {

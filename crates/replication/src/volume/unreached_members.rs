@@ -1,6 +1,6 @@
 //! Checks a replica that a takeover has left out. If the members that it reached were restored together with
 //! their memory, this replica is the only evidence of that, and has the only copy of flushed writes.
-//! A replica that a salvage has left out is kept in the same way, for a second salvage.
+//! A replica that a salvage or a lossy recovery has left out is kept in the same way, for a later salvage.
 
 use std::time::Instant;
 
@@ -120,6 +120,7 @@ impl VolumeController {
             .find_replica(member.disk)
             .filter(|replica| !replica.directive.is_lost())?;
         let writes = match member.predates_salvage {
+            true if member.survives_recovery => "writes that a recovery or a salvage has given up",
             true => "writes that a salvage has given up",
             false => "flushed writes that the others have lost",
         };

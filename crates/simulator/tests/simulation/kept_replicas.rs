@@ -1,7 +1,7 @@
 //! A replica that returns with writes that a salvage has given up is kept until an operator decides.
 
 use pipevol_api::VolumeInfo;
-use pipevol_manager::rules::{NodeAction, VolumeAction};
+use pipevol_manager::rules::{NodeAction, Records, VolumeAction};
 use pipevol_protocol::{MAX_HISTORY_LENGTH, VolumeState};
 
 use crate::erasure::{build_acceptance, get_retention, start_volume};
@@ -294,5 +294,104 @@ fn older_replica_is_rebuilt_after_more_takeovers_than_the_history_holds() -> Che
     assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
     // The last write was in flight during an eviction, so that eviction's empty trim follows it.
     assert_eq!(get_retention(&simulation).loss.unwrap().block_count, 2);
+    Ok(())
+}
+
+/// Recovers from replica 1 while replica 0 is down with a newer write of block 0. Returns that write.
+fn recover_without_newer_replica(
+    simulation: &mut Simulation,
+    has_backup: bool,
+) -> CheckResult<Vec<u8>> {
+    write_durable_block(simulation)?;
+    let backup = if has_backup { back_up_metadata(simulation) } else { Default::default() };
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    simulation.wait_for_members(&REPLICAS[..1])?;
+    let expected = write_durable_block(simulation)?;
+    recover_from_second_replica(simulation, backup)?;
+    Ok(expected)
+}
+
+fn recover_from_second_replica(simulation: &mut Simulation, backup: Records) -> CheckResult {
+    simulation.kill_all_nodes()?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.start_nodes(&[NodeId::Manager, CONTROLLER, REPLICAS[1]]);
+    simulation.run_for(10 * SECOND)?;
+    simulation.execute_command(AdminRequest::Node(NodeId::Controller(1), NodeAction::Remove))?;
+    recover_metadata(simulation, true)?;
+    simulation.run_for(30 * SECOND)?;
+    simulation.restore_export(VOLUME)?;
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), [REPLICAS[1]]);
+    Ok(())
+}
+
+#[test]
+fn salvage_returns_the_writes_that_a_recovery_has_given_up() -> CheckResult {
+    for has_backup in [true, false] {
+        let mut simulation = start_on_first_nodes(2)?;
+        let expected = recover_without_newer_replica(&mut simulation, has_backup)?;
+        assert!(simulation.read_block(0)? != expected);
+        simulation.cluster.start_node(REPLICAS[0]);
+        simulation.run_for(100 * SECOND)?;
+        assert_eq!(simulation.cluster.list_member_nodes(VOLUME), [REPLICAS[1]]);
+        let reason = describe_volume(&mut simulation).reason.unwrap_or_default();
+        assert!(reason.contains("a recovery or a salvage has given up"), "{reason}");
+
+        simulation.cluster.kill_node(REPLICAS[1])?;
+        salvage_volume(&mut simulation)?;
+        assert!(simulation.read_block(0)? == expected);
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn replica_from_before_a_recovery_is_rebuilt_once_its_loss_is_accepted() -> CheckResult {
+    let mut simulation = start_on_first_nodes(2)?;
+    recover_without_newer_replica(&mut simulation, true)?;
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.run_for(30 * SECOND)?;
+    let loss = get_retention(&simulation).loss.unwrap();
+    simulation.execute_command(build_acceptance(loss.block_count))?;
+    simulation.wait_for_members(&REPLICAS[..2])
+}
+
+#[test]
+fn replica_that_a_recovery_has_given_up_is_rebuilt_if_it_has_no_further_write() -> CheckResult {
+    let mut simulation = start_on_first_nodes(2)?;
+    write_durable_block(&mut simulation)?;
+    let backup = back_up_metadata(&simulation);
+    recover_from_second_replica(&mut simulation, backup)?;
+    simulation.cluster.start_node(REPLICAS[0]);
+    simulation.wait_for_members(&REPLICAS[..2])
+}
+
+/// No reporting node knows that the volume has moved to replica 2. An early backup has the
+/// tombstone of an earlier replica there.
+#[test]
+fn newer_replica_of_which_a_recovery_did_not_know_is_not_overwritten() -> CheckResult {
+    for (backup_delay, expected_text) in
+        [(SECOND, "a recovery or a salvage"), (700 * SECOND, "`pipevol node delete-orphans`")]
+    {
+        let mut simulation = start_on_first_nodes(3)?;
+        write_durable_block(&mut simulation)?;
+        simulation.run_for(backup_delay)?;
+        let backup = back_up_metadata(&simulation);
+        simulation.cluster.kill_node(REPLICAS[1])?;
+        simulation
+            .execute_command(AdminRequest::for_attach(VOLUME, Some(NodeId::Controller(1))))?;
+        simulation.run_for(100 * SECOND)?;
+        assert_eq!(simulation.cluster.list_member_nodes(VOLUME), [REPLICAS[0], REPLICAS[2]]);
+        let expected = write_durable_block(&mut simulation)?;
+        recover_from_second_replica(&mut simulation, backup)?;
+        simulation.cluster.start_node(REPLICAS[2]);
+        simulation.run_for(100 * SECOND)?;
+        assert_eq!(simulation.cluster.list_member_nodes(VOLUME), [REPLICAS[1]]);
+        let reason = describe_volume(&mut simulation).reason.unwrap_or_default();
+        assert!(reason.contains(expected_text), "{reason}");
+
+        simulation.cluster.kill_node(REPLICAS[1])?;
+        salvage_volume(&mut simulation)?;
+        assert!(simulation.read_block(0)? == expected);
+    }
     Ok(())
 }

@@ -33,6 +33,7 @@ pub enum Exclusion {
     StoreLimit(StoreLimit),
     Placed,
     Deleting,
+    Orphan,
 }
 
 impl Exclusion {
@@ -65,6 +66,11 @@ impl Exclusion {
             ),
             Self::Placed => "holding a failed replica of the volume".into(),
             Self::Deleting => "deleting an earlier replica of the volume".into(),
+            Self::Orphan => {
+                "holding an orphan that may have writes which a recovery has given up, until \
+                             `pipevol node delete-orphans`"
+                    .into()
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ use pipevol_protocol::{DiskId, DomainHashes};
 
 pub(super) use self::candidate::{Candidate, DiskRank, Exclusion};
 pub use self::ranking::{
-    choose_disk, choose_disks, choose_shard_count, rank_controller, rank_disk,
+    choose_disk, choose_disks, choose_shard_count, find_store_conflict, rank_controller, rank_disk,
     update_node_eligibility,
 };
 pub(super) use self::space_limits::SpaceLimits;
@@ -111,18 +111,19 @@ impl Placement {
     }
 
     /// The least loaded disk that satisfies `request`. Disks that stay above the space warning come first.
+    /// `find_conflict` says why an earlier store of the volume excludes a disk.
     pub fn choose_disk(
         &self,
         request: ReplicaRequest,
-        is_reuse_blocked: impl Fn(DiskId) -> bool,
+        find_conflict: impl Fn(DiskId) -> Option<Exclusion>,
     ) -> Result<DiskId, ApiError> {
         let find_disk = |request| {
             let mut candidates = self.iter_disks().map(|(id, _)| id);
-            candidates.find(|id| self.accepts_replica(request, *id) && !is_reuse_blocked(*id))
+            candidates.find(|id| self.accepts_replica(request, *id) && find_conflict(*id).is_none())
         };
         let disk = find_disk(ReplicaRequest { urgency: Urgency::Optional, ..request })
             .or_else(|| find_disk(request));
-        disk.ok_or_else(|| self.explain_refusal(request))
+        disk.ok_or_else(|| self.explain_refusal(request, find_conflict))
     }
 
     pub fn accepts_replica(&self, request: ReplicaRequest, id: DiskId) -> bool {
@@ -153,11 +154,15 @@ impl Placement {
     }
 
     /// Counts the disks that each constraint excludes.
-    fn explain_refusal(&self, request: ReplicaRequest) -> ApiError {
+    fn explain_refusal(
+        &self,
+        request: ReplicaRequest,
+        find_conflict: impl Fn(DiskId) -> Option<Exclusion>,
+    ) -> ApiError {
         let mut counts = BTreeMap::<_, usize>::new();
         for (id, _) in self.disks.iter().filter(|(_, disk)| !disk.is_lost) {
-            let exclusion = self.find_exclusion(request, *id).unwrap_or(Exclusion::Deleting);
-            *counts.entry(exclusion).or_default() += 1;
+            let exclusion = self.find_exclusion(request, *id).or_else(|| find_conflict(*id));
+            *counts.entry(exclusion.unwrap_or(Exclusion::Deleting)).or_default() += 1;
         }
         let is_temporary = counts.contains_key(&Exclusion::Deleting);
         let code = if is_temporary { ErrorCode::Pending } else { ErrorCode::PlacementRefused };

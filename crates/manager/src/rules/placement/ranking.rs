@@ -140,9 +140,22 @@ pub fn choose_disk(
 ) -> Result<DiskId, ApiError> {
     let data_bytes = cluster.volumes.get(&record.id).map_or(0, |volume| volume.data_bytes);
     let request = ReplicaRequest { record, peers, data_bytes, urgency };
-    cluster
-        .placement
-        .choose_disk(request, |disk| tombstones::is_reuse_blocked(cluster, record, disk))
+    cluster.placement.choose_disk(request, |disk| find_store_conflict(cluster, record, disk))
+}
+
+/// Why an earlier store of the volume keeps `disk` from becoming the target of a rebuild.
+pub fn find_store_conflict(
+    cluster: &Cluster,
+    record: &VolumeRecord,
+    disk: DiskId,
+) -> Option<Exclusion> {
+    // The recovery did not know of this store, so the controller would overwrite it without a comparison.
+    let is_unknown_orphan = record.membership.accepted_loss_epoch.is_some()
+        && cluster.disks[&disk].reports_store(record.id)
+        && !cluster.tombstones.contains_key(&(disk, record.id))
+        && record.membership.find_unreached_member(disk).is_none();
+    let is_blocked = tombstones::is_reuse_blocked(cluster, record, disk);
+    is_blocked.then_some(Exclusion::Deleting).or(is_unknown_orphan.then_some(Exclusion::Orphan))
 }
 
 pub fn choose_shard_count(cluster: &Cluster, controller: &str, disks: &[DiskId]) -> u16 {

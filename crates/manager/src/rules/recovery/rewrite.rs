@@ -1,11 +1,10 @@
 //! Builds the record that ends a volume's recovery.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_api::NodeRole;
 use pipevol_protocol::{
     Checksum, DiskId, Epoch, IntentAction, Membership, OwnerId, RecordStamp, Revision,
-    UnreachedMember,
 };
 
 use super::assessment::Assessment;
@@ -123,15 +122,40 @@ impl Assessment<'_> {
         })
     }
 
-    /// Whether `member` has reported, and neither this recovery nor an earlier one gives up its writes.
-    fn keeps_unreached_member(&self, member: &UnreachedMember) -> bool {
-        let mut stores = self.iter_stores().filter(|claim| claim.is_readable_store(member.disk));
-        !self.has_forked_store(member.disk)
-            && stores.any(|claim| {
-                member.survives_recovery
-                    || Some(claim.evidence.version.stamp.epoch)
-                        >= self.membership.accepted_loss_epoch
-            })
+    /// Lists each possible replica outside the new healthy set, so that the controller compares it with the
+    /// volume before it is overwritten. One that has reported is listed only if it was before, or is an orphan.
+    fn list_abandoned_replicas(&self, membership: &mut Membership) {
+        let stores = self.claims.trusted.iter().chain(&self.claims.untrusted);
+        let stores = stores.filter(|claim| claim.has_record_copy() || self.lacks_record_copies());
+        let reported = BTreeMap::from_iter(
+            stores
+                .filter_map(|claim| Some((claim.get_store_disk()?, claim.evidence.version.stamp))),
+        );
+        let records = self.description.into_iter().chain(self.record);
+        let placed =
+            records.flat_map(|record| record.iter_disks().chain(record.former_disks.clone()));
+        // The volume may have returned to a disk from which it was deleted.
+        let tombstones = self.cluster.tombstones.keys().filter(|(_, id)| *id == self.id);
+        let placed = placed.chain(tombstones.map(|(disk, _)| *disk));
+        let absent =
+            placed.chain(self.list_missing_members()).filter(|disk| !reported.contains_key(disk));
+        let is_orphan = |disk: &DiskId| {
+            !self.description.is_some_and(|description| description.is_placed(*disk))
+                && !self.cluster.tombstones.contains_key(&(*disk, self.id))
+        };
+        membership
+            .add_unreached_members(absent.chain(reported.keys().copied().filter(is_orphan)), &[]);
+        let earlier_members = &self.membership.unreached_members;
+        for member in &mut membership.unreached_members {
+            member.predates_salvage |= !reported.contains_key(&member.disk);
+            // The operator has seen what each reported store has, and has given up the other histories.
+            member.survives_recovery = reported.get(&member.disk).is_none_or(|stamp| {
+                earlier_members.iter().any(|earlier| earlier.disk == member.disk)
+                    && !self.has_forked_store(member.disk)
+                    && (member.survives_recovery
+                        || Some(stamp.epoch) >= self.membership.accepted_loss_epoch)
+            });
+        }
     }
 
     /// Whether a detach since the backup may have revoked the credentials of `export`. The stores of
@@ -197,9 +221,7 @@ impl Assessment<'_> {
         if abandons_others {
             membership.history.clear();
             membership.accepted_loss_epoch = Some(epoch);
-            for member in &mut membership.unreached_members {
-                member.survives_recovery = self.keeps_unreached_member(member);
-            }
+            self.list_abandoned_replicas(&mut membership);
         }
         (membership, needs_salvage)
     }

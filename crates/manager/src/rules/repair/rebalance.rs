@@ -10,8 +10,8 @@ use super::rebuilds::has_exceeded_grace_period;
 use super::replicas::place_replica;
 use crate::rules::cluster::Cluster;
 use crate::rules::nodes::Disk;
-use crate::rules::placement::{ReplicaRequest, Urgency};
-use crate::rules::{tombstones, volumes};
+use crate::rules::placement::{self, ReplicaRequest, Urgency};
+use crate::rules::volumes;
 
 /// How many disks at each end of the load order one sweep considers.
 const MAX_TARGET_DISKS: usize = 64;
@@ -146,7 +146,7 @@ fn can_move_replica(cluster: &Cluster, id: VolumeId, source: DiskId, target: Dis
     };
     record.replicas.len() == usize::from(record.replica_count)
         && cluster.placement.accepts_replica(request, target)
-        && !tombstones::is_reuse_blocked(cluster, record, target)
+        && placement::find_store_conflict(cluster, record, target).is_none()
         && volumes::has_all_copies(cluster, volume)
 }
 
