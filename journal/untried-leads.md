@@ -31,7 +31,7 @@ Models that tested the product had no time for these. They come from reading unl
 - A waiting salvage may ignore a node that returns with an unopened or duplicate disk.
 - Tombstones expire after 30 days, so a node that returns later may bring back a deleted volume.
 - A node that was replaced at a new address under 0.4.0 is refused after a restore of an earlier backup.
-- A lease can pass to a standby that fewer nodes reach. 
+- A lease can pass to a standby that fewer nodes reach.
 - After an upgrade from 0.1.0, a salvage may not keep a replica whose last write was in an earlier epoch.
 - If a recovery removes a volume as a loss, a tombstone from the backup may erase its store. Three runs did not reach that removal.
 - A store with an outdated superblock or a lost journal may count as evicted in a recovery, and not be awaited. A rollback that leaves its record unchanged may go unreported.

@@ -7,7 +7,6 @@ each disk as a possible old copy, and accepting that failed the export (2 of 2 r
 
 **Cause.** That fix lists a disk's unverified stores in its record. An entry ends at the disk's next report after the recovery, so a backup before that keeps it.
 
-**Open.** We kept that fix, because the bug before it served old data. No further fix was tried: ending the entries with the recovery's own transaction removes
-a guard, and no time was left to test that independently.
+**Fix.** The transaction that recovers a volume ends the entries of its disks. The next report did the same a moment later, so this removes no guard.
 
-**Test.** `backup_just_after_the_recovery_of_a_first_release_backup_lists_no_loss` (manager) is expected to fail. A backup 5 s later passes.
+**Test.** `backup_just_after_the_recovery_of_a_first_release_backup_lists_no_loss` (manager) was expected to fail, and now passes.

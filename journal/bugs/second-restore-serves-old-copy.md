@@ -13,8 +13,14 @@ returned data older than a flush (one run).
 
 **Cost.** None was measured. No other model has tested this fix.
 
-## What remains
+## A copy that serves another volume
 
-The node needs the permission once another volume on that disk is recovered or created, and a second restore then still lists no loss. The node would have to store which
-of the disk's stores are unverified. That was not tried: it changes the node's file and its report, too late for a test of its own.
-`possible_old_copy_with_a_volume_in_service_stays_a_loss_after_a_second_restore` shows the case, and is expected to fail.
+The node needs the permission once another volume on that disk is recovered or created, and a second restore then still listed no loss. One permission for the whole disk
+cannot say that only some of its stores are trusted.
+
+**Fix.** The node stores the disk's unverified stores with its permission, and reports them. Metadata without a current record of the disk takes them over.
+The permission is still withheld as above, for nodes of release 0.5.0.
+
+**Test.** `possible_old_copy_with_a_volume_in_service_stays_a_loss_after_a_second_restore` (manager) was expected to fail, and now passes. It was not run on real processes.
+
+**Cost.** An optional field in the node's permission file and in its report. A node that is down from the recovery of a volume until the next restore still lists that store, which is a false loss.

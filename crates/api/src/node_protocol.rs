@@ -112,6 +112,8 @@ pub struct NodeReport {
     pub permitted_disks: BTreeSet<DiskId>,
     /// The agent sets this to the stored [`Permissions::duplicate_owners`].
     pub duplicate_owners: BTreeMap<DiskId, String>,
+    /// The agent sets this to the stored [`Permissions::unverified_stores`].
+    pub unverified_stores: BTreeMap<DiskId, BTreeSet<VolumeId>>,
     /// The agent sets this to the stored [`Permissions::controller_serials`]. It is empty if it has not
     /// changed since the previous report.
     pub controller_serials: BTreeMap<String, u64>,

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use pipevol_files::{encode_checked_json, load_checked_json, replace_private_file};
-use pipevol_protocol::{AuthenticationTag, DiskId};
+use pipevol_protocol::{AuthenticationTag, DiskId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{ExportNames, NodeIdentity, NodeReport};
@@ -29,6 +29,9 @@ pub struct Permissions {
     /// For each of this node's disks that is such a copy, the node of the original.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub duplicate_owners: BTreeMap<DiskId, String>,
+    /// For each of `disks`, the volumes of which it may have only an old copy. The permission does not vouch for those.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unverified_stores: BTreeMap<DiskId, BTreeSet<VolumeId>>,
     /// Replica nodes only. The credential serial of each controller node, which old metadata may lack.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub controller_serials: BTreeMap<String, u64>,
@@ -46,6 +49,7 @@ impl Permissions {
         report.revocations.clone_from(&self.revocations);
         report.permitted_disks.clone_from(&self.disks);
         report.duplicate_owners.clone_from(&self.duplicate_owners);
+        report.unverified_stores.clone_from(&self.unverified_stores);
         report.controller_serials.clone_from(&self.controller_serials);
         report.export_names.clone_from(&self.export_names);
     }
@@ -54,6 +58,7 @@ impl Permissions {
     pub fn apply_assigned(&mut self, assigned: &Self) {
         self.disks.clone_from(&assigned.disks);
         self.duplicate_owners.clone_from(&assigned.duplicate_owners);
+        self.unverified_stores.clone_from(&assigned.unverified_stores);
         for (name, revocation) in &assigned.revocations {
             let entry = self.revocations.entry(name.clone()).or_default();
             *entry = *revocation.max(entry);

@@ -641,8 +641,7 @@ fn assert_loss_survives_second_restore(places_volume: bool) {
         if places_volume {
             let request = RecoverRequest { preferred_node: None, accepted_loss_digest: None };
             fleet.submit_operation(Operation::RecoverMetadata(request)).unwrap();
-            fleet.create_volume("new", 1).unwrap();
-            assert_eq!(fleet.nodes["r0"].report.permitted_disks.len(), 1);
+            fleet.create_volume(ordinal, 1).unwrap(); assert_eq!(fleet.nodes["r0"].report.permitted_disks.len(), 1);
         }
     }
     fleet.recover_metadata();
@@ -654,9 +653,7 @@ fn possible_old_copy_stays_a_loss_after_a_second_restore() {
     assert_loss_survives_second_restore(false);
 }
 
-/// See `journal/bugs/second-restore-serves-old-copy.md`.
 #[test]
-#[should_panic(expected = "the second restore lists no loss")]
 fn possible_old_copy_with_a_volume_in_service_stays_a_loss_after_a_second_restore() {
     assert_loss_survives_second_restore(true);
 }
@@ -681,9 +678,7 @@ fn restore_first_release_backup_without_permission(fleet: &mut Fleet, later_volu
     fleet.run_seconds(5);
 }
 
-/// See `journal/bugs/backup-keeps-unverified-stores.md`.
 #[test]
-#[should_panic(expected = "the immediate backup lists a loss")]
 fn backup_just_after_the_recovery_of_a_first_release_backup_lists_no_loss() {
     for (delay_s, description) in [(5, "delayed"), (0, "immediate")] {
         let mut fleet = create_fleet(1);

@@ -22,6 +22,15 @@ impl Node {
         self.session.as_ref().is_some_and(|session| session.permitted_disks.contains(&id))
     }
 
+    /// The stores on the disk `id` for which the node's stored permission does not vouch.
+    fn iter_unverified_stores(&self, id: DiskId) -> impl Iterator<Item = VolumeId> {
+        self.session
+            .iter()
+            .filter_map(move |session| session.unverified_stores.get(&id))
+            .flatten()
+            .copied()
+    }
+
     /// Whether the node may be serving the disk `id`, which the metadata does not place on it.
     fn may_serve_unlisted_disk(&self, id: DiskId) -> bool {
         match self.session.as_ref().filter(|_| self.is_up()) {
@@ -74,22 +83,24 @@ impl Disks {
         name: &str,
         report: &DiskReport,
     ) -> BTreeSet<VolumeId> {
-        let Some(previous) = self.by_id.get(&report.id).map(|disk| &disk.record) else {
-            return BTreeSet::new();
-        };
+        let previous = self.by_id.get(&report.id).map(|disk| &disk.record);
         let has_permission = nodes[name].has_disk_permission(report.id);
-        if previous.is_restored()
+        if previous.is_some_and(DiskRecord::is_restored)
             && !has_permission
             && self.may_predate_permissions(volumes, recovery, report.id)
         {
             return report.volumes.clone();
         }
-        let is_original = previous.node != name && has_permission;
+        let recorded = previous.filter(|previous| previous.node == name || !has_permission);
+        let recorded =
+            recorded.into_iter().flat_map(|previous| &previous.unverified_stores).copied();
+        let stored = nodes[name]
+            .iter_unverified_stores(report.id)
+            .filter(|_| self.lacks_current_record(report.id));
         // A store may be absent from one report, and return.
         let is_unrecovered =
             |id: &VolumeId| recovery.is_recovering(*id) || !volumes.contains_key(id);
-        let stores = previous.unverified_stores.iter().copied();
-        stores.filter(|id| !is_original && is_unrecovered(id)).collect()
+        recorded.chain(stored).filter(is_unrecovered).collect()
     }
 
     /// The reports of the unused disks of `node` of which the metadata lists no original.
@@ -136,7 +147,7 @@ impl Disks {
         };
         let (kept, unused): (Vec<_>, Vec<_>) =
             node.list_duplicate_disks().iter().partition(is_kept);
-        // The node stores a permission, and a later restore takes it for proof of the original.
+        // A node of release 0.5.0 stores a permission without its unverified stores.
         let is_unverified = |disk: &Disk| {
             // The entry of a store that has never returned must not withhold the permission.
             let is_pending = |id: &VolumeId| recovery.is_recovering(*id) || disk.reports_store(*id);
@@ -145,7 +156,15 @@ impl Disks {
         };
         let is_permitted = |disk: &Disk| disk.is_reachable() && !is_unverified(disk);
         let owned = node.disks.iter().copied().filter(|id| is_permitted(&self.by_id[id]));
+        let recorded =
+            owned.clone().map(|id| (id, self.by_id[&id].record.unverified_stores.clone()));
+        let stored =
+            kept.iter().map(|disk| (disk.id, node.iter_unverified_stores(disk.id).collect()));
         Permissions {
+            unverified_stores: recorded
+                .chain(stored)
+                .filter(|(_, stores)| !stores.is_empty())
+                .collect(),
             disks: owned.chain(kept.iter().map(|disk| disk.id)).collect(),
             revocations: nodes.revocations.clone(),
             duplicate_owners: unused
@@ -390,6 +409,9 @@ fn locate_disk(cluster: &mut Cluster, now: Instant, name: &str, report: &DiskRep
         return;
     }
     let was_lost = previous.map(|previous| previous.is_lost);
+    if previous.is_some_and(|previous| previous.unverified_stores != record.unverified_stores) {
+        cluster.nodes.notify_node(name);
+    }
     cluster.write_queue.start_group();
     // A disk that only moved here says nothing about the one that it displaced.
     if was_lost != Some(false) {

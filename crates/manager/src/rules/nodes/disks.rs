@@ -107,6 +107,17 @@ pub(super) fn set_disk_report(cluster: &mut Cluster, id: DiskId, report: Option<
     placement::rank_disk(cluster, id);
 }
 
+/// Call this once the volume is recovered. See [`DiskRecord::unverified_stores`].
+pub fn verify_stores(cluster: &mut Cluster, id: VolumeId) {
+    for disk in Vec::from_iter(cluster.volumes[&id].record.iter_disks()) {
+        let mut record = cluster.disks[&disk].record.clone();
+        if record.unverified_stores.remove(&id) {
+            cluster.nodes.notify_node(&record.node);
+            store_disk(cluster, record);
+        }
+    }
+}
+
 pub fn forget_unused_disks(cluster: &mut Cluster) {
     // Old metadata does not know which volumes a disk holds.
     if cluster.recovery.count_volumes() > 0 {

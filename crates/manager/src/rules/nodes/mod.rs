@@ -31,7 +31,7 @@ pub use self::commands::{
 pub use self::disk_commands::{execute_disk_action, get_disk_drain_progress, get_disk_outcome};
 pub use self::disk_reports::{is_disk_move_due, mark_unconfigured_disks_lost};
 pub use self::disk_states::describe_disk;
-pub use self::disks::{Disk, Disks, forget_unused_disks};
+pub use self::disks::{Disk, Disks, forget_unused_disks, verify_stores};
 pub use self::hosts::forget_unfenced_volume;
 pub use self::joins::admit_node;
 pub use self::maintenance::expire_maintenance_periods;

@@ -11,7 +11,7 @@ use pipevol_api::{
     MAX_HEARTBEAT_EVENTS, NameOwners, NodeEvent, NodeIdentity, NodeReport, NodeRole, Registration,
     StoreLimit, validate_name,
 };
-use pipevol_protocol::{DiskId, StageReport, define_counter};
+use pipevol_protocol::{DiskId, StageReport, VolumeId, define_counter};
 
 use super::disk_reports::{apply_disk_reports, reapply_disk_reports, track_disk_changes};
 use super::hosts::confirm_fenced_host;
@@ -62,6 +62,8 @@ pub struct Session {
     pub permitted_disks: BTreeSet<DiskId>,
     /// See [`NodeReport::duplicate_owners`].
     pub duplicate_owners: BTreeMap<DiskId, String>,
+    /// See [`NodeReport::unverified_stores`].
+    pub unverified_stores: BTreeMap<DiskId, BTreeSet<VolumeId>>,
     unopened_disks: Vec<(PathBuf, String)>,
     pub supports_disk_changes: bool,
     pub disk_additions: Vec<DiskAddition>,
@@ -151,6 +153,7 @@ pub fn handle_registration(
         duplicate_disks: Vec::new(),
         permitted_disks: BTreeSet::new(),
         duplicate_owners: BTreeMap::new(),
+        unverified_stores: BTreeMap::new(),
         unopened_disks: Vec::new(),
         supports_disk_changes: false,
         disk_additions: Vec::new(),
@@ -400,6 +403,7 @@ fn apply_report(
     session.store_limit = report.store_limit;
     session.permitted_disks = report.permitted_disks;
     session.duplicate_owners = report.duplicate_owners;
+    session.unverified_stores = report.unverified_stores;
     session.unopened_disks = report.unopened_disks;
     session.supports_disk_changes = report.supports_disk_changes;
     session.failed_disk_additions = report.failed_disk_additions;
@@ -513,7 +517,9 @@ fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiEr
     require_at_most("stages", stages.len(), MAX_STAGE_COUNT)?;
     let disk_count =
         disks.len().max(report.permitted_disks.len()).max(report.duplicate_owners.len());
-    require_at_most("disks", disk_count, MAX_DISKS_PER_NODE)?;
+    require_at_most("disks", disk_count.max(report.unverified_stores.len()), MAX_DISKS_PER_NODE)?;
+    let unverified_count = report.unverified_stores.values().map(BTreeSet::len).sum();
+    require_at_most("unverified stores", unverified_count, MAX_EVIDENCE_COUNT)?;
     require_at_most("controller nodes", report.controller_serials.len(), MAX_CONTROLLER_COUNT)?;
     validate_export_names(&report.export_names)?;
     let mut names = report.duplicate_owners.values().chain(report.controller_serials.keys());

@@ -274,6 +274,7 @@ fn install_record(cluster: &mut Cluster, now: Instant, Rewrite { record, needs_s
     });
     let epoch = record.membership.get_served_stamp().epoch;
     volumes::add_volume(cluster, now, record);
+    nodes::verify_stores(cluster, id);
     if needs_salvage {
         // The rewrite has made every replica with data a member.
         volumes::start_salvage(

@@ -97,6 +97,7 @@ impl Fleet {
         node.report.applied_version = assignments.version;
         node.report.permitted_disks.clone_from(&assignments.permissions.disks);
         node.report.duplicate_owners.clone_from(&assignments.permissions.duplicate_owners);
+        node.report.unverified_stores.clone_from(&assignments.permissions.unverified_stores);
         node.report.controller_serials.extend(assignments.permissions.controller_serials.clone());
         node.assignments = assignments;
         self.active_controllers.insert(name.into());
