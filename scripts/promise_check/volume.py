@@ -94,8 +94,9 @@ class RecordedVolume:
         def get_healthy_status():
             with contextlib.suppress(HarnessError):
                 status = self.get_status()
-                # The runbook's last step after a salvage releases the replicas that it left out.
-                if match := re.search(r"(\d+) writes that a salvage", status["reason"] or ""):
+                # The runbook's last step after a salvage or a recovery releases the kept replicas.
+                pattern = r"(\d+) writes that a (recovery or a )?salvage"
+                if match := re.search(pattern, status["reason"] or ""):
                     self.run_command("accept-loss", "--blocks", match[1], "--yes")
                 return status if status["state"] == "healthy" else None
 

@@ -76,6 +76,7 @@ impl Registration {
             pid: std::process::id(),
             data_dir: data_dir.into(),
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
+            lock_id: None,
             is_returning: false,
             feature_level: FeatureLevel::LATEST,
         }
@@ -88,7 +89,7 @@ impl NodeAgent {
         node: &NodeConfig,
         cluster: &ClusterConfig,
         credential: &TlsCredential,
-        data_dir: &Path,
+        registration: Registration,
         report: NodeReport,
     ) -> Result<Self, ApiError> {
         node.validate()?;
@@ -96,7 +97,7 @@ impl NodeAgent {
         transport.enable_discovery(&cluster.credential_file);
         let report =
             NodeReport { certificate_expires_at_ms: credential.get_expiry_time_ms(), ..report };
-        let registration = Registration::for_current_process(cluster.id, node, data_dir);
+
         let holder = format!("{} {}", cluster.id, credential.format_subject());
         let permission_file = Some(PermissionFile::load(&cluster.credential_file, holder));
         let (shared, mut tasks) = Shared::start(transport, registration, report, permission_file);

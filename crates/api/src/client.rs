@@ -253,6 +253,11 @@ impl Client {
         self.send_json(Method::POST, &format_node_path(node, "/disks/remove")?, disk).await
     }
 
+    /// Declares that every earlier host of the controller node has stopped for good.
+    pub async fn confirm_host(&self, node: &str) -> Result<(), ApiError> {
+        self.send_empty(Method::POST, &format_node_path(node, "/confirm-host")?).await
+    }
+
     /// Orders the deletion of the stores in [`DiskInfo::orphans`].
     pub async fn delete_orphans(&self, node: &str) -> Result<(), ApiError> {
         self.send_empty(Method::DELETE, &format_node_path(node, "/orphans")?).await

@@ -152,6 +152,9 @@ impl ReportEncoder {
         if previous.controller_serials == report.controller_serials {
             report.controller_serials.clear();
         }
+        if previous.controller_hosts == report.controller_hosts {
+            report.controller_hosts.clear();
+        }
         if previous.export_names == report.export_names {
             report.export_names = Default::default();
         }

@@ -37,7 +37,7 @@ pub use export_names::*;
 pub use join::*;
 pub use manager_list::STANDBYS_HEADER;
 pub use node_protocol::*;
-pub use permissions::{Permissions, Revocation, Revocations};
+pub use permissions::{ControllerHost, Permissions, Revocation, Revocations};
 pub use record_key::RecordKey;
 pub use recovery::*;
 pub use statistics::*;

@@ -14,8 +14,8 @@ use pipevol_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EventKind, Evidence, ExportNames, FaultSettings, Frontend, IoCounters, IssuedCredential,
-    NodeIdentity, Permissions, Revocations, VolumeLimits, VolumeMarker,
+    ControllerHost, EventKind, Evidence, ExportNames, FaultSettings, Frontend, IoCounters,
+    IssuedCredential, NodeIdentity, Permissions, Revocations, VolumeLimits, VolumeMarker,
 };
 
 /// The most events in one heartbeat.
@@ -34,6 +34,10 @@ pub struct Registration {
     pub pid: u32,
     pub data_dir: PathBuf,
     pub core_count: usize,
+    /// Controller nodes only, since release 0.6.0. It names the lock on `data_dir` within one boot of one
+    /// host, so a process with the value of an earlier one proves that the earlier one has ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lock_id: Option<u64>,
     /// A manager has assigned disks to this credential before. It is not stored.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_returning: bool,
@@ -117,6 +121,8 @@ pub struct NodeReport {
     /// The agent sets this to the stored [`Permissions::controller_serials`]. It is empty if it has not
     /// changed since the previous report.
     pub controller_serials: BTreeMap<String, u64>,
+    /// Likewise for [`Permissions::controller_hosts`].
+    pub controller_hosts: BTreeMap<String, ControllerHost>,
     /// Likewise for [`Permissions::export_names`].
     pub export_names: ExportNames,
 }

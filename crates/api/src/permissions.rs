@@ -21,6 +21,15 @@ pub struct Revocation {
     pub tag: AuthenticationTag,
 }
 
+/// Which host of a controller node may serve volumes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControllerHost {
+    /// Increases with each change of `fingerprint`.
+    pub generation: u64,
+    /// A hash of the host's credential, address and lock. Absent while an earlier host may serve too.
+    pub fingerprint: Option<u64>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permissions {
     /// The disks that belong to this node. Any other may be a copy of another node's disk.
@@ -35,6 +44,9 @@ pub struct Permissions {
     /// Replica nodes only. The credential serial of each controller node, which old metadata may lack.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub controller_serials: BTreeMap<String, u64>,
+    /// Replica nodes only. The host of each of those nodes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub controller_hosts: BTreeMap<String, ControllerHost>,
     /// Controller nodes only. The agent derives this from the assignments, and no manager sends it.
     #[serde(default, skip_serializing_if = "ExportNames::is_empty")]
     pub export_names: ExportNames,
@@ -51,6 +63,7 @@ impl Permissions {
         report.duplicate_owners.clone_from(&self.duplicate_owners);
         report.unverified_stores.clone_from(&self.unverified_stores);
         report.controller_serials.clone_from(&self.controller_serials);
+        report.controller_hosts.clone_from(&self.controller_hosts);
         report.export_names.clone_from(&self.export_names);
     }
 
@@ -70,6 +83,13 @@ impl Permissions {
         self.controller_serials.retain(|name, serial| {
             self.revocations.get(name).is_none_or(|entry| entry.min_serial <= *serial)
         });
+        for (name, host) in &assigned.controller_hosts {
+            let entry = self.controller_hosts.entry(name.clone()).or_default();
+            if entry.generation <= host.generation {
+                *entry = *host;
+            }
+        }
+        self.controller_hosts.retain(|name, _| self.controller_serials.contains_key(name));
     }
 }
 

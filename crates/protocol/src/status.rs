@@ -29,6 +29,9 @@ pub struct VolumeStatus {
     /// The volume is degraded only by full disks, so its replicas may still move.
     #[serde(default)]
     pub lacks_only_space: bool,
+    /// An unfinished takeover has fenced a member, so no earlier controller can serve any more.
+    #[serde(default)]
+    pub has_fenced_member: bool,
     /// Present while the volume is unavailable for lack of replicas. The manager then adds the advice.
     pub outage: Option<ReplicaOutage>,
     /// The revision of the membership that this status reflects.

@@ -184,6 +184,20 @@ impl AdminClient {
             Some(result) => result,
         };
         tracing::trace!("admin: {request:?} returned {result:?}");
+        // No fault copies a host, so each earlier one has ended with its reboot.
+        if let Err(error) = &result
+            && let Some((_, advice)) = error.message.split_once("`pipevol node confirm-host ")
+        {
+            tracing::debug!("operator confirms the host of a rebooted controller node");
+            let names = Vec::from_iter(advice.split([' ', '`']));
+            for node in cluster.list_controller_nodes() {
+                if names.contains(&node.to_string().as_str()) {
+                    self.requests.push_front(AdminRequest::Node(node, NodeAction::ConfirmHost));
+                }
+            }
+            self.attempt = None;
+            return Ok(());
+        }
         if let (AdminRequest::Verify(volume), Ok(Some(report))) = (&request, &result) {
             identity::check_verify_report(
                 cluster.get_checkers(),

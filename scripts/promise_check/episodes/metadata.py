@@ -196,6 +196,8 @@ def accept_metadata_loss(context):
     cluster.wipe_disks(*wiped_controllers)
     cluster.replace_metadata(backup)
     cluster.start_nodes(*(node for node in cluster.nodes if node != survivor))
+    if is_controller_wiped:
+        cluster.run_command("node", "confirm-host", *wiped_controllers, "--yes")
     report_progress(cluster.run_logged_command("metadata", "recover", "--yes"))
     if is_controller_wiped:
         volume.run_command("detach")

@@ -91,6 +91,7 @@ pub enum NodeAction {
     StartMaintenance(MaintenanceRequest),
     Drain,
     Remove,
+    ConfirmHost,
     DeleteOrphans,
     SetFaults(FaultSettings),
 }

@@ -76,6 +76,9 @@ pub(super) struct NodeRecord {
     /// `unfenced_volumes` may be incomplete, because the metadata may have been old when the host was replaced.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_untracked_host: bool,
+    /// See [`pipevol_api::ControllerHost::generation`].
+    #[serde(default)]
+    pub host_generation: u64,
 }
 
 impl NodeRecord {

@@ -175,6 +175,11 @@ fn add_node_routes(router: &mut DocumentedRouter) {
     router.add_command::<NoInput, ()>("removeNode", &route("DELETE", ""), |names, _| {
         names.with_node_action(NodeAction::Remove)
     });
+    router.add_command::<NoInput, ()>(
+        "confirmHost",
+        &route("POST", "/confirm-host"),
+        |names, _| names.with_node_action(NodeAction::ConfirmHost),
+    );
     router.add_command::<NoInput, ()>("deleteOrphans", &route("DELETE", "/orphans"), |names, _| {
         names.with_node_action(NodeAction::DeleteOrphans)
     });

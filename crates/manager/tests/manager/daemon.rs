@@ -105,8 +105,14 @@ impl Deployment {
         let node = NodeConfig::new(role.as_str(), reserve_addresses(1)[0]);
         let report = NodeReport { disks: vec![disk], ..Default::default() };
         let credential = self.issue_credential(role, role.as_str());
-        let agent =
-            NodeAgent::start(&node, &cluster, &credential, "data".as_ref(), report).unwrap();
+        let agent = NodeAgent::start(
+            &node,
+            &cluster,
+            &credential,
+            Registration::for_current_process(cluster.id, &node, "data".as_ref()),
+            report,
+        )
+        .unwrap();
         let (mut receiver, reporter) = (agent.subscribe_assignments(), agent.clone());
         tokio::spawn(async move {
             while receiver.changed().await.is_ok() {
@@ -170,6 +176,7 @@ fn build_volume_report() -> VolumeReport {
     };
     let status = VolumeStatus {
         lacks_only_space: false,
+        has_fenced_member: false,
         unrecorded_stamp: None,
         snapshots: Vec::new(),
         state: VolumeState::Healthy,

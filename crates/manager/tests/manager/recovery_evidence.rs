@@ -641,7 +641,8 @@ fn assert_loss_survives_second_restore(places_volume: bool) {
         if places_volume {
             let request = RecoverRequest { preferred_node: None, accepted_loss_digest: None };
             fleet.submit_operation(Operation::RecoverMetadata(request)).unwrap();
-            fleet.create_volume(ordinal, 1).unwrap(); assert_eq!(fleet.nodes["r0"].report.permitted_disks.len(), 1);
+            fleet.create_volume(ordinal, 1).unwrap();
+            assert_eq!(fleet.nodes["r0"].report.permitted_disks.len(), 1);
         }
     }
     fleet.recover_metadata();

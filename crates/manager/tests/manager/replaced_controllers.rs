@@ -9,12 +9,20 @@ use crate::fleet::{Fleet, assert_refused};
 /// Volume `db` is attached on `c0`, and `r0` is its only member.
 fn create_fleet() -> Fleet {
     let mut fleet = Fleet::new(1, 2, 2);
+    start_with_lock(&mut fleet, 1);
     fleet.create_volume("db", 2).unwrap();
     fleet.change_volume("db", VolumeAction::Attach(Default::default())).unwrap();
     fleet.stop_node("r1");
     fleet.run_seconds(1);
     fleet.stop_node("c0");
     fleet
+}
+
+/// Starts `c0` at its address. A `lock_id` other than 1 is that of a reboot, or of a copy of the host.
+fn start_with_lock(fleet: &mut Fleet, lock_id: u64) {
+    fleet.get_node_mut("c0").registration.lock_id = Some(lock_id);
+    fleet.start_node("c0");
+    fleet.run_seconds(7);
 }
 
 fn replace_controller(fleet: &mut Fleet) {
@@ -45,13 +53,13 @@ fn salvage_is_refused_until_the_replaced_node_is_removed() {
     replace_controller(&mut fleet);
     fleet.restart_manager();
     fleet.run_seconds(60);
-    assert_refused(submit_salvage(&mut fleet), FailedPrecondition, "`pipevol node remove c0`");
+    assert_refused(submit_salvage(&mut fleet), FailedPrecondition, "earlier host");
 
-    // The steps that the refusal names, in a cluster with one controller node.
+    // The cluster has one controller node.
     fleet.stop_node("c0");
     fleet.run_seconds(7);
     let detach = fleet.change_volume("db", VolumeAction::Detach);
-    assert_refused(detach, FailedPrecondition, "`pipevol node remove c0`");
+    assert_refused(detach, FailedPrecondition, "earlier host");
     fleet.change_node("c0", NodeAction::Remove).unwrap();
     replace_controller(&mut fleet);
     submit_salvage(&mut fleet).unwrap();
@@ -175,24 +183,105 @@ fn replaced_host_that_a_takeover_has_fenced_blocks_no_recovery() {
     fleet.recover_metadata();
 }
 
-/// An open bug: journal/bugs/copied-controller-host-still-serves.md.
+const CONFIRMATION_ADVICE: &str = "`pipevol node confirm-host c0`";
+
 #[test]
-#[should_panic(expected = "the salvage ignores the earlier host")]
 fn salvage_is_refused_while_a_copied_host_with_the_same_address_may_serve() {
     let mut fleet = create_fleet();
     lose_member(&mut fleet);
-    let address = fleet.nodes["c0"].registration.address.to_string();
-    start_copy(&mut fleet, &address);
-    assert!(submit_salvage(&mut fleet).is_err(), "the salvage ignores the earlier host");
+    start_with_lock(&mut fleet, 2);
+    fleet.restart_manager();
+    fleet.run_seconds(60);
+    assert_refused(submit_salvage(&mut fleet), FailedPrecondition, CONFIRMATION_ADVICE);
+    let detach = fleet.change_volume("db", VolumeAction::Detach);
+    assert_refused(detach, FailedPrecondition, CONFIRMATION_ADVICE);
+
+    fleet.change_node("c0", NodeAction::ConfirmHost).unwrap();
+    fleet.change_volume("db", VolumeAction::Detach).unwrap();
+    submit_salvage(&mut fleet).unwrap();
+    fleet.run_seconds(1);
+    assert_eq!(fleet.nodes["c0"].assignments.volumes[0].spec.salvage_count, 1);
 }
 
-/// An open bug: journal/bugs/recovery-misses-replaced-controller-host.md.
 #[test]
-#[should_panic(expected = "the recovery ignores the earlier host")]
+fn restart_within_one_boot_needs_no_confirmation() {
+    for has_metadata in [true, false] {
+        let mut fleet = create_fleet();
+        lose_member(&mut fleet);
+        start_with_lock(&mut fleet, 1);
+        if has_metadata {
+            submit_salvage(&mut fleet).unwrap();
+        } else {
+            fleet.restore_backup(Records::new());
+            submit_recovery(&mut fleet).unwrap();
+        }
+    }
+}
+
+#[test]
 fn recovery_is_refused_if_the_metadata_is_lost_after_a_replacement() {
+    let start_successors: [fn(&mut Fleet); 3] = [
+        replace_controller,
+        |fleet| start_copy(fleet, "127.0.0.2:1"),
+        |fleet| start_with_lock(fleet, 2),
+    ];
+    for start_successor in start_successors {
+        for is_lost_first in [false, true] {
+            let mut fleet = create_fleet();
+            lose_member(&mut fleet);
+            if is_lost_first {
+                fleet.restore_backup(Records::new());
+            }
+            start_successor(&mut fleet);
+            if !is_lost_first {
+                fleet.restore_backup(Records::new());
+            }
+            fleet.restart_manager();
+            fleet.run_seconds(60);
+            assert_refused(submit_recovery(&mut fleet), FailedPrecondition, CONFIRMATION_ADVICE);
+
+            fleet.change_node("c0", NodeAction::ConfirmHost).unwrap();
+            fleet.restart_manager();
+            fleet.run_seconds(10);
+            submit_recovery(&mut fleet).unwrap();
+        }
+    }
+}
+
+/// Until `r1` returns, the empty metadata has no sign of a volume that the earlier host may serve.
+#[test]
+fn replica_node_that_lost_metadata_lacks_reveals_the_earlier_host_at_any_time() {
     let mut fleet = create_fleet();
-    lose_member(&mut fleet);
-    replace_controller(&mut fleet);
+    fleet.add_node("spare", NodeRole::Replica, 2);
+    fleet.run_seconds(2);
+    fleet.stop_node("r0");
     fleet.restore_backup(Records::new());
-    assert!(submit_recovery(&mut fleet).is_err(), "the recovery ignores the earlier host");
+
+    start_with_lock(&mut fleet, 2);
+    fleet.start_node("r1");
+    fleet.run_seconds(7);
+    assert_refused(submit_recovery(&mut fleet), FailedPrecondition, CONFIRMATION_ADVICE);
+}
+
+#[test]
+fn only_a_controller_node_has_a_host_to_confirm() {
+    let result = create_fleet().change_node("r0", NodeAction::ConfirmHost);
+    assert_refused(result, FailedPrecondition, "not a controller node");
+}
+
+#[test]
+fn earlier_host_in_a_backup_blocks_no_detach_of_a_volume_that_serves_elsewhere() {
+    let mut fleet = create_fleet();
+    fleet.add_node("c1", NodeRole::Controller, 0);
+    lose_member(&mut fleet);
+    start_with_lock(&mut fleet, 2);
+    let backup = fleet.records.clone();
+    fleet.start_node("r0");
+    let request = AttachRequest { node: Some("c1".into()), force: true, ..Default::default() };
+    fleet.change_volume("db", VolumeAction::Attach(request)).unwrap();
+    fleet.run_seconds(5);
+    fleet.keeps_frozen_volumes = true;
+    fleet.restore_backup(backup);
+    fleet.recover_metadata();
+    fleet.change_volume("db", VolumeAction::Detach).unwrap();
 }

@@ -36,7 +36,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport, TlsCredential};
+use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport, Registration, TlsCredential};
 use pipevol_io::{EventLoopPool, LinkConnector};
 use pipevol_protocol::{BootId, Checksum};
 use pipevol_replication::{CopyBudget, ShardLimits};
@@ -46,7 +46,7 @@ use self::assignment_cache::AssignmentCache;
 use self::listener::SocketDirectory;
 use self::memory_budget::{MemoryBudget, compute_default_budget_bytes};
 use self::supervisor::Supervisor;
-use crate::directory::lock_directory;
+use crate::directory::{compute_lock_id, lock_directory};
 use crate::health::{HealthListenError, start_health_server};
 use crate::stage_reporter::start_stage_reporter;
 
@@ -84,7 +84,7 @@ pub async fn run_controller(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ControllerError> {
     let ControllerConfig { data_dir, socket_dir, node, cluster, .. } = &config;
-    let _data_lock = lock_directory(data_dir, "lock")
+    let data_lock = lock_directory(data_dir, "lock")
         .map_err(|cause| ControllerError::Directory { path: data_dir.clone(), cause })?;
     let socket_dir = SocketDirectory::open(socket_dir, config.socket_group_access)
         .map_err(|cause| ControllerError::Directory { path: socket_dir.clone(), cause })?;
@@ -104,13 +104,17 @@ pub async fn run_controller(
     let memory_budget = Arc::new(MemoryBudget::new(
         config.memory_budget_bytes.unwrap_or_else(compute_default_budget_bytes),
     ));
+    let boot_id =
+        read_boot_id(config.boot_id_file.as_deref().unwrap_or(KERNEL_BOOT_ID_FILE.as_ref()));
+    let registration = Registration {
+        lock_id: Some(compute_lock_id(&data_lock, boot_id)),
+        ..Registration::for_current_process(cluster.id, node, data_dir)
+    };
     let context = NodeContext {
-        agent: NodeAgent::start(node, cluster, &credential, data_dir, report)?,
+        agent: NodeAgent::start(node, cluster, &credential, registration, report)?,
         event_loops: event_loops.into(),
         connector: LinkConnector::new(cluster.encrypt_loopback),
-        boot_id: read_boot_id(
-            config.boot_id_file.as_deref().unwrap_or(KERNEL_BOOT_ID_FILE.as_ref()),
-        ),
+        boot_id,
         credential,
         memory_budget: memory_budget.clone(),
         copy_budget: CopyBudget::default(),

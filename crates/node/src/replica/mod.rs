@@ -28,8 +28,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pipevol_api::{
-    ApiError, EventKind, NodeAgent, NodeEvent, NodeReport, NodeRole, ReplicaConfig, TlsCredential,
-    allow_role,
+    ApiError, EventKind, NodeAgent, NodeEvent, NodeReport, NodeRole, Registration, ReplicaConfig,
+    TlsCredential, allow_role,
 };
 use pipevol_io::LinkListener;
 use pipevol_supervision::StoreInventory;
@@ -85,7 +85,8 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
     );
     let mut report = build_initial_report(&config, &disks);
     inventory.fill_report(&mut report);
-    let agent = NodeAgent::start(&config.node, &config.cluster, &credential, data_dir, report)?;
+    let registration = Registration::for_current_process(config.cluster.id, &config.node, data_dir);
+    let agent = NodeAgent::start(&config.node, &config.cluster, &credential, registration, report)?;
     for (path, cause) in disks.unopened {
         let error = ReplicaError::DataDirectory { path, cause };
         tracing::error!(%error, "continuing without a disk");

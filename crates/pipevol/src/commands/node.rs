@@ -81,6 +81,18 @@ Examples:
         #[command(flatten)]
         confirmation: Confirmation,
     },
+    /// Declare that no earlier host or copy of these controller nodes still runs
+    #[command(after_help = "\
+A takeover normally fences the earlier host. Run this only if a command asks for it.
+
+Examples:
+  pipevol node confirm-host controller-1")]
+    ConfirmHost {
+        #[arg(required = true, value_name = "NODE")]
+        nodes: Vec<String>,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
     /// Delete the replicas on a node that the metadata does not list
     #[command(after_help = "\
 Examples:
@@ -142,6 +154,17 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
                 .confirm(&format!("Remove {node}? Its credential is revoked, and {effect}."))?;
             client.remove_node(&node).await?;
             context.print_message(&format!("Removed {node}"))
+        }
+        AdminCommand::ConfirmHost { nodes, confirmation } => {
+            let names = nodes.join(", ");
+            confirmation.confirm(&format!(
+                "Has every earlier host and every other copy of {names} stopped for good? If one still \
+                 runs, its clients can read old data, and their writes can be lost."
+))?;
+            for node in &nodes {
+                client.confirm_host(node).await?;
+            }
+            context.print_message(&format!("Confirmed the host of {names}"))
         }
         AdminCommand::DeleteOrphans { node, confirmation } => {
             let disks = client.get_node(&node).await?.disks;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::ops::Range;
 
-use pipevol_api::{NodeAgent, NodeReport, ReplicaConfig, TlsCredential, load_config};
+use pipevol_api::{NodeAgent, NodeReport, Registration, ReplicaConfig, TlsCredential, load_config};
 use pipevol_protocol::VolumeState;
 use rustix::io::Errno;
 
@@ -93,7 +93,7 @@ fn status_names_both_versions_of_a_refused_node() {
             &config.node,
             &config.cluster,
             &credential,
-            "data".as_ref(),
+            Registration::for_current_process(config.cluster.id, &config.node, "data".as_ref()),
             NodeReport::default(),
         )
         .unwrap();

@@ -72,6 +72,10 @@ fn replica_of_an_abandoned_history_rejoins_with_identical_data() {
 
     cluster.start_stopped_nodes();
     cluster.run_command("volume set db --replicas 4");
+    let reason = volume.wait_for_reason("accept-loss db").reason.unwrap();
+    let arguments =
+        reason.split('`').find_map(|text| text.strip_prefix("pipevol volume accept-loss"));
+    cluster.run_command(&format!("volume accept-loss{} --yes", arguments.unwrap()));
     volume.assert_converged();
     cluster.kill_nodes(&REPLICAS).unwrap();
     assert_pattern(&volume.uri, DATA.start..DATA.start + 20 * BLOCK_BYTES, Pattern(2));
@@ -352,4 +356,58 @@ fn cleanly_stopped_volume_serves_without_a_member_that_died_after_its_report() {
     cluster.kill_node("replica-3").unwrap();
     recover_metadata(&cluster, "--skip-losses");
     assert_pattern(&volume.uri, DATA, Pattern(1));
+}
+
+/// Volume `db` has `Pattern(1)` on replica-1, and `Pattern(2)` on replica-2, which is its only member.
+fn create_volume_with_stale_replica(cluster: &TestCluster) -> TestVolume<'_> {
+    let volume = cluster.create_named_volume("db", "--size 64M --replicas 2");
+    write_pattern(&volume.uri, DATA, Pattern(1));
+    cluster.kill_node("replica-1").unwrap();
+    volume.wait_for_eviction("replica-1");
+    write_pattern(&volume.uri, DATA, Pattern(2));
+    volume
+}
+
+fn assert_pattern_after_attach(cluster: &TestCluster, pattern: Pattern) {
+    cluster.run_command("volume detach db");
+    assert_pattern(&cluster.attach_volume("db").uri, DATA, pattern);
+}
+
+#[test]
+fn salvage_on_a_copy_of_the_controller_host_needs_a_confirmation() {
+    let cluster = TestCluster::start_with_options("replica_count = 2");
+    cluster.save_disk_image("controller-1");
+    let volume = create_volume_with_stale_replica(&cluster);
+    cluster.kill_node("replica-2").unwrap();
+    cluster.restore_disk_image("controller-1");
+    cluster.run_command("up --detach --only controller-1,replica-1");
+    volume.wait_for_reason("replica-2");
+
+    let advice = "`pipevol node confirm-host controller-1`";
+    cluster.build_command("volume salvage db --yes").expect_failure(advice);
+    cluster.build_command("node confirm-host controller-1").expect_failure("pass --yes");
+    cluster.run_command("node confirm-host controller-1 --yes");
+    cluster.run_command("volume salvage db --yes");
+    assert_pattern_after_attach(&cluster, Pattern(1));
+}
+
+#[test]
+fn salvage_returns_to_a_replica_that_a_recovery_after_a_reboot_has_given_up() {
+    let cluster = TestCluster::start_with_options("replica_count = 2");
+    let volume = create_volume_with_stale_replica(&cluster);
+    cluster.simulate_reboot();
+    cluster.wipe_node("manager-1");
+    cluster.run_command("up --detach --only manager-1,controller-1,replica-1");
+    let advice = "`pipevol node confirm-host controller-1`";
+    cluster.build_command("metadata recover --yes").expect_failure(advice);
+    cluster.run_command("node confirm-host controller-1 --yes");
+    cluster.run_command("metadata recover --yes");
+    assert_pattern_after_attach(&cluster, Pattern(1));
+
+    cluster.start_stopped_nodes();
+    volume.wait_for_reason("writes that a recovery or a salvage has given up");
+    cluster.kill_node("replica-1").unwrap();
+    volume.wait_for_state(VolumeState::Unavailable);
+    cluster.run_command("volume salvage db --yes");
+    assert_pattern_after_attach(&cluster, Pattern(2));
 }

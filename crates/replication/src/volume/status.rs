@@ -42,6 +42,7 @@ impl VolumeController {
             state,
             reason,
             lacks_only_space: state == VolumeState::Degraded && self.has_all_copies(),
+            has_fenced_member: self.has_fenced_member(),
             outage: self.find_replica_outage(),
             revision: self.context.committer.membership.revision,
             unrecorded_stamp: self.context.find_unrecorded_stamp(),
@@ -51,6 +52,14 @@ impl VolumeController {
                 .get_lost_write_retention()
                 .or_else(|| self.erasure_guard.get_retention(&self.context)),
         }
+    }
+
+    fn has_fenced_member(&self) -> bool {
+        let is_opened = |disk: &DiskId| {
+            self.context.get_attempt(*disk).is_some_and(|attempt| attempt.stage == Stage::Opened)
+        };
+        matches!(self.phase, Phase::TakingOver(_))
+            && self.context.committer.membership.healthy_set.iter().any(is_opened)
     }
 
     /// Why requests stall until something outside this controller changes.

@@ -29,7 +29,12 @@ pub(super) struct Agent {
 }
 
 impl Agent {
-    pub fn start(environment: &mut Environment, node: NodeId, address: SocketAddr) -> Self {
+    pub fn start(
+        environment: &mut Environment,
+        node: NodeId,
+        address: SocketAddr,
+        lock_id: Option<u64>,
+    ) -> Self {
         let incarnation = environment.allocate_id();
         let (from, now) = (Endpoint::for_control(node), environment.read_clock(node));
         environment.set_timer(from, Some(now));
@@ -46,6 +51,7 @@ impl Agent {
                 data_dir: "data".into(),
                 core_count: 1,
                 feature_level: FeatureLevel::LATEST,
+                lock_id,
             },
             is_registered: false,
             heartbeat_count: 0,

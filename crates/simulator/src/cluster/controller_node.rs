@@ -31,10 +31,11 @@ pub(super) struct ControllerProcess {
 impl ControllerProcess {
     pub fn start(context: &mut Context, node: NodeId) -> Self {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
+        let lock_id = context.boot_ids.entry(node).or_default().0 as u64;
         Self {
             tasks: BTreeMap::new(),
             node,
-            agent: Agent::start(&mut context.environment, node, address),
+            agent: Agent::start(&mut context.environment, node, address, Some(lock_id)),
             tracker: AssignmentTracker::new(
                 context.controller_markers.entry(node).or_default().clone(),
             ),

@@ -67,7 +67,7 @@ impl ReplicaNode {
         let stores = inventory.list_uninspected_stores();
         self.permissions.disks.retain(|disk| disk == id);
         self.process = Some(ReplicaProcess {
-            agent: Agent::start(&mut context.environment, self.node, self.address),
+            agent: Agent::start(&mut context.environment, self.node, self.address, None),
 
             cache: IndexCache::new(context.config.index_cache_bytes),
             maintenance_budget: MaintenanceBudget::default(),

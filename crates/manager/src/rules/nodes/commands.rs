@@ -7,7 +7,7 @@ use pipevol_api::{ApiError, DrainProgress, ErrorCode, FaultSettings, NodeRole};
 use pipevol_protocol::{DiskId, VolumeId};
 
 use super::disks::mark_disk_lost;
-use super::hosts::confirm_fenced_host;
+use super::hosts::{confirm_fenced_host, confirm_host};
 use super::joins::revoke_credentials;
 use super::maintenance::{set_maintenance_end, start_maintenance};
 use super::node::Node;
@@ -85,6 +85,11 @@ pub fn execute_node_action(
             validate_faults(faults)?;
             ("set the faults of", find_fault_refusal_reason(node, faults).map(String::from))
         }
+        NodeAction::ConfirmHost => (
+            "confirm the host of",
+            (node.record.role != NodeRole::Controller)
+                .then(|| "it is not a controller node".into()),
+        ),
         NodeAction::DeleteOrphans => {
             ("delete the orphans of", (!node.is_up()).then(|| "it is down; start it first".into()))
         }
@@ -106,6 +111,7 @@ pub fn execute_node_action(
         }
         NodeAction::Drain => set_node_mode(cluster, name, NodeMode::Draining),
         NodeAction::Remove => remove_node(cluster, now, name),
+        NodeAction::ConfirmHost => confirm_host(cluster, name),
         NodeAction::DeleteOrphans => delete_orphans(cluster, now, name),
         NodeAction::SetFaults(faults) => {
             cluster
@@ -128,7 +134,7 @@ pub fn get_node_outcome(
             descriptions::get_node(cluster, name).map(Outcome::Node)
         }
         NodeAction::Drain => get_drain_progress(cluster, name).map(Outcome::Drain),
-        NodeAction::Remove => Ok(Outcome::Done),
+        NodeAction::Remove | NodeAction::ConfirmHost => Ok(Outcome::Done),
         NodeAction::DeleteOrphans | NodeAction::SetFaults(_) => {
             let node = cluster.nodes.find_node(name)?;
             if let NodeAction::SetFaults(faults) = action
@@ -154,6 +160,7 @@ fn set_node_mode(cluster: &mut Cluster, name: &str, mode: NodeMode) {
 fn remove_node(cluster: &mut Cluster, now: Instant, name: &str) {
     if recovery::is_unlisted_controller(cluster, name) {
         cluster.nodes.record_unlisted_controller(&cluster.term, now, name);
+        cluster.nodes.compare_reported_hosts(&mut cluster.write_queue, name);
     }
     revoke_credentials(cluster, now, name, cluster.nodes[name].record.get_next_serial());
     cluster.warm_up.record_report(name);

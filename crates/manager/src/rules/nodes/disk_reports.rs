@@ -172,6 +172,7 @@ impl Disks {
                 .filter_map(|disk| Some((disk.id, disk.owner.clone()?)))
                 .collect(),
             controller_serials: nodes.list_controller_serials(node),
+            controller_hosts: nodes.list_controller_hosts(node),
             export_names: Default::default(),
         }
     }

@@ -1,12 +1,15 @@
 //! Tracks the hosts of controller nodes. After a node has registered from another host, its reports say
-//! nothing about the earlier one, which may still serve clients.
+//! nothing about the earlier one, which may still serve clients. A reboot looks like a copy of the host,
+//! so it counts too. A takeover fences the earlier host, or an operator confirms that it has stopped.
+//!
+//! Each replica node stores the [`ControllerHost`] of every controller node, because the metadata can be lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Instant;
 
-use pipevol_api::{FaultSettings, NodeIdentity, NodeRole, Registration};
-use pipevol_protocol::VolumeId;
+use pipevol_api::{ControllerHost, FaultSettings, NodeIdentity, NodeRole, Registration};
+use pipevol_protocol::{Checksum, VolumeId};
 
 use super::Nodes;
 use super::node::Node;
@@ -14,9 +17,27 @@ use crate::rules::cluster::Cluster;
 use crate::rules::records::{NodeMode, NodeRecord};
 use crate::rules::recovery::Recovery;
 use crate::rules::term::Term;
+use crate::rules::validation::MAX_COUNTER;
 use crate::rules::volumes::{self, Volumes};
 use crate::rules::warm_up::WarmUp;
 use crate::rules::write_queue::WriteQueue;
+
+impl NodeRecord {
+    pub(super) fn get_host(&self) -> ControllerHost {
+        let is_sole_host = self.role == NodeRole::Controller
+            && !self.is_removed()
+            && !self.has_untracked_host
+            && self.unfenced_volumes.is_empty();
+        let Registration { address, lock_id, .. } = self.registration;
+        let fingerprint = is_sole_host.then(|| {
+            Checksum::compute(
+                format!("{} {address} {}", self.serial, lock_id.unwrap_or(0)).as_bytes(),
+            )
+            .0
+        });
+        ControllerHost { generation: self.host_generation, fingerprint }
+    }
+}
 
 impl Nodes {
     pub fn iter_controllers(&self) -> impl Iterator<Item = &NodeRecord> {
@@ -31,6 +52,62 @@ impl Nodes {
                 self.iter_controllers().map(|record| (record.name.clone(), record.serial)).collect()
             }
             _ => BTreeMap::new(),
+        }
+    }
+
+    /// See [`pipevol_api::Permissions::controller_hosts`].
+    pub(super) fn list_controller_hosts(&self, node: &Node) -> BTreeMap<String, ControllerHost> {
+        let controllers = self.iter_controllers().filter(|_| node.record.role == NodeRole::Replica);
+        controllers.map(|record| (record.name.clone(), record.get_host())).collect()
+    }
+
+    /// `hosts` is from replica node `name`, and is empty if it has not changed.
+    pub(super) fn track_reported_hosts(
+        &mut self,
+        write_queue: &mut WriteQueue,
+        name: &str,
+        hosts: BTreeMap<String, ControllerHost>,
+    ) {
+        if hosts.is_empty() {
+            return;
+        }
+        let (listed, unlisted): (BTreeMap<_, _>, _) =
+            hosts.into_iter().partition(|(controller, _)| self.by_name.contains_key(controller));
+        let node = self.get_node_mut(name);
+        node.unlisted_hosts = unlisted;
+        let is_unseen = std::mem::take(&mut node.has_unseen_hosts);
+        for (controller, mut host) in listed {
+            // The record's generation was reached without this node, so it does not supersede its report.
+            if is_unseen {
+                host.generation =
+                    host.generation.max(self.by_name[&controller].record.host_generation);
+            }
+            write_queue.start_group();
+            self.compare_host(write_queue, &controller, host);
+        }
+    }
+
+    /// Call this when node `name` gets its first record.
+    pub(super) fn compare_reported_hosts(&mut self, write_queue: &mut WriteQueue, name: &str) {
+        let reported =
+            self.by_name.values_mut().filter_map(|node| node.unlisted_hosts.remove(name));
+        for host in Vec::from_iter(reported) {
+            self.compare_host(write_queue, name, host);
+        }
+    }
+
+    /// A report from before the record's generation is outdated. Any other host may still serve.
+    fn compare_host(&mut self, write_queue: &mut WriteQueue, name: &str, reported: ControllerHost) {
+        let record = &self.by_name[name].record;
+        let recorded = record.get_host();
+        if record.role == NodeRole::Controller
+            && reported != recorded
+            && (recorded.generation..=MAX_COUNTER).contains(&reported.generation)
+        {
+            self.update_node(write_queue, name, |record| {
+                record.has_untracked_host |= reported.fingerprint != recorded.fingerprint;
+                record.host_generation = reported.generation + 1;
+            });
         }
     }
 
@@ -73,8 +150,11 @@ impl Nodes {
     /// of that host has the same credential.
     fn is_replacing_host(&self, identity: &NodeIdentity, registration: &Registration) -> bool {
         self.by_name.get(&identity.name).is_some_and(|Node { record, .. }| {
-            let has_moved = registration.incarnation != record.registration.incarnation
-                && registration.address != record.registration.address;
+            let previous = &record.registration;
+            let lock_ids = registration.lock_id.zip(previous.lock_id);
+            let has_moved = registration.incarnation != previous.incarnation
+                && (registration.address != previous.address
+                    || lock_ids.is_some_and(|(new, old)| new != old));
             record.role == NodeRole::Controller
                 && !record.is_removed()
                 && (identity.serial > record.serial || has_moved)
@@ -106,7 +186,7 @@ impl Nodes {
     }
 
     /// The metadata is current once every replica node has reported, and none contradicts it.
-    pub(super) fn clear_untracked_hosts(
+    fn clear_untracked_hosts(
         &mut self,
         warm_up: &WarmUp,
         recovery: &Recovery,
@@ -114,10 +194,11 @@ impl Nodes {
     ) {
         let untracked = self.iter_controllers().filter(|record| record.has_untracked_host);
         let names = Vec::from_iter(untracked.map(|record| record.name.clone()));
-        let is_unreported = |Node { record, .. }: &Node| {
+        let is_unreported = |node @ Node { record, .. }: &Node| {
+            let is_inspecting = node.session.is_some() && !node.has_inspected_stores();
             record.role == NodeRole::Replica
                 && !record.is_removed()
-                && !warm_up.has_reported(&record.name)
+                && (is_inspecting || !warm_up.has_reported(&record.name))
         };
         if names.is_empty()
             || warm_up.is_active()
@@ -210,6 +291,7 @@ impl Nodes {
                 pid: 0,
                 data_dir: Default::default(),
                 core_count: 0,
+                lock_id: None,
                 is_returning: false,
                 feature_level: Default::default(),
             },
@@ -219,22 +301,48 @@ impl Nodes {
             former_volumes: BTreeSet::new(),
             unfenced_volumes: BTreeSet::new(),
             has_untracked_host: false,
+            host_generation: 0,
         };
         self.by_name.insert(name.into(), Node::new(record, now));
     }
 }
 
-/// Ends the tracking of the volumes that serve again or are deleted, or of all if node `name` is
+/// Ends the tracking of the volumes that a takeover has fenced or that are deleted, or of all if node `name` is
 /// removed. This covers a takeover in recovery mode, whose commits do not change the record.
 pub(super) fn confirm_fenced_host(cluster: &mut Cluster, name: &str) {
     let record = &cluster.nodes[name].record;
     let fenced = record.unfenced_volumes.iter().copied().filter(|id| {
-        record.is_removed() || cluster.volumes.get(id).is_none_or(|volume| volume.is_available())
+        record.is_removed()
+            || cluster.volumes.get(id).is_none_or(|volume| volume.has_fenced_predecessors())
     });
     for id in Vec::from_iter(fenced) {
         cluster.write_queue.start_group();
         forget_unfenced_volume(cluster, id, name);
     }
+}
+
+/// A volume may have moved since its host was tracked, and its new node's reports do not end that.
+pub(super) fn sweep_hosts(cluster: &mut Cluster) {
+    let replaced =
+        cluster.nodes.iter_controllers().filter(|record| !record.unfenced_volumes.is_empty());
+    for name in Vec::from_iter(replaced.map(|record| record.name.clone())) {
+        confirm_fenced_host(cluster, &name);
+    }
+    cluster.nodes.clear_untracked_hosts(
+        &cluster.warm_up,
+        &cluster.recovery,
+        &mut cluster.write_queue,
+    );
+}
+
+/// An operator declares that no earlier host of controller node `name` runs.
+pub(super) fn confirm_host(cluster: &mut Cluster, name: &str) {
+    let mut ids = cluster.nodes[name].record.unfenced_volumes.clone();
+    cluster.nodes.update_node(&mut cluster.write_queue, name, |record| {
+        (record.unfenced_volumes, record.has_untracked_host) = Default::default();
+    });
+    ids.retain(|id| cluster.volumes.contains_key(id));
+    ids.into_iter().for_each(|id| volumes::notify_controller(cluster, id));
 }
 
 pub fn forget_unfenced_volume(cluster: &mut Cluster, id: VolumeId, name: &str) {

@@ -121,7 +121,15 @@ impl Nodes {
         name: &str,
         update: impl FnOnce(&mut NodeRecord),
     ) {
-        update(&mut self.get_node_mut(name).record);
+        let record = &mut self.get_node_mut(name).record;
+        let previous_host = record.get_host();
+        update(record);
+        if record.get_host().fingerprint != previous_host.fingerprint {
+            record.host_generation += 1;
+        }
+        if record.get_host() != previous_host {
+            self.announce_controllers();
+        }
         write_queue.put_record(&self.by_name[name].record);
         self.index_node(name);
     }

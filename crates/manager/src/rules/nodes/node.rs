@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use pipevol_api::{DuplicateDisk, NodeRole};
+use pipevol_api::{ControllerHost, DuplicateDisk, NodeRole};
 use pipevol_protocol::{DiskId, VolumeId};
 
 use super::sessions::Session;
@@ -31,6 +31,10 @@ pub struct Node {
     pub linked_store_count: u64,
     /// The controller nodes that this node has reported with a newer serial than that of their record, if any.
     pub unlisted_controllers: BTreeMap<String, u64>,
+    /// The hosts that this node has reported of the controller nodes that had no record then.
+    pub unlisted_hosts: BTreeMap<String, ControllerHost>,
+    /// The node has registered without a record, and has not reported those hosts yet.
+    pub has_unseen_hosts: bool,
     /// As last reported in this term, also while the node is down.
     pub software_version: Option<String>,
     pub certificate_expires_at_ms: Option<u64>,
@@ -52,6 +56,8 @@ impl Node {
             volumes: BTreeSet::new(),
             linked_store_count: 0,
             unlisted_controllers: BTreeMap::new(),
+            unlisted_hosts: BTreeMap::new(),
+            has_unseen_hosts: false,
             software_version: None,
             certificate_expires_at_ms: None,
             refusal: None,

@@ -14,7 +14,7 @@ use pipevol_api::{
 use pipevol_protocol::{DiskId, StageReport, VolumeId, define_counter};
 
 use super::disk_reports::{apply_disk_reports, reapply_disk_reports, track_disk_changes};
-use super::hosts::confirm_fenced_host;
+use super::hosts::{confirm_fenced_host, sweep_hosts};
 use super::joins::{restore_revocations, revoke_credentials};
 use super::node::Node;
 use super::versions::check_version;
@@ -233,11 +233,7 @@ pub fn expire_sessions(cluster: &mut Cluster, now: Instant, delay: Duration) {
         cluster.write_queue.start_group();
         volumes::relocate_detached_volume(cluster, now, id);
     }
-    cluster.nodes.clear_untracked_hosts(
-        &cluster.warm_up,
-        &cluster.recovery,
-        &mut cluster.write_queue,
-    );
+    sweep_hosts(cluster);
 }
 
 /// Forgets everything that the node has reported.
@@ -328,12 +324,15 @@ fn store_registration(
         former_volumes: BTreeSet::new(),
         unfenced_volumes,
         has_untracked_host,
+        host_generation: 0,
     };
     let is_new = !cluster.nodes.contains_key(name);
     let node =
         cluster.nodes.by_name.entry(name.clone()).or_insert_with(|| Node::new(record.clone(), now));
     record.serial = record.serial.max(node.record.serial);
     record.former_volumes.clone_from(&node.record.former_volumes);
+    record.host_generation = node.record.host_generation;
+    node.has_unseen_hosts |= is_new;
     record.replacement_serial =
         node.record.replacement_serial.filter(|serial| *serial > record.serial);
 
@@ -360,6 +359,9 @@ fn store_registration(
     if has_changed {
         cluster.nodes.update_node(&mut cluster.write_queue, name, |stored| *stored = record);
         cluster.nodes.notify_node(name);
+    }
+    if is_new {
+        cluster.nodes.compare_reported_hosts(&mut cluster.write_queue, name);
     }
     if has_new_credential && identity.role == NodeRole::Controller {
         cluster.nodes.announce_controllers();
@@ -428,6 +430,11 @@ fn apply_report(
                 &mut cluster.write_queue,
                 name,
                 report.controller_serials,
+            );
+            cluster.nodes.track_reported_hosts(
+                &mut cluster.write_queue,
+                name,
+                report.controller_hosts,
             );
             track_disk_changes(cluster, name, &mut report.disks);
             apply_disk_reports(cluster, now, name, report.disks);
@@ -520,9 +527,11 @@ fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiEr
     require_at_most("disks", disk_count.max(report.unverified_stores.len()), MAX_DISKS_PER_NODE)?;
     let unverified_count = report.unverified_stores.values().map(BTreeSet::len).sum();
     require_at_most("unverified stores", unverified_count, MAX_EVIDENCE_COUNT)?;
-    require_at_most("controller nodes", report.controller_serials.len(), MAX_CONTROLLER_COUNT)?;
+    let controller_count = report.controller_serials.len().max(report.controller_hosts.len());
+    require_at_most("controller nodes", controller_count, MAX_CONTROLLER_COUNT)?;
     validate_export_names(&report.export_names)?;
-    let mut names = report.duplicate_owners.values().chain(report.controller_serials.keys());
+    let controller_names = report.controller_serials.keys().chain(report.controller_hosts.keys());
+    let mut names = report.duplicate_owners.values().chain(controller_names);
     names.try_for_each(|name| validate_name("node", name))?;
     disks.iter().try_for_each(|disk| {
         require_at_most("bytes in a disk path", disk.path.as_os_str().len(), MAX_PATH_LENGTH)

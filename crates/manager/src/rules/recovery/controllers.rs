@@ -20,15 +20,16 @@ pub(super) fn require_reporting_controllers(
     assessment: &Assessment,
     action: &str,
 ) -> Result<(), ApiError> {
-    let untracked = nodes.iter_controllers().find(|record| record.has_untracked_host);
-    if let Some(name) =
-        nodes.find_replaced_node(assessment.id).or(untracked.map(|record| &record.name))
-    {
+    let replaced = nodes.iter_controllers().filter(|record| {
+        record.has_untracked_host || record.unfenced_volumes.contains(&assessment.id)
+    });
+    let replaced_names = Vec::from_iter(replaced.map(|record| record.name.as_str())).join(" ");
+    if !replaced_names.is_empty() {
         return Err(ErrorCode::FailedPrecondition.with_message(format!(
-            "cannot {action} volume {}: node {name} has a new credential or address, and its \
+            "cannot {action} volume {}: a controller node has rebooted or has a new host, and its \
              earlier host may still serve its clients. Start or reconnect the missing replicas. Or \
-             stop that host for good, stop node {name}, run `pipevol node remove {name}`, and join \
-             the node again; then repeat this command",
+             make sure that no earlier host runs, and run `pipevol node confirm-host {replaced_names}`; \
+             then repeat this command",
             assessment.get_name()
         )));
     }

@@ -188,10 +188,9 @@ pub fn require_available(cluster: &Cluster, now: Instant, volume: &Volume) -> Re
 
 fn describe_replaced_node(name: &str, volume_name: &str) -> String {
     format!(
-        "node {name} has a new credential or address, and its earlier host may still serve its \
-         clients of volume {volume_name}. Start or reconnect a current replica, so that a takeover \
-         fences that host. Or stop that host for good, stop node {name}, detach its exports (a detach \
-         is recorded although it fails), run `pipevol node remove {name}`, and join the node again; \
+        "node {name} has rebooted or has a new host, and its earlier host may still serve its clients \
+         of volume {volume_name}. Start or reconnect a current replica, so that a takeover fences that \
+         host. Or make sure that no earlier host runs, and run `pipevol node confirm-host {name}`; \
          then repeat this command"
     )
 }

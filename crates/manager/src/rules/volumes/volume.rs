@@ -76,6 +76,11 @@ impl Volume {
         self.get_status().is_some_and(|status| status.state != VolumeState::Unavailable)
     }
 
+    /// Whether the current owner has fenced a member, without which no earlier one can serve.
+    pub fn has_fenced_predecessors(&self) -> bool {
+        self.is_available() || self.get_status().is_some_and(|status| status.has_fenced_member)
+    }
+
     /// Whether the controller serves, and its status reflects the latest commit.
     pub fn is_serving_from_record(&self) -> bool {
         self.is_available()

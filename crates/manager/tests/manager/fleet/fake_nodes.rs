@@ -98,6 +98,7 @@ impl Fleet {
         node.report.permitted_disks.clone_from(&assignments.permissions.disks);
         node.report.duplicate_owners.clone_from(&assignments.permissions.duplicate_owners);
         node.report.unverified_stores.clone_from(&assignments.permissions.unverified_stores);
+        node.report.controller_hosts.extend(assignments.permissions.controller_hosts.clone());
         node.report.controller_serials.extend(assignments.permissions.controller_serials.clone());
         node.assignments = assignments;
         self.active_controllers.insert(name.into());
@@ -300,6 +301,7 @@ impl Fleet {
             status: VolumeStatus {
                 retention: None,
                 lacks_only_space: false,
+                has_fenced_member: false,
                 unrecorded_stamp: None,
                 snapshots: Vec::new(),
                 state,
