@@ -22,5 +22,8 @@ tell a history that the operator has seen in the plan and given up. That was not
 `newer_replica_of_which_a_recovery_did_not_know_is_not_overwritten` (simulator) fail without the fix.
 `replica_that_a_recovery_has_given_up_is_rebuilt_if_it_has_no_further_write` shows that no other replica is kept.
 
+Two of the first 3,000 seeds with the orphan rule left a volume degraded. In one, a disk had reported a store without a readable record, and was not listed; now it is. In the other, two old disk images
+came into use after the recovery. They are unknown orphans by design, so the simulator's operator now deletes them, as the runbook says.
+
 **Cost.** No record or message changes. As after a salvage, a replica is also kept if its extra writes were never flushed, and without a spare node the volume is degraded until the
 operator decides. The replicas of `another history` that the plan has named are still overwritten.

@@ -68,8 +68,28 @@ pub(crate) fn wait_with_salvage(
             tracing::debug!("operator releases a replica from before a salvage");
             accept_loss(simulation, loss);
         }
+        delete_blocking_orphans(simulation);
     }
     Ok(())
+}
+
+/// Runs `node delete-orphans` where the orphan of a volume with an accepted loss may prevent its repair.
+fn delete_blocking_orphans(simulation: &mut Simulation) {
+    let cluster = &mut simulation.cluster;
+    for node in cluster.list_replica_nodes() {
+        let info = cluster.call_manager(|manager, _| manager.get_node(&node.to_string()));
+        let disks = info.and_then(Result::ok).into_iter().flat_map(|info| info.disks);
+        if disks.flat_map(|disk| disk.orphans).any(|volume| {
+            cluster.get_checkers().losses.get_allowances(volume).old_data
+                && cluster
+                    .get_volume_status(volume)
+                    .is_some_and(|status| status.state == VolumeState::Degraded)
+                && cluster.get_membership(volume).accepted_loss_epoch.is_some()
+        }) {
+            tracing::debug!("operator deletes an orphan from before a recovery");
+            simulation.operator.queue_request(AdminRequest::Node(node, NodeAction::DeleteOrphans));
+        }
+    }
 }
 
 fn accept_loss(simulation: &mut Simulation, (volume, block_count): (VolumeId, u64)) {

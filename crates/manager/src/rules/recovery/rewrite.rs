@@ -126,6 +126,7 @@ impl Assessment<'_> {
     /// volume before it is overwritten. One that has reported is listed only if it was before, or is an orphan.
     fn list_abandoned_replicas(&self, membership: &mut Membership) {
         let stores = self.claims.trusted.iter().chain(&self.claims.untrusted);
+        let store_disks = stores.clone().filter_map(|claim| claim.get_store_disk());
         let stores = stores.filter(|claim| claim.has_record_copy() || self.lacks_record_copies());
         let reported = BTreeMap::from_iter(
             stores
@@ -137,8 +138,10 @@ impl Assessment<'_> {
         // The volume may have returned to a disk from which it was deleted.
         let tombstones = self.cluster.tombstones.keys().filter(|(_, id)| *id == self.id);
         let placed = placed.chain(tombstones.map(|(disk, _)| *disk));
-        let absent =
-            placed.chain(self.list_missing_members()).filter(|disk| !reported.contains_key(disk));
+        let absent = placed
+            .chain(self.list_missing_members())
+            .chain(store_disks)
+            .filter(|disk| !reported.contains_key(disk));
         let is_orphan = |disk: &DiskId| {
             !self.description.is_some_and(|description| description.is_placed(*disk))
                 && !self.cluster.tombstones.contains_key(&(*disk, self.id))
