@@ -2,7 +2,9 @@
 
 use pipevol_protocol::{BlockIndex, Catalog, Content, LostRange, ScanEntry, VersionKey};
 
-use super::scan::{Differences, Row, Scan, intersect_ranges, join_scans, subtract_ranges};
+use super::scan::{
+    Differences, Row, Scan, intersect_ranges, join_scan_pair, join_scans, subtract_ranges,
+};
 
 /// The next change that brings a replica closer to the expected scan.
 pub(super) enum Correction {
@@ -27,7 +29,18 @@ pub(super) fn find_correction(
     target: &Scan,
     catalog: &Catalog,
 ) -> Option<Correction> {
-    let differences = join_scans([expected, target]).filter_map(|(key, row)| {
+    let differences = join_scan_pair(expected, target).filter_map(|(key, row)| {
+        // These are nearly all rows of a rebuild: a version that it has copied, or has yet to copy.
+        match row {
+            [Some(own), Some(other)] if own == other => return None,
+            [
+                Some(ScanEntry { content: content @ Content::Data(_), is_corrupt: false, .. }),
+                None,
+            ] => {
+                return Some((key, Some(content)));
+            }
+            _ => {}
+        }
         // Where a `Zero` hides nothing, it equals no version. Removing a version there could
         // expose an older one that is not collected yet.
         let get_content = |entry: Option<ScanEntry>| {
@@ -110,6 +123,13 @@ pub(super) fn has_diverged(scans: &[Scan], index: usize, catalog: &Catalog) -> b
 
 pub(super) fn find_damage(scans: &[Scan], catalog: &Catalog) -> Damage {
     let mut damage = Damage::default();
+    if let [first, others @ ..] = scans
+        && scans.iter().all(|scan| scan.lost_ranges.is_empty())
+        && others.iter().all(|scan| scan.entries == first.entries)
+        && !first.entries.iter().any(|entry| entry.is_corrupt)
+    {
+        return Damage { version_count: first.entries.len() as u64, ..damage };
+    }
     for (key, row) in join_scans(scans) {
         damage.version_count += 1;
         if row.iter().all(|entry| *entry == row[0] && entry.is_some_and(|entry| !entry.is_corrupt))

@@ -4,7 +4,7 @@
 //! A batch is read, waits for the target's share of the budget, and is written. Each source and the
 //! target have their own shares, so reads from all members overlap the writes.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Bound, Range, RangeInclusive};
 
 use pipevol_protocol::{
@@ -25,16 +25,23 @@ struct Batch {
     keys: RangeInclusive<VersionKey>,
     /// As the sources have sent them.
     runs: Vec<BlockData>,
-    /// For each version that was read intact, the index of its run and its offset in blocks.
-    intact_blocks: BTreeMap<VersionKey, (usize, usize)>,
+    /// The versions that were read intact, in ascending order.
+    intact_blocks: Vec<IntactBlock>,
+    /// The versions that no source has returned, each with the checksum that its scan listed.
+    missing_versions: Vec<(VersionKey, Checksum)>,
     /// The sources that have not been asked. The last one is next.
     sources: SmallVec<[LinkId; 4]>,
 }
 
+struct IntactBlock {
+    key: VersionKey,
+    run_index: usize,
+    /// In blocks.
+    offset: usize,
+}
+
 struct Read {
     query: QueryKey,
-    /// Each with the checksum that its scan listed.
-    versions: Vec<(VersionKey, Checksum)>,
     batch: Batch,
 }
 
@@ -65,35 +72,38 @@ pub(super) struct Copying {
 }
 
 impl Batch {
-    fn add_reply(&mut self, versions: &[(VersionKey, Checksum)], runs: SmallVec<[BlockRun; 1]>) {
-        let mut versions = versions.iter();
+    /// `runs` answer the `missing_versions`.
+    fn add_reply(&mut self, runs: SmallVec<[BlockRun; 1]>) {
+        let mut versions = std::mem::take(&mut self.missing_versions).into_iter();
         for run in runs {
             let run_versions = versions.by_ref().take(run.block_count() as usize);
             let BlockRun::Data(data) = run else {
-                run_versions.for_each(drop);
+                self.missing_versions.extend(run_versions);
                 continue;
             };
-            for (offset, ((key, checksum), bytes)) in
-                run_versions.zip(data.bytes.chunks(BLOCK_SIZE)).enumerate()
-            {
-                if data.checksums[offset] == *checksum && Checksum::compute(bytes) == *checksum {
-                    self.intact_blocks.insert(*key, (self.runs.len(), offset));
+            for (offset, (key, checksum)) in run_versions.enumerate() {
+                let bytes = &data.bytes[offset * BLOCK_SIZE..][..BLOCK_SIZE];
+                if data.checksums[offset] == checksum && Checksum::compute(bytes) == checksum {
+                    self.intact_blocks.push(IntactBlock {
+                        key,
+                        run_index: self.runs.len(),
+                        offset,
+                    });
+                } else {
+                    self.missing_versions.push((key, checksum));
                 }
             }
             self.runs.push(data);
         }
+        self.missing_versions.extend(versions);
+        self.intact_blocks.sort_by_key(|block| block.key);
     }
 
-    /// The versions whose data no source has returned, and that no live mutation has superseded.
-    fn list_missing_versions(&self, differences: &Differences) -> Vec<(VersionKey, Checksum)> {
-        let missing =
-            differences.range(self.keys.clone()).filter_map(|(key, content)| match content {
-                Some(Content::Data(checksum)) if !self.intact_blocks.contains_key(key) => {
-                    Some((*key, *checksum))
-                }
-                _ => None,
-            });
-        missing.collect()
+    /// A live mutation can replace a version at any time before its repair is sent.
+    fn drop_superseded_versions(&mut self, differences: &Differences) {
+        self.missing_versions.retain(|(key, checksum)| {
+            differences.get(key) == Some(&Some(Content::Data(*checksum)))
+        });
     }
 }
 
@@ -143,7 +153,8 @@ impl Copying {
                 QueryOutcome::Pending => self.reads.push(read),
                 QueryOutcome::Answered(mut replies) => {
                     let Some(StoreReply::Blocks(runs)) = replies.pop() else { continue };
-                    read.batch.add_reply(&read.versions, runs);
+                    read.batch.add_reply(runs);
+                    read.batch.drop_superseded_versions(&self.differences);
                     self.read_batch(context, read.batch);
                 }
                 // The next scan finds what an interrupted transfer has left.
@@ -169,11 +180,10 @@ impl Copying {
 
     /// Returns the next differences, with the least loaded source first, if the budget permits their read.
     fn take_batch(&mut self, context: &mut Context) -> Option<Batch> {
-        let mut remaining =
-            self.differences.range((self.cursor?, Bound::Unbounded)).map(|(key, _)| *key);
+        let mut remaining = self.differences.range((self.cursor?, Bound::Unbounded)).peekable();
         let mut links = self.sources.iter().chain([&self.target]);
         let is_connected = links.all(|link| context.replicas.find_by_link(*link).is_some());
-        let Some(first) = remaining.next().filter(|_| is_connected) else {
+        let Some(&(&first, _)) = remaining.peek().filter(|_| is_connected) else {
             self.cursor = None;
             return None;
         };
@@ -196,7 +206,16 @@ impl Copying {
         let version_count = (source_share.get_transfer_block_count(PIPELINE_DEPTH))
             .min(target_share.get_transfer_block_count(PIPELINE_DEPTH))
             .min(context.copy_version_count as u64);
-        let last = remaining.take(version_count as usize - 1).last().unwrap_or(first);
+        let (mut last, mut missing_versions) = (first, Vec::with_capacity(version_count as usize));
+        for (index, (key, content)) in (0..).zip(remaining) {
+            if index >= version_count && key.block != last.block {
+                break;
+            }
+            last = *key;
+            if let Some(Content::Data(checksum)) = content {
+                missing_versions.push((*key, *checksum));
+            }
+        }
         // The versions of a block change in one repair, so a crash leaves the block whole.
         // That includes a `Zero` that a live trim adds during the read.
         let last = VersionKey { generation: Generation(u32::MAX), ..last };
@@ -205,14 +224,15 @@ impl Copying {
         Some(Batch {
             keys: first..=last,
             runs: Vec::new(),
-            intact_blocks: BTreeMap::new(),
+            intact_blocks: Vec::with_capacity(missing_versions.len()),
+            missing_versions,
             sources,
         })
     }
 
     /// Asks the next source for the data that `batch` still lacks, or else queues it for the target.
     fn read_batch(&mut self, context: &mut Context, mut batch: Batch) {
-        let versions = batch.list_missing_versions(&self.differences);
+        let versions = &batch.missing_versions;
         let Some(source) = batch.sources.pop().filter(|_| !versions.is_empty()) else {
             return self.unsent_batches.push_back(batch);
         };
@@ -220,7 +240,7 @@ impl Copying {
         let query = context.send_query(source, |tag| StoreRequest::ReadVersions { tag, keys });
         if context.replicas.queries.contains_key(query) {
             context.charge_query(query, DataPath::DiskAndLink, versions.len() as u64);
-            self.reads.push(Read { query, versions, batch });
+            self.reads.push(Read { query, batch });
         }
     }
 
@@ -232,8 +252,7 @@ impl Copying {
         guard: &LossGuard,
         marks_lost: bool,
     ) -> BTreeSet<BlockIndex> {
-        let missing = batch.list_missing_versions(&self.differences);
-        let missing = missing.iter().map(|(key, _)| key);
+        let missing = batch.missing_versions.iter().map(|(key, _)| key);
         self.unreadable_keys.extend(missing.clone());
         let differences = self.differences.range(batch.keys.clone());
         let lost = differences.filter(|(_, content)| content.is_some_and(Content::is_lost));
@@ -250,20 +269,23 @@ impl Copying {
     fn write_batch(
         &mut self,
         context: &mut Context,
-        batch: Batch,
+        mut batch: Batch,
         guard: &LossGuard,
         marks_lost: bool,
     ) {
+        batch.drop_superseded_versions(&self.differences);
         let skipped_blocks = self.list_skipped_blocks(context, &batch, guard, marks_lost);
         let (mut pieces, mut restored_ranges) = (Vec::new(), Vec::new());
         let (mut data_block_count, mut has_new_mark) = (0, false);
+        let mut intact_blocks = batch.intact_blocks.iter().peekable();
         let differences = self.differences.range(batch.keys);
         for (key, content) in differences.filter(|(key, _)| !skipped_blocks.contains(&key.block)) {
-            let piece = match (content, batch.intact_blocks.get(key)) {
+            while intact_blocks.next_if(|block| block.key < *key).is_some() {}
+            let piece = match (content, intact_blocks.next_if(|block| block.key == *key)) {
                 (None, _) => Piece::Marker(BlockRun::Absent(1)),
                 // A live trim can have replaced the version since its read.
                 (Some(Content::Zero), _) => Piece::Marker(BlockRun::Zero(1)),
-                (Some(Content::Data(_)), Some(&(run_index, offset))) => {
+                (Some(Content::Data(_)), Some(&IntactBlock { run_index, offset, .. })) => {
                     data_block_count += 1;
                     Piece::Data { run_index, offsets: offset..offset + 1 }
                 }

@@ -37,6 +37,22 @@ pub(super) fn join_scans<'a>(
     })
 }
 
+/// As [`join_scans`] for two scans, at a fraction of its cost.
+pub(super) fn join_scan_pair<'a>(
+    left: &'a Scan,
+    right: &'a Scan,
+) -> impl Iterator<Item = (VersionKey, [Option<ScanEntry>; 2])> {
+    let (mut left, mut right) = (left.entries.iter().peekable(), right.entries.iter().peekable());
+    std::iter::from_fn(move || {
+        let key = match (left.peek(), right.peek()) {
+            (Some(first), Some(second)) => first.key.min(second.key),
+            (first, second) => first.or(second)?.key,
+        };
+        let has_key = |entry: &&ScanEntry| entry.key == key;
+        Some((key, [left.next_if(has_key).copied(), right.next_if(has_key).copied()]))
+    })
+}
+
 /// `select` chooses which range of an overlapping pair describes their common blocks, if any.
 pub(super) fn intersect_ranges<'a>(
     left: &'a [LostRange],
@@ -78,6 +94,9 @@ pub(super) fn merge_ranges(mut ranges: Vec<BlockRange>) -> Vec<BlockRange> {
 impl Scan {
     /// The expected scan. A version in it is corrupt only if no replica has it intact.
     pub fn merge(scans: &[Self]) -> Self {
+        if let [scan] = scans {
+            return Self { token: None, ..scan.clone() };
+        }
         let lost_ranges = scans.iter().map(|scan| scan.lost_ranges.clone());
         let lost_ranges = lost_ranges.reduce(|left, right| {
             intersect_ranges(&left, &right, |left, right| {
