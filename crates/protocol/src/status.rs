@@ -92,6 +92,10 @@ pub struct ReplicaStatus {
     /// The replica is retiring and no member, and a current check shows that the members need none of its data.
     #[serde(default)]
     pub is_erasable: bool,
+    /// As `is_erasable`, but the check may have read only one member. The replica may leave the placement while
+    /// its disk is unusable. That permits no deletion.
+    #[serde(default)]
+    pub is_removable: bool,
     pub statistics: ReplicaStatistics,
 }
 

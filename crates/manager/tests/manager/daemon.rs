@@ -172,6 +172,7 @@ fn build_volume_report() -> VolumeReport {
         state: ReplicaState::Healthy,
         rebuild_percent: None,
         is_erasable: false,
+        is_removable: false,
         statistics: Default::default(),
     };
     let status = VolumeStatus {

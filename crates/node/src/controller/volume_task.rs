@@ -214,7 +214,7 @@ fn is_urgent_change(old: &VolumeReport, new: &VolumeReport) -> bool {
         let replicas: Vec<_> = status
             .replicas
             .iter()
-            .map(|replica| (replica.disk, replica.state, replica.is_erasable))
+            .map(|replica| (replica.disk, replica.state, replica.is_erasable, replica.is_removable))
             .collect();
         let reasons = (&status.reason, &status.retention);
         (status.state, reasons, status.revision, replicas, exports, query_results)

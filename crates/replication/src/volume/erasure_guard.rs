@@ -4,9 +4,9 @@
 //! each other. If they lack a block, a copy that may have it stays until an operator accepts the loss. No
 //! result outlives the controller, because the next check finds the same lost marks.
 //!
-//! Only a member that was read in full is evidence. The first check of an operation reads the members whose
-//! evidence the erasure needs, and compares the others' indexes with theirs. It reads all members in any
-//! range with damage, and so does every later check.
+//! An erasure needs a check that has read all members that stay. The store of an unreachable replica is
+//! not erased when it leaves the placement, but judged again if it returns, so its removal needs only one.
+//! The members that a check does not read compare their indexes, and are read in any range with damage.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -23,6 +23,8 @@ const MAX_RETRY_DOUBLING_COUNT: u32 = 4;
 const REPORTED_CHECK_COUNT: u32 = 3;
 /// A full or damaged target is emptied within one retry after its check, so an older one is of another erasure.
 const TARGET_CHECK_LIFETIME: Duration = Duration::from_secs(60);
+/// The manager removes a replica that it cannot reach within this time. Otherwise it needs an erasure.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_LISTED_OFFSET_COUNT: usize = 8;
 
 #[derive(Default)]
@@ -65,6 +67,13 @@ pub(super) struct ErasureGuard {
     retry_at: Option<Instant>,
 }
 
+fn is_unreachable(context: &VolumeContext, replica: DiskId) -> bool {
+    context.trackers.get(&replica).is_some_and(|tracker| {
+        matches!(tracker.last_failure, Some(Failure::Disconnected | Failure::Unresponsive))
+            && tracker.attempt.as_ref().is_none_or(|attempt| attempt.stage < Stage::Opened)
+    })
+}
+
 impl ErasureGuard {
     /// Whether `departing` has nothing that the `remaining` members need. If not, this starts a check.
     pub fn permits_erasure(
@@ -74,29 +83,48 @@ impl ErasureGuard {
         departing: DiskId,
         remaining: &[DiskId],
     ) -> bool {
-        // A complete member is not exchanged for one that has not been read back.
-        let is_needed = self.checked_members.contains(&departing)
-            && remaining.iter().any(|disk| !self.is_verified(disk));
-        if remaining.iter().any(|disk| self.is_verified(disk))
-            && !is_needed
-            && !self.may_have_lost_block(context, departing)
-        {
+        let is_removable = self.permits_removal(context, departing, remaining);
+        if is_removable && self.has_read_all(remaining) {
             self.refused_replicas.remove(&departing);
             return true;
         }
         self.refused_replicas.insert(departing);
+        let check_at = match self.last_ended_at {
+            Some(ended_at) if is_removable && is_unreachable(context, departing) => {
+                ended_at + REMOVAL_TIMEOUT
+            }
+            _ => self.retry_at.unwrap_or(now),
+        };
         // The manager can retire a replica before the commit of its successor's join is answered.
         let is_joining = context.spec.replicas.iter().any(|replica| {
             context.committer.may_be_member(replica.disk)
                 && !context.committer.is_member(replica.disk)
         });
-        if self.running.is_none()
-            && !is_joining
-            && context.check_deadline(now, self.retry_at.unwrap_or(now))
-        {
+        if self.running.is_none() && !is_joining && context.check_deadline(now, check_at) {
             self.start_check(now, context, departing, remaining);
         }
         false
+    }
+
+    /// Whether `departing` may leave the placement, provided that its store is kept.
+    pub fn permits_removal(
+        &self,
+        context: &VolumeContext,
+        departing: DiskId,
+        remaining: &[DiskId],
+    ) -> bool {
+        // A complete member is not exchanged for one that has not been read back.
+        let is_needed = self.checked_members.contains(&departing)
+            && remaining.iter().any(|disk| !self.is_verified(disk));
+        remaining.iter().any(|disk| self.is_verified(disk))
+            && !is_needed
+            && !self.may_have_lost_block(context, departing)
+    }
+
+    /// Whether the last check read each of `remaining` that was a member then.
+    fn has_read_all(&self, remaining: &[DiskId]) -> bool {
+        let CheckResult { members, read_members, .. } = &self.last_result;
+        remaining.iter().all(|disk| read_members.contains(disk) || !members.contains(disk))
     }
 
     /// Whether a current check has read every block of `member`, and left it complete.
@@ -114,8 +142,8 @@ impl ErasureGuard {
         tracing::debug!("members are checked before a copy is erased");
         let members = BTreeSet::from_iter(context.committer.membership.healthy_set.iter().copied());
         let mut read_members = BTreeSet::from_iter(remaining.iter().copied());
-        if !members.contains(&departing) {
-            // One member suffices for a stale copy. The sources of a new one were read for its rebuild.
+        if !members.contains(&departing) && is_unreachable(context, departing) {
+            // The sources of a new member were read for its rebuild.
             let stays = |disk: DiskId| {
                 context
                     .find_replica(disk)
@@ -158,6 +186,7 @@ impl ErasureGuard {
     pub fn permits_store_erasure(&self, shard: ShardIndex, members: &[DiskId]) -> bool {
         self.last_result.intact_shards.contains(&shard)
             && members.iter().any(|member| self.is_verified(member))
+            && self.has_read_all(members)
     }
 
     /// `lost_offsets` are the volume byte offsets of [`CheckSummary::lost_blocks`].

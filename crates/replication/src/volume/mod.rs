@@ -83,6 +83,8 @@ pub struct VolumeController {
     erasure_guard: ErasureGuard,
     clone_guard: CloneGuard,
     erasable_replicas: Vec<DiskId>,
+    /// See [`pipevol_protocol::ReplicaStatus::is_removable`].
+    removable_replicas: Vec<DiskId>,
     intent: Option<RunningIntent>,
     verifications: Aggregates<Verification>,
     usage_queries: Aggregates<BTreeMap<SnapshotId, u64>>,
@@ -114,6 +116,7 @@ impl VolumeController {
             policy: ClientPolicy::default(),
             record_copy: Arc::default(),
             erasable_replicas: Vec::new(),
+            removable_replicas: Vec::new(),
             erasure_guard: ErasureGuard::default(),
             clone_guard: CloneGuard::default(),
             intent: None,
@@ -403,12 +406,19 @@ impl VolumeController {
                 && committer.membership.find_unreached_member(replica.disk).is_none()
                 && matches!(self.phase, Phase::Serving)
         });
-        self.erasable_replicas = retired.map(|replica| replica.disk).collect();
+        let retired = Vec::from_iter(retired.map(|replica| replica.disk));
         let members = committer.membership.healthy_set.clone();
-        self.erasable_replicas.retain(|disk| {
-            self.erasure_guard.permits_erasure(now, &mut self.context, *disk, &members)
-                && !self.erasure_guard.needs_comparison(&self.context, *disk)
-        });
+        (self.erasable_replicas, self.removable_replicas) = Default::default();
+        for disk in retired {
+            let is_erasable =
+                self.erasure_guard.permits_erasure(now, &mut self.context, disk, &members);
+            if self.erasure_guard.permits_removal(&self.context, disk, &members)
+                && !self.erasure_guard.needs_comparison(&self.context, disk)
+            {
+                self.removable_replicas.push(disk);
+                self.erasable_replicas.extend(is_erasable.then_some(disk));
+            }
+        }
     }
 
     fn start_serving(&mut self) {

@@ -344,6 +344,7 @@ impl VolumeController {
             _ => (ReplicaState::Stale, None),
         };
         let is_erasable = self.erasable_replicas.contains(&disk);
-        ReplicaStatus { disk, state, rebuild_percent, is_erasable, statistics }
+        let is_removable = self.removable_replicas.contains(&disk);
+        ReplicaStatus { disk, state, rebuild_percent, is_erasable, is_removable, statistics }
     }
 }

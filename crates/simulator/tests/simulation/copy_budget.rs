@@ -7,6 +7,7 @@ use pipevol_api::UpdateVolumeRequest;
 use pipevol_manager::rules::{NodeAction, VolumeAction};
 use pipevol_protocol::{Operation, ReplicaState, VolumeEventKind};
 
+use crate::erasure::wait_for_deletion;
 use crate::rebuild::damage_block;
 use crate::support::*;
 
@@ -187,6 +188,25 @@ fn replacement_of_a_dead_replica_reads_each_block_on_one_source_and_on_the_new_c
         "{source_mib:?}"
     );
     assert!(get_read_mib(&simulation, spare) >= VOLUME_MIB);
+
+    simulation.cluster.start_node(members[0]);
+    wait_for_deletion(&mut simulation, members[0])?;
+    for (node, earlier_mib) in [members[1], members[2]].into_iter().zip(source_mib) {
+        assert!(get_read_mib(&simulation, node) >= earlier_mib + VOLUME_MIB, "{node} was not read");
+    }
+    Ok(())
+}
+
+#[test]
+fn replica_that_only_the_controller_cannot_reach_is_erased_after_all_members_were_read()
+-> CheckResult {
+    let (mut simulation, members, spare) = start_full_volume(3, |_| {})?;
+    simulation.cluster.cut_one_way(CONTROLLER, members[0]);
+    simulation.wait_for_event(VolumeEventKind::ReplicaEvicted)?;
+    wait_for_deletion(&mut simulation, members[0])?;
+    for node in [members[1], members[2], spare] {
+        assert!(get_read_mib(&simulation, node) >= VOLUME_MIB, "{node} was not read in full");
+    }
     Ok(())
 }
 

@@ -40,7 +40,7 @@ pub fn build_acceptance(block_count: u64) -> AdminRequest {
     AdminRequest::Volume(VOLUME, VolumeAction::AcceptLoss(AcceptLossRequest { block_count }))
 }
 
-fn wait_for_deletion(simulation: &mut Simulation, node: NodeId) -> CheckResult {
+pub fn wait_for_deletion(simulation: &mut Simulation, node: NodeId) -> CheckResult {
     simulation.wait_until(200 * SECOND, "the deletion", |simulation| {
         get_store_bytes(simulation, node) == 0
     })

@@ -182,7 +182,10 @@ fn remove_surplus_replicas(cluster: &mut Cluster, now: Instant, id: VolumeId) {
 pub fn list_removable_replicas(cluster: &Cluster, volume: &Volume) -> Vec<DiskId> {
     let mut disks = list_surplus_replicas(cluster, &volume.record);
     disks.retain(|disk| {
-        let is_erasable = volume.get_replica_status(*disk).is_some_and(|status| status.is_erasable);
+        // The store on an unusable disk gets no permit, and is placed again if that disk returns.
+        let is_checked = volume.get_replica_status(*disk).is_some_and(|status| {
+            status.is_erasable || (status.is_removable && !cluster.disks[disk].is_usable())
+        });
         let is_absent = !cluster.disks[disk].is_usable()
             && volume
                 .record
@@ -190,7 +193,7 @@ pub fn list_removable_replicas(cluster: &Cluster, volume: &Volume) -> Vec<DiskId
                 .find_unreached_member(*disk)
                 .is_some_and(|member| member.lost_write_count == 0);
         volume.is_serving_from_record()
-            && (is_erasable || is_absent || cluster.disks[disk].record.is_lost)
+            && (is_checked || is_absent || cluster.disks[disk].record.is_lost)
     });
     disks
 }

@@ -265,6 +265,7 @@ impl Fleet {
                 state,
                 rebuild_percent: None,
                 is_erasable,
+                is_removable: is_erasable,
                 statistics: ReplicaStatistics {
                     used_bytes: data_bytes.copied().unwrap_or(0),
                     ..Default::default()
