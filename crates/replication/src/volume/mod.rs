@@ -16,6 +16,7 @@ mod selection;
 mod status;
 mod takeover;
 mod unreached_members;
+mod verdict;
 mod writer;
 
 use std::collections::BTreeMap;

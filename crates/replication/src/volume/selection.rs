@@ -6,6 +6,7 @@ use pipevol_protocol::{Continuity, DiskId, Epoch, Membership, Position};
 
 use crate::exchange::OpenedSummary;
 
+#[derive(Clone)]
 pub(super) struct ObservedReplica {
     pub disk: DiskId,
     pub is_member: bool,
@@ -334,12 +335,12 @@ pub(super) fn select_salvage_set(
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use pipevol_protocol::Sequence;
 
     use super::*;
 
-    fn build_awaited_replica(disk: DiskId, sequence: u64) -> ObservedReplica {
+    pub fn build_awaited_replica(disk: DiskId, sequence: u64) -> ObservedReplica {
         let store = OpenedSummary {
             rank: Position { epoch: Epoch(1), sequence: Sequence(sequence) },
             known_stamps: Default::default(),

@@ -16,10 +16,9 @@ use pipevol_protocol::{
 use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
 use super::selection::{
-    ObservedReplica, SelectionError, has_acknowledged_writes, has_unproven_successor,
-    has_writes_after, is_current, is_proven_member, is_recovered_set_current, is_unwritten,
-    list_proven_ranks, reaches_ranks, select_healthy_set, select_salvage_set,
+    ObservedReplica, SelectionError, is_current, is_proven_member, is_unwritten,
 };
+use super::verdict::{Decision, Evidence, SalvageRequest, SalvageStep, Verdict, decide_takeover};
 use crate::exchange::{Command, Failure, ReconcilePlan, ShardStatus};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
 
@@ -64,10 +63,9 @@ pub(super) struct Takeover {
     /// Present after a [`SelectionError::ProtectedSources`], whose read errors may be transient.
     reconcile_at: Option<Instant>,
     reconciliation_failure_counts: BTreeMap<DiskId, u32>,
-    /// The members for which this epoch has set [`Membership::may_lack_writes`]. Only they can refute it:
-    /// an adopted replica, or one that an earlier epoch has confirmed, looks complete but may lack writes.
+    /// See [`Evidence::unproven_members`].
     unproven_members: Vec<DiskId>,
-    /// See [`list_proven_ranks`]. They outlast the eviction of the members that gave the proof.
+    /// See [`Decision::proven_ranks`].
     proven_ranks: Option<Vec<Position>>,
     /// [`TAKEOVER_MEMBER_TIMEOUT`] restarts only once, so that a flapping member can still serve.
     has_restarted_timeout: bool,
@@ -254,184 +252,124 @@ impl Takeover {
             && (has_every_answer
                 || context.check_deadline(now, started_at + TAKEOVER_STALE_TIMEOUT))
         {
-            self.select_members(now, context, started_at, has_every_answer);
+            let has_timeout_ended = started_at + TAKEOVER_MEMBER_TIMEOUT <= now;
+            let evidence = self.collect_evidence(context, has_timeout_ended, has_every_answer);
+            let decision = decide_takeover(&evidence);
+            self.execute_decision(now, context, started_at, decision);
         }
     }
 
-    fn select_members(
+    fn collect_evidence<'a>(
+        &'a self,
+        context: &'a VolumeContext,
+        has_member_timeout_ended: bool,
+        has_every_answer: bool,
+    ) -> Evidence<'a> {
+        let (VolumeContext { spec, trackers, .. }, membership) =
+            (context, &context.committer.membership);
+        let replicas = observe_replicas(context, &self.blocked_replicas);
+        let may_open_soon = |replica: &ObservedReplica| {
+            replica.is_member
+                && replica.stores.is_none()
+                && trackers.get(&replica.disk).is_some_and(ReplicaTracker::may_open_soon)
+        };
+        let mut failing = Vec::from_iter(&self.reconciliation_failure_counts);
+        failing.retain(|(_, count)| **count >= MAX_RECONCILIATION_FAILURE_COUNT);
+        failing.sort_by_key(|(_, count)| Reverse(**count));
+        let creates_snapshot = |Intent { id, action }: &Intent| {
+            *id > membership.completed_intent
+                && matches!(action, IntentAction::ChangeCatalog(CatalogChange::CreateSnapshot(_)))
+        };
+        let build_salvage_request = || SalvageRequest {
+            candidates: &spec.salvage_candidates,
+            min_export: (context.may_have_salvaged_client() && !context.has_failed_export())
+                .then(|| context.get_failing_min_export()),
+            unfinished_snapshot: spec.intent.filter(creates_snapshot).map(|intent| intent.id),
+        };
+        Evidence {
+            membership,
+            shard_count: spec.shard_count.into(),
+            has_served: self.has_served(),
+            failing_members: failing.into_iter().map(|(disk, _)| *disk).collect(),
+            has_opening_member: replicas.iter().any(may_open_soon),
+            replicas,
+            has_member_timeout_ended,
+            may_restart_timeout: !self.has_restarted_timeout
+                && matches!(self.get_error(), Some(SelectionError::Unreached(_))),
+            unrecorded_writer: context.get_unrecorded_writer(),
+            unproven_members: &self.unproven_members,
+            proven_ranks: self.proven_ranks.clone(),
+            salvage: (self.is_salvage_pending(context) && has_every_answer)
+                .then(build_salvage_request),
+        }
+    }
+
+    fn execute_decision(
         &mut self,
         now: Instant,
         context: &mut VolumeContext,
         mut started_at: Instant,
-        has_every_answer: bool,
+        Decision { verdict, restarts_timeout, proven_ranks }: Decision,
     ) {
-        let (replicas, shard_count) =
-            (observe_replicas(context, &self.blocked_replicas), context.spec.shard_count.into());
-        let Membership { watermarks, writer, may_lack_writes, .. } = &context.committer.membership;
-        let selection = select_healthy_set(&replicas, watermarks, shard_count, self.has_served())
-            .map(|selected| self.select_without_failing_members(context).unwrap_or(selected));
-        let is_proven = (selection.as_ref()).is_ok_and(|selected| {
-            self.check_proofs(&context.committer.membership, &replicas, selected)
-        });
-        let writer = writer.or_else(|| {
-            // The watermarks of a recovered record may precede a clean stop.
-            let is_unclean = !self.has_served()
-                && context.committer.membership.awaited_replicas.is_empty()
-                && has_writes_after(&replicas, watermarks);
-            context.get_unrecorded_writer().filter(|_| is_unclean)
-        });
-        let has_unrecorded_loss = writer.is_some() && !may_lack_writes && !is_proven;
-        let has_refuted_loss = !self.unproven_members.is_empty() && *may_lack_writes && is_proven;
-        // After a shared fault, the members return moments apart.
-        if selection.is_ok()
-            && matches!(self.step, Step::Fencing { error: Some(SelectionError::Unreached(_)), .. })
-            && !std::mem::replace(&mut self.has_restarted_timeout, true)
-        {
-            started_at = now;
+        self.proven_ranks = proven_ranks;
+        if restarts_timeout {
+            (started_at, self.has_restarted_timeout) = (now, true);
             self.step = Step::Fencing { started_at, error: None };
         }
-        let is_incomplete = selection.is_err()
-            || replicas.iter().any(|replica| replica.is_member && replica.stores.is_none());
-        if is_incomplete && !context.check_deadline(now, started_at + TAKEOVER_MEMBER_TIMEOUT) {
-            return;
-        }
-        let may_open_soon = |replica: &ObservedReplica| {
-            replica.is_member
-                && replica.stores.is_none()
-                && context.trackers.get(&replica.disk).is_some_and(ReplicaTracker::may_open_soon)
-        };
-        match selection {
-            Ok(_) if replicas.iter().any(may_open_soon) => {
-                self.step = Step::Fencing { started_at, error: None }
+        match verdict {
+            Verdict::AwaitMemberTimeout => {
+                context.check_deadline(now, started_at + TAKEOVER_MEMBER_TIMEOUT);
             }
-            Ok(_) if has_unrecorded_loss => {
+            Verdict::AwaitOpeningMember => self.step = Step::Fencing { started_at, error: None },
+            Verdict::RecordPossibleLoss(writer) => {
                 tracing::debug!("no member proves that it has every acknowledged write");
                 self.unproven_members.clone_from(&context.committer.membership.healthy_set);
                 context.committer.propose(now, |membership| {
-                    (membership.writer, membership.may_lack_writes) = (writer, true)
+                    (membership.writer, membership.may_lack_writes) = (Some(writer), true)
                 })
             }
-            Ok(_) if has_refuted_loss => {
+            Verdict::RefuteLoss => {
                 tracing::debug!("late member proves that it has every acknowledged write");
                 context.committer.propose(now, |membership| membership.may_lack_writes = false)
             }
-            Ok(_)
-                if !context.committer.membership.awaited_replicas.is_empty()
-                    && is_recovered_set_current(&replicas, &context.committer.membership) =>
-            {
+            Verdict::ConfirmRecoveredSet => {
                 tracing::debug!("members prove that the recovered healthy set is current");
                 context.committer.propose(now, |membership| membership.awaited_replicas.clear())
             }
-            Ok(healthy_set) => self.adopt_healthy_set(now, context, healthy_set),
-            // A replica that is still opening may be the newest.
-            Err(_) if self.is_salvage_pending(context) && has_every_answer => {
-                let mut unopened = context.spec.salvage_candidates.clone();
-                unopened.retain(|disk| {
-                    replicas.iter().any(|replica| replica.disk == *disk && replica.stores.is_none())
-                });
-                if unopened.is_empty() {
-                    return self.execute_salvage(now, context, &replicas);
+            Verdict::Adopt(healthy_set) => self.adopt_healthy_set(now, context, healthy_set),
+            Verdict::Salvage(step) => self.execute_salvage(now, context, step),
+            Verdict::Unavailable(error) => {
+                if !matches!(error, SelectionError::UnopenedCandidates(_)) {
+                    context.reopen_damaged_stores(now);
                 }
-                let error = Some(SelectionError::UnopenedCandidates(unopened));
-                self.step = Step::Fencing { started_at, error };
-            }
-            Err(error) => {
                 self.step = Step::Fencing { started_at, error: Some(error) };
-                context.reopen_damaged_stores(now);
             }
         }
     }
 
-    /// Returns whether the `selected` replicas provably have every acknowledged write.
-    fn check_proofs(
-        &mut self,
-        membership: &Membership,
-        replicas: &[ObservedReplica],
-        selected: &BTreeSet<DiskId>,
-    ) -> bool {
-        let Membership { healthy_set, awaited_replicas, watermarks, may_lack_writes, .. } =
-            membership;
-        let members = if *may_lack_writes { &self.unproven_members } else { healthy_set };
-        let has_served = self.has_served();
-        let have_every_write = |disks: BTreeSet<DiskId>| {
-            has_acknowledged_writes(replicas, &disks, watermarks, has_served)
-        };
-        // After a recovery, a replica that has lost power may have forgotten the eviction of the others.
-        let is_set_known = awaited_replicas.is_empty()
-            || (members.iter().all(|disk| have_every_write([*disk].into()))
-                && !has_unproven_successor(replicas, members));
-        self.proven_ranks = (is_set_known && !has_served && !may_lack_writes)
-            .then(|| list_proven_ranks(replicas, watermarks).or(self.proven_ranks.take()))
-            .flatten();
-        let selected_members = members.iter().copied().filter(|disk| selected.contains(disk));
-        (is_set_known && have_every_write(selected_members.collect()))
-            || (self.proven_ranks.as_ref())
-                .is_some_and(|ranks| reaches_ranks(replicas, selected, ranks))
-    }
-
-    /// Leaves out the members that open and then fail each reconciliation, as far as the others suffice.
-    fn select_without_failing_members(&self, context: &VolumeContext) -> Option<BTreeSet<DiskId>> {
-        let mut failing = Vec::from_iter(&self.reconciliation_failure_counts);
-        failing.retain(|(_, count)| **count >= MAX_RECONCILIATION_FAILURE_COUNT);
-        failing.sort_by_key(|(_, count)| Reverse(**count));
-        let mut replicas = observe_replicas(context, &self.blocked_replicas);
-        let (watermarks, shard_count) =
-            (&context.committer.membership.watermarks, context.spec.shard_count.into());
-        let select = |replicas: &[ObservedReplica]| {
-            select_healthy_set(replicas, watermarks, shard_count, self.has_served()).ok()
-        };
-        let selections = failing.into_iter().map_while(|(disk, _)| {
-            let index = replicas.iter().position(|replica| replica.disk == *disk)?;
-            let stores = replicas[index].stores.take();
-            select(&replicas).or_else(|| {
-                // Its positions can show that the rebooted members have every write that it has.
-                (replicas[index].stores, replicas[index].is_blocked) = (stores, true);
-                select(&replicas).filter(|selected| !selected.contains(disk))
-            })
-        });
-        selections.last()
-    }
-
-    /// A salvage that finds no data ends, since it would otherwise select the first replica that
-    /// returns, however old that is.
-    fn execute_salvage(
-        &mut self,
-        now: Instant,
-        context: &mut VolumeContext,
-        replicas: &[ObservedReplica],
-    ) {
+    fn execute_salvage(&mut self, now: Instant, context: &mut VolumeContext, step: SalvageStep) {
         let salvage_count = self.get_salvage_count(context);
-        let salvage_set = select_salvage_set(
-            replicas,
-            &context.committer.membership,
-            context.spec.shard_count.into(),
-        );
-        self.salvage_count = salvage_set.is_some().then_some(salvage_count);
-        if let Some(salvage_set) = salvage_set {
-            // This precedes the reconciliation, after which a later takeover would see no loss.
-            if context.may_have_salvaged_client() && !context.has_failed_export() {
-                let min_export = context.get_failing_min_export();
-                return context
-                    .committer
-                    .propose(now, |membership| membership.min_export = min_export);
+        self.salvage_count = (step != SalvageStep::Abort).then_some(salvage_count);
+        match step {
+            SalvageStep::FailExports(min_export) => {
+                context.committer.propose(now, |membership| membership.min_export = min_export)
             }
-            // A replica that this salvage gives up may have recorded the creation as complete, and a
-            // later salvage can select it. Another attempt would give the snapshot other contents.
-            if let Some(Intent { id, action }) = context.spec.intent
-                && id > context.committer.membership.completed_intent
-                && matches!(action, IntentAction::ChangeCatalog(CatalogChange::CreateSnapshot(_)))
-            {
+            SalvageStep::CancelSnapshot(id) => {
                 tracing::debug!("salvage cancels an unfinished snapshot");
-                return context.committer.propose(now, |membership| {
+                context.committer.propose(now, |membership| {
                     (membership.completed_intent, membership.failed_intent) = (id, id);
-                });
+                })
             }
-            return self.adopt_healthy_set(now, context, salvage_set);
+            SalvageStep::Adopt(healthy_set) => self.adopt_healthy_set(now, context, healthy_set),
+            SalvageStep::Abort => {
+                let message = "the salvage failed, because no reachable replica has data; start \
+                               every replica that still exists, and salvage again";
+                context.emit_event(VolumeEventKind::VolumeUnavailable, message.to_owned());
+                context
+                    .committer
+                    .propose(now, |membership| membership.salvage_count = salvage_count)
+            }
         }
-        let message = "the salvage failed, because no reachable replica has data; start every \
-                       replica that still exists, and salvage again";
-        context.emit_event(VolumeEventKind::VolumeUnavailable, message.to_owned());
-        context.committer.propose(now, |membership| membership.salvage_count = salvage_count);
     }
 
     /// Reconciles `selected` if it is the committed set. Otherwise commits it, after which the
