@@ -48,6 +48,9 @@ pub enum Response {
     Load(LoadReport),
     /// The `Flush` of this round has arrived on an unfenced link. It is sent with the `Progress` that answers it.
     Flushed(Round),
+    /// The node is about to stop. The replica serves until the controller closes the link, or for a
+    /// bounded time. Since protocol 6.
+    Stopping,
 }
 
 /// The recent traffic of all replicas on the sender's node, and on its disk.

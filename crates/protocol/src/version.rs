@@ -157,7 +157,7 @@ impl Versioned for Response {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Refused(refusal) => refusal.get_min_version(),
-            Self::Load(_) | Self::Flushed(_) => ProtocolVersion::V6,
+            Self::Load(_) | Self::Flushed(_) | Self::Stopping => ProtocolVersion::V6,
             Self::Store(StoreResponse::Reply { reply, .. }) => reply.get_min_version(),
             Self::Opened(_) | Self::Pong | Self::Store(StoreResponse::Progress(_)) => {
                 ProtocolVersion::V5

@@ -339,6 +339,9 @@ pub(crate) enum Failure {
     Disconnected,
     #[error("it made no progress for {} s", crate::timing::DEAD_TIMEOUT.as_secs())]
     Unresponsive,
+    /// It still answers, so no request waits for its eviction.
+    #[error("its node is stopping")]
+    Stopping,
     #[error("it is too slow")]
     Slow,
     #[error("its disk is full")]

@@ -24,6 +24,8 @@ pub(crate) const BLOCKED_CHANGE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const CLONE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a disconnected member may take to return, if no request waits for it.
 pub(crate) const IDLE_EVICTION_DELAY: Duration = Duration::from_secs(1);
+/// How long a replica that is about to stop serves while its eviction is committed.
+pub(crate) const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Progress that arrives this long after a member's disconnect shows that its sender has survived it.
 pub(crate) const SURVIVOR_PROGRESS_DELAY: Duration = Duration::from_secs(1);
 

@@ -286,7 +286,9 @@ impl ReplicaHost {
         self.disks.stop_monitoring().await;
         self.set_faults(FaultSettings::default());
         let stopped = async {
-            stop_tasks(std::mem::take(&mut self.shards).into_values().collect()).await;
+            let handles = Vec::from_iter(std::mem::take(&mut self.shards).into_values());
+            handles.iter().for_each(|handle| handle.mailbox.send(ShardMessage::AnnounceStop));
+            wait_for_tasks(handles).await;
             self.running_deletions.join_all().await;
         };
         if tokio::time::timeout(timeout, stopped).await.is_err() {
@@ -300,6 +302,10 @@ impl ReplicaHost {
 
 async fn stop_tasks(handles: Vec<ShardHandle>) {
     handles.iter().for_each(|handle| handle.mailbox.send(ShardMessage::Stop));
+    wait_for_tasks(handles).await
+}
+
+async fn wait_for_tasks(handles: Vec<ShardHandle>) {
     for mut handle in handles {
         handle.activity.closed().await;
     }

@@ -33,6 +33,7 @@ pub(super) enum ShardMessage {
     Refresh,
     Inspect,
     CloseLinks,
+    AnnounceStop,
     Stop,
 }
 
@@ -227,6 +228,7 @@ impl Task for ShardTask {
                     .into_keys()
                     .for_each(|id| self.shard.handle_link_closed(id));
             }
+            ShardMessage::AnnounceStop => self.shard.announce_stop(now),
             ShardMessage::Stop => self.shard.stop(now),
         }
     }

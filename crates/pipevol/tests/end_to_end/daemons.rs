@@ -9,6 +9,7 @@ use std::path::Path;
 use pipevol::cluster::reserve_ports;
 use pipevol_api::NodeRole;
 use pipevol_bench::BlockClient;
+use pipevol_protocol::VolumeEventKind;
 use serde_json::Value;
 
 use crate::harness::*;
@@ -92,4 +93,20 @@ fn manager_answers_a_waiting_request_before_it_exits() {
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
     assert_contains(response, "503 Service Unavailable");
+}
+
+#[test]
+fn replica_node_leaves_its_healthy_sets_before_it_stops_and_returns_to_them() {
+    let cluster = TestCluster::start_with_options("replica_count = 4");
+    let volume = cluster.create_volume_without_node("replica-4");
+    let load = volume.start_load();
+    cluster.stop_node("replica-1").unwrap();
+    cluster.wait_for_event(VolumeEventKind::ReplicaEvicted);
+    let expected = "the replica on replica-1 was evicted because its node is stopping";
+    assert_contains(cluster.run_command("events"), expected);
+    cluster.start_stopped_nodes();
+    volume.wait_for_members(&REPLICAS);
+    load.stop_without_errors();
+    volume.assert_converged();
+    assert_eq!(volume.get_info().replicas.len(), REPLICAS.len());
 }

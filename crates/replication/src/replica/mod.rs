@@ -27,6 +27,7 @@ use self::pending_flushes::PendingFlushes;
 use self::sequencer::Sequencer;
 use crate::directory_locks::{DirectoryLock, DirectoryLocks};
 use crate::exchange::LinkId;
+use crate::timing::DEPARTURE_TIMEOUT;
 
 /// A volume in recovery mode may be waiting for the summary.
 const INSPECTION_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -116,6 +117,8 @@ pub struct ReplicaShard {
     /// Since the store last opened or was reset, a controller has confirmed that it is complete.
     is_confirmed: bool,
     lifecycle: Lifecycle,
+    /// Present from [`Self::announce_stop`] until the stop.
+    departure_deadline: Option<Instant>,
     actions: VecDeque<ReplicaAction>,
 }
 
@@ -139,6 +142,7 @@ impl ReplicaShard {
             recipients: Default::default(),
             last_tag: Tag(0),
             lifecycle: Lifecycle::Running,
+            departure_deadline: None,
             actions: VecDeque::new(),
         }
     }
@@ -198,8 +202,22 @@ impl ReplicaShard {
         }
     }
 
+    /// Leads to [`Self::stop`] once the controller has closed the link, which it does after it has
+    /// evicted this replica. Accept no further link.
+    pub fn announce_stop(&mut self, now: Instant) {
+        let session = self.session.as_ref().filter(|session| session.is_open);
+        if session.is_none_or(|session| session.version < ProtocolVersion::V6) {
+            return self.stop(now);
+        }
+        if self.departure_deadline.is_none() {
+            self.departure_deadline = Some(now + DEPARTURE_TIMEOUT);
+            self.send_response(Response::Stopping);
+        }
+    }
+
     /// Closes the link and syncs the store.
     pub fn stop(&mut self, now: Instant) {
+        self.departure_deadline = None;
         if self.lifecycle != Lifecycle::Running {
             return;
         }
@@ -235,10 +253,15 @@ impl ReplicaShard {
             .and_then(Store::poll_timeout)
             .into_iter()
             .chain(self.inspection_retry_at)
+            .chain(self.departure_deadline)
             .min()
     }
 
     pub fn poll_action(&mut self, now: Instant) -> Option<ReplicaAction> {
+        if self.departure_deadline.is_some_and(|deadline| deadline <= now || self.session.is_none())
+        {
+            self.stop(now);
+        }
         loop {
             if let Some(witness) = self.continuity.poll_witness() {
                 return Some(ReplicaAction::RecordWitness(witness));

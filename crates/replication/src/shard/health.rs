@@ -137,6 +137,23 @@ impl ShardController {
         Ok(())
     }
 
+    /// A member keeps its link until it is evicted, if that spares requests a wait. Any other replica loses
+    /// it now, so that its node stops at once, and an idle volume can keep a member that restarts quickly.
+    pub(super) fn handle_stop_notice(&mut self, now: Instant, index: usize) -> Result<(), Failure> {
+        let is_active =
+            is_recent(self.last_request_at, now, IDLE_EVICTION_DELAY) || self.has_waiting_request();
+        let is_retained = self.is_retained(&self.replicas.peers[index]);
+        let peer = &mut self.replicas.peers[index];
+        peer.link.iter_mut().for_each(|link| link.is_stopping = true);
+        let mut links = self.replicas.peers.iter().filter_map(Peer::get_member_link);
+        if !(is_active && is_retained && links.any(|link| !link.is_stopping)) {
+            return Err(Failure::Disconnected);
+        }
+        tracing::debug!("member serves until its eviction, before it stops");
+        self.replicas.peers[index].record_failure(now, Failure::Stopping);
+        Ok(())
+    }
+
     pub(super) fn handle_probe_reply(&mut self, link: LinkId) {
         if let Some(link) = self.replicas.get_link_mut(link) {
             let previous_probe_at =
@@ -420,6 +437,9 @@ impl ShardController {
 
     /// The failure that the status shows. An eviction also needs the detector's verdict.
     fn diagnose_peer(&self, now: Instant, peer: &Peer) -> Option<Failure> {
+        if peer.link.as_ref()?.is_stopping {
+            return Some(Failure::Stopping);
+        }
         if peer.link.as_ref()?.waits.find_longest() >= self.get_dead_timeout(peer) {
             return Some(Failure::Unresponsive);
         }

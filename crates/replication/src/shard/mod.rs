@@ -250,6 +250,7 @@ impl ShardController {
                 Ok(())
             }
             Response::Flushed(round) if is_open => self.replicas.handle_flushed(index, round),
+            Response::Stopping if is_open => self.handle_stop_notice(now, index),
             Response::Pong if is_open => self.handle_pong(now, index),
             Response::Store(StoreResponse::Progress(progress)) if is_open => {
                 self.record_progress(now, index, progress);

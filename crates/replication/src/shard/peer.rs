@@ -76,6 +76,8 @@ pub(super) struct LinkState {
     pub id: LinkId,
     pub dialed_at: Instant,
     pub is_open: bool,
+    /// See [`pipevol_protocol::Response::Stopping`].
+    pub is_stopping: bool,
     /// Send only what this version has. It is the oldest one until the link is open.
     pub version: ProtocolVersion,
     pub sent: Sequence,
@@ -125,6 +127,7 @@ impl LinkState {
             id,
             dialed_at: now,
             is_open: false,
+            is_stopping: false,
             version: ProtocolVersion::OLDEST,
             sent: Sequence(0),
             sync_requested: Sequence(0),

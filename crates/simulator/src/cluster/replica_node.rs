@@ -220,7 +220,7 @@ impl ReplicaNode {
         process.space_budget.start_measurement().record_result(available_bytes);
         shard.handle_space_change(now);
         if process.is_stopping {
-            shard.stop(now);
+            shard.announce_stop(now);
         }
         if shard.poll_timeout().is_some_and(|deadline| deadline <= now) {
             shard.handle_timeout(now);

@@ -25,6 +25,7 @@ mod lost_marks;
 mod old_metadata;
 mod overload;
 mod partial_damage;
+mod planned_stops;
 mod read_load;
 mod rebuild;
 mod rebuild_progress;

@@ -23,6 +23,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "live mutation superseded a pending copy",
     "member resumed after a reconnect",
     "member returned unproven or without acknowledged writes",
+    "member serves until its eviction, before it stops",
     "mutations arrived before their predecessors",
     "node of the previous release is upgraded",
     "old metadata starts a second history without evidence",
