@@ -21,6 +21,7 @@ mod store_files;
 mod sync_proxy;
 mod transfer;
 mod workers;
+mod write_task;
 
 use std::collections::BTreeSet;
 use std::fs::TryLockError;

@@ -20,6 +20,7 @@ use super::request_timer::RequestTimer;
 use super::ring::RingTransfer;
 use super::store_files::StoreFiles;
 use super::transfer::Transfer;
+use super::write_task::WriteTaskHandle;
 use super::{Disk, DiskEngine, DiskTasks};
 use crate::{Context, lock_mutex};
 
@@ -33,6 +34,7 @@ pub struct DiskQueue {
     tasks: DiskTasks,
     /// The transfers of this turn.
     ring_batch: Vec<RingTransfer>,
+    write_task: Option<WriteTaskHandle>,
     /// For the data writes among them, which a store needs only together.
     group_waker: Option<Arc<GroupWaker>>,
     /// Requests that an injected fault holds, with their submission times. The second queue has the syncs.
@@ -100,6 +102,7 @@ impl DiskQueue {
             engine,
             tasks,
             ring_batch: Vec::new(),
+            write_task: None,
             group_waker: None,
             held: Default::default(),
             drained: Vec::new(),
@@ -124,8 +127,19 @@ impl DiskQueue {
         self.tasks.event_loop.allow_polling();
     }
 
+    /// Call it with each decision of an [`crate::OffloadPolicy`] of the owner, which has `context`.
+    pub fn set_offloaded(&mut self, context: &Context, is_offloaded: bool) {
+        if !is_offloaded {
+            self.write_task = None;
+        } else if self.engine == DiskEngine::Inline && self.write_task.is_none() {
+            // Without another thread, the owner continues to write.
+            self.write_task = WriteTaskHandle::spawn_task(context).ok();
+        }
+    }
+
     pub fn finish_turn(&mut self) {
         self.group_waker = None;
+        self.write_task.iter_mut().for_each(WriteTaskHandle::send_batch);
         if let Some(ring) = &self.tasks.ring {
             ring.send_batch(&mut self.ring_batch);
         }
@@ -275,6 +289,11 @@ impl DiskQueue {
         }
     }
 
+    fn share_group_waker(&mut self) -> Arc<GroupWaker> {
+        let create_waker = || Arc::new(GroupWaker(self.shared.waker.clone()));
+        self.group_waker.get_or_insert_with(create_waker).clone()
+    }
+
     fn start_transfer(&mut self, id: DiskRequestId, volume: VolumeId, mut transfer: Transfer) {
         let files = &self.shared.files;
         let is_direct = files.is_direct(transfer.file);
@@ -282,10 +301,16 @@ impl DiskQueue {
         if is_direct || self.engine == DiskEngine::IoUring {
             transfer.prepare_source(is_direct);
         }
+        let is_data_write = transfer.is_write() && transfer.file.kind == FileKind::Segment;
+        if is_data_write && let Some(mut task) = self.write_task.take() {
+            let mut request = self.create_pending_request(id, volume);
+            request.group_waker = Some(self.share_group_waker());
+            task.queue_write(request, transfer);
+            self.write_task = Some(task);
+            return;
+        }
         let file = files.find_open_file(volume, transfer.file);
-        let would_block =
-            transfer.is_write() && file.as_ref().is_some_and(|file| file.is_changing_space());
-        if self.engine == DiskEngine::Inline && !would_block {
+        if self.engine == DiskEngine::Inline && !would_block(&transfer, file.as_deref()) {
             return self.shared.push_completion(id, files.execute_transfer(volume, transfer));
         }
         let mut request = self.create_pending_request(id, volume);
@@ -297,13 +322,9 @@ impl DiskQueue {
             && let Some(file) = file
             && !(transfer.is_write() && file.needs_preallocation(end))
         {
-            if transfer.is_write() && transfer.file.kind == FileKind::Segment {
-                let create_waker = || Arc::new(GroupWaker(self.shared.waker.clone()));
-                request.group_waker =
-                    Some(self.group_waker.get_or_insert_with(create_waker).clone());
-            }
+            request.group_waker = is_data_write.then(|| self.share_group_waker());
             if transfer.is_durable {
-                request.flush_ticket = FlushTicket::acquire(&files.disk);
+                request.flush_ticket = FlushTicket::acquire(&self.shared.files.disk);
             }
             return self.ring_batch.push(RingTransfer {
                 request,
@@ -314,6 +335,11 @@ impl DiskQueue {
         }
         request.transfer_on_worker(transfer);
     }
+}
+
+/// Whether a transfer in memory would wait for the lock of `file`.
+fn would_block(transfer: &Transfer, file: Option<&OpenFile>) -> bool {
+    transfer.is_write() && file.is_some_and(OpenFile::is_changing_space)
 }
 
 pub(super) fn convert_error(error: &io::Error) -> DiskError {
@@ -403,6 +429,15 @@ impl PendingRequest {
         }
         self.is_completed = true;
         completions.push((self.id, result.map_err(|error| convert_error(&error))));
+    }
+
+    pub fn transfer_in_memory(mut self, transfer: Transfer) {
+        let files = &self.shared.files;
+        if would_block(&transfer, files.find_open_file(self.volume, transfer.file).as_deref()) {
+            return self.transfer_on_worker(transfer);
+        }
+        let result = files.execute_transfer(self.volume, transfer);
+        self.complete_with(result);
     }
 
     pub fn transfer_on_worker(mut self, transfer: Transfer) {

@@ -70,6 +70,10 @@ impl LoopLoad {
         sum
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.total_load <= NEGLIGIBLE_LOAD
+    }
+
     pub fn is_shared(&self) -> bool {
         has_several_loads(self.volumes.iter().map(|entry| entry.load))
     }

@@ -3,14 +3,17 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Wake, Waker};
+use std::time::{Duration, Instant};
 
 use mio::Interest;
-use pipevol_protocol::{Stage, StageScope};
+use pipevol_protocol::{Stage, StageScope, VolumeId};
 
+use super::balancer::LoopLoad;
 use super::pool::{DedicatedLoop, LoopIndex, Loops, TaskId};
 use super::sources::{Registration, Sources};
+use super::{Mailbox, Task};
 use crate::LatencyRecorder;
 
 /// Identifies one task.
@@ -27,14 +30,41 @@ pub(super) struct TaskHandle {
     pub is_scheduled: AtomicBool,
     /// Changes only while `is_scheduled` is set.
     pub loop_index: AtomicUsize,
+    pub family: Arc<TaskFamily>,
     loops: Arc<Loops>,
+}
+
+/// What a task shares with its subtasks.
+pub(super) struct TaskFamily {
+    pub volume: VolumeId,
+    busy_nanoseconds: AtomicU64,
+}
+
+impl TaskFamily {
+    pub fn new(volume: VolumeId) -> Arc<Self> {
+        Arc::new(Self { volume, busy_nanoseconds: 0.into() })
+    }
+
+    pub fn record_turn(&self, duration: Duration) {
+        self.busy_nanoseconds.fetch_add(duration.as_nanos() as u64, Ordering::Relaxed);
+    }
 }
 
 impl Context {
     /// The task's first turn is already due.
-    pub(super) fn new(loops: Arc<Loops>, id: TaskId, LoopIndex(index): LoopIndex) -> Self {
-        let handle =
-            Arc::new(TaskHandle { id, is_scheduled: true.into(), loop_index: index.into(), loops });
+    pub(super) fn new(
+        loops: Arc<Loops>,
+        id: TaskId,
+        LoopIndex(index): LoopIndex,
+        family: Arc<TaskFamily>,
+    ) -> Self {
+        let handle = Arc::new(TaskHandle {
+            id,
+            is_scheduled: true.into(),
+            loop_index: index.into(),
+            family,
+            loops,
+        });
         Self { waker: handle.clone().into(), sources: Sources::new(id), handle }
     }
 
@@ -59,6 +89,24 @@ impl Context {
             .get_loop(self.handle.get_loop_index())
             .has_polling_request
             .store(true, Ordering::Relaxed);
+    }
+
+    /// Runs a task of the same volume, whose turns count toward this one's [`super::OffloadPolicy`].
+    pub(crate) fn spawn_subtask<T: Task>(
+        &self,
+        create_task: impl FnOnce(&Context) -> io::Result<T>,
+    ) -> io::Result<Mailbox<T::Message>> {
+        self.handle.loops.spawn_task(self.handle.family.clone(), |context, _| create_task(context))
+    }
+
+    /// The time in the finished turns of this task and its subtasks.
+    pub(super) fn get_busy_duration(&self) -> Duration {
+        Duration::from_nanos(self.handle.family.busy_nanoseconds.load(Ordering::Relaxed))
+    }
+
+    /// Whether a subtask could have an event loop to itself.
+    pub(super) fn has_idle_loop(&self, now: Instant) -> bool {
+        self.handle.loops.list_loads(now).iter().any(LoopLoad::is_idle)
     }
 
     pub fn create_recorder(&self, scope: StageScope, stage: Stage) -> LatencyRecorder {

@@ -15,7 +15,7 @@ const WINDOW_DURATION: Duration = Duration::from_millis(8);
 /// Tasks are packed by their load over a longer window, so that a short pause does not move them.
 const PACKING_WINDOW_DURATION: Duration = Duration::from_millis(100);
 /// A longer turn was probably preempted.
-const MAX_COUNTED_TURN: Duration = Duration::from_millis(2);
+pub(super) const MAX_COUNTED_TURN: Duration = Duration::from_millis(2);
 
 fn compute_load(busy: Duration, elapsed: Duration) -> Load {
     (FULL_LOAD as f32 * busy.div_duration_f32(elapsed)) as Load

@@ -5,6 +5,7 @@ mod contention;
 mod context;
 mod load_meter;
 mod mailbox;
+mod offload_policy;
 mod poller;
 mod polling_budget;
 mod polling_policy;
@@ -18,6 +19,7 @@ use std::time::Instant;
 
 pub use context::Context;
 pub use mailbox::Mailbox;
+pub use offload_policy::OffloadPolicy;
 pub(crate) use pool::DedicatedLoop;
 pub use pool::EventLoopPool;
 pub use sources::Registration;

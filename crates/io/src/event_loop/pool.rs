@@ -10,6 +10,7 @@ use std::time::Instant;
 use pipevol_protocol::{VolumeId, define_counter};
 
 use super::balancer::{Balancer, LoopLoad};
+use super::context::TaskFamily;
 use super::load_meter::PublishedLoad;
 use super::mailbox::{Receiver, TaskWithReceiver};
 use super::polling_budget::PollingBudget;
@@ -74,7 +75,7 @@ impl EventLoopPool {
         volume: VolumeId,
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        self.0.spawn_task(volume, create_task)
+        self.0.spawn_task(TaskFamily::new(volume), create_task)
     }
 }
 
@@ -101,7 +102,7 @@ impl DedicatedLoop {
         &self,
         create_task: impl FnOnce(&Context) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        self.0.spawn_task(VolumeId(0), |context, _| create_task(context))
+        self.0.spawn_task(TaskFamily::new(VolumeId(0)), |context, _| create_task(context))
     }
 
     /// Makes the loop drop its tasks and end its thread.
@@ -179,13 +180,14 @@ impl Loops {
 
     pub fn spawn_task<T: Task>(
         self: &Arc<Self>,
-        volume: VolumeId,
+        family: Arc<TaskFamily>,
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
+        let volume = family.volume;
         let index = Balancer::new(self.list_loads(Instant::now())).select_loop(volume);
         self.start_thread(index)?;
         let id = TaskId(self.next_task_id.fetch_add(1, Ordering::Relaxed));
-        let context = Context::new(self.clone(), id, index);
+        let context = Context::new(self.clone(), id, index, family);
         let receiver = Receiver::new(context.get_waker().clone());
         let mailbox = receiver.mailbox.clone();
         let task = Box::new(TaskWithReceiver { task: create_task(&context, &mailbox)?, receiver });

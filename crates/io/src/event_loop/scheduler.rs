@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use pipevol_protocol::{Stage, StageScope, VolumeId};
 
 use super::balancer::Balancer;
-use super::load_meter::LoadMeter;
+use super::load_meter::{LoadMeter, MAX_COUNTED_TURN};
 use super::mailbox::Runnable;
 use super::poller::Poller;
 use super::pool::{LoopIndex, Loops, TaskId};
@@ -128,6 +128,7 @@ impl Scheduler {
         let turn = contain_panic(|| entry.task.run_turn()).unwrap_or(Turn::Exit);
         let ended_at = Instant::now();
         self.load_meter.record_turn(id, entry.volume, ended_at - started_at);
+        entry.context.handle.family.record_turn(MAX_COUNTED_TURN.min(ended_at - started_at));
         self.turn_recorder.record_sample(ended_at - started_at);
         match turn {
             // A busy task postpones its deadline in every turn. Keeping the earlier one costs a

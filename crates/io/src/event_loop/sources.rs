@@ -11,6 +11,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
+use super::Context;
 use super::pool::TaskId;
 use crate::lock_mutex;
 
@@ -56,6 +57,11 @@ impl SourceTable {
         registry.register(&mut SourceFd(&descriptor), self.build_token(index), interest)
     }
 
+    fn remove_entry(&mut self, index: usize) -> SourceEntry {
+        self.deregister_entry(index);
+        self.entries.remove(index)
+    }
+
     fn deregister_entry(&self, index: usize) {
         if let Some(registry) = &self.registry {
             // This fails only if the registration failed.
@@ -74,6 +80,13 @@ impl Sources {
         source: S,
         interest: Interest,
     ) -> io::Result<Registration<S>> {
+        let (index, readiness) = self.insert_entry(&source, interest);
+        let registration = Registration { source, index, readiness, sources: self.clone() };
+        let result = lock_mutex(&self.0).register_entry(index);
+        result.map(|()| registration)
+    }
+
+    fn insert_entry(&self, source: impl AsFd, interest: Interest) -> (usize, Arc<Readiness>) {
         let readiness = Arc::new(Readiness {
             is_readable: true.into(),
             is_writable: true.into(),
@@ -81,10 +94,7 @@ impl Sources {
         });
         let descriptor = source.as_fd().as_raw_fd();
         let entry = SourceEntry { descriptor, interest, readiness: readiness.clone() };
-        let index = lock_mutex(&self.0).entries.insert(entry);
-        let registration = Registration { source, index, readiness, sources: self.clone() };
-        let result = lock_mutex(&self.0).register_entry(index);
-        result.map(|()| registration)
+        (lock_mutex(&self.0).entries.insert(entry), readiness)
     }
 
     /// Moves every source to `registry`. A new registration reports the current readiness, so no
@@ -141,6 +151,14 @@ impl<S: AsFd> Registration<S> {
         self.readiness.is_writable.store(false, Relaxed);
     }
 
+    /// Gives the events to the task of `context` instead. The source is readable and writable again.
+    pub fn move_to_task(&mut self, context: &Context) -> io::Result<()> {
+        let interest = lock_mutex(&self.sources.0).remove_entry(self.index).interest;
+        self.sources = context.sources.clone();
+        (self.index, self.readiness) = self.sources.insert_entry(&self.source, interest);
+        lock_mutex(&self.sources.0).register_entry(self.index)
+    }
+
     pub fn set_interest(&self, interest: Interest) -> io::Result<()> {
         let table = &mut *lock_mutex(&self.sources.0);
         table.entries[self.index].interest = interest;
@@ -152,9 +170,7 @@ impl<S: AsFd> Registration<S> {
 
 impl<S: AsFd> Drop for Registration<S> {
     fn drop(&mut self) {
-        let table = &mut *lock_mutex(&self.sources.0);
         // Closing the descriptor is not enough while a duplicate of it exists.
-        table.deregister_entry(self.index);
-        table.entries.remove(self.index);
+        lock_mutex(&self.sources.0).remove_entry(self.index);
     }
 }

@@ -31,6 +31,15 @@ impl Connection {
         })
     }
 
+    pub(super) fn move_to_task(&mut self, context: &Context) -> io::Result<()> {
+        self.stream.move_to_task(context)
+    }
+
+    /// Whether `send_batch` would make a system call.
+    pub(super) fn can_send(&self) -> bool {
+        self.output.queued_bytes() > 0 && self.stream.is_writable()
+    }
+
     /// Whether an event or an incomplete read has shown that there may be input.
     pub fn is_readable(&self) -> bool {
         self.stream.is_readable()

@@ -97,10 +97,23 @@ impl Link {
         output.queued_bytes()
     }
 
-    /// Makes at most one bounded read.
-    pub fn receive(&mut self) -> Result<(), LinkError> {
+    pub(super) fn can_send(&self) -> bool {
+        matches!(&self.state, State::Connected(connection) if connection.can_send())
+    }
+
+    /// The caller must give the task of `new_context` a turn.
+    pub(super) fn move_to_task(&mut self, new_context: &Context) -> io::Result<()> {
         match &mut self.state {
-            State::Connected(connection) => drop(connection.receive()?),
+            State::Connected(connection) => connection.move_to_task(new_context)?,
+            State::Connecting { context, .. } => *context = new_context.clone(),
+        }
+        Ok(())
+    }
+
+    /// Makes at most one bounded read, and returns its length.
+    pub fn receive(&mut self) -> Result<usize, LinkError> {
+        match &mut self.state {
+            State::Connected(connection) => return Ok(connection.receive()?),
             State::Connecting { context, handshake, frames } => {
                 let mut task_context = std::task::Context::from_waker(context.get_waker());
                 if let Poll::Ready(Some(result)) = handshake.poll_join_next(&mut task_context) {
@@ -110,7 +123,7 @@ impl Link {
                 }
             }
         }
-        Ok(())
+        Ok(0)
     }
 
     /// Returns the next frame that has been received completely.

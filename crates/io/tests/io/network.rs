@@ -142,7 +142,7 @@ fn spawn_link(
         let mut link = create_link(context);
         move |frames: Vec<Frame<Request>>| {
             frames.into_iter().for_each(|frame| link.queue_frame(frame));
-            let result = link.receive().and_then(|()| link.flush());
+            let result = link.receive().and_then(|_| link.flush());
             while let Some(frame) = link.poll_frame().unwrap() {
                 sender.send(Ok(frame)).unwrap();
             }

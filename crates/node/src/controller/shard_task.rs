@@ -2,8 +2,10 @@
 
 use std::time::Instant;
 
-use pipevol_io::{Context, Link, LinkConnector, LinkError, Mailbox, Task, Turn};
-use pipevol_protocol::{Epoch, Frame, Request, ShardIndex, ShardKey, StageScope};
+use pipevol_io::{
+    Context, LinkConnector, LinkError, Mailbox, OffloadPolicy, OffloadableLink, Task, Turn,
+};
+use pipevol_protocol::{Epoch, Frame, Request, Response, ShardIndex, ShardKey, StageScope};
 use pipevol_replication::{
     ClientId, CopyBudget, LinkId, ShardAction, ShardCommand, ShardController, ShardLimits,
     ShardReport, ShardRequest,
@@ -44,7 +46,7 @@ struct ClientRoute {
 
 struct ReplicaLink {
     id: LinkId,
-    link: Link,
+    link: OffloadableLink<Request, Response>,
     timer: LinkTimer,
 }
 
@@ -53,6 +55,7 @@ pub struct ShardTask {
     config: ShardConfig,
     controller: ShardController,
     links: Vec<ReplicaLink>,
+    offload_policy: OffloadPolicy,
     /// Sorted by id.
     clients: Vec<ClientRoute>,
     is_exiting: bool,
@@ -77,17 +80,26 @@ impl Task for ShardTask {
             ShardInput::AllowPolling(PollingScope::AllNodes) => {
                 self.context.allow_polling();
                 for ReplicaLink { link, .. } in &mut self.links {
+                    link.allow_polling();
                     link.queue_frame(Frame {
                         epoch: Epoch::default(),
                         message: Request::AllowPolling,
                     });
                 }
             }
-            ShardInput::Exit => self.is_exiting = true,
+            ShardInput::Exit => {
+                self.is_exiting = true;
+                // The last turn sends what the sockets accept.
+                self.links.iter_mut().for_each(|entry| entry.link.set_offloaded(false));
+            }
         }
     }
 
     fn run_turn(&mut self) -> Turn {
+        if let Some(is_offloaded) = self.offload_policy.poll_decision(Instant::now(), &self.context)
+        {
+            self.links.iter_mut().for_each(|entry| entry.link.set_offloaded(is_offloaded));
+        }
         self.visit_links(|_, entry| entry.link.receive());
         // The write fence needs an instant after the requests of this turn arrived.
         let now = Instant::now();
@@ -123,7 +135,8 @@ impl Task for ShardTask {
         {
             Turn::Yield
         } else {
-            Turn::Wait(self.controller.poll_timeout())
+            let deadlines = [self.controller.poll_timeout(), self.offload_policy.poll_timeout()];
+            Turn::Wait(deadlines.into_iter().flatten().min())
         }
     }
 }
@@ -135,6 +148,7 @@ impl ShardTask {
             controller: ShardController::new(config.key, config.limits, config.copy_budget.clone()),
             config,
             links: Vec::new(),
+            offload_policy: OffloadPolicy::new(Instant::now()),
             clients: Vec::new(),
             is_exiting: false,
         }
@@ -171,14 +185,16 @@ impl ShardTask {
             ShardAction::Connect { link, disk, address } => {
                 let target = self.config.authorization.build_target(disk, address);
                 let scope = StageScope::for_replica(self.config.key.volume, disk);
+                let connecting = self.config.connector.connect(&self.context, target);
                 self.links.push(ReplicaLink {
                     id: link,
-                    link: self.config.connector.connect(&self.context, target),
+                    link: OffloadableLink::new(&self.context, connecting),
                     timer: LinkTimer::for_controller(&self.context, scope),
                 });
             }
             ShardAction::Close { link } => {
                 for mut entry in self.links.extract_if(.., |entry| entry.id == link) {
+                    entry.link.set_offloaded(false);
                     let _ = entry.link.flush();
                 }
             }

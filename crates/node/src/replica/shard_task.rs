@@ -5,7 +5,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pipevol_io::{Context, DiskQueue, Link, LinkError, LinkStream, Task, Turn, lock_mutex};
+use pipevol_io::{
+    Context, DiskQueue, Link, LinkError, LinkStream, OffloadPolicy, OffloadableLink, Task, Turn,
+    lock_mutex,
+};
 use pipevol_protocol::{DiskId, Frame, Request, Response, ShardKey, StageScope, StoreSummary};
 use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
 use pipevol_store::disk::DiskOperation;
@@ -44,13 +47,14 @@ pub(super) struct ShardTask {
     last_link_id: LinkId,
     witness: SharedWitness,
     disk_queue: DiskQueue,
+    offload_policy: OffloadPolicy,
     monitor: Arc<DiskMonitor>,
     summaries: SummarySender,
     context: Context,
 }
 
 struct LinkEntry {
-    link: Link,
+    link: OffloadableLink<Response, Request>,
     timer: LinkTimer,
     /// The last turn ended at `MAX_FRAMES_PER_TURN`.
     has_buffered_frames: bool,
@@ -62,7 +66,7 @@ impl LinkEntry {
     fn has_input(&self) -> bool {
         (self.has_buffered_frames || self.link.is_readable())
             && self.close_deadline.is_none()
-            && self.link.queued_bytes() < MAX_QUEUED_BYTES
+            && !self.link.has_queued_bytes(MAX_QUEUED_BYTES)
     }
 
     fn deliver_frames(
@@ -77,14 +81,17 @@ impl LinkEntry {
 
         let now = Instant::now();
         for _ in 0..MAX_FRAMES_PER_TURN {
-            let Some(frame) = self.link.poll_frame::<Request>()? else { return Ok(()) };
+            let Some(frame) = self.link.poll_frame()? else { return Ok(()) };
             self.timer.record_request(now, &frame);
             match frame.message {
                 // The link's grant covers only the epoch of its first frame.
                 Request::Open(_) => {
                     return Err(io::Error::other("the controller sent a second Open").into());
                 }
-                Request::AllowPolling => allow_polling(),
+                Request::AllowPolling => {
+                    allow_polling();
+                    self.link.allow_polling();
+                }
                 _ => shard.handle_request(now, id, frame),
             }
         }
@@ -105,6 +112,7 @@ impl ShardTask {
     ) -> io::Result<Self> {
         Ok(Self {
             disk_queue: DiskQueue::new(context, monitor.directory.disk.clone(), config.key, guard)?,
+            offload_policy: OffloadPolicy::new(Instant::now()),
             key: config.key,
             shard: ReplicaShard::new(config),
             summaries,
@@ -118,7 +126,7 @@ impl ShardTask {
 
     fn add_link(&mut self, now: Instant, stream: LinkStream, frame: Frame<Request>) {
         let link = match Link::new(&self.context, stream) {
-            Ok(link) => link,
+            Ok(link) => OffloadableLink::new(&self.context, link),
             Err(error) => return tracing::warn!(%error, "cannot register a link"),
         };
         self.last_link_id = self.last_link_id.successor();
@@ -128,6 +136,16 @@ impl ShardTask {
         self.links.insert(self.last_link_id, entry);
         self.shard.handle_space_change(now);
         self.shard.handle_request(now, self.last_link_id, frame);
+    }
+
+    fn update_subtasks(&mut self, now: Instant) {
+        let Some(is_offloaded) = self.offload_policy.poll_decision(now, &self.context) else {
+            return;
+        };
+        self.disk_queue.set_offloaded(&self.context, is_offloaded);
+        for entry in self.links.values_mut().filter(|entry| entry.close_deadline.is_none()) {
+            entry.link.set_offloaded(is_offloaded);
+        }
     }
 
     fn receive_requests(&mut self) {
@@ -164,6 +182,7 @@ impl ShardTask {
                 ReplicaAction::Close { link } => {
                     if let Some(entry) = self.links.get_mut(&link) {
                         entry.close_deadline = Some(now + CLOSE_TIMEOUT);
+                        entry.link.set_offloaded(false);
                     }
                 }
             }
@@ -187,7 +206,7 @@ impl ShardTask {
     fn send_responses(&mut self, now: Instant) {
         self.links.retain(|id, LinkEntry { link, close_deadline, .. }| {
             check_link_result(&mut self.shard, *id, link.flush())
-                && close_deadline.is_none_or(|deadline| now < deadline && link.queued_bytes() > 0)
+                && close_deadline.is_none_or(|deadline| now < deadline && link.has_queued_bytes(1))
         });
     }
 
@@ -199,7 +218,11 @@ impl ShardTask {
             return Turn::Yield;
         }
         let close_deadlines = self.links.values().map(|entry| entry.close_deadline);
-        let deadlines = [self.shard.poll_timeout(), self.disk_queue.poll_timeout(now)];
+        let deadlines = [
+            self.shard.poll_timeout(),
+            self.disk_queue.poll_timeout(now),
+            self.offload_policy.poll_timeout(),
+        ];
         Turn::Wait(close_deadlines.chain(deadlines).flatten().min())
     }
 }
@@ -234,6 +257,7 @@ impl Task for ShardTask {
     }
 
     fn run_turn(&mut self) -> Turn {
+        self.update_subtasks(Instant::now());
         self.receive_requests();
         let now = Instant::now();
         if self.shard.poll_timeout().is_some_and(|deadline| deadline <= now) {

@@ -221,7 +221,7 @@ impl Task for LinkTask {
     }
 
     fn run_turn(&mut self) -> Turn {
-        let result = self.link.receive().and_then(|()| self.link.flush());
+        let result = self.link.receive().and_then(|_| self.link.flush());
         while let Some(frame) = self.link.poll_frame().unwrap() {
             let _ = self.responses.send(frame.message);
         }

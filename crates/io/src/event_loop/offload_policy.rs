@@ -1,0 +1,125 @@
+//! Decides when a task moves its work on bytes to subtasks, which other event loops can run.
+//!
+//! The same work takes about half as much CPU time again on several cores, so only a task that
+//! saturates its core has subtasks. See `journal/channels.md`.
+
+use std::time::{Duration, Instant};
+
+use super::Context;
+
+const WINDOW_DURATION: Duration = Duration::from_millis(16);
+/// A task starts to offload at this share of one window in its turns.
+const START_LOAD: f32 = 0.85;
+/// It stops when the task and its subtasks stay below this many cores for the whole hold time.
+const STOP_LOAD: f32 = 1.1;
+const MIN_HOLD_DURATION: Duration = Duration::from_millis(200);
+/// The hold time doubles up to this, whenever a stop is followed by a start within `RESTART_PERIOD`.
+const MAX_HOLD_DURATION: Duration = Duration::from_millis(12_800);
+const RESTART_PERIOD: Duration = Duration::from_millis(50);
+
+/// An instant, and the time in the turns of the task and its subtasks until then.
+#[derive(Clone, Copy)]
+struct Sample {
+    time: Instant,
+    busy_duration: Duration,
+}
+
+impl Sample {
+    fn compute_load_since(&self, start: Self) -> f32 {
+        (self.busy_duration - start.busy_duration).div_duration_f32(self.time - start.time)
+    }
+}
+
+pub struct OffloadPolicy {
+    window_start: Sample,
+    /// Present while the task offloads.
+    hold_start: Option<Sample>,
+    hold_duration: Duration,
+    stopped_at: Option<Instant>,
+}
+
+impl OffloadPolicy {
+    /// `now` must precede the task's first turn.
+    pub fn new(now: Instant) -> Self {
+        Self {
+            window_start: Sample { time: now, busy_duration: Duration::ZERO },
+            hold_start: None,
+            hold_duration: MIN_HOLD_DURATION,
+            stopped_at: None,
+        }
+    }
+
+    /// Call it in each turn. At the end of a window, it returns whether the task offloads in the next.
+    pub fn poll_decision(&mut self, now: Instant, context: &Context) -> Option<bool> {
+        (now >= self.window_start.time + WINDOW_DURATION).then(|| {
+            let sample = Sample { time: now, busy_duration: context.get_busy_duration() };
+            self.end_window(sample, || context.has_idle_loop(now))
+        })
+    }
+
+    /// A task that does not offload needs no turn for this policy.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.hold_start.map(|_| self.window_start.time + WINDOW_DURATION)
+    }
+
+    fn end_window(&mut self, sample: Sample, has_idle_loop: impl FnOnce() -> bool) -> bool {
+        let load = sample.compute_load_since(std::mem::replace(&mut self.window_start, sample));
+        match self.hold_start {
+            None if load >= START_LOAD && has_idle_loop() => {
+                self.hold_duration = match self.stopped_at {
+                    Some(stopped_at) if sample.time < stopped_at + RESTART_PERIOD => {
+                        MAX_HOLD_DURATION.min(2 * self.hold_duration)
+                    }
+                    _ => MIN_HOLD_DURATION,
+                };
+                self.hold_start = Some(sample);
+            }
+            Some(start) if sample.time >= start.time + self.hold_duration => {
+                self.hold_start = (sample.compute_load_since(start) >= STOP_LOAD).then_some(sample);
+                self.stopped_at = Some(sample.time);
+            }
+            _ => {}
+        }
+        self.hold_start.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the decision after each window. `loads` has the load without and with subtasks.
+    fn run_windows(policy: &mut OffloadPolicy, loads: [f32; 2], window_count: usize) -> Vec<bool> {
+        let end_window = |_| {
+            let Sample { time, busy_duration } = policy.window_start;
+            let added = WINDOW_DURATION.mul_f32(loads[usize::from(policy.hold_start.is_some())]);
+            let sample =
+                Sample { time: time + WINDOW_DURATION, busy_duration: busy_duration + added };
+            policy.end_window(sample, || true)
+        };
+        (0..window_count).map(end_window).collect()
+    }
+
+    #[test]
+    fn task_offloads_only_while_one_core_is_too_little() {
+        let mut policy = OffloadPolicy::new(Instant::now());
+        assert!(!run_windows(&mut policy, [0.8, 1.2], 100).contains(&true));
+        assert_eq!(policy.poll_timeout(), None);
+        assert!(!run_windows(&mut policy, [1.0, 2.5], 100).contains(&false));
+        assert!(policy.poll_timeout().is_some());
+        assert!(!run_windows(&mut policy, [0.6, 0.9], 100)[26..].contains(&true));
+    }
+
+    #[test]
+    fn load_that_saturates_one_core_and_no_more_seldom_stops_offloading() {
+        let decisions = run_windows(&mut OffloadPolicy::new(Instant::now()), [0.95, 0.95], 2000);
+        assert_eq!(decisions.iter().filter(|is_offloading| !**is_offloading).count(), 7);
+    }
+
+    #[test]
+    fn task_does_not_offload_without_an_idle_loop() {
+        let now = Instant::now();
+        let sample = Sample { time: now + WINDOW_DURATION, busy_duration: WINDOW_DURATION };
+        assert!(!OffloadPolicy::new(now).end_window(sample, || false));
+    }
+}
