@@ -2,8 +2,9 @@
 """Compares variants of the write path on aged three-copy volumes in tmpfs, with TLS and checked data.
 
 A variant is `NAME:SHARD_COUNT[:VARIABLE=VALUE,...]`. The variable `BINARY` replaces the daemons' executable.
-A load is a rate in thousands of writes/s or `max`, followed by `z` for zipf addresses. Each has 500 flushes/s,
-1,024 requests in flight at most, 100 us of disk latency and a flush stall of 50 ms each second.
+A load is a rate in thousands of writes/s or `max`, then optionally `cN` for N connections and `z` for zipf
+addresses. Each has 500 flushes/s, 1,024 requests in flight at most, 100 us of disk latency and
+a flush stall of 50 ms each second.
 """
 import argparse
 import json
@@ -14,7 +15,8 @@ import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
-from typing import Any
+
+TaskCosts = dict[tuple[str, int, str], list[float]]
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("variants", nargs="+")
@@ -22,7 +24,6 @@ parser.add_argument("--binary", default="target/release/pipevol")
 parser.add_argument("--loads", default="max,256,80,2", help="the variable LOADS overrides it, with + as separator")
 parser.add_argument("--size-gib", type=int, default=2)
 parser.add_argument("--duration", type=int, default=3, help="seconds for each load")
-parser.add_argument("--connections", type=int, default=1)
 parser.add_argument("--costs", default="", help="the loads for which to print each task's microseconds per write")
 parser.add_argument("--command", help="a shell command to run during each load; {pids} is replaced")
 options = parser.parse_args()
@@ -44,33 +45,36 @@ def read_cpu_seconds(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)
 
 
-def read_task_costs(pids: dict[str, int]) -> dict[tuple[str, int, str], tuple[float, int]]:
-    """Maps a node, a task's index and its type to a time and the task's nanoseconds in turns until then."""
+def read_task_costs(pids: dict[str, int]) -> TaskCosts:
+    """Maps a node, a task's index and its type to a time and the task's three counters at that time."""
     costs = {}
     for node, pid in pids.items():
         path = costs_directory / str(pid)
         written_at, *lines = path.read_text().splitlines() if path.exists() else ["0"]
         for index, line in enumerate(lines):
-            costs[node, index, line.split()[0]] = (float(written_at), int(line.split()[1]))
+            costs[node, index, line.split()[0]] = [float(written_at), *map(float, line.split()[1:])]
     return costs
 
 
-def format_task_costs(before: dict[Any, tuple[float, int]], after: dict[Any, tuple[float, int]], rate: float) -> str:
-    """Averages the busy tasks of each role and type."""
+def format_task_costs(before: TaskCosts, after: TaskCosts, rate: float, has_pauses: bool) -> str:
+    """Averages the busy tasks of each role and type: microseconds per write, long turns/s and percent saturated."""
     groups = defaultdict(list)
     for key in before.keys() & after.keys():
-        microseconds = (after[key][1] - before[key][1]) / (after[key][0] - before[key][0]) / rate / 1e3
-        if microseconds > 0.15:
-            groups[key[0][0] + key[2][0]].append(microseconds)
-    return " [" + " ".join(f"{name}{sum(values) / len(values):.1f}" for name, values in sorted(groups.items())) + "]"
+        seconds, nanoseconds, long_count, saturated_count = (new - old for new, old in zip(after[key], before[key]))
+        costs = (nanoseconds / seconds / rate / 1e3, long_count / seconds, saturated_count / seconds / 5)
+        if costs[0] > 0.15:
+            groups[key[0][0] + key[2][0]].append(costs)
+    template = "{}{:.1f}/{:.0f}/{:.0f}" if has_pauses else "{}{:.1f}"
+    means = {name: [sum(column) / len(rows) for column in zip(*rows)] for name, rows in sorted(groups.items())}
+    return " [" + " ".join(template.format(name, *costs) for name, costs in means.items()) + "]"
 
 
 def measure_load(bench: str, load: str, pids: dict[str, int]) -> str:
-    rate = load.removesuffix("z")
+    rate, _, connection_count = load.removesuffix("z").partition("c")
     flags = f"--no-prefill --warmup 1s --duration {options.duration}s --flush-rate 500 --queue-depth 1024"
     flags += "" if rate == "max" else f" --rate {rate}000"
     flags += " --distribution zipf" if load.endswith("z") else ""
-    process = subprocess.Popen([options.binary, *f"{bench} {flags} --connections {options.connections}".split()],
+    process = subprocess.Popen([options.binary, *f"{bench} {flags} --connections {connection_count or 1}".split()],
                                stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=environment)
     time.sleep(1.15)
     start, cpu_seconds, costs = time.monotonic(), sum(map(read_cpu_seconds, pids.values())), read_task_costs(pids)
@@ -84,7 +88,11 @@ def measure_load(bench: str, load: str, pids: dict[str, int]) -> str:
         raise RuntimeError(errors.decode()[-400:])
     report = json.loads(output)
     result = f"{report['iops'] / 1e3:.0f}k {report['write']['p99_ms']:.3g}ms {cores:.1f}c"
-    return result + (format_task_costs(costs, final_costs, report["iops"]) if load in options.costs.split(",") else "")
+    if load not in options.costs.split(","):
+        return result
+    if rate != "max":
+        result += f" p50 {report['write']['p50_ms']:.2f} send {report['send_delay']['p99_ms']:.2f}"
+    return result + format_task_costs(costs, final_costs, report["iops"], rate != "max")
 
 
 def start_cluster(variables: dict[str, str]) -> None:
@@ -94,7 +102,7 @@ def start_cluster(variables: dict[str, str]) -> None:
 
 def measure_variant(variant: str) -> str:
     name, shard_count, assignments = [*variant.split(":"), ""][:3]
-    variables = dict(assignment.split("=") for assignment in assignments.split(",") if assignment)
+    variables = dict(assignment.split("=", 1) for assignment in assignments.split(",") if assignment)
     start_cluster(variables)
     run_command(f"volume create main --size {options.size_gib}G --shards {shard_count}")
     bench = f"bench {run_command('volume attach main')} --yes --json --size {options.size_gib}G --data-seed 7"
