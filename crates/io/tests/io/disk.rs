@@ -19,17 +19,28 @@ use crate::{build_pattern, receive_value};
 
 const CLONE_VOLUME: VolumeId = VolumeId(2);
 
-/// Starts every engine on tmpfs, and on a device with and without direct I/O.
+/// Starts every engine on tmpfs, and on a device with and without direct I/O. The last driver
+/// starts and stops a write task.
 fn start_all_drivers() -> impl Iterator<Item = DiskDriver> {
-    list_engines().into_iter().flat_map(|engine| {
-        let directories =
-            [create_memory_directory(), create_device_directory(), create_device_directory()];
-        directories.into_iter().zip([false, false, true]).map(move |(directory, is_direct)| {
-            println!("engine {engine:?}, direct I/O {is_direct}, {directory:?}");
-            let (engine, uses_direct_io) = (Some(engine), Some(is_direct));
-            DiskDriver::start(directory, DiskOptions { engine, uses_direct_io, ..DEFAULT_OPTIONS })
+    let start_offloading = || {
+        let is_offloaded = |turn_number| turn_number % 5 > 0;
+        DiskDriver::start_with_offloading(create_memory_directory(), DEFAULT_OPTIONS, is_offloaded)
+    };
+    list_engines()
+        .into_iter()
+        .flat_map(|engine| {
+            let directories =
+                [create_memory_directory(), create_device_directory(), create_device_directory()];
+            directories.into_iter().zip([false, false, true]).map(move |(directory, is_direct)| {
+                println!("engine {engine:?}, direct I/O {is_direct}, {directory:?}");
+                let (engine, uses_direct_io) = (Some(engine), Some(is_direct));
+                DiskDriver::start(
+                    directory,
+                    DiskOptions { engine, uses_direct_io, ..DEFAULT_OPTIONS },
+                )
+            })
         })
-    })
+        .chain(std::iter::once_with(start_offloading))
 }
 
 fn generate_request(random: &mut SmallRng) -> DiskRequest {

@@ -75,12 +75,22 @@ pub struct DiskDriver {
 
 impl DiskDriver {
     pub fn start(directory: TempDir, options: DiskOptions) -> Self {
+        Self::start_with_offloading(directory, options, |_| false)
+    }
+
+    /// `is_offloaded` gets the number of a turn, whose requests are already queued.
+    pub fn start_with_offloading(
+        directory: TempDir,
+        options: DiskOptions,
+        is_offloaded: fn(u64) -> bool,
+    ) -> Self {
         let disk = open_disk(&directory, options).unwrap();
         let pool = EventLoopPool::new(Some(1));
         let ((sender, completions), (guard, activity)) = (channel(), channel());
         let task_disk = disk.clone();
         let mailbox = spawn_task(&pool, |context| {
             let mut queue = DiskQueue::new(context, task_disk, KEY, guard).unwrap();
+            let (context, mut turn_number) = (context.clone(), 0);
             move |requests: Vec<Option<DiskRequest>>| {
                 let now = Instant::now();
                 queue.handle_timeout(now);
@@ -88,6 +98,8 @@ impl DiskDriver {
                     let Some(request) = request else { return Turn::Exit };
                     queue.submit_request(now, request);
                 }
+                turn_number += 1;
+                queue.set_offloaded(&context, is_offloaded(turn_number));
                 queue.drain_completions().for_each(|completion| sender.send(completion).unwrap());
                 queue.finish_turn();
                 Turn::Wait(queue.poll_timeout(now))

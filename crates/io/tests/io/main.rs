@@ -8,6 +8,7 @@ mod disk_replacement;
 mod event_loop;
 mod fuzz;
 mod network;
+mod offloading;
 mod stage_latency;
 mod tls;
 

@@ -122,7 +122,7 @@ async fn long_lived_small_messages_pin_a_bounded_number_of_buffers() {
     assert!((1..=32).contains(&shared_count), "{shared_count} messages share a pooled buffer");
 }
 
-fn bind_listener(encrypts_loopback: bool) -> (LinkListener, SocketAddr) {
+pub fn bind_listener(encrypts_loopback: bool) -> (LinkListener, SocketAddr) {
     let listener =
         LinkListener::bind("127.0.0.1:0".parse().unwrap(), CONFIGS.1.clone(), encrypts_loopback)
             .unwrap();
@@ -162,7 +162,7 @@ fn connect_link(pool: &EventLoopPool, address: SocketAddr) -> LinkDriver {
     spawn_link(pool, move |context| connector.connect(context, target))
 }
 
-fn build_frame(block_count: usize) -> Frame<Request> {
+pub fn build_frame(block_count: usize) -> Frame<Request> {
     let data = BlockData::new(build_pattern(block_count, block_count * BLOCK_SIZE).into());
     let mutations = vec![Mutation::Write { first_block: 0, data }];
     let request = StoreRequest::Mutate { first_sequence: Sequence(1), mutations };
