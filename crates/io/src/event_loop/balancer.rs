@@ -29,12 +29,17 @@ struct Limits {
 }
 
 const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 750, shedding_load: 880, peak_load: 950 };
+/// A heavy volume has a pipeline of several loops, and its requests wait in the queue of each.
+const HEAVY_VOLUME_LIMITS: Limits =
+    Limits { packing_load: 500, shedding_load: 650, peak_load: 700 };
 const LIGHT_VOLUMES_LIMITS: Limits =
     Limits { packing_load: 700, shedding_load: 850, peak_load: 950 };
 /// A busy volume has long turns, for which any other volume would wait.
 const MIXED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300, peak_load: 300 };
 /// A volume is light up to this load, summed over all loops.
 const MAX_LIGHT_LOAD: Load = 500;
+/// It is heavy above this one.
+const MIN_HEAVY_LOAD: Load = 1500;
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
 const NEGLIGIBLE_LOAD: Load = 40;
 /// A task moves between two busy loops only if the load beside it falls by this much.
@@ -135,10 +140,12 @@ impl Balancer {
         let foreign_load = load.total_load.saturating_sub(own_load);
         if self.is_light(volume) && active.all(|entry| self.is_light(entry.volume)) {
             LIGHT_VOLUMES_LIMITS
-        } else if foreign_load <= NEGLIGIBLE_LOAD {
-            ONE_VOLUME_LIMITS
-        } else {
+        } else if foreign_load > NEGLIGIBLE_LOAD {
             MIXED_LIMITS
+        } else if self.volume_loads.get(&volume).is_some_and(|load| *load > MIN_HEAVY_LOAD) {
+            HEAVY_VOLUME_LIMITS
+        } else {
+            ONE_VOLUME_LIMITS
         }
     }
 
@@ -274,6 +281,12 @@ mod tests {
         };
         assert_eq!([350, 420, 480].map(|load| count_moves(load, false)), [0, 0, 1]);
         assert_eq!([350, 420, 480].map(|load| count_moves(load, true)), [0, 1, 1]);
+    }
+
+    #[test]
+    fn heavy_volume_spreads_at_a_lower_load() {
+        let list_moves = |load| list_moves(0, &[&[(1, 450), (1, 350)], &[(1, load)], &[]]);
+        assert_eq!([600, 800].map(list_moves), [vec![], vec![(1, 2)]]);
     }
 
     #[test]

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use super::Context;
 
 const WINDOW_DURATION: Duration = Duration::from_millis(16);
-/// A task starts to offload at this share of one window in its turns.
-const START_LOAD: f32 = 0.85;
+/// A task starts to offload at this share of one window in its turns. A saturated task can stay
+/// well below 1, because it also waits for the other saturated tasks of its volume.
+const START_LOAD: f32 = 0.75;
 /// It stops when the task and its subtasks stay below this many cores for the whole hold time.
-const STOP_LOAD: f32 = 1.1;
+const STOP_LOAD: f32 = 0.9;
 const MIN_HOLD_DURATION: Duration = Duration::from_millis(200);
 /// The hold time doubles up to this, whenever a stop is followed by a start within `RESTART_PERIOD`.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(12_800);
@@ -103,16 +104,16 @@ mod tests {
     #[test]
     fn task_offloads_only_while_one_core_is_too_little() {
         let mut policy = OffloadPolicy::new(Instant::now());
-        assert!(!run_windows(&mut policy, [0.8, 1.2], 100).contains(&true));
+        assert!(!run_windows(&mut policy, [0.7, 1.1], 100).contains(&true));
         assert_eq!(policy.poll_timeout(), None);
         assert!(!run_windows(&mut policy, [1.0, 2.5], 100).contains(&false));
         assert!(policy.poll_timeout().is_some());
-        assert!(!run_windows(&mut policy, [0.6, 0.9], 100)[26..].contains(&true));
+        assert!(!run_windows(&mut policy, [0.5, 0.8], 100)[26..].contains(&true));
     }
 
     #[test]
-    fn load_that_saturates_one_core_and_no_more_seldom_stops_offloading() {
-        let decisions = run_windows(&mut OffloadPolicy::new(Instant::now()), [0.95, 0.95], 2000);
+    fn load_between_the_two_limits_seldom_stops_offloading() {
+        let decisions = run_windows(&mut OffloadPolicy::new(Instant::now()), [0.8, 0.8], 2000);
         assert_eq!(decisions.iter().filter(|is_offloading| !**is_offloading).count(), 7);
     }
 

@@ -9,7 +9,9 @@ use pipevol_io::{
     Context, DiskQueue, Link, LinkError, LinkStream, OffloadPolicy, OffloadableLink, Task, Turn,
     lock_mutex,
 };
-use pipevol_protocol::{DiskId, Frame, Request, Response, ShardKey, StageScope, StoreSummary};
+use pipevol_protocol::{
+    DiskId, Frame, Message, Request, Response, ShardKey, StageScope, StoreSummary,
+};
 use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
 use pipevol_store::disk::DiskOperation;
 use tokio::sync::mpsc;
@@ -19,6 +21,8 @@ use super::witness_directory::SharedWitness;
 use crate::link_timer::LinkTimer;
 
 const MAX_FRAMES_PER_TURN: usize = 128;
+/// Above what one read returns. A link's subtask can have received several times as many.
+const MAX_BLOCKS_PER_TURN: u64 = 96;
 /// On tmpfs every request completes at once, so background work could otherwise prolong one turn.
 const MAX_DISK_ROUNDS_PER_TURN: usize = 2;
 /// A link is not read while this much waits for its peer.
@@ -56,7 +60,7 @@ pub(super) struct ShardTask {
 struct LinkEntry {
     link: OffloadableLink<Response, Request>,
     timer: LinkTimer,
-    /// The last turn ended at `MAX_FRAMES_PER_TURN`.
+    /// The last turn ended at its limit of frames or blocks.
     has_buffered_frames: bool,
     /// Set once the shard has closed the link.
     close_deadline: Option<Instant>,
@@ -80,8 +84,11 @@ impl LinkEntry {
         }
 
         let now = Instant::now();
-        for _ in 0..MAX_FRAMES_PER_TURN {
-            let Some(frame) = self.link.poll_frame()? else { return Ok(()) };
+        let (mut frame_count, mut block_count) = (0, 0);
+        while frame_count < MAX_FRAMES_PER_TURN && block_count < MAX_BLOCKS_PER_TURN {
+            let Some(mut frame) = self.link.poll_frame()? else { return Ok(()) };
+            frame_count += 1;
+            frame.message.visit_data(|data| block_count += data.block_count());
             self.timer.record_request(now, &frame);
             match frame.message {
                 // The link's grant covers only the epoch of its first frame.
