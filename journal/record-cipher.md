@@ -17,8 +17,12 @@ of about 100 ns. The cells are nanoseconds for 4 KiB, with one figure for each r
 | The same with one record for each block | 1,133, 1,125, 1,195 | 607, 1,111 |
 | AWS-LC, open out of place | 1,102, 1,105, 1,117 | 474, 498 |
 
-**Decision:** a CPU with VAES and without AVX-512 uses ring, and any other uses AWS-LC. On Zen 3 that saves 2.5 µs of a
-write with three copies. CPUs without VAES, and ARM, were not measured and keep AWS-LC.
+**Decision:** a CPU with VAES and without AVX-512 uses ring, and any other uses AWS-LC. By this table, that saves 2.5 µs of a
+write with three copies on Zen 3; the daemons were not timed with this change alone. CPUs without VAES, and ARM, were not measured and keep AWS-LC.
+
+The seal rows overstate the cost on Zen 3. There, glibc copies 4 KiB with `rep movsb`, which is slow for this program's
+alignment. With `GLIBC_TUNABLES=glibc.cpu.x86_rep_movsb_threshold=1000000`, ring sealed in 750 to 777 ns instead of 1,151 to 1,470,
+and AWS-LC in 1,240 to 1,309. In the daemons, whose alignments vary, that setting did not make a link's task cheaper ([channels.md](channels.md)).
 
 Rejected:
 
@@ -26,3 +30,5 @@ Rejected:
   and the cost of a record is larger than the copy. ring has no such function.
 - **Opening out of place** saves under 0.2 µs, and only with AWS-LC. ring's `open_within` already decrypts and moves in
   one pass.
+- **Fewer allocations in the codec.** A frame of 32 writes allocates one vector on each side, and the record layer allocates nothing.
+  In a profile of one saturated shard, no function of the codec reached 0.5% of the samples.
