@@ -2,13 +2,14 @@
 """Compares variants of the write path on aged three-copy volumes in tmpfs, with TLS and checked data.
 
 A variant is `NAME:SHARD_COUNT[:VARIABLE=VALUE,...]`. The variable `BINARY` replaces the daemons' executable.
-A load is a rate in thousands of writes/s or `max`, then optionally `cN` for N connections and `z` for zipf
-addresses. Each has 500 flushes/s, 1,024 requests in flight at most, 100 us of disk latency and
-a flush stall of 50 ms each second.
+A load is a rate in thousands of requests/s, or `max`. Its optional suffixes are, in this order: `cN` for N connections,
+`dN` for a depth other than 1,024, `z` for zipf addresses and `r` for reads. Each load has 500 flushes/s, 100 us of
+disk latency and a flush stall of 50 ms each second. `--costs` needs a patch that journal/channels.md names.
 """
 import argparse
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -70,11 +71,16 @@ def format_task_costs(before: TaskCosts, after: TaskCosts, rate: float, has_paus
 
 
 def measure_load(bench: str, load: str, pids: dict[str, int]) -> str:
-    rate, _, connection_count = load.removesuffix("z").partition("c")
-    flags = f"--no-prefill --warmup 1s --duration {options.duration}s --flush-rate 500 --queue-depth 1024"
+    match = re.fullmatch(r"(max|\d+)(?:c(\d+))?(?:d(\d+))?(z?)(r?)", load)
+    if not match:
+        raise ValueError(f"invalid load {load!r}")
+    rate, connection_count, depth, is_zipf, is_read = match.groups()
+    flags = f"--no-prefill --warmup 1s --duration {options.duration}s --flush-rate 500"
+    flags += f" --connections {connection_count or 1} --queue-depth {depth or 1024}"
     flags += "" if rate == "max" else f" --rate {rate}000"
-    flags += " --distribution zipf" if load.endswith("z") else ""
-    process = subprocess.Popen([options.binary, *f"{bench} {flags} --connections {connection_count or 1}".split()],
+    flags += " --distribution zipf" if is_zipf else ""
+    kind = "read" if is_read else "write"
+    process = subprocess.Popen([options.binary, *f"{bench} {flags} --workload {kind}".split()],
                                stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=environment)
     time.sleep(1.15)
     start, cpu_seconds, costs = time.monotonic(), sum(map(read_cpu_seconds, pids.values())), read_task_costs(pids)
@@ -87,11 +93,11 @@ def measure_load(bench: str, load: str, pids: dict[str, int]) -> str:
     if process.returncode != 0:
         raise RuntimeError(errors.decode()[-400:])
     report = json.loads(output)
-    result = f"{report['iops'] / 1e3:.0f}k {report['write']['p99_ms']:.3g}ms {cores:.1f}c"
+    result = f"{report['iops'] / 1e3:.0f}k {report[kind]['p99_ms']:.3g}ms {cores:.1f}c"
     if load not in options.costs.split(","):
         return result
     if rate != "max":
-        result += f" p50 {report['write']['p50_ms']:.2f} send {report['send_delay']['p99_ms']:.2f}"
+        result += f" p50 {report[kind]['p50_ms']:.2f} send {report['send_delay']['p99_ms']:.2f}"
     return result + format_task_costs(costs, final_costs, report["iops"], rate != "max")
 
 

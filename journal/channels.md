@@ -45,7 +45,7 @@ Each row of (a) adds one stage to the row above. All rows have the [faster ciphe
 | (b) Four shards on one link | As four shards | | | 1.38, 1.72, 3.19 | 7.6, 8.4, 8.2 | 1.01, 1.75, 1.12 |
 
 The host withheld CPU time during the first run of the first five rows. At 2,000 writes/s every design took 1.5 to 2.3 cores,
-because the event loops of that commit polled for a steady client.
+probably because the event loops of that commit polled for a steady client.
 
 (b) leaves its shared link under load, so its peak is that of four shards. Its prototype keeps a task for each shard beside
 the shared link's, and the balancer keeps those on one loop only while they are light. It saves a fifth of four shards' CPU time at
@@ -80,11 +80,12 @@ The patch sums the time in each task's turns. These are µs for each write, at t
 - **The guess of 1 µs holds for the controller, and is wrong for the replica.** The store's task also runs the checkpoints, and
   tracks one disk request for about every two blocks. One shard therefore ends near 470,000 writes/s on this CPU.
 - **The store sets the p99.** At 256,000 writes/s its task is 70% busy on average, and more than 90% busy in 12 to 29% of all
-  windows of 2 ms. With channels, no task that handles data was saturated in more than 1% of them. The likely cause is the checkpoint, which gets a slice of
+  windows of 2 ms. With two channels, no other task was saturated in more than 1% of them. The likely cause is the checkpoint, which gets a slice of
   80 µs after every 128 blocks; the prototype counted the windows, and did not attribute them.
 - **Work costs half as much again on several cores.** A link takes 1.8 µs in the shard's task and 2.9 in its own, and the replica's
   5 µs become 7.3. Permanent link tasks therefore cost two more cores at 80,000 writes/s.
-- **One NBD connection ends near 400,000 writes/s.**
+- **No design passed 392,000 writes/s on one NBD connection.** With four connections and three channels at 256,000 writes/s, the
+  controller's shard task took 3.7 µs a write, since its batches were small and each woke several loops. It must batch across connections.
 
 Wrong guesses: that link tasks on the controller alone would help much (the replica saturates next); that the balancer caused the
 tail (pinned tasks have it too); and that the allocator did. One variant had mimalloc, copies without `rep movsb`, half as many
