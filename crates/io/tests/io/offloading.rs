@@ -18,6 +18,7 @@ use crate::tls::CONFIGS;
 use crate::{TEST_TIMEOUT, receive_value, spawn_task};
 
 type TestLink = OffloadableLink<Request, Request>;
+type Condition = Box<dyn FnMut(&mut Owner) -> bool + Send>;
 type Command = Box<dyn FnOnce(&mut Owner) + Send>;
 
 /// The state of a task that has one link.
@@ -27,7 +28,7 @@ struct Owner {
     received: Vec<Frame<Request>>,
     error: Option<LinkError>,
     /// Runs in each turn, until it returns true.
-    condition: Option<Box<dyn FnMut(&mut Owner) -> bool + Send>>,
+    condition: Option<Condition>,
 }
 
 impl Owner {
