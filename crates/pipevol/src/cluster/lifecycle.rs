@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use super::process::Process;
 use super::{LocalCluster, Node, lock_directory};
 
-/// How long a process gets to exit after each of SIGTERM and SIGKILL.
+/// How long a process gets to exit after each of SIGTERM and SIGKILL, or to stop after SIGSTOP.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl LocalCluster {
@@ -79,8 +79,16 @@ impl LocalCluster {
         self.kill_nodes(&NodeRole::ALL.map(|role| self.list_node_names(role)).concat())
     }
 
+    /// The other threads of a process run until the one that receives the signal gets a core, so this
+    /// waits for the stop.
     pub fn pause_node(&self, name: &str) -> Result<()> {
-        self.get_process(name)?.send_signal(Signal::STOP)
+        let (process, deadline) = (self.get_process(name)?, Instant::now() + STOP_TIMEOUT);
+        process.send_signal(Signal::STOP)?;
+        while !process.is_paused() && !process.has_exited() {
+            ensure!(Instant::now() < deadline, "node {name} did not pause within {STOP_TIMEOUT:?}");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
     }
 
     pub fn resume_node(&self, name: &str) -> Result<()> {
