@@ -7,11 +7,9 @@ Each report gives the symptom, the cause, the fix with its cost, and the test.
 All or part of each is a [known issue](../../docs/known-issues.md).
 
 - [A repeated revert that had succeeded answers that nothing was changed (open)](applied-revert-reports-refusal.md)
-- [A backup just after a recovery from 0.1.0 lists a false loss](backup-keeps-unverified-stores.md)
 - [A cleanly stopped export failed when it moved](clean-stop-then-move-fails-export.md)
 - [A working member on a congested link is evicted in favour of one whose disk hangs: open](congested-member-evicted-for-hung-disk.md)
 - [A controller node accepted more volumes than it could serve](controller-overload.md)
-- [A salvage or a detach succeeded while a controller host served beside its copy](copied-controller-host-still-serves.md)
 - [After a power loss, a damaged member can serve in place of intact ones](damaged-newest-member-serves-alone.md)
 - [A damaged, unacknowledged write makes its block unreadable after a recovery](damaged-write-after-recovery.md)
 - [A rebuilt replica joined although its check found other contents](diverged-target-joins.md)
@@ -25,12 +23,9 @@ All or part of each is a [known issue](../../docs/known-issues.md).
 - [A recovery listed a loss for each queued rebuild](queued-rebuild-counts-as-loss.md)
 - [A rebuild gives each clone a private copy](rebuild-multiplies-clone-space.md)
 - [A recovered volume waited for a member that it did not need](recovery-awaits-dead-member.md)
-- [A lossy recovery missed a replaced controller host if the metadata lacked the attach](recovery-misses-replaced-controller-host.md)
-- [A removed disk returns to service when mounts change](removed-disk-returns.md)
 - [A member that reconnects on a saturated network makes writes time out](restarted-member-lags-on-congested-link.md)
 - [A restore during an upgrade from 0.2.0 fails a cleanly stopped export](restore-after-upgrade-fails-export.md)
 - [Writes that saturated the network evicted members down to one copy](saturated-network-evicts-members.md)
-- [A second restore of a backup of 0.1.0 served an old copy](second-restore-serves-old-copy.md)
 - [Equally slow disks evicted members in a takeover, and no rebuild finished](slow-disks-in-takeover.md)
 - [Sustained writes miss the latency target, and have evicted working replicas](sustained-load.md)
 - [On exhausted disks, reads waited behind a write, and a trim evicts members](trim-evicts-full-members.md)
@@ -39,6 +34,7 @@ All or part of each is a [known issue](../../docs/known-issues.md).
 
 What remains of each is an [assumption of the guarantees](../../docs/guarantees.md#assumptions).
 
+- [A salvage or a detach succeeded while a controller host served beside its copy](copied-controller-host-still-serves.md)
 - [A manager directory that was put back by hand promoted stale replicas](copied-manager-directory.md)
 - [After a recovery, an export continued without the writes of a member that had just joined](forgotten-join-loses-writes.md)
 - [A lossy recovery left the earlier controller serving](lossy-recovery-old-controller.md)
@@ -60,6 +56,7 @@ A report also gives any smaller limits that its fix has left.
 - [`PipevolDataLost` missed an event after a change of leader](alerts-miss-leader-change.md)
 - [The advised disk removal selected the healthy disk](ambiguous-disk-path.md)
 - [An attach recorded its export on a removed node](attach-on-removed-node.md)
+- [A backup just after a recovery from 0.1.0 lists a false loss](backup-keeps-unverified-stores.md)
 - [One unreadable sector lost 64 blocks](bad-sector-loses-adjacent-blocks.md)
 - [A test of `pipevol bench` passed only on a slow machine](bench-test-needs-slow-machine.md)
 - [A write or a repair that waited for space stopped the operations that free some](blocked-change-stops-others.md)
@@ -108,6 +105,7 @@ A report also gives any smaller limits that its fix has left.
 - [A node that stopped at the end of its drain counted as a loss](drained-node-counts-as-loss.md)
 - [A backup of lost metadata succeeded](empty-backup.md)
 - [A backup of 0.1.0 promoted a stale replica beside an empty store](empty-store-of-first-release.md)
+- [A standby reloaded every record at each refresh after a compaction](etcd-watch-below-compaction.md)
 - [An export that no client could reach was healthy](export-without-listener-is-healthy.md)
 - [A failed forced attach took another volume's port at the next restart](failed-attach-takes-other-port.md)
 - [A forced attach that could not listen acted as a detach](failed-forced-attach-acts-as-detach.md)
@@ -160,7 +158,9 @@ A report also gives any smaller limits that its fix has left.
 - [A rebuild erased blocks that its source had lost](rebuild-spreads-lost-range.md)
 - [A recovered volume waited for a replica that was evicted before the backup](recovery-awaits-evicted-replica.md)
 - [A recovery could delete a clone that was unfinished at the backup](recovery-deletes-unreadable-clone.md)
+- [A lossy recovery missed a replaced controller host if the metadata lacked the attach](recovery-misses-replaced-controller-host.md)
 - [A recovery omitted a volume that was only on an unused original disk](recovery-omits-volume-of-unused-original.md)
+- [A newer replica that returned after a lossy recovery was overwritten](recovery-overwrites-newer-replica.md)
 - [A recovery that listed no loss overwrote a replica from before a salvage](recovery-overwrites-salvaged-replica.md)
 - [A recovery reversed a detach](recovery-reverses-detach.md)
 - [The salvage of a recovery skipped a slow replica](recovery-salvage-skips-replica.md)
@@ -168,6 +168,7 @@ A report also gives any smaller limits that its fix has left.
 - [A recreated segment vanished in a power loss](recreated-segment.md)
 - [A refused revert reported success](refused-revert-reports-success.md)
 - [A removal in recovery mode broke a serving volume](removal-in-recovery-mode.md)
+- [A removed disk returns to service when mounts change](removed-disk-returns.md)
 - [A removed node became the only member](removed-node-serves.md)
 - [A removed replica was still reported as kept](removed-replica-reported-as-kept.md)
 - [Writes failed while a repair waited below `--min-replicas`](repair-delayed-below-minimum.md)
@@ -194,6 +195,7 @@ A report also gives any smaller limits that its fix has left.
 - [A newer replica that returns after a salvage was overwritten](salvage-overwrites-newer-replica.md)
 - [A salvage trusted the boot id of a writer from old metadata](salvage-trusts-old-boot-id.md)
 - [The check before an erasure read cached data](scan-reads-cached-data.md)
+- [A second restore of a backup of 0.1.0 served an old copy](second-restore-serves-old-copy.md)
 - [No seed could fail for a missing export failure, or for a torn block after a salvage](seeds-miss-export-failures.md)
 - [A clean shutdown stopped the services before a volume's unmount](shutdown-before-unmount.md)
 - [The old report of a silent member refused writes](silent-member-refuses-writes.md)

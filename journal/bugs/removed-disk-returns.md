@@ -13,15 +13,17 @@ disk at the old path, the removal moves to the new path. The `.disks` file gains
 
 **Test.** `removed_disk_stays_closed_when_its_mount_point_is_exchanged` in the replica daemon's suite failed without the fix.
 
-## What remains
+## Other changes of the mounts
 
-A removed disk still returns to service:
+A removed disk still returned if it was removed while its node was down, and was unmounted at the node's first start. The node created a new disk at the empty
+mount point, and the manager took that report as the end of the removal. It also returned if it moved to a listed path and its old path was then empty.
 
-- If it was removed while its node was down, and is unmounted at the node's first start. The node creates a new disk at the empty
-  mount point, and the manager takes that report as the end of the removal.
-  `scripts/known_bugs/removed_disk_returns_to_service.py` shows this, and is expected to fail.
-- From reading the code: if it moves to a listed path and its old path is then empty, if either path is not in `data_dirs`, or if
-  release 0.4.0 removed it.
+**Cause.** Only the node remembered a finished removal, and it did so by path.
 
-No fix was attempted for these. The manager would have to remember the removal, and a report does not tell it whether `disk add`
-opened a disk. Run `disk remove` again, and `disk add` for a disk that was not opened.
+**Fix.** The disk's record keeps `was_removed`, and stays until its node is removed. If that node reports the disk again, the manager repeats the removal at the reported path, unless `disk add` has opened it.
+A pending addition shows that. So does a permission that the node has stored, which keeps an unmarked copy of the metadata from closing a disk that was added since. A restore drops the flag, and another node may take the disk.
+
+**Tests.** `removed_disk_returns_to_its_node_only_through_an_addition` (manager) failed without the fix. The script that was expected to fail is now the end-to-end test
+`removed_disk_that_was_unmounted_at_the_first_start_stays_out_of_service`.
+
+**Cost.** One record remains for each removed disk. Listing the same disk in `data_dirs` again now needs `disk add` too. The manager does not remember a removal by an earlier release.

@@ -112,6 +112,9 @@ pub(super) struct DiskRecord {
     pub is_lost: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retirement: Option<DiskRetirement>,
+    /// An operator has removed the disk, and only `disk add` returns it to service on `node`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_removed: bool,
     /// Absent if the disk that `node` has under this id is known to be the original.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unconfirmed_origin: Option<UnconfirmedOrigin>,
@@ -144,7 +147,8 @@ impl DiskRecord {
     }
 
     fn into_restored(self) -> Self {
-        Self { unconfirmed_origin: Some(UnconfirmedOrigin::Restored), ..self }
+        // A removed disk may have been added again.
+        Self { unconfirmed_origin: Some(UnconfirmedOrigin::Restored), was_removed: false, ..self }
     }
 
     pub fn is_draining(&self) -> bool {

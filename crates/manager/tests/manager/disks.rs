@@ -199,3 +199,52 @@ fn salvage_is_refused_while_a_disk_without_a_record_has_the_volume() {
     let salvage = Operation::Volume { volume: "db".into(), action: VolumeAction::Salvage };
     assert_refused(fleet.submit_operation(salvage), FailedPrecondition, "may be an old copy");
 }
+
+/// Removes the disk of `r0`, which then runs with a new disk at its path. Returns the removed disk.
+fn remove_and_replace_disk(fleet: &mut Fleet) -> DiskReport {
+    fleet.stop_node("r0");
+    change_disk(fleet, "r0", DiskAction::Remove).unwrap();
+    let new_disk = fleet.create_disk("data");
+    let removed_disk = fleet.swap_disk("r0", new_disk);
+    fleet.run_seconds(5);
+    DiskReport { path: "/other".into(), ..removed_disk }
+}
+
+fn is_in_service(fleet: &Fleet, node: &str, disk: &DiskReport) -> bool {
+    fleet.nodes[node].assignments.permissions.disks.contains(&disk.id)
+}
+
+#[test]
+fn removed_disk_returns_to_its_node_only_through_an_addition() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    let disk = remove_and_replace_disk(&mut fleet);
+    let old_records = fleet.records.clone();
+    fleet.restart_manager();
+    fleet.get_node_mut("r0").report.disks.push(disk.clone());
+    fleet.run_seconds(5);
+    assert!(!is_in_service(&fleet, "r0", &disk));
+    assert_eq!(fleet.nodes["r0"].assignments.removed_disks, [(disk.id, disk.path.clone())]);
+
+    let report = &mut fleet.get_node_mut("r0").report;
+    (report.supports_disk_changes, _) = (true, report.disks.pop());
+    fleet.run_seconds(2);
+    let (node, path) = ("r0".into(), disk.path.clone());
+    fleet.submit_operation(Operation::Disk { node, path, action: DiskAction::Add }).unwrap();
+    fleet.get_node_mut("r0").report.disks.push(disk.clone());
+    fleet.run_seconds(2);
+    assert!(is_in_service(&fleet, "r0", &disk));
+
+    // Metadata from before the addition must not repeat the removal.
+    fleet.replace_metadata(old_records);
+    fleet.run_seconds(5);
+    assert!(is_in_service(&fleet, "r0", &disk));
+}
+
+#[test]
+fn removed_disk_may_move_to_another_node() {
+    let mut fleet = Fleet::new(1, 2, 2);
+    let disk = remove_and_replace_disk(&mut fleet);
+    fleet.get_node_mut("r1").report.disks.push(disk.clone());
+    fleet.run_seconds(2);
+    assert!(is_in_service(&fleet, "r1", &disk));
+}

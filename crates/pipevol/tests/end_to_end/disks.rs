@@ -110,3 +110,28 @@ fn disk_without_inodes_and_read_only_and_unmounted_disks_get_no_replica() {
         assert_state("missing", "1 failed, read-only or missing");
     });
 }
+
+#[test]
+fn removed_disk_that_was_unmounted_at_the_first_start_stays_out_of_service() {
+    let cluster = TestCluster::start_with_options("replica_count = 1");
+    let (path, unmounted_path) =
+        (cluster.get_data_dir("replica-1"), cluster.get_directory().join("unmounted"));
+    let list_disk_ids = || {
+        let disks = cluster.build_command("disk list").expect_json();
+        Vec::from_iter(disks.as_array().unwrap().iter().map(|disk| disk["id"].clone()))
+    };
+    let removed_id = wait_until(list_disk_ids, |ids| ids.len() == 1).remove(0);
+    cluster.stop_node("replica-1").unwrap();
+    cluster.run_command(&format!("disk remove replica-1 {} --yes", path.display()));
+    fs::rename(&path, &unmounted_path).unwrap();
+    cluster.start_stopped_nodes();
+    wait_until(list_disk_ids, |ids| ids.len() == 1);
+
+    cluster.wipe_node("replica-1");
+    fs::rename(&unmounted_path, &path).unwrap();
+    cluster.start_stopped_nodes();
+    wait_until(|| count_open_files(&cluster, "replica-1", &path), |count| *count == 0);
+    assert!(!list_disk_ids().contains(&removed_id));
+    cluster.run_command(&format!("disk add replica-1 {}", path.display()));
+    assert!(list_disk_ids().contains(&removed_id));
+}

@@ -114,8 +114,13 @@ pub fn execute_disk_action(
             Some(DiskRetirement::Removing)
         }
     };
-    let record =
-        DiskRecord { retirement, is_lost: action == DiskAction::Remove, ..disk.record.clone() };
+    let is_removal = action == DiskAction::Remove;
+    let record = DiskRecord {
+        retirement,
+        is_lost: is_removal,
+        was_removed: is_removal,
+        ..disk.record.clone()
+    };
     if record.is_lost {
         // The next heartbeat without a report would apply these again.
         let session = cluster.nodes.get_node_mut(node).session.as_mut();

@@ -12,7 +12,7 @@ use super::disk_states::update_disk_health;
 use super::disks::{Disk, Disks, mark_disk_lost, set_disk_report, store_disk};
 use super::node::Node;
 use crate::rules::cluster::Cluster;
-use crate::rules::records::{DiskRecord, UnconfirmedOrigin};
+use crate::rules::records::{DiskRecord, DiskRetirement, UnconfirmedOrigin};
 use crate::rules::recovery::{self, Recovery, is_from_first_release};
 use crate::rules::tombstones;
 use crate::rules::volumes::Volumes;
@@ -239,8 +239,31 @@ fn is_disk_provisional(recovery: &Recovery, disk: &Disk) -> bool {
         && disk.volumes.iter().all(|id| recovery.is_recovering(*id))
 }
 
+/// Repeats the removal of a disk that a change of the mounts has brought back, or ends it after an addition.
+fn check_removed_disk(cluster: &mut Cluster, name: &str, report: &DiskReport) {
+    let record = cluster.disks.get(&report.id).map(|disk| &disk.record);
+    let Some(record) =
+        record.filter(|record| record.was_removed && record.node == name && !record.is_removing())
+    else {
+        return;
+    };
+    let node = &cluster.nodes[name];
+    let mut additions = node.session.iter().flat_map(|session| &session.disk_additions);
+    // The node lost its permission with the disk, so a new one shows an addition that the record lacks.
+    let is_added = additions.any(|addition| addition.path == report.path)
+        || node.has_disk_permission(report.id);
+    let record = match is_added {
+        true => DiskRecord { was_removed: false, ..record.clone() },
+        false => DiskRecord { retirement: Some(DiskRetirement::Removing), ..record.clone() },
+    };
+    cluster.write_queue.start_group();
+    store_disk(cluster, record);
+    cluster.nodes.notify_node(name);
+}
+
 /// Ends the additions and removals that `reports` reflect, and drops the reports of removed disks.
 pub(super) fn track_disk_changes(cluster: &mut Cluster, name: &str, reports: &mut Vec<DiskReport>) {
+    reports.iter().for_each(|report| check_removed_disk(cluster, name, report));
     let Some(session) = &mut cluster.nodes.get_node_mut(name).session else { return };
     let is_added =
         |addition: &mut DiskAddition| reports.iter().any(|report| report.path == addition.path);
@@ -391,6 +414,7 @@ fn locate_disk(cluster: &mut Cluster, now: Instant, name: &str, report: &DiskRep
         node: name.into(),
         path: path.clone(),
         is_lost: false,
+        was_removed: false,
         retirement: unmoved.and_then(|known| known.retirement),
         unconfirmed_origin: cluster.disks.assess_disk_origin(
             &cluster.nodes,

@@ -129,7 +129,8 @@ pub fn forget_unused_disks(cluster: &mut Cluster) {
     let is_unused = |id: &DiskId, disk: &Disk| {
         disk.record.is_lost
             && !moving_disks.contains(id)
-            && (!disk.record.is_removing() || cluster.nodes[&disk.record.node].record.is_removed())
+            && (!(disk.record.is_removing() || disk.record.was_removed)
+                || cluster.nodes[&disk.record.node].record.is_removed())
             && disk.volumes.is_empty()
             && !cluster.tombstones.has_disk(*id)
     };
